@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use slotsim_clock::ClockMode;
+use slotsim_control::plan::Plan;
 use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use crate::Notification;
 use crate::checking::StreamingCheck;
-use crate::plan::Plan;
 use crate::remote::ClusterClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);

@@ -4,7 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
+use slotsim_agent::audit::{LocalStores, StoreAudit, Stores};
+use slotsim_agent::tail::{EventSource, LogTail};
 use slotsim_backend::RealBackend;
+use slotsim_control::layout::{Layout, iter_nodes};
+use slotsim_control::plan::HostState;
+use slotsim_control::stops::{StopCursor, lacks_stops};
 use slotsim_node::{Genesis, LogEntry, LogItem};
 use slotsim_results::{
     DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, Findings, Measurement, Progress, Recorder,
@@ -13,14 +18,9 @@ use slotsim_results::{
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, Nanos, Slot};
 
-use crate::audit::{LocalStores, StoreAudit, Stores};
 use crate::injection::SharedPlan;
-use crate::layout::{Layout, iter_nodes};
-use crate::plan::HostState;
 use crate::probe::RetrievalProbe;
 use crate::remote::{ClusterClient, RemoteEvents};
-use crate::stops::{StopCursor, lacks_stops};
-use crate::tail::{EventSource, LogTail};
 
 /// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
 const PROBE_INTERVAL_SLOTS: u64 = 5;
@@ -240,10 +240,10 @@ mod tests {
     use slotsim_types::NodeId;
 
     use super::*;
-    use crate::layout::{Durability, write_checked_json};
-    use crate::plan::Plan;
-    use crate::remote::ClusterSettings;
-    use crate::setup::{create_genesis, parse_scenario};
+    use slotsim_control::bundle::ClusterSettings;
+    use slotsim_control::layout::{Durability, write_checked_json};
+    use slotsim_control::plan::Plan;
+    use slotsim_control::setup::{create_genesis, parse_scenario};
 
     #[test]
     fn stop_between_two_reports_is_recorded_on_one_machine() {

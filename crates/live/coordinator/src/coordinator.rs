@@ -9,23 +9,23 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use slotsim_clock::{ClockMode, ClockTable};
+use slotsim_control::layout::Layout;
+use slotsim_control::plan::{HostPhase, HostState, Plan};
+use slotsim_control::process::lower_thread_priority;
+use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::Genesis;
+use slotsim_preflight::duration::{estimate_cluster_ratio, estimate_duration};
+use slotsim_preflight::{HostDisk, check_shared_disks, raise_soft_limits};
 use slotsim_results::{EngineReport, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{MILLISECOND, Nanos, SECOND};
 
 use crate::check_loop::CheckLoop;
 use crate::checking::StreamingCheck;
-use crate::duration::{estimate_cluster_ratio, estimate_duration};
 use crate::figures::create_engine_report;
 use crate::hosts::{Hosts, LocalHost};
 use crate::injection::{SharedPlan, serve_fault_changes};
-use crate::layout::Layout;
-use crate::plan::{HostPhase, HostState, Plan};
-use crate::preflight::{check_shared_disks, raise_soft_limits};
-use crate::process::lower_thread_priority;
 use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_plan};
-use crate::stopwatch::Stopwatch;
 use crate::supervision::{
     DiskProbe, ExitTimer, ProtocolSupervisor, Reaction, RejoinCheck, Supervisor, WallSupervisor, run_with_timeout,
 };
@@ -242,7 +242,10 @@ impl Coordinator<'_> {
         }
         let (first_slot, root) = (self.check.get_open_slot(), self.layout.get_root());
         let result_bytes = slotsim_results::estimate_remaining_bytes(&self.scenario, first_slot, root);
-        check_shared_disks(&reports, root, result_bytes).map_err(StartError::from)?;
+        let disks = Vec::from_iter(reports.into_iter().map(|(index, report)| {
+            (index, HostDisk { directory: report.layout.get_root().to_owned(), requirement: report.disk_requirement })
+        }));
+        check_shared_disks(&disks, root, result_bytes).map_err(StartError::from)?;
         Ok(true)
     }
 

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use slotsim_clock::ClockMode;
+use slotsim_control::plan::ClockFigures;
+use slotsim_control::plan::HostState;
+use slotsim_control::resources::CpuTime;
 use slotsim_results::EngineReport;
 use slotsim_types::{Config, MILLISECOND, Nanos};
-
-use crate::plan::HostState;
-use crate::remote::ClockFigures;
-use crate::resources::CpuTime;
 
 fn convert_to_milliseconds(duration: Nanos) -> f64 {
     duration as f64 / MILLISECOND as f64

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_clock::ClockTable;
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::layout::Layout;
+use slotsim_control::membership::Membership;
+use slotsim_control::plan::{HostState, Plan};
+use slotsim_control::process::create_child_command;
 use slotsim_types::Nanos;
 
 use crate::injection::SharedPlan;
-use crate::layout::Layout;
-use crate::membership::Membership;
-use crate::plan::{HostState, Plan};
-use crate::process::create_child_command;
-use crate::remote::ClusterSettings;
 
 /// The run stops when its agent has been killed this often without the clock moving in between.
 const MAX_RESTART_COUNT: usize = 5;

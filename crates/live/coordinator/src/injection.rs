@@ -10,15 +10,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use slotsim_channel::MAX_REQUEST_BYTES;
 use slotsim_clock::ClockMode;
+use slotsim_control::bundle::{Bundle, ClusterSettings};
+use slotsim_control::failover::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes};
+use slotsim_control::layout::{Layout, read_json};
+use slotsim_control::membership::Membership;
+use slotsim_control::plan::Plan;
 use slotsim_scenario::{FaultChange, FaultCommand, FaultSchedule, SharedFaultSchedule};
 use slotsim_types::{Bitmap, Config, MILLISECOND, Nanos};
 
 use crate::fault_socket::{RequestServer, Response, send_request, serve_requests};
-use crate::layout::{Layout, read_json};
-use crate::membership::Membership;
-use crate::plan::Plan;
-use crate::remote::{Bundle, ClusterClient, ClusterSettings, check_ownership, deliver_plan};
-use crate::supervision::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes};
+use crate::remote::{ClusterClient, check_ownership, deliver_plan};
 
 /// The JSON of all commands of a run on several hosts, each of which gets the whole plan in one request.
 const MAX_REMOTE_COMMAND_BYTES: usize = MAX_REQUEST_BYTES / 8;

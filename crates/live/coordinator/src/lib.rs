@@ -1,4 +1,4 @@
-//! The live engine's supervisor.
+//! The coordinator of a live run.
 //!
 //! ```text
 //! coordinator (run, resume) -- plan.json --> host agent (host) -- signals, stdin --> node processes
@@ -11,39 +11,19 @@
 #[macro_use]
 extern crate slotsim_console;
 
-mod audit;
-mod cgroup;
 mod check_loop;
 mod checking;
-mod clock_history;
-mod consistency;
 mod coordinator;
-mod duration;
 mod fault_socket;
 mod figures;
-mod foreign_stores;
-mod host;
 mod hosts;
 mod injection;
-mod job_control;
-mod layout;
-mod membership;
 mod migration;
-mod plan;
-mod preflight;
 mod probe;
-mod process;
 mod recheck;
 mod remote;
-mod resources;
 mod resume;
-mod setup;
-mod stops;
-mod stopwatch;
-mod stored_data;
 mod supervision;
-mod tail;
-mod volatile_views;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -51,7 +31,16 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+pub use slotsim_agent::host::{Endpoint, run_cluster_host, run_local_host};
+use slotsim_control::bundle::{Bundle, ClusterSettings, assign_addresses};
+pub use slotsim_control::job_control::install_job_control;
+use slotsim_control::layout::{Durability, Layout, iter_nodes, read_json, write_json};
+use slotsim_control::plan::Plan;
+use slotsim_control::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
 use slotsim_node::Genesis;
+use slotsim_preflight::Preflight;
+use slotsim_preflight::duration::estimate_duration;
+pub use slotsim_preflight::limit_allocator_arenas;
 use slotsim_results::{Findings, Progress, Recorder, RunDirectory, Summary};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Backend, Slot};
@@ -59,18 +48,10 @@ use slotsim_types::{Backend, Slot};
 use crate::checking::{StreamingCheck, create_backend, create_recorder_options};
 pub use crate::coordinator::start_read_timer;
 use crate::coordinator::{Coordinator, start_disk_probe};
-use crate::duration::estimate_duration;
-pub use crate::host::{Endpoint, run_cluster_host, run_local_host};
 pub use crate::injection::send_fault_change;
-pub use crate::job_control::install_job_control;
-use crate::layout::{Durability, Layout, iter_nodes, write_json};
-use crate::plan::Plan;
-use crate::preflight::Preflight;
-pub use crate::preflight::limit_allocator_arenas;
 pub use crate::recheck::check;
-use crate::remote::{Bundle, ClusterClient, ClusterSettings, Launcher, assign_addresses};
+use crate::remote::{ClusterClient, Launcher};
 pub use crate::resume::{DeploymentChanges, resume};
-use crate::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
 pub use crate::supervision::ExitTimer;
 pub use slotsim_clock::ClockMode;
 
@@ -207,7 +188,7 @@ impl PreparedRun {
                 [0, host_count].contains(&weight_count),
                 "--host-weights has {weight_count} values for {host_count} hosts"
             );
-            preflight::check_coordinator_disk(&scenario, Slot::GENESIS, output_directory)?;
+            slotsim_preflight::check_coordinator_disk(&scenario, Slot::GENESIS, output_directory)?;
             let (cluster, addresses) = assign_addresses(
                 &deployment.create_plan().list_initial_hosts(&config),
                 &deployment.hosts,
@@ -240,7 +221,7 @@ impl PreparedRun {
         match &local {
             Some((preflight, _)) => {
                 Plan { is_setup_pending: true, ..plan.clone() }.write(&layout)?;
-                write_json(&layout.get_root().join(preflight::FILE_NAME), preflight, Durability::Unsynced)?
+                write_json(&layout.get_root().join(slotsim_preflight::FILE_NAME), preflight, Durability::Unsynced)?
             }
             None => Launcher::record(launcher.as_ref(), &layout)?,
         }
@@ -265,7 +246,7 @@ impl PreparedRun {
 
 /// Returns the clock of the run in `directory`; `None` unless a live run has written its plan there.
 pub fn read_clock_mode(directory: &RunDirectory) -> Result<Option<ClockMode>> {
-    let plan: Option<Plan> = layout::read_json(&Layout::new(directory.get_path())?.get_plan_path())?;
+    let plan: Option<Plan> = read_json(&Layout::new(directory.get_path())?.get_plan_path())?;
     Ok(plan.map(|plan| plan.clock))
 }
 

@@ -1,15 +1,15 @@
 //! Migrates a run of version 0.2.0, which deleted expired shards without keeping a snapshot, and synced its evidence late.
 
 use anyhow::Result;
+use slotsim_agent::audit::{LocalStores, ShardSearch, Stores};
+use slotsim_control::layout::Layout;
 use slotsim_node::Genesis;
 use slotsim_results::{RECORDING_FILE, RunDirectory, SUMMARY_FILE};
 use slotsim_store::Store;
 use slotsim_types::{Bitmap, Slot};
 
 use crate::StartError;
-use crate::audit::{LocalStores, ShardSearch, Stores};
 use crate::checking::create_backend;
-use crate::layout::Layout;
 
 /// Returns whether a power loss has preceded the first sync of the evidence, which then holds only zeros.
 pub fn is_evidence_unwritten(directory: &RunDirectory) -> Result<bool> {

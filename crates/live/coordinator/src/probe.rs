@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SendError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
+use slotsim_agent::audit::StoreAudit;
+use slotsim_control::plan::Plan;
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, Measurement, RetrievalResult};
 use slotsim_types::{Backend, MILLISECOND, Nanos, NodeId, PayloadId, Slot, derive_index};
 
-use crate::audit::StoreAudit;
 use crate::injection::SharedPlan;
-use crate::plan::Plan;
 
 /// A retrieval times out after both of these on the run's clock, which is longer than the API's own timeout.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(11);
@@ -278,11 +278,6 @@ fn fetch_run_time(agent: &ureq::Agent, address: SocketAddr) -> Option<Nanos> {
     Some((fetch_status(agent, address)?["run_time_ms"].as_i64()? + 1) * MILLISECOND - 1)
 }
 
-/// Returns whether the node with the API at `address` answers that it is ready.
-pub fn is_node_ready(address: SocketAddr) -> bool {
-    fetch_status(&create_agent(), address).is_some_and(|status| status["ready"] == true)
-}
-
 fn fetch_status(agent: &ureq::Agent, address: SocketAddr) -> Option<serde_json::Value> {
     let url = format!("http://{address}/v1/status");
     let (_, body) = fetch_url(agent, &url, MAX_ERROR_BYTES, STATUS_TIMEOUT, || None).ok()?;
@@ -326,10 +321,10 @@ mod tests {
     use slotsim_clock::ClockTable;
 
     use super::*;
-    use crate::audit::LocalStores;
     use crate::checking::create_backend;
-    use crate::layout::Layout;
-    use crate::setup::{create_genesis, parse_scenario};
+    use slotsim_agent::audit::LocalStores;
+    use slotsim_control::layout::Layout;
+    use slotsim_control::setup::{create_genesis, parse_scenario};
 
     /// Fetches with a timeout of 200 ms from a server that sends `first_response` and stalls, and answers later requests
     /// in full. The run's clock advances by `clock_step` between two readings.

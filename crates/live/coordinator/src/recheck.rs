@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use slotsim_agent::audit::{LocalStores, StoreAudit};
+use slotsim_agent::host::Endpoint;
+use slotsim_control::layout::{Layout, get_host_root, read_json};
+use slotsim_control::plan::{HostState, Plan};
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, CheckSources, RunDirectory, Summary};
 
-use crate::audit::{LocalStores, StoreAudit};
 use crate::checking::create_backend;
-use crate::host::Endpoint;
-use crate::layout::{Layout, get_host_root, read_json};
-use crate::plan::{HostState, Plan};
 
 /// Checks the five promises again from the recording, and rebuilds and executes every proven payload from the
 /// nodes' stores. Those of several hosts are read only if they are all in the run directory.
@@ -69,7 +69,7 @@ fn has_continued_elsewhere(layout: &Layout, host_layout: &Layout, index: usize) 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::layout::{Durability, write_json};
+    use slotsim_control::layout::{Durability, write_json};
 
     #[test]
     fn host_data_is_skipped_only_if_it_is_older_and_the_run_recorded_another_directory() {

@@ -7,29 +7,30 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use slotsim_agent::host::{record_log_ends, reset_endpoints, write_endpoints};
 use slotsim_clock::ClockMode;
+use slotsim_control::bundle::Bundle;
+use slotsim_control::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
+use slotsim_control::foreign_stores::{SavedRows, read_stored_blocks};
+use slotsim_control::layout::{Layout, iter_nodes};
+use slotsim_control::plan::{HostState, Plan, Restart};
+use slotsim_control::setup::{parse_scenario, reserve_loopback_ports};
+use slotsim_control::stored_data::{HostData, iter_log_entries};
+use slotsim_control::volatile_views::restore_views;
 use slotsim_node::{Genesis, PortReservation, Secrets};
+use slotsim_preflight::check_coordinator_disk;
 use slotsim_results::{FailureKind, Measurement, Progress, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{NodeId, Slot};
 
 use crate::checking::{StreamingCheck, create_recorder_options};
-use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
 use crate::coordinator::{Coordinator, start_disk_probe};
-use crate::foreign_stores::{SavedRows, read_stored_blocks};
-use crate::host::{record_log_ends, reset_endpoints, write_endpoints};
-use crate::layout::{Layout, iter_nodes};
 use crate::migration::{is_evidence_unwritten, restore_builder_states};
-use crate::plan::{HostState, Plan, Restart};
-use crate::preflight::check_coordinator_disk;
 use crate::remote::{
-    Bundle, ClusterClient, Launcher, StartFiles, are_hosts_silent, check_lost_hosts, check_running_chain,
-    find_resumable_plan, find_running_plan, release_hosts, take_over_hosts,
+    ClusterClient, Launcher, StartFiles, are_hosts_silent, check_lost_hosts, check_running_chain, find_resumable_plan,
+    find_running_plan, release_hosts, take_over_hosts,
 };
-use crate::setup::{parse_scenario, reserve_loopback_ports};
-use crate::stored_data::{HostData, iter_log_entries};
 use crate::supervision::ExitTimer;
-use crate::volatile_views::restore_views;
 use crate::{
     DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, Notification, PreparedRun, RunOptions, StartError,
     check_local_host,

@@ -1,15 +1,15 @@
 use std::net::TcpListener;
 use std::sync::mpsc::{self, Receiver};
 
+use slotsim_agent::messages::{Json, Request};
 use slotsim_channel::{Client, ServiceKey};
 use slotsim_clock::ClockTable;
+use slotsim_control::membership::{EpochStart, NodeMove};
+use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
 use slotsim_types::{NodeId, SECOND};
 use tempfile::TempDir;
 
 use super::*;
-use crate::membership::{EpochStart, NodeMove};
-use crate::remote::{Json, Request};
-use crate::setup::{create_unkeyed_config, parse_scenario};
 
 /// The fault socket of a coordinator of 12 validators on four hosts.
 struct FaultServer {

@@ -1,10 +1,9 @@
 //! Recognizes a copy of a host's directory that is too recent for its time bound to show its age.
 
+use slotsim_agent::flush_history::StorePositions;
+use slotsim_agent::messages::HostReport;
+use slotsim_control::plan::HostPhase;
 use slotsim_types::NodeId;
-
-use super::flush_history::StorePositions;
-use super::messages::HostReport;
-use crate::plan::HostPhase;
 
 /// The flush positions that a host last reported as a member of an epoch. A process that waits for its first epoch does not
 /// change them, so a refused copy is recognized again at each start.
@@ -30,7 +29,7 @@ impl AdmittedFlushes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::plan::HostState;
+    use slotsim_control::plan::HostState;
 
     #[test]
     fn store_that_the_host_finds_outdated_counts_until_its_first_epoch() {

@@ -7,23 +7,24 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use slotsim_agent::host::write_endpoints;
+use slotsim_agent::messages::HostReport;
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::layout::{Durability, Layout, iter_nodes, write_checked_json};
+use slotsim_control::membership::Membership;
+use slotsim_control::plan::{HostPhase, HostState, Restart};
+use slotsim_control::resources;
+use slotsim_control::volatile_views::select_latest_proofs;
 use slotsim_node::Genesis;
 use slotsim_types::{Nanos, NodeId};
 
-use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
 use super::launcher::Launcher;
-use super::messages::HostReport;
 use super::restart::{find_interruption_time, find_running_plan};
 use super::totals::merge_totals;
-use crate::host::write_endpoints;
+use crate::StartError;
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
-use crate::layout::{Durability, Layout, iter_nodes, write_checked_json};
-use crate::membership::Membership;
-use crate::plan::{HostPhase, HostState, Restart};
-use crate::volatile_views::select_latest_proofs;
-use crate::{StartError, resources};
 
 const FILE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a host may be silent before the user is told, after its first answer and before it.

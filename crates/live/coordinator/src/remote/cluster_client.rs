@@ -12,16 +12,15 @@ use borsh::BorshDeserialize;
 use parking_lot::{Condvar, Mutex};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use slotsim_agent::audit::{ShardSearch, Stores};
+use slotsim_agent::messages::{CheckerLimit, HostReport, Request};
+use slotsim_agent::observed_stores::StoreObservation;
 use slotsim_channel::Client;
 use slotsim_clock::ClockMode;
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::plan::{Plan, PlanVersion};
+use slotsim_control::stopwatch::ProcessStopwatch;
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
-
-use super::bundle::ClusterSettings;
-use super::messages::{CheckerLimit, HostReport, Request};
-use super::observed_stores::StoreObservation;
-use crate::audit::{ShardSearch, Stores};
-use crate::plan::{Plan, PlanVersion};
-use crate::stopwatch::ProcessStopwatch;
 
 const MAX_PARALLEL_REQUEST_COUNT: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -335,7 +334,9 @@ mod tests {
         let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 2] };
         let (hosts, host_timeout) = (vec![String::new(); 2], Duration::from_secs(10));
         let plan = Plan { clock: ClockMode::Wall, hosts, host_timeout, ..Plan::default() };
-        let config = Arc::new(crate::setup::create_unkeyed_config(&crate::setup::parse_scenario("slots = 1").unwrap()));
+        let config = Arc::new(slotsim_control::setup::create_unkeyed_config(
+            &slotsim_control::setup::parse_scenario("slots = 1").unwrap(),
+        ));
         let cluster_client = ClusterClient::new(cluster, &plan, &config, Arc::new(is_interrupted.into())).unwrap();
         for (index, seconds) in silent_seconds.into_iter().enumerate() {
             let mut contact = cluster_client.get_contact(index);

@@ -7,24 +7,24 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use slotsim_agent::flush_history::{FlushHistories, FlushHistory};
+use slotsim_agent::link_cuts::LinkCuts;
+use slotsim_agent::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
+use slotsim_agent::observed_stores::{ObservedStores, StoreObservation};
+use slotsim_agent::tail::{EventSource, record_entry};
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_clock::ClockMode;
+use slotsim_control::layout::Layout;
+use slotsim_control::plan::{HostPhase, Plan};
+use slotsim_control::stops::{StopCursor, StopHistory};
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
 use super::admitted_flushes::AdmittedFlushes;
+use super::announcement::announce_exclusion;
 use super::cluster_client::ClusterClient;
-use super::exclusion::announce_exclusion;
-use super::flush_history::{FlushHistories, FlushHistory};
-use super::link_cuts::LinkCuts;
-use super::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
-use super::observed_stores::{ObservedStores, StoreObservation};
 use crate::check_loop::MAX_UNCHECKED_SLOTS;
-use crate::layout::Layout;
-use crate::plan::{HostPhase, Plan};
-use crate::stops::{StopCursor, StopHistory};
-use crate::tail::{EventSource, record_entry};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// While the check waits for one host, the others' entries are gathered up to this many in all.
@@ -393,9 +393,9 @@ mod tests {
     use slotsim_types::{Event, Slot};
 
     use super::*;
-    use crate::audit::{LocalStores, StoreAudit};
     use crate::checking::create_recorder_options;
-    use crate::setup::{create_genesis, parse_scenario};
+    use slotsim_agent::audit::{LocalStores, StoreAudit};
+    use slotsim_control::setup::{create_genesis, parse_scenario};
 
     fn create_buffer() -> HostBuffer {
         HostBuffer {

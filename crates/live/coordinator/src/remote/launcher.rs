@@ -9,10 +9,10 @@ use std::process::{Child, Command};
 use anyhow::{Context, Result, bail, ensure};
 use nix::unistd::Uid;
 use serde::{Deserialize, Serialize};
+use slotsim_control::layout::{Durability, Layout, read_json};
 use slotsim_files::replace_file_with_mode;
 
 use crate::DeploymentChanges;
-use crate::layout::{Durability, Layout, read_json};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launcher {

@@ -1,15 +1,13 @@
 //! Pushes a changed plan to the hosts on the wall clock, which does not wait until they have fetched it.
 
-use std::thread;
-
 use anyhow::{Result, ensure};
-use slotsim_channel::{Client, generate_random_bytes};
-use slotsim_types::Bitmap;
+use slotsim_agent::messages::{Json, Request};
+use slotsim_agent::requests::call_hosts;
+use slotsim_channel::generate_random_bytes;
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::plan::Plan;
 
-use super::bundle::ClusterSettings;
-use super::messages::{Json, Request};
 use super::restart::find_running_plan;
-use crate::plan::Plan;
 
 /// Sends `plan` to all hosts at once, and returns the indices of those that have not confirmed it.
 pub fn deliver_plan(cluster: &ClusterSettings, plan: &Plan) -> Vec<usize> {
@@ -31,18 +29,4 @@ pub fn check_ownership(cluster: &ClusterSettings, plan: &Plan) -> Result<()> {
     let epoch = find_running_plan(cluster).map(|plan| plan.membership.epoch);
     ensure!(epoch <= Some(plan.membership.epoch), "another coordinator has taken over the run");
     Ok(())
-}
-
-/// Returns for each host its nodes that lack data; `None` unless its service answers, with a plan of `attempt`.
-pub fn request_unrepaired_nodes(cluster: &ClusterSettings, attempt: u32) -> Vec<Option<Bitmap>> {
-    call_hosts(cluster, |mut client| client.send_request(&Request::UnrepairedNodes { attempt }).ok())
-}
-
-/// Runs `call` with a client of each host, all at once, and returns the results in the order of the hosts.
-pub fn call_hosts<T: Send>(cluster: &ClusterSettings, call: impl Fn(Client) -> T + Sync) -> Vec<T> {
-    thread::scope(|scope| {
-        let clients = cluster.host_addresses.iter().map(|&address| Client::new(address, cluster.key));
-        let threads: Vec<_> = clients.map(|client| scope.spawn(|| call(client))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a request does not panic")).collect()
-    })
 }

@@ -10,17 +10,17 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use slotsim_agent::messages::{PlanResponse, Request};
+use slotsim_agent::requests::{call_hosts, request_blocks};
 use slotsim_channel::Client;
-use slotsim_types::{Config, Nanos, Slot};
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
+use slotsim_control::foreign_stores::SavedRows;
+use slotsim_control::layout::Layout;
+use slotsim_control::plan::{Plan, Restart, get_unix_nanos};
+use slotsim_types::{Config, Nanos};
 
-use super::bundle::ClusterSettings;
 use super::cluster_client::ClusterClient;
-use super::messages::{PlanResponse, Request};
-use super::plan_delivery::call_hosts;
-use crate::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
-use crate::foreign_stores::{SavedRows, StoredBlock};
-use crate::layout::Layout;
-use crate::plan::{Plan, Restart, get_unix_nanos};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -101,17 +101,6 @@ pub fn check_lost_hosts(plan: &Plan, config: &Config, lost_hosts: &[usize]) -> R
     Ok(())
 }
 
-/// Sends `request` to the remaining hosts of `plan`, all at once.
-fn request_blocks(cluster: &ClusterSettings, plan: &Plan, request: &Request) -> Vec<Result<Vec<StoredBlock>>> {
-    let host_addresses = plan.iter_remaining_hosts().map(|index| cluster.host_addresses[index]).collect();
-    call_hosts(&ClusterSettings { host_addresses, ..cluster.clone() }, |mut client| client.send_request(request))
-}
-
-/// Returns the last block up to `slot` in some stores of each host that answers. None of those stores is a copy.
-pub fn request_reference_blocks(cluster: &ClusterSettings, plan: &Plan, slot: Slot) -> Vec<StoredBlock> {
-    request_blocks(cluster, plan, &Request::ReferenceBlocks { slot }).into_iter().flatten().flatten().collect()
-}
-
 /// Fails if the running hosts have saved another chain than the run directory in `layout`. A conflict between their own
 /// stores is a fork, which the checker must report.
 pub fn check_running_chain(
@@ -172,8 +161,8 @@ mod tests {
     use slotsim_types::{NodeId, SECOND};
 
     use super::*;
-    use crate::membership::NodeMove;
-    use crate::remote::Json;
+    use slotsim_agent::messages::Json;
+    use slotsim_control::membership::NodeMove;
 
     #[test]
     fn lost_hosts_may_not_hold_a_quorum_after_a_failover() {

@@ -3,12 +3,12 @@
 use std::thread;
 
 use anyhow::{Context, Result};
+use slotsim_agent::audit::ShardSearch;
+use slotsim_agent::messages::Request;
 use slotsim_channel::Client;
+use slotsim_control::bundle::ClusterSettings;
 use slotsim_types::{Bitmap, ChainSegment, NodeId, PayloadId, Slot};
 
-use super::bundle::ClusterSettings;
-use super::messages::Request;
-use crate::audit::ShardSearch;
 use crate::supervision::AuditedStores;
 
 pub struct ShardAuditClient {

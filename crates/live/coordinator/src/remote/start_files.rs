@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use nix::unistd::Uid;
+use slotsim_control::layout::{Durability, Layout, read_optional_file};
+use slotsim_control::plan::Plan;
 use slotsim_files::replace_file_with_mode;
-
-use crate::layout::{Durability, Layout, read_optional_file};
-use crate::plan::Plan;
 
 /// The contents and the metadata of a file; `None` if it is absent.
 type FileCopy = Option<(Vec<u8>, fs::Metadata)>;

@@ -4,7 +4,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
 
-use crate::stopwatch::Stopwatch;
+use slotsim_control::stopwatch::Stopwatch;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -5,14 +5,15 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::failover::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes};
+use slotsim_control::layout::iter_nodes;
+use slotsim_control::plan::{HostState, Plan};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Bitmap, Config, Nanos};
 
-use super::failover::{check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes};
 use super::shard_audit::{check_holders, list_proven_payloads};
-use crate::layout::iter_nodes;
-use crate::plan::{HostState, Plan};
-use crate::remote::{ClusterSettings, ShardAuditClient};
+use crate::remote::ShardAuditClient;
 
 /// A refused failover is checked again after this time, because a read may have failed only once.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -105,7 +106,7 @@ mod tests {
     use slotsim_types::SECOND;
 
     use super::*;
-    use crate::setup::{create_unkeyed_config, parse_scenario};
+    use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
 
     #[test]
     fn nodes_of_a_restored_host_count_as_unrepaired_before_its_first_epoch() {

@@ -7,11 +7,10 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use slotsim_control::layout::{Durability, replace_file};
+use slotsim_control::stored_data::iter_log_entries;
 use slotsim_node::{EventLogWriter, LogEntry};
 use slotsim_types::Nanos;
-
-use crate::layout::{Durability, replace_file};
-use crate::stored_data::iter_log_entries;
 
 pub struct FailureLog {
     path: PathBuf,

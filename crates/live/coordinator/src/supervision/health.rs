@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::plan::HostState;
-use crate::stopwatch::ChangeTimer;
+use slotsim_control::plan::HostState;
+use slotsim_control::stopwatch::ChangeTimer;
 
 /// A host that has not answered for this long is named as the cause of a wait, and is not asked to accept a proposal.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);

@@ -2,7 +2,6 @@
 
 mod disk_probe;
 mod exit_timer;
-mod failover;
 mod failover_check;
 mod failure_log;
 mod health;
@@ -12,22 +11,19 @@ mod shard_audit;
 mod wall_clock;
 
 use anyhow::Result;
+use slotsim_control::plan::HostState;
 use slotsim_results::Measurement;
 use slotsim_types::Nanos;
 
 pub use self::disk_probe::DiskProbe;
 pub use self::exit_timer::{ExitTimer, run_with_timeout};
-pub use self::failover::{
-    check_faulty_count, list_scheduled_faulty_validators, list_unrepaired_nodes, select_cut_hosts_with_tie_break,
-};
 pub use self::protocol_clock::ProtocolSupervisor;
-pub use self::rejoin_check::{RejoinCheck, check_missing_data};
+pub use self::rejoin_check::RejoinCheck;
 pub use self::shard_audit::AuditedStores;
 pub use self::wall_clock::WallSupervisor;
 use crate::Notification;
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
-use crate::plan::HostState;
 
 pub enum Reaction {
     Notify(Notification),

@@ -7,22 +7,22 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use slotsim_agent::exclusion::LEASE_DURATION;
 use slotsim_channel::generate_random_bytes;
+use slotsim_control::failover::{list_moves, select_cut_hosts};
+use slotsim_control::membership::{EpochStart, Membership, select_start_time};
+use slotsim_control::plan::{HostPhase, HostState, Plan};
+use slotsim_control::stopwatch::{ChangeTimer, Stopwatch};
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Config, Nanos};
 
-use super::failover::{list_moves, select_cut_hosts};
 use super::failover_check::{FailoverCase, FailoverCheck};
 use super::health::{HostHealth, REPORT_TIMEOUT};
 use super::{Reaction, RejoinCheck, Supervisor};
 use crate::Notification;
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
-use crate::membership::{EpochStart, Membership, select_start_time};
-use crate::plan::{HostPhase, HostState, Plan};
-use crate::remote::LEASE_DURATION;
-use crate::stopwatch::{ChangeTimer, Stopwatch};
 
 /// A shorter wait is neither shown nor recorded.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(2);
@@ -327,9 +327,9 @@ mod tests {
     use slotsim_clock::ClockTable;
 
     use super::*;
-    use crate::layout::Layout;
-    use crate::membership::Acceptance;
-    use crate::setup::{create_unkeyed_config, parse_scenario};
+    use slotsim_control::layout::Layout;
+    use slotsim_control::membership::Acceptance;
+    use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
 
     const HOST_COUNT: usize = 5;
 

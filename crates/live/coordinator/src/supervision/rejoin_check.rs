@@ -2,30 +2,12 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use slotsim_control::failover::check_missing_data;
+use slotsim_control::plan::{HostState, Plan};
+use slotsim_control::time_bound::is_time_bound_outdated;
 use slotsim_types::{Bitmap, Config, Nanos};
 
-use crate::host::is_time_bound_outdated;
-use crate::plan::{HostState, Plan};
 use crate::remote::ClusterClient;
-
-/// Fails unless a run may continue although `host_count` hosts have started without their latest data, so that
-/// `validator_count` validators lack theirs.
-///
-/// If it `was_refused`, the operator is restarting those hosts one by one. The rest of them must not join meanwhile, unless
-/// they are one host or the fault model tolerates them.
-pub fn check_missing_data(config: &Config, validator_count: usize, host_count: usize, was_refused: bool) -> Result<()> {
-    let remedy = "start each host where its latest data is";
-    ensure!(
-        validator_count < config.get_quorum(),
-        "a quorum of the validators could lack data and save another chain; {remedy}"
-    );
-    ensure!(
-        !was_refused || host_count == 1 || validator_count < config.get_witness_threshold(),
-        "a third of the validators could still lack data; {remedy}, or stop the run and resume it with --lost-hosts"
-    );
-    Ok(())
-}
 
 #[derive(Default)]
 pub struct RejoinCheck {

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use slotsim_agent::audit::ShardSearch;
 use slotsim_types::{Bitmap, Block, ChainSegment, Config, NodeId, PayloadId, Slot};
-
-use crate::audit::ShardSearch;
 
 /// A host answers a request for about this many shards or bytes of all hosts well within the request's timeout.
 const MAX_BATCH_SHARD_COUNT: usize = 16_384;
@@ -71,7 +70,7 @@ pub fn check_holders(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::setup::{create_unkeyed_config, parse_scenario};
+    use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
 
     /// For each validator, the last slot whose shard is in its archive, and the last one in its log.
     struct FakeStores(Vec<[u64; 2]>);

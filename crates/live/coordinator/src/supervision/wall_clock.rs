@@ -4,6 +4,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::Result;
+use slotsim_control::layout::Layout;
+use slotsim_control::plan::{HostState, Plan};
+use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, Slot};
@@ -13,9 +16,6 @@ use super::health::HostHealth;
 use super::{Reaction, Supervisor};
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;
-use crate::layout::Layout;
-use crate::plan::{HostState, Plan};
-use crate::stopwatch::Stopwatch;
 
 pub struct WallSupervisor {
     config: Arc<Config>,
@@ -96,7 +96,7 @@ mod tests {
     use slotsim_clock::ClockTable;
 
     use super::*;
-    use crate::setup::{create_unkeyed_config, parse_scenario};
+    use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
 
     struct IdleHosts;
 

@@ -1,0 +1,452 @@
+//! Gives the checker read access to the nodes' stores.
+
+mod node_failure;
+
+use std::collections::{BTreeSet, HashMap};
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use backon::{BlockingRetryable, ConstantBuilder};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
+use slotsim_control::layout::{Durability, Layout, iter_nodes, read_number, write_number};
+use slotsim_results::{Audit, DiskTime, find_chain_end};
+use slotsim_store::Reader;
+use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
+
+use self::node_failure::NodeFailureDetector;
+
+/// Holds an upper bound of the slot in a corrupt `audited-slot.json` that was replaced. Validators do not read it.
+const RELEASE_BOUND_FILE: &str = "release-bound.json";
+
+/// A failed read of a store or an event log is repeated for 3 s.
+pub const READ_RETRIES: ConstantBuilder =
+    ConstantBuilder::new().with_delay(Duration::from_millis(50)).with_max_times(60);
+
+/// Fails if the directory at `path` was moved or unmounted, which makes every file in it appear absent.
+pub fn check_directory(path: &Path) -> io::Result<()> {
+    let result = path.metadata().map(drop);
+    result.map_err(|error| io::Error::other(format!("cannot access {}: {error}", path.display())))
+}
+
+/// Where a store is searched for a shard.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum ShardSearch {
+    Archive,
+    ArchiveAndLog,
+    /// Like `Archive`, and the store must be readable even if its node has failed.
+    RequiredArchive,
+}
+
+/// Reads the stores of a run, whether their nodes are up or down. Corrupt data counts as absent. So does data that
+/// cannot be read, after which [`Stores::check_access`] fails unless that node has failed and is down.
+pub trait Stores: Send + Sync {
+    fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment>;
+
+    /// Returns those of `validators` that hold their shard of `payload`.
+    fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap;
+
+    fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)>;
+
+    /// Returns the certified snapshot of each of `validators` that has one.
+    fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId>;
+
+    /// See [`Audit::release_shards`].
+    fn release_shards(&self, audited_slot: Slot) -> io::Result<()>;
+
+    /// See [`Audit::get_released_slot`].
+    fn get_released_slot(&self) -> Slot;
+
+    /// Returns the nodes of the hosts that a request did not reach since the previous call.
+    fn take_unread_nodes(&self) -> Bitmap {
+        Bitmap::default()
+    }
+
+    /// Declares that no further slot will record the loss of a host, so that a read of a newly lost one is abandoned.
+    fn start_final_audit(&self) {}
+
+    /// Allows reads to use every core of this machine. It is off while nodes run there.
+    fn set_parallel(&self, is_parallel: bool);
+
+    /// Fails once a read was abandoned, so that its result says nothing about the stores.
+    fn check_access(&self) -> io::Result<()>;
+}
+
+/// Stores in this machine's file system.
+pub struct LocalStores {
+    readers: Arc<[Reader]>,
+    /// Indexed by node. Empty if every store must be readable.
+    failure_detectors: Arc<[NodeFailureDetector]>,
+    audited_slot_paths: BTreeSet<PathBuf>,
+    retention_slot_count: Option<u64>,
+    is_parallel: AtomicBool,
+    /// The error of the first read that was abandoned.
+    failure: OnceLock<String>,
+}
+
+impl LocalStores {
+    /// `get_layout` returns the directory that holds a node.
+    pub fn open<'a>(config: &Arc<Config>, get_layout: impl Fn(NodeId) -> &'a Layout) -> LocalStores {
+        let open_reader = |node| {
+            Reader::open(&get_layout(node).get_node_arguments(config, node).data_directory, config.clone(), node)
+        };
+        let create_detector =
+            |node| NodeFailureDetector::new(get_layout(node).get_node_arguments(config, node).event_log);
+        LocalStores {
+            readers: iter_nodes(config).map(open_reader).collect(),
+            failure_detectors: iter_nodes(config).map(create_detector).collect(),
+            audited_slot_paths: iter_nodes(config).map(|node| get_layout(node).get_audited_slot_path()).collect(),
+            retention_slot_count: config.custody_retention_slots,
+            is_parallel: AtomicBool::new(true),
+            failure: OnceLock::new(),
+        }
+    }
+
+    /// Makes the unreadable store of a failed node an error too.
+    pub fn require_every_store(self) -> LocalStores {
+        LocalStores { failure_detectors: Arc::default(), ..self }
+    }
+
+    /// Returns a handle of the same stores, whose [`Stores::check_access`] covers only its own reads.
+    pub fn create_handle(&self) -> LocalStores {
+        LocalStores {
+            readers: self.readers.clone(),
+            failure_detectors: self.failure_detectors.clone(),
+            audited_slot_paths: self.audited_slot_paths.clone(),
+            retention_slot_count: self.retention_slot_count,
+            is_parallel: self.is_parallel.load(Ordering::Relaxed).into(),
+            failure: OnceLock::new(),
+        }
+    }
+
+    fn read_store<T, E: Display>(&self, node: NodeId, read: impl Fn(&Reader) -> Result<Option<T>, E>) -> Option<T> {
+        let has_failed = || self.failure_detectors.get(node.as_usize()).is_some_and(NodeFailureDetector::has_failed);
+        self.read_required_store(node, |reader| {
+            read(reader).or_else(|error| if has_failed() { Ok(None) } else { Err(error) })
+        })
+    }
+
+    /// Repeats `read` on the store of `node` while it fails, and records its last error.
+    fn read_required_store<T, E: Display>(
+        &self,
+        node: NodeId,
+        read: impl Fn(&Reader) -> Result<Option<T>, E>,
+    ) -> Option<T> {
+        let reader = self.readers.get(node.as_usize())?;
+        let result = (|| read(reader)).retry(READ_RETRIES).when(|_| self.failure.get().is_none()).call();
+        result.inspect_err(|error| _ = self.failure.set(error.to_string())).ok()?
+    }
+
+    fn find_shard(&self, validator: NodeId, payload: PayloadId, search: ShardSearch) -> Option<Fragment> {
+        self.read_shard(validator, payload, search, matches!(search, ShardSearch::RequiredArchive))
+    }
+
+    /// With `is_required`, a read error counts even if the validator has failed.
+    fn read_shard(
+        &self,
+        validator: NodeId,
+        payload: PayloadId,
+        search: ShardSearch,
+        is_required: bool,
+    ) -> Option<Fragment> {
+        let read = |reader: &Reader| match (reader.read_shard(payload)?, search) {
+            (None, ShardSearch::ArchiveAndLog) => reader.read_logged_shard(payload),
+            (shard, _) => Ok(shard),
+        };
+        if is_required { self.read_required_store(validator, read) } else { self.read_store(validator, read) }
+    }
+
+    /// Returns the highest slot that has left the custody of any store, and so bounds what they can have deleted.
+    fn find_last_deletable_slot(&self) -> Option<Slot> {
+        let slot_count = self.retention_slot_count?;
+        let find_slot = |node| {
+            let custody = self.read_store(node, |reader| reader.read_snapshot_custody().map(Some))?;
+            let snapshot_slot = custody.certificate.as_ref()?.snapshot.slot;
+            let tip_slot = find_chain_end(snapshot_slot, |slot, limit| self.read_chain(node, slot, limit));
+            Some(custody.get_custody_start(tip_slot, slot_count) - 1)
+        };
+        (0..self.readers.len() as u32).map(NodeId).filter_map(find_slot).max()
+    }
+
+    fn map_validators<T: Send>(&self, validators: &Bitmap, read: impl Fn(NodeId) -> Option<T> + Send + Sync) -> Vec<T> {
+        match self.is_parallel.load(Ordering::Relaxed) {
+            true => validators.iter().collect::<Vec<_>>().into_par_iter().filter_map(read).collect(),
+            false => validators.iter().filter_map(read).collect(),
+        }
+    }
+}
+
+impl Stores for LocalStores {
+    fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
+        self.read_store(node, |reader| reader.read_chain(after_slot, limit))
+    }
+
+    fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
+        let holders = self.map_validators(validators, |node| self.find_shard(node, payload, search).map(|_| node));
+        holders.into_iter().collect()
+    }
+
+    fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {
+        let read_shard = |node| Some((node, self.read_shard(node, payload, ShardSearch::ArchiveAndLog, true)?));
+        self.map_validators(validators, read_shard)
+    }
+
+    fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId> {
+        self.map_validators(validators, |node| {
+            Some(self.read_store(node, |reader| reader.read_snapshot_custody().map(Some))?.certificate?.snapshot)
+        })
+    }
+
+    fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {
+        let stored_slots = self.audited_slot_paths.iter().filter_map(|path| read_number(path).ok()??.try_into().ok());
+        let (slot, released_slot) = (stored_slots.map(Slot).fold(audited_slot, Slot::max), self.get_released_slot());
+        let write_files = |path: &PathBuf| {
+            if released_slot > slot {
+                write_number(&path.with_file_name(RELEASE_BOUND_FILE), released_slot.0 as i64, Durability::Synced)?;
+            }
+            write_number(path, slot.0 as i64, Durability::Synced)
+        };
+        self.audited_slot_paths.iter().try_for_each(write_files).map_err(|error| io::Error::other(format!("{error:#}")))
+    }
+
+    fn get_released_slot(&self) -> Slot {
+        let read_slot = |path: PathBuf| match read_number(&path) {
+            Ok(number) => number?.try_into().ok().map(Slot),
+            Err(_) => self.find_last_deletable_slot(),
+        };
+        let paths = self.audited_slot_paths.iter().flat_map(|it| [it.clone(), it.with_file_name(RELEASE_BOUND_FILE)]);
+        paths.filter_map(read_slot).max().unwrap_or_default()
+    }
+
+    fn set_parallel(&self, is_parallel: bool) {
+        self.is_parallel.store(is_parallel, Ordering::Relaxed);
+    }
+
+    fn check_access(&self) -> io::Result<()> {
+        self.audited_slot_paths.iter().filter_map(|path| path.parent()).try_for_each(check_directory)?;
+        self.failure.get().map_or(Ok(()), |failure| Err(io::Error::other(failure.clone())))
+    }
+}
+
+/// Adapts [`Stores`] to the checker, which reads one shard at a time.
+#[derive(Clone)]
+pub struct StoreAudit {
+    config: Arc<Config>,
+    pub stores: Arc<dyn Stores>,
+    /// The reading of the run's clock when the check of the open slot began; `None` if the clock is not running.
+    pub clock_time: Option<Nanos>,
+    /// Increases with each read and each checked slot, which tells a slow check from one that hangs.
+    pub step_count: Arc<AtomicU64>,
+    /// The payload of the latest call of `get_shard_holders`, its holders, and the shards that were read ahead.
+    payload: Option<PayloadId>,
+    holders: Bitmap,
+    shards: HashMap<NodeId, Fragment>,
+}
+
+impl StoreAudit {
+    pub fn new(config: &Arc<Config>, stores: Arc<dyn Stores>) -> StoreAudit {
+        StoreAudit {
+            config: config.clone(),
+            stores,
+            clock_time: None,
+            step_count: Arc::default(),
+            payload: None,
+            holders: Bitmap::default(),
+            shards: HashMap::new(),
+        }
+    }
+
+    pub fn count_step(&self) {
+        self.step_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+impl Audit for StoreAudit {
+    fn read_chain(&mut self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
+        self.count_step();
+        self.stores.read_chain(node, after_slot, limit)
+    }
+
+    /// A validator that has not saved the slot has its shard only in its log. Logs are slow to search, so they are left
+    /// out once the archives alone show W holders beyond any third (P3). A shortage counts only if every store is readable.
+    fn get_shard_holders(&mut self, payload: PayloadId) -> Bitmap {
+        self.count_step();
+        let validators = self.config.iter_validators().collect();
+        let mut holders = self.stores.filter_holders(&validators, payload, ShardSearch::Archive);
+        for search in [ShardSearch::ArchiveAndLog, ShardSearch::RequiredArchive] {
+            if holders.len() < self.config.get_witness_threshold() + self.config.validator_count as usize / 3 {
+                let others = self.config.iter_validators().filter(|&validator| !holders.contains(validator)).collect();
+                holders.union_with(&self.stores.filter_holders(&others, payload, search));
+            }
+        }
+        (self.payload, self.holders) = (Some(payload), holders.clone());
+        self.shards.clear();
+        holders
+    }
+
+    fn filter_shard_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
+        self.count_step();
+        self.stores.filter_holders(validators, payload, ShardSearch::Archive)
+    }
+
+    fn filter_working_set_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
+        self.count_step();
+        self.stores.filter_holders(validators, payload, ShardSearch::ArchiveAndLog)
+    }
+
+    fn get_disk_time(&self) -> DiskTime {
+        DiskTime::Ahead(self.clock_time)
+    }
+
+    fn list_chain_ends(&mut self, starts: &[(NodeId, Slot)]) -> Vec<Slot> {
+        let stores = &self.stores;
+        let find_end =
+            |&(node, slot)| find_chain_end(slot, |after_slot, limit| stores.read_chain(node, after_slot, limit));
+        starts.par_iter().map(find_end).collect()
+    }
+
+    fn check_access(&self) -> io::Result<()> {
+        self.stores.check_access()
+    }
+
+    fn release_shards(&mut self, audited_slot: Slot) -> io::Result<()> {
+        self.stores.release_shards(audited_slot)
+    }
+
+    fn get_released_slot(&mut self) -> Slot {
+        self.stores.get_released_slot()
+    }
+
+    fn take_unread_nodes(&mut self) -> Option<Bitmap> {
+        Some(self.stores.take_unread_nodes())
+    }
+
+    fn list_snapshots(&mut self) -> Vec<PayloadId> {
+        self.stores.list_snapshots(&self.config.iter_validators().collect())
+    }
+
+    /// A rebuild reads W consecutive holders, so they are read together. One at a time, each costs a round trip.
+    fn read_shard(&mut self, validator: NodeId, payload: PayloadId) -> Option<Fragment> {
+        if self.payload.replace(payload) != Some(payload) {
+            (self.holders, self.shards) = Default::default();
+        }
+        if !self.shards.contains_key(&validator) {
+            let (later, earlier): (Vec<_>, Vec<_>) = self.holders.iter().partition(|&holder| holder > validator);
+            let validators = [validator].into_iter().chain(later).chain(earlier);
+            let validators = validators.take(self.config.get_witness_threshold()).collect();
+            self.shards = self.stores.read_shards(&validators, payload).into_iter().collect();
+        }
+        self.shards.remove(&validator)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use slotsim_node::{EventLogWriter, LogEntry, LogItem};
+    use slotsim_results::{FailureKind, Measurement};
+    use slotsim_types::{Aggregate, SnapshotCertificate, SnapshotWrite, Write};
+
+    use super::*;
+
+    #[test]
+    fn unreadable_store_of_a_failed_node_is_an_error_only_if_too_few_holders_remain() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let layout = Layout::new(directory.path()).unwrap();
+        let arguments = layout.get_node_arguments(&config, NodeId(0));
+        std::fs::create_dir_all(layout.get_node_directory(&config, NodeId(0))).unwrap();
+        std::fs::write(arguments.data_directory, "").unwrap();
+        let failure = Measurement::UnplannedFailure {
+            kind: FailureKind::NodeExit,
+            node: Some(NodeId(0)),
+            host: None,
+            wall_time_lost: 0,
+        };
+        let mut log = EventLogWriter::open(&arguments.event_log).unwrap();
+        log.append_entry(&LogEntry { time: 0, item: LogItem::Measurement(failure) });
+        log.write_frames().unwrap();
+
+        let mut audit = StoreAudit::new(&config, Arc::new(LocalStores::open(&config, |_| &layout)));
+        let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length: 1 };
+        assert!(audit.filter_working_set_holders(&config.iter_validators().collect(), payload).is_empty());
+        audit.check_access().unwrap();
+        assert!(audit.get_shard_holders(payload).is_empty());
+        assert!(audit.check_access().unwrap_err().to_string().contains("validator-0"));
+
+        let mut audit = StoreAudit::new(&config, Arc::new(LocalStores::open(&config, |_| &layout)));
+        assert!(audit.read_shard(NodeId(0), payload).is_none());
+        audit.check_access().expect_err("the unreadable shard of a holder counts as absent");
+    }
+
+    #[test]
+    fn audited_slot_is_synced_before_it_releases_a_shard() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let layout = Layout::new(directory.path()).unwrap();
+        let stores = LocalStores::open(&config, |_| &layout);
+        stores.release_shards(Slot(10)).unwrap();
+        // This device accepts a write and fails the sync.
+        std::os::unix::fs::symlink("/dev/null", layout.get_audited_slot_path().with_added_extension("tmp")).unwrap();
+        stores.release_shards(Slot(20)).unwrap_err();
+        assert_eq!(stores.get_released_slot(), Slot(10));
+    }
+
+    #[test]
+    fn empty_audited_slot_file_counts_only_slots_out_of_custody_as_released() {
+        let config = Arc::new(Config { custody_retention_slots: Some(32), ..Config::new_uniform(4, 1) });
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        let data_directory = layout.get_node_arguments(&config, NodeId(2)).data_directory;
+        let (mut store, _) = slotsim_store::Store::open(&data_directory, config.clone(), NodeId(2)).unwrap();
+        let snapshot = PayloadId { slot: Slot(64), commitment: Default::default(), length: 1 };
+        let aggregate = Arc::new(Aggregate::new_genesis_certificate(Default::default()));
+        let certificate = SnapshotCertificate { snapshot, aggregate };
+        store.append(Write::Snapshot(SnapshotWrite::Certificate(certificate.into()))).unwrap();
+        let stores = LocalStores::open(&config, |_| &layout);
+        stores.release_shards(Slot(10)).unwrap();
+        assert_eq!(stores.get_released_slot(), Slot(10));
+        std::fs::write(layout.get_audited_slot_path(), "").unwrap();
+        stores.release_shards(Slot(10)).unwrap();
+        assert_eq!(stores.get_released_slot(), Slot(30));
+        assert_eq!(LocalStores::open(&config, |_| &layout).get_released_slot(), Slot(30));
+        assert_eq!(read_number(&layout.get_audited_slot_path()).unwrap(), Some(10), "unaudited shards are released");
+    }
+
+    #[test]
+    fn corrupt_audited_slot_releases_no_unaudited_shard() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let layout = Layout::new(directory.path()).unwrap();
+        let stores = LocalStores::open(&config, |_| &layout);
+        stores.release_shards(Slot(100)).unwrap();
+        assert_eq!(stores.get_released_slot(), Slot(100));
+        let text = std::fs::read_to_string(layout.get_audited_slot_path()).unwrap();
+        std::fs::write(layout.get_audited_slot_path(), text.replacen("100", "900", 1)).unwrap();
+        assert!(stores.get_released_slot() <= Slot(100), "a flipped bit has raised the audited slot");
+    }
+
+    #[test]
+    fn only_data_that_a_successful_read_lacks_is_absent() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let layout = Layout::new(directory.path()).unwrap();
+        let stores = LocalStores::open(&config, |_| &layout);
+        let result = Cell::new(Err("transient error"));
+        assert_eq!(stores.read_store(NodeId(0), |_| result.replace(Ok(Some(7)))), Some(7));
+        let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length: 1 };
+        assert!(stores.find_shard(NodeId(0), payload, ShardSearch::ArchiveAndLog).is_none());
+        stores.check_access().unwrap();
+
+        // Every read below a regular file fails with `ENOTDIR`.
+        std::fs::write(layout.get_nodes_directory(), "").unwrap();
+        assert!(stores.find_shard(NodeId(0), payload, ShardSearch::Archive).is_none());
+        assert!(stores.check_access().unwrap_err().to_string().contains("validator-0"));
+
+        let stores = stores.create_handle();
+        stores.check_access().unwrap();
+        drop(directory);
+        stores.check_access().unwrap_err();
+    }
+}

@@ -1,0 +1,208 @@
+//! Lets a host learn that its nodes have moved, from the coordinator or from any host that it can reach.
+
+use std::sync::Arc;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use slotsim_channel::{Client, Mesh};
+use slotsim_clock::get_boot_time;
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::plan::Plan;
+use slotsim_types::{Config, Nanos, SECOND};
+
+use crate::data_service::DataService;
+use crate::messages::{Json, PlanResponse, Request};
+
+pub const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Below the 3 s after which the mesh reports a silent peer. It is independent of `failover_timeout`, because a `resume`
+/// can change that while a host is cut off.
+pub const LEASE_DURATION: Duration = Duration::from_millis(2500);
+const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer gap between two renewals means that this process was stopped, or its machine suspended.
+const MAX_RENEWAL_GAP: Nanos = SECOND;
+/// For this long after a stop, a received message may have waited in a socket's buffer since the start of the stop.
+const BUFFER_DRAIN_TIME: Nanos = SECOND;
+
+/// Adopts the plan of host `peer_index` if that excludes host `host_index`.
+pub fn poll_exclusion(cluster: &ClusterSettings, host_index: usize, peer_index: usize, plan: &Mutex<Plan>) {
+    let mut client = Client::new(cluster.host_addresses[peer_index], cluster.key);
+    if let Ok(PlanResponse { plan: Json(peer_plan), .. }) = client.send_request(&Request::Plan)
+        && peer_plan.membership.lost_hosts.contains_key(&host_index)
+    {
+        plan.lock().adopt_plan(peer_plan);
+    }
+}
+
+/// Returns for how much longer the run cannot have gone on without host `host_index`. The coordinator would tell an
+/// excluded host, and its peers would stop answering it. `peer_silence` is the longest of any peer.
+fn compute_lease(plan: &Plan, host_index: usize, coordinator_silence: Duration, peer_silence: Duration) -> Duration {
+    match plan.membership.lost_hosts.contains_key(&host_index) {
+        true => Duration::ZERO,
+        false => LEASE_DURATION.saturating_sub(coordinator_silence.min(peer_silence)),
+    }
+}
+
+/// Returns the silences of the coordinator and of the peers for [`compute_lease`]. `peer_silences` has each peer's index.
+///
+/// A request can be old, or from a coordinator that another has replaced. It therefore counts only while the host also
+/// hears so many peers that they have W validators together with its own. No failover excludes that many.
+fn combine_silences(
+    config: &Config,
+    node_hosts: &[usize],
+    host_index: usize,
+    request_silence: Duration,
+    mut peer_silences: Vec<(usize, Duration)>,
+) -> [Duration; 2] {
+    peer_silences.sort_unstable_by_key(|&(_, silence)| silence);
+    let max_silence = peer_silences.last().map_or(Duration::ZERO, |&(_, silence)| silence);
+    let mut validator_count = 0;
+    let witness_silence =
+        [(host_index, Duration::ZERO)].into_iter().chain(peer_silences).find_map(|(index, silence)| {
+            validator_count += config.iter_validators().filter(|node| node_hosts[node.as_usize()] == index).count();
+            (validator_count >= config.get_witness_threshold()).then_some(silence)
+        });
+    [request_silence.max(witness_silence.unwrap_or(max_silence)), max_silence]
+}
+
+/// Adds the stops of this process to the silences of the coordinator and the peers, because a failover does not wait for them.
+struct SilenceTracker {
+    polled_at: Nanos,
+    /// A message that was received before this `CLOCK_BOOTTIME` may have any age.
+    drained_at: Nanos,
+    last_received_at: [Nanos; 2],
+}
+
+impl SilenceTracker {
+    fn new(now: Nanos) -> SilenceTracker {
+        SilenceTracker { polled_at: now, drained_at: Nanos::MIN, last_received_at: [now; 2] }
+    }
+
+    fn correct_silences(&mut self, now: Nanos, silences: [Duration; 2]) -> [Duration; 2] {
+        if now - std::mem::replace(&mut self.polled_at, now) > MAX_RENEWAL_GAP {
+            self.drained_at = now + BUFFER_DRAIN_TIME;
+        }
+        for (last_received_at, silence) in self.last_received_at.iter_mut().zip(silences) {
+            let received_at = now - silence.as_nanos() as Nanos;
+            if received_at >= self.drained_at {
+                *last_received_at = received_at;
+            }
+        }
+        self.last_received_at.map(|last_received_at| Duration::from_nanos((now - last_received_at) as u64))
+    }
+}
+
+/// Starts a thread that renews the lease of the protocol clock, without which the host's nodes do not report its reading.
+pub fn start_lease_renewal(
+    service: Arc<DataService>,
+    mesh: Arc<Mesh>,
+    config: Arc<Config>,
+    host_index: usize,
+    plan: Arc<Mutex<Plan>>,
+) {
+    thread::spawn(move || {
+        let mut tracker = SilenceTracker::new(get_boot_time());
+        loop {
+            let node_hosts = plan.lock().list_node_hosts(&config);
+            let (now, request_silence) = (get_boot_time(), service.get_last_request_time().elapsed());
+            let silences =
+                combine_silences(&config, &node_hosts, host_index, request_silence, mesh.list_max_silences());
+            let [coordinator_silence, peer_silence] = tracker.correct_silences(now, silences);
+            let plan = plan.lock();
+            let lease = compute_lease(&plan, host_index, coordinator_silence, peer_silence);
+            let lease_end = now.saturating_add(lease.as_nanos().try_into().unwrap_or(Nanos::MAX));
+            plan.clock_table.iter().for_each(|table| table.set_lease_end(lease_end));
+            drop(plan);
+            sleep(LEASE_RENEWAL_INTERVAL);
+        }
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use slotsim_channel::{ServiceKey, serve_requests};
+
+    use super::*;
+    use slotsim_control::membership::Membership;
+
+    fn create_plan_without_host_0() -> Plan {
+        let membership = Membership { epoch: 2, lost_hosts: [(0, Some(5))].into(), ..Membership::default() };
+        Plan { hosts: vec![String::new(); 2], membership, ..Plan::default() }
+    }
+
+    /// Returns a cluster of two hosts, for both of which `handle_request` answers.
+    fn start_hosts(handle_request: impl Fn(Request) -> Vec<u8> + Send + Sync + 'static) -> ClusterSettings {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let address = listener.local_addr().unwrap();
+        serve_requests(listener, key, None, move |request| Ok(handle_request(request)));
+        ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 2] }
+    }
+
+    #[test]
+    fn host_0_learns_its_exclusion_from_a_host_with_a_higher_index() {
+        let cluster = start_hosts(|_| {
+            let plan = Json(create_plan_without_host_0());
+            borsh::to_vec(&PlanResponse { plan, genesis_unix_nanos: None, unix_nanos: 0 }).unwrap()
+        });
+        let plan = Mutex::default();
+        poll_exclusion(&cluster, 0, 1, &plan);
+        assert_eq!(plan.into_inner(), create_plan_without_host_0());
+    }
+
+    #[test]
+    fn lease_ends_before_a_failover_unless_the_coordinator_or_every_peer_is_heard() {
+        let plan = Plan { failover_timeout: Duration::from_secs(30), ..create_plan_without_host_0() };
+        for (host_index, milliseconds) in [
+            (1, [0, 99_000, 2500]),
+            (1, [99_000, 0, 2500]),
+            (1, [2000, 2000, 500]),
+            (1, [30_000, 2500, 0]),
+            (1, [2500, 30_000, 0]),
+            (0, [0, 0, 0]),
+        ] {
+            let [coordinator_silence, peer_silence, expected] = milliseconds.map(Duration::from_millis);
+            assert_eq!(
+                compute_lease(&plan, host_index, coordinator_silence, peer_silence),
+                expected,
+                "{milliseconds:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn continued_host_renews_its_lease_only_with_messages_that_follow_the_stop() {
+        let plan = Plan { failover_timeout: Duration::from_secs(30), ..Plan::default() };
+        for (stop_seconds, expected) in [(60, [0, 0, 2500]), (2, [500, 0, 2500])] {
+            let mut tracker = SilenceTracker::new(0);
+            // Buffered messages arrive when the process continues, and new ones 2 s later.
+            let lease_milliseconds = [(0, 0), (1, 1), (2, 0)].map(|(second, silent_seconds)| {
+                let [coordinator_silence, peer_silence] = tracker
+                    .correct_silences((stop_seconds + second) * SECOND, [Duration::from_secs(silent_seconds); 2]);
+                compute_lease(&plan, 1, coordinator_silence, peer_silence).as_millis()
+            });
+            assert_eq!(lease_milliseconds, expected);
+        }
+    }
+
+    #[test]
+    fn request_renews_the_lease_only_while_a_third_of_the_validators_are_heard() {
+        // W is 3. The last two nodes are builders.
+        let (config, node_hosts) = (Config::new_uniform(7, 2), [0, 1, 2, 3, 3, 3, 4, 0, 0]);
+        for (host_index, milliseconds, expected) in [
+            (0, [0, 9000, 9000, 9000, 9000], 0),
+            (0, [0, 0, 9000, 9000, 9000], 0),
+            (0, [0, 500, 9000, 9000, 100], 2000),
+            (0, [0, 9000, 9000, 0, 9000], 2500),
+            (3, [9000, 9000, 9000, 0, 9000], 2500),
+        ] {
+            let peers = milliseconds.map(Duration::from_millis).into_iter().enumerate();
+            let peers = peers.filter(|&(index, _)| index != host_index).collect();
+            let [coordinator_silence, peer_silence] =
+                combine_silences(&config, &node_hosts, host_index, Duration::ZERO, peers);
+            let lease = compute_lease(&Plan::default(), host_index, coordinator_silence, peer_silence);
+            assert_eq!(lease.as_millis(), expected, "{milliseconds:?}");
+        }
+    }
+}

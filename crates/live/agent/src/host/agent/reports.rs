@@ -1,0 +1,106 @@
+//! The agent's measurements, and their way to the reporter.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use slotsim_clock::get_monotonic_time;
+use slotsim_control::resources::CpuTime;
+
+use super::Agent;
+use crate::host::node::HostedNode;
+use crate::host::reporter::Report;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Agent {
+    /// Adds the CPU time since the previous call to the totals. The first slot of an attempt counts as start-up.
+    pub(super) fn measure_cpu_time(&mut self) -> Result<()> {
+        let Some(now) = self.get_running_time() else { return Ok(()) };
+        let config = &self.context.config;
+        self.state.time = now;
+        if config.get_slot_at(now) > self.plan.get_start_slot(config) {
+            let cpu_time = CpuTime::measure(self.nodes.values().filter_map(HostedNode::get_pid), self.coordinator_pid)?;
+            let (wall_time, counters) = (get_monotonic_time(), self.read_counters());
+            if let Some((previous_time, previous_wall_time, previous_cpu_time, previous_counters)) =
+                self.cpu_measurement.replace((now, wall_time, cpu_time, counters.clone()))
+            {
+                self.state.measured_wall_duration += wall_time - previous_wall_time;
+                self.state.cpu_time = self.state.cpu_time.add_scaled(cpu_time, 1.0).add_scaled(previous_cpu_time, -1.0);
+                self.state.measured_duration += now - previous_time;
+                for ((name, count), (_, previous_count)) in counters.into_iter().zip(previous_counters) {
+                    *self.state.counters.entry(name.into()).or_default() += count - previous_count;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_counters(&self) -> Vec<(&'static str, u64)> {
+        let Some(clock) = &self.context.clock else { return Vec::new() };
+        let figures = clock.switch.get_figures();
+        let mut counters = vec![("grants", figures.grant_count)];
+        if let Some((mesh, _)) = &clock.mesh {
+            counters
+                .extend([("rounds", figures.round_count), ("received_bytes", mesh.get_traffic().received_byte_count)]);
+        }
+        counters
+    }
+
+    /// Records the reading of the wall clock for as long as any node can read it too, which includes the stop.
+    pub(super) fn record_wall_clock(&mut self) {
+        if let Some((reading, now)) = self.wall_clock_reading.as_ref().zip(self.plan.get_time()) {
+            reading.raise_time(now);
+            self.state.exit_time = now;
+        }
+    }
+
+    pub(super) fn detect_suspension(&mut self) {
+        let (earlier, now, later) = (get_monotonic_time(), self.get_running_time(), get_monotonic_time());
+        let (now, slot_duration) =
+            (now.filter(|_| self.context.clock.is_none()), self.context.config.timing.slot_duration);
+        let step = self.step_detector.record_reading(now, earlier..=later, slot_duration);
+        if let Some((start, end)) = self.suspension_detector.record_iteration(now).or(step) {
+            (self.state.suspension, self.is_report_due) = (Some((start, end)), true);
+            self.state.stops.add_stop(start..=end, self.nodes.keys().copied().collect(), slot_duration);
+        }
+    }
+
+    /// Finds the nodes that are stopped from outside on the wall clock. Those of the previous call, and those that have
+    /// continued since then, count as stopped from that call until now.
+    pub(super) fn update_stopped_nodes(&mut self) {
+        let Some(now) = self.get_running_time().filter(|_| self.context.clock.is_none()) else { return };
+        let nodes = self.nodes.values().filter(|node| node.is_stopped_from_outside());
+        let mut previous_nodes = std::mem::replace(&mut self.state.stopped_nodes, nodes.map(|node| node.id).collect());
+        self.is_report_due |= previous_nodes != self.state.stopped_nodes;
+        let previous_time = self.stops_updated_at.replace(now);
+        // Before the first call the node had not started.
+        for node in self.nodes.values().filter(|node| node.take_outside_continuation() && previous_time.is_some()) {
+            previous_nodes.push(node.id);
+            self.is_report_due = true;
+        }
+        let previous_time = previous_time.unwrap_or(now);
+        for (start, nodes) in [(previous_time, &previous_nodes), (now, &self.state.stopped_nodes)] {
+            let slot_duration = self.context.config.timing.slot_duration;
+            self.state.stops.add_stop(start..=now, nodes.iter().copied().collect(), slot_duration);
+        }
+    }
+
+    pub(super) fn send_report(&mut self) -> Result<()> {
+        if self.reported_at.elapsed() >= REPORT_INTERVAL {
+            self.reported_at = Instant::now();
+            self.measure_cpu_time()?;
+            self.find_lost_stores();
+            self.poll_readiness();
+        } else if !self.is_report_due {
+            return Ok(());
+        }
+        (self.is_report_due, self.state.report_count) = (false, self.state.report_count + 1);
+        self.state.time = self.get_running_time().unwrap_or(self.state.time);
+        match self.context.clock.clone() {
+            Some(clock) => self.update_clock_state(&clock),
+            None => self.update_stopped_nodes(),
+        }
+        let pids = self.nodes.values().map(|node| (node.id, node.get_pid().filter(|_| node.is_listening()))).collect();
+        self.report_sender.send(Report { state: self.state.clone(), pids }).ok().context("the reporter thread ended")
+    }
+}

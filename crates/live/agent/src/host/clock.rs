@@ -1,0 +1,94 @@
+//! A host's protocol clock: its table, its switch and its connections to the other hosts.
+
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+
+use anyhow::Result;
+use bytes::Bytes;
+use slotsim_channel::{Mesh, Peer};
+use slotsim_clock::{ClockMode, ClockTable, Window};
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::layout::iter_nodes;
+use slotsim_control::membership::Membership;
+use slotsim_control::plan::Plan;
+use slotsim_scenario::Scenario;
+use slotsim_switch::{RemoteHosts, Switch, SwitchSettings};
+use slotsim_types::{Config, Nanos};
+
+use super::agent::AgentEvent;
+
+/// The window's tolerance is the smaller of the mean round trip and the slot length, each divided by its value here
+/// (`journal/switch.md`).
+const ROUND_TRIP_DIVISOR: Nanos = 5;
+const SLOT_DIVISOR: Nanos = 400;
+
+#[derive(Clone)]
+pub struct ProtocolClock {
+    pub table: Arc<ClockTable>,
+    pub switch: Arc<Switch>,
+    /// `None` in a run on one machine.
+    pub mesh: Option<(Arc<Mesh>, ClusterSettings)>,
+}
+
+struct MeshSender(Arc<Mesh>);
+
+impl RemoteHosts for MeshSender {
+    fn send_frame(&self, host_index: usize, parts: Vec<Bytes>) {
+        self.0.send_frame(host_index, parts);
+    }
+}
+
+fn create_window(config: &Config, scenario: &Scenario) -> Window {
+    let topology = scenario.get_topology();
+    let tolerance =
+        (topology.estimate_round_trip_time() / ROUND_TRIP_DIVISOR).min(config.timing.slot_duration / SLOT_DIVISOR);
+    Window::new(tolerance, iter_nodes(config).map(|node| topology.get_lookahead(node)).collect())
+}
+
+impl ProtocolClock {
+    /// Returns `None` for a run on the wall clock.
+    pub fn start(
+        (config, scenario, plan): (&Config, &Scenario, &Plan),
+        (host_index, process_id): (usize, u64),
+        cluster: Option<&ClusterSettings>,
+        events: Sender<AgentEvent>,
+    ) -> Result<Option<ProtocolClock>> {
+        if plan.clock == ClockMode::Wall {
+            return Ok(None);
+        }
+        let table = Arc::new(plan.clock_table_path.as_deref().map_or_else(ClockTable::create, ClockTable::open)?);
+        let window = create_window(config, scenario);
+        let settings = SwitchSettings {
+            window: Arc::new(if plan.get_host_count() > 1 { window.without_steps() } else { window }),
+            slot_duration: config.timing.slot_duration,
+            is_paced: plan.clock == ClockMode::Paced,
+            core_count: thread::available_parallelism()?.get(),
+            host_index,
+            table: table.clone(),
+            on_barrier: Box::new(move || _ = events.send(AgentEvent::BarrierReached)),
+        };
+        let receiver = Arc::new(OnceLock::<Arc<Switch>>::new());
+        let start_mesh = |cluster: &ClusterSettings| {
+            let receiver = receiver.clone();
+            let mesh = Mesh::start(cluster.key, host_index, process_id, move |peer, frame| {
+                receiver.wait().handle_frame(peer, frame)
+            });
+            mesh.map(|mesh| (mesh, cluster.clone()))
+        };
+        let mesh = cluster.map(start_mesh).transpose()?;
+        let switch = Switch::start(settings, mesh.as_ref().map(|(mesh, _)| Box::new(MeshSender(mesh.clone())) as _))?;
+        receiver.get_or_init(|| switch.clone());
+        Ok(Some(ProtocolClock { table, switch, mesh }))
+    }
+
+    /// Connects host `host_index` to the other members, and refuses every other process from now on.
+    pub fn connect_members(&self, membership: &Membership, host_index: usize) {
+        let Some((mesh, cluster)) = &self.mesh else { return };
+        let create_peer = |(index, &address)| {
+            let &process_id = membership.process_ids.get(&index).filter(|_| index != host_index)?;
+            Some(Peer { address, process_id })
+        };
+        mesh.set_peers(&cluster.host_addresses.iter().enumerate().map(create_peer).collect::<Vec<_>>());
+    }
+}

@@ -1,0 +1,222 @@
+//! The blocking steps of a node's life cycle. They run on a thread pool, so that they never delay a signal.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, ErrorKind, PipeWriter};
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use slotsim_control::bundle::Bundle;
+use slotsim_control::layout::{Durability, Layout, write_number};
+use slotsim_control::process::create_child_command;
+use slotsim_control::setup::write_node_files;
+use slotsim_node::{Command, EventLogWriter, LogEntry, LogItem};
+use slotsim_results::{FailureKind, Measurement};
+use slotsim_store::{DamagePlanFile, DiskFault, apply_disk_fault};
+use slotsim_switch::Switch;
+use slotsim_types::{Config, Nanos, NodeId};
+
+use super::clock::ProtocolClock;
+
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
+const STDERR_EXCERPT_BYTES: usize = 2000;
+
+/// A node's standard input.
+pub enum CommandChannel {
+    Socket(UnixStream),
+    Switch(Arc<Switch>, NodeId),
+}
+
+impl CommandChannel {
+    pub fn send_command(&mut self, command: &Command) -> io::Result<()> {
+        match self {
+            CommandChannel::Socket(socket) => command.write_to(socket)?,
+            CommandChannel::Switch(switch, node) => switch.send_command(*node, serde_json::to_vec(command)?),
+        }
+        Ok(())
+    }
+
+    pub fn close_input(&self) {
+        match self {
+            // It fails only if the node has exited already.
+            CommandChannel::Socket(socket) => _ = socket.shutdown(Shutdown::Write),
+            CommandChannel::Switch(switch, node) => switch.request_exit(*node),
+        }
+    }
+}
+
+/// The end of a node's process.
+#[derive(Clone, Copy)]
+pub struct Outage {
+    pub time: Nanos,
+    /// What ended it if no fault did, and the wall time that this has cost.
+    pub failure: Option<(FailureKind, Nanos)>,
+    /// The lost host on which the process ran, if the node has just moved.
+    pub previous_host: Option<usize>,
+}
+
+/// A node process that has not been reaped.
+pub struct NodeProcess {
+    pub child: Child,
+    pub commands: CommandChannel,
+    /// The length of the node's stderr file when this process started.
+    pub stderr_offset: usize,
+}
+
+pub struct JobContext {
+    pub layout: Layout,
+    pub config: Arc<Config>,
+    pub host_index: usize,
+    /// `None` in a run on one machine.
+    pub bundle: Option<Arc<Bundle>>,
+    pub genesis_cache_path: PathBuf,
+    /// The standard output that all nodes share.
+    pub ready_pipe: PipeWriter,
+    /// `None` on the wall clock.
+    pub clock: Option<ProtocolClock>,
+}
+
+impl JobContext {
+    /// Writes the keys of those of `nodes` that have moved here.
+    pub fn write_missing_secrets(&self, nodes: &[NodeId]) -> Result<()> {
+        let is_missing = |&&node: &&NodeId| !self.layout.get_node_arguments(&self.config, node).secrets.exists();
+        let nodes: Vec<_> = nodes.iter().filter(is_missing).collect();
+        let Some(bundle) = self.bundle.as_ref().filter(|_| !nodes.is_empty()) else { return Ok(()) };
+        write_node_files(
+            &self.layout,
+            &bundle.genesis,
+            nodes.into_iter().map(|&node| (node, &bundle.secrets[node.as_usize()])),
+        )
+    }
+
+    pub fn spawn_node(&self, node: NodeId, api_address: Option<SocketAddr>) -> Result<NodeProcess> {
+        let stderr_path = self.layout.get_stderr_path(&self.config, node);
+        let stderr = (OpenOptions::new().create(true).append(true).open(&stderr_path))
+            .with_context(|| format!("cannot open {}", stderr_path.display()))?;
+        let stderr_offset = stderr.metadata()?.len() as usize;
+        let (commands, stdin) = match &self.clock {
+            Some(clock) => (CommandChannel::Switch(clock.switch.clone(), node), clock.switch.connect_node(node)?),
+            None => {
+                let (socket, stdin) = UnixStream::pair()?;
+                socket.set_write_timeout(Some(COMMAND_TIMEOUT))?;
+                (CommandChannel::Socket(socket), stdin)
+            }
+        };
+        let position_directory = self.layout.get_flush_position_directory();
+        fs::create_dir_all(&position_directory)
+            .with_context(|| format!("cannot create {}", position_directory.display()))?;
+        let mut arguments = self.layout.get_node_arguments(&self.config, node);
+        arguments.genesis_cache = Some(self.genesis_cache_path.clone());
+        arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
+        let _guard = slotsim_control::job_control::defer_suspension();
+        arguments.api_address = api_address;
+        let child = create_child_command("node")
+            .args(arguments.to_command_line())
+            .stdin(OwnedFd::from(stdin))
+            .stdout(self.ready_pipe.try_clone()?)
+            .stderr(stderr)
+            .spawn()
+            .with_context(|| format!("cannot start node {node}"))?;
+        Ok(NodeProcess { child, commands, stderr_offset })
+    }
+
+    /// Applies `disk_faults` to a node that is down, and records the outage in the node's own event log, where it is
+    /// ordered between the node's last event and its next start.
+    pub fn record_outage(
+        &self,
+        node: NodeId,
+        time: Nanos,
+        outage: Option<Outage>,
+        disk_faults: &[(DiskFault, Option<Nanos>)],
+    ) -> Result<()> {
+        let arguments = self.layout.get_node_arguments(&self.config, node);
+        let is_data_lost = disk_faults.iter().any(|&(fault, _)| fault != DiskFault::DropUnsynced);
+        let mut log = EventLogWriter::open(&arguments.event_log)?;
+        let host = Some(outage.and_then(|outage| outage.previous_host).unwrap_or(self.host_index) as u32);
+        let describe_failure =
+            |(kind, wall_time_lost)| Measurement::UnplannedFailure { kind, node: Some(node), host, wall_time_lost };
+        let measurements = [
+            outage.map(|_| Measurement::NodeDown(node)),
+            is_data_lost.then_some(Measurement::DiskLost(node)),
+            outage.and_then(|outage| outage.failure).map(describe_failure),
+        ];
+        for measurement in measurements.into_iter().flatten() {
+            log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
+        }
+        // A power loss must not keep the damage and erase its cause.
+        if is_data_lost {
+            log.request_sync();
+        }
+        log.write_frames()?;
+        let path = &self.layout.get_disk_damage_path(&self.config, node);
+        for &(fault, fault_time) in disk_faults {
+            let plan_file = fault_time.map(|fault_time| DamagePlanFile { path, fault_time });
+            apply_disk_fault(&arguments.data_directory, &self.config, node, fault, plan_file)?;
+            if let Some(time) = fault_time {
+                write_number(&self.layout.get_disk_fault_path(&self.config, node), time, Durability::Synced)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the stores and event logs of `nodes`, which have stopped, durable. No later start replays the write-ahead
+    /// logs of a complete run, and `check` reads the archives.
+    pub fn sync_node_files(&self, nodes: &[NodeId]) -> Result<()> {
+        nodes.par_iter().try_for_each(|&node| {
+            let data_directory = self.layout.get_node_arguments(&self.config, node).data_directory;
+            sync_node_directories(&data_directory, &self.layout.get_node_directory(&self.config, node))
+        })
+    }
+
+    /// Returns true if the data directory of `node` is absent or empty.
+    pub fn is_store_missing(&self, node: NodeId) -> bool {
+        is_store_missing(&self.layout, &self.config, node)
+    }
+
+    /// Returns the end of what `node` wrote to its standard error after `stderr_offset`.
+    pub fn read_stderr(&self, node: NodeId, stderr_offset: usize) -> String {
+        let bytes = fs::read(self.layout.get_stderr_path(&self.config, node)).unwrap_or_default();
+        let offset = bytes.len().saturating_sub(STDERR_EXCERPT_BYTES).max(stderr_offset);
+        String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).trim().to_owned()
+    }
+}
+
+pub fn is_store_missing(layout: &Layout, config: &Config, node: NodeId) -> bool {
+    match fs::read_dir(layout.get_node_arguments(config, node).data_directory) {
+        Ok(mut entries) => entries.next().is_none(),
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    }
+}
+
+/// A store on a failed disk is a failure of one node, which must not cost the run its results.
+fn sync_node_directories(data_directory: &Path, node_directory: &Path) -> Result<()> {
+    let sync_directory = |path: &Path| match path.exists() {
+        true => slotsim_files::sync_directory_files(path).with_context(|| format!("cannot sync {}", path.display())),
+        false => Ok(()),
+    };
+    if let Err(error) = sync_directory(data_directory) {
+        slotsim_console::eprintln!("warning: {error:#}; a power loss may erase the end of this store's archive");
+    }
+    sync_directory(node_directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_sync_is_fatal_for_an_event_log_and_not_for_a_store() {
+        let directory = tempfile::tempdir().unwrap();
+        // Listing a regular file fails with `ENOTDIR`.
+        let failed_directory = directory.path().join("failed");
+        fs::write(&failed_directory, "").unwrap();
+        sync_node_directories(&failed_directory, directory.path()).unwrap();
+        sync_node_directories(directory.path(), &failed_directory).unwrap_err();
+    }
+}

@@ -1,0 +1,51 @@
+//! A cursor over the node actions of the fault schedule.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use slotsim_control::plan::Plan;
+use slotsim_scenario::{FaultSchedule, NodeActionCursor, Scenario, TimedNodeAction};
+use slotsim_types::{Nanos, NodeId, SECOND};
+
+/// How far from a `disk-full` fault the agent may learn of the exit that it caused.
+const DISK_FULL_TOLERANCE: Nanos = 2 * SECOND;
+
+pub struct Timeline {
+    schedule: Arc<FaultSchedule>,
+    fault_command_count: usize,
+    cursor: NodeActionCursor,
+}
+
+impl Timeline {
+    pub fn new(scenario: &Scenario, plan: &Plan) -> Result<Timeline> {
+        let schedule = plan.create_fault_schedule(scenario)?;
+        let cursor = NodeActionCursor::new(schedule.clone());
+        Ok(Timeline { schedule, fault_command_count: plan.fault_commands.len(), cursor })
+    }
+
+    /// Switches to the schedule of `plan`. An injected action whose time has passed is due at once.
+    pub fn update_schedule(&mut self, scenario: &Scenario, plan: &Plan) -> Result<()> {
+        if plan.fault_commands.len() != self.fault_command_count {
+            self.fault_command_count = plan.fault_commands.len();
+            self.schedule = plan.create_fault_schedule(scenario)?;
+            self.cursor.replace_schedule(self.schedule.clone());
+        }
+        Ok(())
+    }
+
+    /// Returns a time before which no action is due.
+    pub fn get_next_time(&self) -> Option<Nanos> {
+        self.cursor.get_next_time()
+    }
+
+    /// Yields the actions up to `time` that no earlier call yielded.
+    pub fn take_due_actions(&mut self, time: Nanos) -> impl Iterator<Item = TimedNodeAction> {
+        self.cursor.take_actions(time)
+    }
+
+    /// Returns whether a `disk-full` fault applies to `node` close to `time`.
+    pub fn is_disk_full_near(&self, node: NodeId, time: Nanos) -> bool {
+        let mut change_times = self.schedule.iter_change_times(time - DISK_FULL_TOLERANCE..time + DISK_FULL_TOLERANCE);
+        change_times.any(|time| self.schedule.get_local_faults(node, time).is_disk_full)
+    }
+}

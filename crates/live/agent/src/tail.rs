@@ -1,0 +1,265 @@
+//! Feeds the nodes' event logs to the checker, in bounded steps.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use backon::BlockingRetryable;
+use rayon::prelude::*;
+use slotsim_control::layout::Layout;
+use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
+use slotsim_results::{EventCollector, Measurement};
+use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
+
+use crate::audit::{READ_RETRIES, check_directory};
+
+const READ_ENTRY_LIMIT: usize = 128;
+
+struct NodeLog {
+    node: NodeId,
+    reader: EventLogReader,
+    pending: VecDeque<LogEntry>,
+    /// The time of the last entry that was read.
+    end_time: Nanos,
+    /// The entries that were read end with an outage of the node, so it writes none before its next start.
+    is_down: bool,
+}
+
+impl NodeLog {
+    /// Skips the entries before `watermark`, and queues what the checker may not know of them.
+    ///
+    /// If the node has restarted at a time that the checker had passed, the checker has not seen that start. If the log was
+    /// erased or cut short while no coordinator read it, the checker has not been told that later entries are missing.
+    fn skip_until(&mut self, watermark: Nanos, config: &Config) -> Result<()> {
+        // Every node logs its first start before slot 1.
+        let (mut start_time, mut is_unobserved) = (None, watermark >= config.get_slot_start(Slot(1)));
+        let result = self.consume_until(watermark, |entry| match entry.item {
+            LogItem::Event(Event::Started { .. }) => (start_time, is_unobserved) = (Some(entry.time), false),
+            LogItem::Measurement(Measurement::NodeUnobserved(_)) => is_unobserved = true,
+            _ => {}
+        });
+        match result {
+            // The node's restart appends the segment with which the reader continues.
+            Err(EventLogError::Corrupt { .. }) => is_unobserved = true,
+            result => result?,
+        }
+        let loss = is_unobserved.then_some((watermark, Measurement::NodeUnobserved(self.node)));
+        let start = start_time.map(|time| (time, Measurement::SkippedStart(self.node)));
+        for (time, measurement) in loss.into_iter().chain(start) {
+            self.pending.push_front(LogEntry { time, item: LogItem::Measurement(measurement) });
+        }
+        Ok(())
+    }
+
+    /// Passes each unread entry to `consume_entry`, up to the first whose time is `watermark` or later.
+    fn consume_until(
+        &mut self,
+        watermark: Nanos,
+        mut consume_entry: impl FnMut(LogEntry),
+    ) -> Result<(), EventLogError> {
+        loop {
+            if self.pending.is_empty() {
+                self.read_entries()?;
+            }
+            match self.pending.pop_front_if(|entry| entry.time < watermark) {
+                Some(entry) => consume_entry(entry),
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Appends the next entries to `pending`, and returns whether there were any. Fails if the log of a node that may
+    /// be running stays unreadable, because the checker would take that for silence.
+    fn read_entries(&mut self) -> Result<bool, EventLogError> {
+        let read = || match self.reader.read_entries(READ_ENTRY_LIMIT) {
+            Err(EventLogError::Missing { .. }) if self.is_down => Ok(Vec::new()),
+            result => result,
+        };
+        let is_transient = |error: &_| matches!(error, EventLogError::Io { .. } | EventLogError::Missing { .. });
+        let entries = match read.retry(READ_RETRIES).when(is_transient).call() {
+            Err(EventLogError::Discontinuity { .. }) => {
+                vec![LogEntry {
+                    time: self.end_time,
+                    item: LogItem::Measurement(Measurement::NodeUnobserved(self.node)),
+                }]
+            }
+            result => result?,
+        };
+        for entry in &entries {
+            self.end_time = entry.time;
+            match entry.item {
+                LogItem::Measurement(Measurement::NodeDown(_)) => self.is_down = true,
+                LogItem::Event(_) => self.is_down = false,
+                LogItem::Measurement(_) => {}
+            }
+        }
+        let has_entries = !entries.is_empty();
+        self.pending.extend(entries);
+        Ok(has_entries)
+    }
+}
+
+/// Where the checker gets the nodes' events.
+pub trait EventSource {
+    /// Returns whether the entries before `time`, which has passed, can be fed without waiting for a host.
+    fn has_entries_until(&mut self, time: Nanos) -> bool;
+
+    /// Records every entry before `watermark`. Returns whether any log holds a later entry.
+    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool>;
+
+    /// Returns the highest timestamp that was recorded.
+    fn get_latest_time(&self) -> Nanos;
+}
+
+pub fn record_entry(collector: &mut EventCollector, node: NodeId, LogEntry { time, item }: LogEntry) {
+    match item {
+        LogItem::Event(event) => collector.record_event(node, time, &event),
+        LogItem::Measurement(Measurement::Traffic { byte_count, message_count }) => {
+            collector.record_traffic(node, time, byte_count, message_count)
+        }
+        LogItem::Measurement(measurement) => collector.record_measurement(time, measurement),
+    }
+}
+
+/// A read position in the event logs of some nodes.
+pub struct LogTail {
+    logs: Vec<NodeLog>,
+    latest_time: Nanos,
+}
+
+impl LogTail {
+    /// Opens the logs and skips the entries before `watermark`, which the checker already has.
+    pub fn open(
+        layout: &Layout,
+        config: &Config,
+        nodes: impl Iterator<Item = NodeId>,
+        watermark: Nanos,
+    ) -> Result<LogTail> {
+        check_directory(layout.get_root())?;
+        let create_log = |node| {
+            let reader = EventLogReader::new(layout.get_node_arguments(config, node).event_log);
+            NodeLog { node, reader, pending: VecDeque::new(), end_time: 0, is_down: false }
+        };
+        let mut logs: Vec<NodeLog> = nodes.map(create_log).collect();
+        logs.par_iter_mut().try_for_each(|log| log.skip_until(watermark, config))?;
+        Ok(LogTail { logs, latest_time: Nanos::MIN })
+    }
+
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.logs.iter().map(|log| log.node)
+    }
+
+    pub fn add_logs(&mut self, other: LogTail) {
+        self.logs.extend(other.logs);
+    }
+
+    /// Passes every entry before `watermark` to `consume_entry`, or none if it fails. Returns whether any log holds a
+    /// later entry.
+    pub fn consume_until(&mut self, watermark: Nanos, consume_entry: impl FnMut(NodeId, LogEntry)) -> Result<bool> {
+        self.read_until(watermark)?;
+        Ok(self.take_entries(watermark, consume_entry))
+    }
+
+    /// Reads the entries before `watermark` into memory.
+    pub fn read_until(&mut self, watermark: Nanos) -> Result<()> {
+        for log in &mut self.logs {
+            while log.pending.back().is_none_or(|entry| entry.time < watermark) && log.read_entries()? {}
+        }
+        Ok(())
+    }
+
+    /// Does what [`LogTail::consume_until`] does, with the entries in memory.
+    pub fn take_entries(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(NodeId, LogEntry)) -> bool {
+        for log in &mut self.logs {
+            while let Some(entry) = log.pending.pop_front_if(|entry| entry.time < watermark) {
+                self.latest_time = self.latest_time.max(entry.time);
+                consume_entry(log.node, entry)
+            }
+        }
+        self.logs.iter().any(|log| !log.pending.is_empty())
+    }
+}
+
+impl EventSource for LogTail {
+    fn has_entries_until(&mut self, _time: Nanos) -> bool {
+        true
+    }
+
+    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool> {
+        self.consume_until(watermark, |node, entry| record_entry(collector, node, entry))
+    }
+
+    fn get_latest_time(&self) -> Nanos {
+        self.latest_time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_node::EventLogWriter;
+
+    use super::*;
+
+    const NODE: NodeId = NodeId(0);
+    const WATERMARK: Nanos = 100 * slotsim_types::SECOND;
+
+    fn create_start(time: Nanos) -> LogEntry {
+        LogEntry { time, item: LogItem::Event(Event::Started { saved_slot: Slot(0), is_restart: true }) }
+    }
+
+    fn create_entry(time: Nanos, create_measurement: fn(NodeId) -> Measurement) -> LogEntry {
+        LogEntry { time, item: LogItem::Measurement(create_measurement(NODE)) }
+    }
+
+    /// Returns what a tail from [`WATERMARK`] on yields for a log of `entries`.
+    fn read_tail(entries: &[LogEntry]) -> Vec<LogEntry> {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1));
+        let layout = Layout::new(directory.path()).unwrap();
+        std::fs::create_dir_all(layout.get_node_directory(&config, NODE)).unwrap();
+        let mut log = EventLogWriter::open(&layout.get_node_arguments(&config, NODE).event_log).unwrap();
+        entries.iter().for_each(|entry| log.append_entry(entry));
+        log.write_frames().unwrap();
+        let (mut tail, mut consumed) =
+            (LogTail::open(&layout, &config, [NODE].into_iter(), WATERMARK).unwrap(), Vec::new());
+        tail.consume_until(Nanos::MAX, |_, entry| consumed.push(entry)).unwrap();
+        consumed
+    }
+
+    #[test]
+    fn last_start_before_the_watermark_is_not_skipped_silently() {
+        let expected = [create_entry(20, Measurement::SkippedStart), create_start(WATERMARK)];
+        assert_eq!(read_tail(&[10, 20, WATERMARK].map(create_start)), expected);
+    }
+
+    #[test]
+    fn node_whose_log_was_erased_or_cut_short_is_unobserved_from_the_watermark() {
+        let (loss, restart) = (create_entry(WATERMARK, Measurement::NodeUnobserved), create_start(2 * WATERMARK));
+        assert_eq!(read_tail(std::slice::from_ref(&restart)), [loss.clone(), restart]);
+        let entries = [create_start(10), create_entry(20, Measurement::NodeUnobserved)];
+        assert_eq!(read_tail(&entries), [create_entry(10, Measurement::SkippedStart), loss]);
+    }
+
+    #[test]
+    fn missing_log_is_an_error_unless_its_node_is_down_and_a_replaced_one_is_a_recorded_loss() {
+        for is_down in [false, true] {
+            let (directory, config) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1));
+            let layout = Layout::new(directory.path()).unwrap();
+            std::fs::create_dir_all(layout.get_node_directory(&config, NODE)).unwrap();
+            let path = layout.get_node_arguments(&config, NODE).event_log;
+            let append_entry = |entry| {
+                let mut log = EventLogWriter::open(&path).unwrap();
+                log.append_entry(&entry);
+                log.write_frames().unwrap();
+            };
+            append_entry(create_start(10));
+            append_entry(if is_down { create_entry(20, Measurement::NodeDown) } else { create_start(20) });
+            let mut tail = LogTail::open(&layout, &config, [NODE].into_iter(), 0).unwrap();
+            tail.consume_until(30, |_, _| {}).unwrap();
+            std::fs::remove_file(&path).unwrap();
+            assert_eq!(tail.consume_until(40, |_, _| {}).is_ok(), is_down);
+            append_entry(create_start(40));
+            let mut entries = Vec::new();
+            tail.consume_until(50, |_, entry| entries.push(entry)).unwrap();
+            assert_eq!(entries, [create_entry(20, Measurement::NodeUnobserved), create_start(40)]);
+        }
+    }
+}

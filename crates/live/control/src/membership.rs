@@ -1,0 +1,139 @@
+//! Which host processes share the protocol clock, and where each node runs.
+//!
+//! 1. The coordinator proposes a membership with a new epoch whenever a host's process is new or a host is lost.
+//! 2. Each member stores it, stops its clock, and answers with an [`Acceptance`]. It accepts one proposal an epoch.
+//! 3. Once all have answered, the coordinator adds the [`EpochStart`]. The members then start the nodes that they lack.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use slotsim_node::NodeAddress;
+use slotsim_types::{Nanos, NodeId};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Membership {
+    /// 0 until the first proposal, and always on the wall clock.
+    pub epoch: u64,
+    /// Tells apart the proposals of two coordinators for one epoch.
+    pub proposal_id: u64,
+    /// By host index.
+    pub process_ids: BTreeMap<usize, u64>,
+    /// `None` until every member has accepted.
+    pub start: Option<EpochStart>,
+    /// The hosts that have left the run for good, each with the time at which its nodes started elsewhere.
+    pub lost_hosts: BTreeMap<usize, Option<Nanos>>,
+    /// Every move since the start of the run, in order.
+    pub moves: Vec<NodeMove>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EpochStart {
+    pub time: Nanos,
+    /// For how long the clock stood still.
+    pub wall_time_lost: Nanos,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeMove {
+    pub node: NodeId,
+    pub from_host: usize,
+    pub to_host: usize,
+}
+
+/// A host's answer to a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub epoch: u64,
+    pub proposal_id: u64,
+    /// A time that no node of any host has reached, as far as this host knows.
+    pub time: Nanos,
+    /// Whether `time` is from a clock that ran until now. Otherwise it is from the disk, which may be old or empty.
+    pub is_running: bool,
+}
+
+/// Returns the host on which each node starts. Hosts take nodes in turn, so that each has its share of both roles. In a
+/// cycle of turns, each host takes as many as its weight.
+pub fn list_initial_hosts(node_count: usize, host_weights: &[u8]) -> Vec<usize> {
+    // A host's turns are spread evenly over the cycle, so that a part of one is in proportion too.
+    let iter_turns =
+        |(index, &weight)| (0..weight).map(move |turn| ((u32::from(turn) << 16) / u32::from(weight), index));
+    let cycle: BTreeSet<(u32, usize)> = host_weights.iter().enumerate().flat_map(iter_turns).collect();
+    cycle.iter().map(|&(_, index)| index).cycle().take(node_count).collect()
+}
+
+impl Membership {
+    /// Turns the initial host of each node into its current one.
+    pub fn apply_moves(&self, mut hosts: Vec<usize>) -> Vec<usize> {
+        self.moves.iter().for_each(|node_move| hosts[node_move.node.as_usize()] = node_move.to_host);
+        hosts
+    }
+
+    /// Iterates over the nodes whose move has not started before `time`, so that no host may have reported them as unrepaired.
+    pub fn iter_moving_nodes(&self, time: Nanos) -> impl Iterator<Item = NodeId> {
+        let is_recent = move |it: &&NodeMove| self.lost_hosts[&it.from_host].is_none_or(|moved_at| moved_at >= time);
+        self.moves.iter().filter(is_recent).map(|node_move| node_move.node)
+    }
+
+    /// Returns the lost host from which `node` moved at `time`, if it did.
+    pub fn find_previous_host(&self, node: NodeId, time: Nanos) -> Option<usize> {
+        let host = self.moves.iter().rfind(|node_move| node_move.node == node)?.from_host;
+        (self.lost_hosts.get(&host) == Some(&Some(time))).then_some(host)
+    }
+
+    /// Returns the address of each node's API, from those in the genesis file. A node that moves gets the next port of
+    /// its new machine.
+    pub fn list_api_addresses(&self, genesis_addresses: &[NodeAddress]) -> Vec<SocketAddr> {
+        let mut addresses: Vec<_> = genesis_addresses.iter().map(|address| address.api).collect();
+        let mut last_ports = HashMap::new();
+        for NodeMove { node, to_host, .. } in &self.moves {
+            let ip = genesis_addresses[*to_host].api.ip();
+            let ports =
+                genesis_addresses.iter().filter(|address| address.api.ip() == ip).map(|address| address.api.port());
+            let port = last_ports.entry(ip).or_insert_with(|| ports.max().expect("the host has a node"));
+            *port = port.saturating_add(1);
+            addresses[node.as_usize()] = SocketAddr::new(ip, *port);
+        }
+        addresses
+    }
+}
+
+/// Returns the time at which an epoch starts. Any running host bounds every clock, because no round ends without it.
+/// If none is running, the time follows every disk's and `min_time`.
+pub fn select_start_time(acceptances: &[Acceptance], min_time: Nanos) -> Nanos {
+    let iter_times = |is_running| acceptances.iter().filter(move |it| it.is_running == is_running).map(|it| it.time);
+    iter_times(true).min().unwrap_or_else(|| iter_times(false).fold(min_time, Nanos::max))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn start_time_is_that_of_a_running_host_or_else_of_the_latest_disk() {
+        let create_acceptance = |(time, is_running)| Acceptance { epoch: 0, proposal_id: 0, time, is_running };
+        let acceptances = [(0, false), (900, false), (700, true), (500, true)].map(create_acceptance);
+        assert_eq!(select_start_time(&acceptances, 400), 500);
+        assert_eq!(select_start_time(&acceptances[..2], 400), 900);
+        assert_eq!(select_start_time(&acceptances[..1], 400), 400);
+    }
+
+    #[test]
+    fn hosts_take_nodes_in_proportion_to_their_weights() {
+        assert_eq!(list_initial_hosts(9, &[1, 3, 2]), [0, 1, 2, 1, 2, 1, 0, 1, 2]);
+    }
+
+    #[test]
+    fn moved_nodes_get_unused_ports_of_their_new_machine() {
+        let hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"].map(String::from);
+        let initial_hosts = list_initial_hosts(6, &[1; 3]);
+        let (_, genesis_addresses) = crate::bundle::assign_addresses(&initial_hosts, &hosts, 20_000).unwrap();
+        let moves = [(2, 2, 1), (5, 2, 1), (2, 1, 0)];
+        let moves = moves.map(|(node, from_host, to_host)| NodeMove { node: NodeId(node), from_host, to_host }).into();
+        let membership = Membership { moves, ..Membership::default() };
+        assert_eq!(membership.apply_moves(initial_hosts), [0, 1, 0, 0, 1, 1]);
+        let addresses = membership.list_api_addresses(&genesis_addresses);
+        let expected = ["127.0.0.1:20006", "127.0.0.2:20004", "127.0.0.2:20006"];
+        assert_eq!([2, 4, 5].map(|index| addresses[index].to_string()), expected);
+    }
+}

@@ -1,0 +1,187 @@
+//! Estimates the resources that a host's nodes use.
+
+use std::io;
+use std::path::PathBuf;
+
+use slotsim_clock::ClockMode;
+use slotsim_control::setup::create_unkeyed_config;
+use slotsim_results::{MAX_TRACE_BYTES, estimate_remaining_bytes, estimate_trace_bytes};
+use slotsim_scenario::Scenario;
+use slotsim_switch::{MAX_MEMORY_FILE_COUNT, count_workers};
+use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
+
+use super::Limit;
+use super::memory::MemoryEstimate;
+use crate::duration::SlotWork;
+
+// Unit costs, measured as described in journal/supervisor.md.
+const NODE_CPU_SECONDS_PER_SLOT: f64 = 0.006;
+const GOSSIP_CPU_SECONDS_PER_BYTE: f64 = 1.7e-9;
+const BUILDER_CPU_SECONDS_PER_BYTE: f64 = 10e-9;
+/// `whole` gossip delivers about this many copies of a payload to each node.
+const WHOLE_GOSSIP_COPY_COUNT: f64 = 4.0;
+const EVENT_LOG_BYTES_PER_SLOT: f64 = 270.0;
+/// The bytes of traced entries in the event logs divided by the estimate of their trace. A run measured 1/15.
+const TRACED_ENTRY_SHARE: f64 = 0.1;
+/// On the protocol clock a node has three threads, and a few have more for a proof or for clients' reads.
+const THREADS_PER_NODE: f64 = 3.05;
+const WALL_CLOCK_THREADS_PER_NODE: f64 = 7.0;
+/// The threads of the coordinator and the host agent, besides the switch and a pool of one thread a core in each.
+const SUPERVISOR_THREAD_COUNT: f64 = 24.0;
+/// On the protocol clock a node has up to 18 descriptors besides those for clients, and one in the switch.
+const DESCRIPTORS_PER_NODE: f64 = 24.0;
+const WALL_CLOCK_DESCRIPTORS_PER_NODE: f64 = 100.0;
+/// Descriptors that a process needs besides those that carry messages.
+const SPARE_DESCRIPTOR_COUNT: f64 = 256.0;
+const SAMPLED_SLOT_COUNT: u64 = 2000;
+
+/// The part of a run that one host executes. It applies to variants of the scenario too.
+pub struct HostWorkload {
+    /// The host's validators divided by all validators.
+    validator_share: f64,
+    builder_count: f64,
+    clock: ClockMode,
+    first_slot: Slot,
+    /// The disk space that the host's nodes already use.
+    pub stored_bytes: f64,
+    pub directory: PathBuf,
+    pool_thread_count: f64,
+}
+
+pub struct UsageEstimate {
+    cores: f64,
+    memory_bytes: f64,
+    address_space_bytes: f64,
+    disk_bytes: f64,
+    descriptors_per_process: f64,
+    descriptor_count: f64,
+    thread_count: f64,
+    pub slot_work: SlotWork,
+}
+
+impl UsageEstimate {
+    pub fn get_amount(&self, limit: Limit) -> f64 {
+        match limit {
+            Limit::Cores => self.cores,
+            Limit::MemoryBytes => self.memory_bytes,
+            Limit::AddressSpaceBytes => self.address_space_bytes,
+            Limit::DiskBytes => self.disk_bytes,
+            Limit::DescriptorsPerProcess => self.descriptors_per_process,
+            Limit::Descriptors => self.descriptor_count,
+            Limit::Threads => self.thread_count,
+        }
+    }
+}
+
+impl HostWorkload {
+    pub fn new(scenario: &Scenario, nodes: &[NodeId], clock: ClockMode, first_slot: Slot) -> io::Result<HostWorkload> {
+        let config = create_unkeyed_config(scenario);
+        let builder_count = nodes.iter().filter(|&&node| config.is_builder(node)).count() as f64;
+        let validator_share = (nodes.len() as f64 - builder_count) / f64::from(config.validator_count);
+        let pool_thread_count = std::thread::available_parallelism()?.get() as f64;
+        Ok(HostWorkload {
+            validator_share,
+            builder_count,
+            clock,
+            first_slot,
+            stored_bytes: 0.0,
+            directory: PathBuf::new(),
+            pool_thread_count,
+        })
+    }
+
+    pub fn estimate_usage(&self, scenario: &Scenario) -> UsageEstimate {
+        let &HostWorkload {
+            validator_share, builder_count, clock, first_slot, stored_bytes, pool_thread_count, ..
+        } = self;
+        let config = create_unkeyed_config(scenario);
+        let (payload_bytes, proving_seconds) = sample_workload(scenario, &config);
+        let validator_count = (validator_share * f64::from(config.validator_count)).round();
+        let node_count = validator_count + builder_count;
+
+        let copy_count = if config.gossip.mode == GossipMode::Whole { WHOLE_GOSSIP_COPY_COUNT } else { 1.0 };
+        let receiver_count = if config.availability == Availability::Full { node_count } else { builder_count };
+        let cpu_seconds_per_slot = node_count * NODE_CPU_SECONDS_PER_SLOT
+            + receiver_count * payload_bytes * copy_count * GOSSIP_CPU_SECONDS_PER_BYTE
+            + builder_count * payload_bytes * BUILDER_CPU_SECONDS_PER_BYTE
+            + builder_count.min(1.0) * proving_seconds;
+        let cores = cpu_seconds_per_slot * SECOND as f64 / config.timing.slot_duration as f64;
+
+        let estimate_disk_bytes = |Slot(slot_count)| {
+            let estimate_store =
+                |node| slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32) as f64;
+            validator_count * estimate_store(NodeId(0))
+                + builder_count * estimate_store(config.get_builder_id(0))
+                + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT
+        };
+        // Nodes fetch what they lack of the earlier slots, and what they store beyond its estimate frees nothing later.
+        let existing_bytes = estimate_disk_bytes(first_slot.min(scenario.get_final_slot())).min(stored_bytes);
+        // A host with every node writes into the run directory.
+        let has_results = node_count == config.get_node_count() as f64;
+        let result_bytes =
+            if has_results { estimate_remaining_bytes(scenario, first_slot, &self.directory) as f64 } else { 0.0 };
+        // Nodes log these entries also once the trace has reached its limit, and all traced nodes may be on this host.
+        let traced_entry_bytes = scenario.get_trace_filter().map_or(0.0, |filter| {
+            let host_share = (node_count / filter.nodes.len() as f64).min(1.0);
+            // The margin of the trace file's estimate covers its own entries.
+            let covered_bytes = if has_results { MAX_TRACE_BYTES } else { 0 };
+            host_share
+                * TRACED_ENTRY_SHARE
+                * estimate_trace_bytes(scenario, first_slot).saturating_sub(covered_bytes) as f64
+        });
+        let (threads_per_node, descriptors_per_node) = match clock {
+            ClockMode::Wall => (WALL_CLOCK_THREADS_PER_NODE, WALL_CLOCK_DESCRIPTORS_PER_NODE),
+            _ => (THREADS_PER_NODE, DESCRIPTORS_PER_NODE),
+        };
+        // Without a switch, a builder connects to the nodes of every host.
+        let (worker_count, transport_descriptor_count) = match clock {
+            ClockMode::Wall => (0, config.get_node_count() as f64),
+            _ => (count_workers(pool_thread_count as usize), node_count + MAX_MEMORY_FILE_COUNT as f64),
+        };
+        let supervisor_thread_count = SUPERVISOR_THREAD_COUNT + worker_count as f64;
+        let memory = MemoryEstimate::new(scenario, &config);
+        UsageEstimate {
+            cores,
+            memory_bytes: memory.get_total_bytes(validator_count, builder_count),
+            address_space_bytes: memory
+                .get_address_space_bytes(node_count, supervisor_thread_count + pool_thread_count),
+            disk_bytes: estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
+                + result_bytes
+                + traced_entry_bytes,
+            descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
+            descriptor_count: node_count * descriptors_per_node + MAX_MEMORY_FILE_COUNT as f64 + SPARE_DESCRIPTOR_COUNT,
+            thread_count: node_count * threads_per_node + supervisor_thread_count + 2.0 * pool_thread_count,
+            slot_work: SlotWork::new(&config, cpu_seconds_per_slot, proving_seconds),
+        }
+    }
+}
+
+/// Returns the mean payload size in bytes and the mean proving time in seconds, over slots spread across the run.
+fn sample_workload(scenario: &Scenario, config: &Config) -> (f64, f64) {
+    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
+    let (builder, slot_count) = (config.get_builder_id(0), scenario.get_slot_count());
+    let slots = (1..=slot_count).step_by(slot_count.div_ceil(SAMPLED_SLOT_COUNT) as usize);
+    let plans: Vec<_> = slots.map(|slot| workload.get_bid_plan(Slot(slot), builder)).collect();
+    let payload_bytes: f64 = plans.iter().map(|plan| f64::from(plan.payload_bytes)).sum();
+    // The next block cancels an unfinished proof.
+    let get_proving_time = |cost| workload.get_proving_time(builder, cost).min(config.timing.slot_duration) as f64;
+    let proving_time: f64 = plans.iter().map(|plan| get_proving_time(plan.proving_cost)).sum();
+    (payload_bytes / plans.len() as f64, proving_time / SECOND as f64 / plans.len() as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn disk_estimate_of_one_of_several_hosts_covers_its_measured_traced_entries() {
+        let [untraced_bytes, traced_bytes] = ["", "[trace]"].map(|trace| {
+            let text = format!("slots = 60\nvalidators.count = 16\nbuilders.count = 3\n{trace}");
+            let (scenario, nodes) =
+                (slotsim_control::setup::parse_scenario(&text).unwrap(), Vec::from_iter((1..19).map(NodeId)));
+            let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Fast, Slot::GENESIS).unwrap();
+            workload.estimate_usage(&scenario).disk_bytes
+        });
+        assert!((1.15e6..2.3e6).contains(&(traced_bytes - untraced_bytes)), "{traced_bytes} - {untraced_bytes}");
+    }
+}
