@@ -280,7 +280,7 @@ fn assert_host_with_one_lost_store_joins_complete_copies(end_hosts: fn(&Workspac
     assert_records_are_served(&workspace, &records);
 }
 
-/// See `journal/bug-stale-report-confirms-old-copy.md`.
+/// See `journal/bugs/restored-copies/stale-report-confirms-old-copy.md`.
 #[test]
 #[should_panic(expected = "host 1 waits")]
 fn host_with_one_lost_store_joins_complete_copies_on_the_wall_clock() {

@@ -271,7 +271,7 @@ fn host_that_is_lost_during_a_failover_counts_together_with_the_moving_nodes() {
     workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
 }
 
-/// No file that remains shows the slots after the copy. See `journal/bug-restore-every-host-from-one-copy.md`.
+/// No file that remains shows the slots after the copy. See `journal/bugs/restored-copies/restore-every-host-from-one-copy.md`.
 #[test]
 #[should_panic(expected = "a saved slot has changed")]
 fn restoring_every_host_from_one_copy_changes_no_saved_slot_on_the_wall_clock() {

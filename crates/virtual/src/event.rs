@@ -7,7 +7,7 @@ use crate::{
 use slotsim_types::{Input, Nanos, Priority, prefetch_bytes, prefetch_line_for_write};
 
 /// Something that will happen to one node. It is laid out as the handler takes it, in two cache lines, because
-/// repacking a message on the way cost more than most handlers (`journal/virtual-engine.md`).
+/// repacking a message on the way cost more than most handlers (`journal/decisions/virtual-engine.md`).
 #[repr(C, align(64))]
 pub struct PendingEvent {
     /// [`NO_INPUT`] if `kind` needs none. A message's `received_at` is set on delivery.

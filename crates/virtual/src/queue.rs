@@ -2,7 +2,7 @@
 //!
 //! Each node divides time into *windows* that are no longer than its lowest latency. No message that is sent during one
 //! of its windows arrives in it, so the node can handle that window's events at its start, in one *visit*. The nodes'
-//! states do not fit in the cache together, and a visit loads one only once (`journal/virtual-engine-windows.md`).
+//! states do not fit in the cache together, and a visit loads one only once (`journal/decisions/virtual-engine-windows.md`).
 
 use crate::wheel::{BUCKET_COUNT, Wheel};
 use slotsim_types::Nanos;

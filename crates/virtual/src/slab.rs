@@ -1,7 +1,7 @@
 //! Storage for pending events in which those that are due at about the same time share a memory page.
 //!
 //! With one free list, consecutive events are on different pages, and each misses the TLB when it is written and again
-//! when it is read (`journal/virtual-engine-scale.md`).
+//! when it is read (`journal/decisions/virtual-engine-scale.md`).
 
 use crate::event::{EventKind, NO_INPUT, PendingEvent};
 use slotsim_types::{Nanos, prefetch_pointee};

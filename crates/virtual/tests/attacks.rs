@@ -113,14 +113,14 @@ fn split_view_does_not_leak_through_a_mesh() {
     assert_split_view_through_mesh("global");
 }
 
-/// Open: journal/bug-results-split-view-leaks-through-mesh.md
+/// Open: journal/bugs/scenarios-and-faults/results-split-view-leaks-through-mesh.md
 #[test]
 #[should_panic(expected = "the attack missed")]
 fn split_view_does_not_leak_through_a_mesh_that_is_faster_than_the_clock_skew() {
     assert_split_view_through_mesh("lan");
 }
 
-/// Open: journal/bug-results-split-view-leaks-through-mesh.md
+/// Open: journal/bugs/scenarios-and-faults/results-split-view-leaks-through-mesh.md
 #[test]
 #[should_panic(expected = "the attack missed")]
 fn split_view_does_not_leak_to_a_near_mesh_peer_whose_clock_is_behind() {

@@ -33,7 +33,7 @@ fn proposer_collects_prevotes_after_its_broadcast_has_ended() {
     assert!(rows.iter().any(|row| row.prevote_certificate_ms > Some(1200.0)));
 }
 
-/// Open: journal/bug-core-late-votes-differ-between-engines.md
+/// Open: journal/bugs/engine-differences/core-late-votes-differ-between-engines.md
 #[test]
 #[should_panic(expected = "the outcomes depend on the fsync time")]
 fn outcomes_on_slow_disks_do_not_depend_on_microseconds_of_fsync_time() {
@@ -87,7 +87,7 @@ fn restart_changes_later_outcomes_only_under_message_loss() {
     assert!(differing_slots.iter().all(|slot| (19..=101).contains(slot)), "slots {differing_slots:?} differ");
 }
 
-/// Open: journal/bug-restart-changes-slots-under-loss.md
+/// Open: journal/bugs/marked-slots/restart-changes-slots-under-loss.md
 #[test]
 #[should_panic(expected = "the outcomes depend on an earlier restart")]
 fn outcomes_under_message_loss_do_not_depend_on_an_earlier_restart() {
@@ -118,7 +118,7 @@ fn late_noop_bid_that_overtakes_the_proven_bid_costs_no_slot() {
     }
 }
 
-/// Open: journal/bug-marks-packet-loss-changes-unmarked-slots.md
+/// Open: journal/bugs/marked-slots/marks-packet-loss-changes-unmarked-slots.md
 #[test]
 #[should_panic(expected = "a restart changes much later outcomes")]
 fn outcomes_under_packet_loss_do_not_depend_on_earlier_messages() {
@@ -155,7 +155,7 @@ fn restart_under_skip_absent_changes_later_outcomes_only_during_a_fault() {
     assert!(!slots.is_empty() && slots.iter().all(|&slot| slot <= 20), "slots {slots:?} differ");
 }
 
-/// Open: journal/bug-skip-absent-unmarked-proposer.md
+/// Open: journal/bugs/marked-slots/skip-absent-unmarked-proposer.md
 #[test]
 #[should_panic(expected = "a restart changes the outcome of a fault-free slot")]
 fn outcomes_on_slow_links_under_skip_absent_do_not_depend_on_an_earlier_restart() {

@@ -60,7 +60,7 @@ fn backlog_of_announced_pushes_keeps_payloads_available() {
     }
 }
 
-/// An open bug: see `journal/bug-pushed-backlog-starts-no-backoff.md`.
+/// An open bug: see `journal/bugs/gossip-and-links/pushed-backlog-starts-no-backoff.md`.
 #[test]
 #[should_panic(expected = "links were overloaded")]
 fn payloads_stay_available_on_links_near_the_payload_rate() {
@@ -68,7 +68,7 @@ fn payloads_stay_available_on_links_near_the_payload_rate() {
     assert!(violations.is_empty(), "{violations:?}");
 }
 
-/// An open bug: see `journal/bug-pushed-backlog-starts-no-backoff.md`.
+/// An open bug: see `journal/bugs/gossip-and-links/pushed-backlog-starts-no-backoff.md`.
 #[test]
 #[should_panic(expected = "links were overloaded")]
 fn payloads_stay_available_with_a_slow_majority_under_segmented_gossip() {
@@ -76,7 +76,7 @@ fn payloads_stay_available_with_a_slow_majority_under_segmented_gossip() {
     assert!(violations.is_empty(), "{violations:?}");
 }
 
-/// An open bug: see `journal/bug-one-slow-validator-fails-retrieval.md`.
+/// An open bug: see `journal/bugs/downloads-and-api/one-slow-validator-fails-retrieval.md`.
 #[test]
 #[should_panic(expected = "dropped messages at 1 of 12 nodes")]
 fn payloads_stay_available_on_one_slow_validator() {

@@ -49,7 +49,7 @@ fn builders_that_restart_during_a_stall_bid_again_within_six_slots() {
     }
 }
 
-/// A10. See journal/bug-hidden-certificates-grow-memory.md.
+/// A10. See journal/bugs/protocol/hidden-certificates-grow-memory.md.
 #[test]
 #[should_panic(expected = "blocks were saved together")]
 fn unsaved_blocks_stay_bounded_while_every_prevote_certificate_is_delayed() {

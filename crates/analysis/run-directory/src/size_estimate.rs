@@ -5,7 +5,7 @@ use slotsim_scenario::{FaultKind, Scenario};
 use slotsim_types::Slot;
 use std::path::Path;
 
-// Upper estimates of the files of a run, measured as described in journal/report.md.
+// Upper estimates of the files of a run, measured as described in journal/decisions/report.md.
 const BYTES_PER_RUN: u64 = 100_000;
 const BYTES_PER_SLOT: u64 = 3_000;
 const BYTES_PER_NODE: u64 = 300;

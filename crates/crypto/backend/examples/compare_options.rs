@@ -1,4 +1,4 @@
-//! Times the alternatives that `journal/cryptography-and-coding.md` compares, in interleaved rounds.
+//! Times the alternatives that `journal/decisions/cryptography-and-coding.md` compares, in interleaved rounds.
 //!
 //! Usage: `cargo run --release -p slotsim-backend --example compare_options`
 

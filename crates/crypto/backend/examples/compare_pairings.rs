@@ -1,4 +1,4 @@
-//! Times each operation of `slotsim-pairing` beside blst's, in interleaved rounds, for `journal/pairing.md`.
+//! Times each operation of `slotsim-pairing` beside blst's, in interleaved rounds, for `journal/decisions/pairing.md`.
 //!
 //! Usage: `cargo run --release -p slotsim-backend --example compare_pairings`
 

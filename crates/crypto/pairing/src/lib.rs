@@ -2,7 +2,7 @@
 //!
 //! On a CPU with AVX-512 IFMA, each operation spreads its field multiplications over 8 vector lanes. Any other CPU runs
 //! [`portable`]. The results are the same for all points on the curves. Neither runs in constant time,
-//! so both are unsuitable for keys of any value. `journal/pairing.md` has the design and its measurements.
+//! so both are unsuitable for keys of any value. `journal/decisions/pairing.md` has the design and its measurements.
 
 mod exponents;
 #[cfg(target_arch = "x86_64")]

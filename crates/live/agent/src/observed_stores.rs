@@ -255,7 +255,7 @@ mod tests {
         }
     }
 
-    /// A copy can vote while its host lists it as unrepaired. See `journal/bug-short-run-from-copy-forks.md`.
+    /// A copy can vote while its host lists it as unrepaired. See `journal/bugs/restored-copies/short-run-from-copy-forks.md`.
     #[test]
     #[should_panic(expected = "the store at offset 100 is not outdated")]
     fn original_store_is_outdated_after_a_vote_in_an_unrepaired_copy() {
@@ -274,7 +274,7 @@ mod tests {
         }
     }
 
-    /// A firewall that rejects both directions hides a later process. See `journal/bug-stale-report-confirms-old-copy.md`.
+    /// A firewall that rejects both directions hides a later process. See `journal/bugs/restored-copies/stale-report-confirms-old-copy.md`.
     #[test]
     #[should_panic(expected = "the report is current after 12 s")]
     fn report_expires_while_a_firewall_rejects_connections() {

@@ -1,7 +1,7 @@
 //! The bytes of the payloads that are being sent or cached.
 //!
 //! A response copies its buffer in parts and does not pin it, so the pool can move the least recently read buffer from
-//! memory to a file, and evict it from there, without waiting for any client (journal/downloads.md).
+//! memory to a file, and evict it from there, without waiting for any client (journal/decisions/downloads.md).
 
 use crate::spill::{PART_BYTES, SpillFile};
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use std::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Payloads that are being retrieved. A link of 1 Gbit/s takes about this many of 2 MB in the time of
-/// one retrieval (journal/one-machine.md).
+/// one retrieval (journal/decisions/one-machine.md).
 const MAX_RETRIEVALS: usize = 32;
 const MAX_MEMORY_BUFFERS: usize = 8;
 

@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Nanos, NodeId};
 
-/// Nodes may run this many further tolerances ahead of an input of low impact (`journal/switch.md`).
+/// Nodes may run this many further tolerances ahead of an input of low impact (`journal/decisions/switch.md`).
 const LOW_IMPACT_TOLERANCE_COUNT: Nanos = 3;
 
-/// With few steps, cores are idle while the last nodes of each one finish (`journal/one-machine.md`).
+/// With few steps, cores are idle while the last nodes of each one finish (`journal/decisions/one-machine.md`).
 const STEPS_PER_TOLERANCE: Nanos = 12;
 
 /// How much the timing of other nodes depends on an input.

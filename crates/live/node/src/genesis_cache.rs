@@ -1,7 +1,7 @@
 //! The decoded form of the genesis file, which a host computes once for all of its nodes.
 //!
 //! Decoding the keys of 10,000 validators is most of a node's start. Nodes map this file instead, and so also share
-//! the keys' memory (`journal/multi-host.md`). Only the build that wrote the file may read it.
+//! the keys' memory (`journal/decisions/multi-host.md`). Only the build that wrote the file may read it.
 
 use crate::{Genesis, NodeAddress};
 use anyhow::{Context, Result};

@@ -1,4 +1,4 @@
-//! Estimates the wall time of a run. `journal/switch.md` compares the estimates with measurements.
+//! Estimates the wall time of a run. `journal/decisions/switch.md` compares the estimates with measurements.
 
 use std::time::Duration;
 

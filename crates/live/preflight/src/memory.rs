@@ -1,4 +1,4 @@
-//! Estimates memory and address space. `journal/preflight.md` has the measurements behind the constants.
+//! Estimates memory and address space. `journal/decisions/preflight.md` has the measurements behind the constants.
 
 use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 use slotsim_control::layout::iter_nodes;
@@ -26,9 +26,9 @@ const BUFFERED_SHARD_COUNT: f64 = 10.0;
 const REPLAYED_PAYLOAD_COUNT: f64 = 20.0;
 /// The same for all builders of a host after `resume`. Every run counts it, so that one which fits can also be resumed.
 const RESUME_TOTAL_PAYLOAD_COUNT: f64 = 60.0;
-/// What a validator adds for verifying and coding a snapshot (journal/retention.md).
+/// What a validator adds for verifying and coding a snapshot (journal/decisions/retention.md).
 const SNAPSHOT_BYTES: f64 = 8e6;
-/// What a node process holds for each byte of the scenario that it parses (journal/fault-schedule.md).
+/// What a node process holds for each byte of the scenario that it parses (journal/decisions/fault-schedule.md).
 const BYTES_PER_SCENARIO_BYTE: f64 = 16.0;
 const SWITCH_BASE_BYTES_PER_NODE: f64 = 0.1e6;
 const SWITCH_PAYLOADS_PER_NODE: f64 = 5.0;

@@ -14,7 +14,7 @@ use super::Limit;
 use super::memory::MemoryEstimate;
 use crate::duration::SlotWork;
 
-// Unit costs, measured as described in journal/supervisor.md.
+// Unit costs, measured as described in journal/decisions/supervisor.md.
 const NODE_CPU_SECONDS_PER_SLOT: f64 = 0.006;
 const GOSSIP_CPU_SECONDS_PER_BYTE: f64 = 1.7e-9;
 const BUILDER_CPU_SECONDS_PER_BYTE: f64 = 10e-9;

@@ -9,7 +9,7 @@ use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, SNAPSHOT_
 /// Returns the bytes that the store of `node` occupies after `slot_count` slots, if every slot is proven and
 /// payloads have a mean length of `mean_payload_bytes`.
 pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_payload_bytes: u32) -> u64 {
-    /// A compact block with its evidence and two certificates, without their signers (journal/disk-use.md).
+    /// A compact block with its evidence and two certificates, without their signers (journal/decisions/disk-use.md).
     const BLOCK_FIXED_BYTES: u64 = 495;
     let entry_overhead = INDEX_ENTRY_BYTES + CHECKSUM_BYTES as u64;
     // The runs of signers of the three aggregates take about a byte for each group.

@@ -143,7 +143,7 @@ impl Flusher {
 
 impl LogFile {
     /// Opens a log file, fills it with zeros up to its capacity and syncs it. Overwriting written blocks changes no file
-    /// system metadata, so `fdatasync` needs no journal commit (journal/storage.md).
+    /// system metadata, so `fdatasync` needs no journal commit (journal/decisions/storage.md).
     fn open(layout: &Layout, file_index: usize) -> Result<LogFile> {
         let (path, capacity) = (layout.get_log_path(file_index), get_log_capacity(&layout.config, layout.node));
         let file = open_writable(&path)?;
@@ -154,7 +154,7 @@ impl LogFile {
     }
 
     /// Doubles a log that must reach `end_offset`. While finality stalls the log outgrows its capacity, and a journal
-    /// commit in every flush could then prolong the stall (journal/promise-audit.md).
+    /// commit in every flush could then prolong the stall (journal/decisions/promise-audit.md).
     fn ensure_length(&mut self, end_offset: u64) -> io::Result<()> {
         if end_offset > self.length {
             self.length = 2 * end_offset;

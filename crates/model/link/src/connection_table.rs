@@ -11,7 +11,7 @@ const PREFETCH_DISTANCE: usize = 4;
 pub(crate) type ConnectionKey = (NodeId, u32);
 
 /// A sender mostly serves its peers in the same order again. The next entry is therefore tried before the hash table,
-/// which costs two dependent cache misses (`journal/virtual-engine-speed.md`).
+/// which costs two dependent cache misses (`journal/decisions/virtual-engine-speed.md`).
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ConnectionTable {
     entries: Vec<Entry>,

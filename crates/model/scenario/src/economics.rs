@@ -1,5 +1,5 @@
 //! What a block is worth, what builders bid for it, and when a rational builder withholds its proof
-//! (`docs/concepts/economics.md`, `journal/economics.md`). Amounts are in gwei.
+//! (`docs/concepts/economics.md`, `journal/decisions/economics.md`). Amounts are in gwei.
 
 use crate::distribution::{convert_to_lognormal, convert_to_normal};
 use crate::error::{SettingResult, check_range};
@@ -28,7 +28,7 @@ const PROVING_BUDGET_SIGMA: f64 = 0.05;
 const MIN_PROOF_PROBABILITY: f64 = 0.001;
 
 /// What a hop adds under `announced` gossip, for the announcement, the request and the transfer of a chunk. It is
-/// measured in journal/bug-results-too-slow-builder-still-wins.md.
+/// measured in journal/bugs/figures/results-too-slow-builder-still-wins.md.
 const ANNOUNCED_HOP_ROUND_TRIP_COUNT: Nanos = 3;
 
 const MAX_VOLATILITY: Share = Share::from_percent(1000);

@@ -4,7 +4,7 @@ use slotsim_types::{Config, Header, NodeId, Slot, derive_index};
 
 /// The candidates of a slot under `skip-absent`. Each further one divides the slots lost to absent
 /// proposers by 3, and lets Byzantine proposers pass the role among themselves 1.5 times as long
-/// (journal/absent-proposers.md).
+/// (journal/decisions/absent-proposers.md).
 const CANDIDATE_COUNT: u64 = 4;
 
 pub trait ProposerRules {

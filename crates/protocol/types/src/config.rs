@@ -94,7 +94,7 @@ pub enum ProposerSelection {
     Scheduled,
     /// S2 and S3: skips candidates that appear to be down, which saves most of their slots.
     /// It is off by default because it favours fast and Byzantine validators. Turn it on to study long outages
-    /// (journal/absent-proposers.md).
+    /// (journal/decisions/absent-proposers.md).
     SkipAbsent,
 }
 
@@ -110,10 +110,10 @@ pub enum ObservationMode {
     #[default]
     OnDemand,
     /// Only the genesis files of 0.4.0 name it, and it acts as `OnDemand`. It omitted the flush of an unsigned view, so
-    /// a crash could drop a timely proof (journal/flushes.md).
+    /// a crash could drop a timely proof (journal/decisions/flushes.md).
     OnDemandVolatile,
     /// Puts evidence in every block, for comparison. It costs each validator a signature and a message in every slot
-    /// (journal/observations.md).
+    /// (journal/decisions/observations.md).
     Always,
 }
 
@@ -129,7 +129,7 @@ pub enum GossipMode {
     Segmented,
     Whole,
     /// Chunks pushed to two mesh peers and announced to the rest, as in EIP-8411. It is there for comparison: it needs
-    /// no placements, but is slower than `Segmented` and sends far more messages (journal/gossip.md).
+    /// no placements, but is slower than `Segmented` and sends far more messages (journal/decisions/gossip.md).
     Announced,
 }
 

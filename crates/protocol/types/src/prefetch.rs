@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// The initial capacity of the buffers that a node uses in every slot. Allocating them with the node puts them on its
-/// memory pages, so that an event misses the TLB once and not for each buffer (`journal/virtual-engine-scale.md`).
+/// memory pages, so that an event misses the TLB once and not for each buffer (`journal/decisions/virtual-engine-scale.md`).
 pub const INITIAL_BUFFER_CAPACITY: usize = 3;
 
 /// The most elements at the end of a vector that [`prefetch_vector`] loads.

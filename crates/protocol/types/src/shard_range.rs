@@ -4,7 +4,7 @@ use crate::{Config, NodeId};
 use std::ops::Range;
 
 /// A message then has at most 1/512 of the shards. For a payload of 2 MB that fits in TCP's initial window, so the shards
-/// arrive before the flush that precedes the votes (`journal/shard-relays.md`).
+/// arrive before the flush that precedes the votes (`journal/decisions/shard-relays.md`).
 const DEFAULT_SHARD_MESSAGE_LIMIT: u32 = 1024;
 
 /// With fewer messages a range would be longer than the payload, which is the longest message otherwise.

@@ -1,4 +1,4 @@
-//! Finds the first value that satisfies a constraint, given that all later ones do too. `journal/search.md` explains why
+//! Finds the first value that satisfies a constraint, given that all later ones do too. `journal/decisions/search.md` explains why
 //! the interval is valid.
 
 use crate::{Constraint, Evaluator, Phase, Trials, Verdict};

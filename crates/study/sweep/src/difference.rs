@@ -1,4 +1,4 @@
-//! Paired differences between two points, with their 95% confidence intervals. `journal/paired-differences.md`
+//! Paired differences between two points, with their 95% confidence intervals. `journal/decisions/paired-differences.md`
 //! compares the methods.
 
 use crate::{Estimate, RateSample, estimate::UPPER_QUANTILE};

@@ -8,7 +8,7 @@ use slotsim_scenario::{DiskMode, NodeAction, NodeActionCursor};
 use slotsim_types::Nanos;
 use std::path::Path;
 
-/// An upper estimate, measured as described in journal/report.md.
+/// An upper estimate, measured as described in journal/decisions/report.md.
 const BYTES_PER_REPEATED_RECORD: u64 = 160;
 /// The run's directory, its files and its lock.
 const FILES_PER_RUN: u64 = 12;

@@ -1,4 +1,4 @@
-//! Means over seeds with their 95% confidence intervals. `journal/intervals.md` compares the methods.
+//! Means over seeds with their 95% confidence intervals. `journal/decisions/intervals.md` compares the methods.
 
 use serde::Serialize;
 use statrs::{

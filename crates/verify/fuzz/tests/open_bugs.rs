@@ -1,68 +1,68 @@
 //! Fuzz cases that still fail.
 
-/// See journal/bug-slow-root-delays-stripe.md.
+/// See journal/bugs/gossip-and-links/slow-root-delays-stripe.md.
 #[test]
 #[should_panic(expected = "LostSlot { slot: 11")]
 fn slow_root_of_a_stripe_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("slow-root-delays-stripe.toml")).unwrap();
 }
 
-/// See journal/bug-omit-proof-empties-every-second-slot.md.
+/// See journal/bugs/protocol/omit-proof-empties-every-second-slot.md.
 #[test]
 #[should_panic(expected = "Stall { slot: 128")]
 fn omitted_proofs_empty_no_six_slots_of_honest_proposers_under_a_weaker_rule() {
     slotsim_fuzz::check_case(include_str!("omit-proof-empties-every-second-slot.toml")).unwrap();
 }
 
-/// See journal/bug-evidence-follows-proposal.md.
+/// See journal/bugs/protocol/evidence-follows-proposal.md.
 #[test]
 #[should_panic(expected = "Stall { slot: 16")]
 fn withheld_proof_costs_no_slot_beside_false_observers_and_a_slow_validator() {
     slotsim_fuzz::check_case(include_str!("evidence-follows-proposal.toml")).unwrap();
 }
 
-/// See journal/bug-timely-observations-miss-proposal.md.
+/// See journal/bugs/protocol/timely-observations-miss-proposal.md.
 #[test]
 #[should_panic(expected = "LostSlot { slot: 18")]
 fn timely_evidence_after_the_wait_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait.toml")).unwrap();
 }
 
-/// See journal/bug-timely-observations-miss-proposal.md.
+/// See journal/bugs/protocol/timely-observations-miss-proposal.md.
 #[test]
 #[should_panic(expected = "LostSlot { slot: 13")]
 fn committee_evidence_after_the_wait_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait-committee.toml")).unwrap();
 }
 
-/// See journal/bug-slow-clock-view-outlasts-offset.md.
+/// See journal/bugs/verdicts/slow-clock-view-outlasts-offset.md.
 #[test]
 #[should_panic(expected = "slot: 10, message: \"late proof accepted")]
 fn corrected_slow_clock_and_later_equivocator_cause_no_late_proof() {
     slotsim_fuzz::check_case(include_str!("slow-clock-view-outlasts-offset.toml")).unwrap();
 }
 
-/// See journal/bug-byzantine-vote-implies-flush.md.
+/// See journal/bugs/verdicts/byzantine-vote-implies-flush.md.
 #[test]
 fn crash_after_an_equivocating_vote_is_no_rollback() {
     slotsim_fuzz::check_case(include_str!("byzantine-vote-implies-flush.toml")).unwrap();
 }
 
-/// See journal/bug-pushed-shard-misses-prevote.md.
+/// See journal/bugs/protocol/pushed-shard-misses-prevote.md.
 #[test]
 #[should_panic(expected = "Stall { slot: 7")]
 fn withheld_payload_costs_no_slot_with_three_validators_and_forty_builders() {
     slotsim_fuzz::check_case(include_str!("pushed-shard-misses-prevote.toml")).unwrap();
 }
 
-/// See journal/bug-evidence-follows-proposal.md.
+/// See journal/bugs/protocol/evidence-follows-proposal.md.
 #[test]
 #[should_panic(expected = "Stall { slot: 12")]
 fn withheld_payload_costs_no_slot_beside_false_observers_and_a_slow_validator() {
     slotsim_fuzz::check_case(include_str!("evidence-follows-proposal-sampling.toml")).unwrap();
 }
 
-/// See journal/bug-crashes-delay-proof.md.
+/// See journal/bugs/protocol/crashes-delay-proof.md.
 #[test]
 #[should_panic(expected = "LostSlot { slot: 3")]
 fn crashes_during_a_slot_make_no_honest_block_a_noop_under_committee() {

@@ -20,7 +20,7 @@ fn catch_up_finds_a_peer_when_half_of_the_signers_are_down() {
     assert_case_passes(2, "skip-absent");
 }
 
-/// See journal/bug-thirds-seed-4.md.
+/// See journal/bugs/protocol/thirds-seed-4.md.
 #[test]
 fn finality_resumes_with_the_first_running_scheduled_proposer() {
     assert_case_passes(4, "scheduled");

@@ -19,7 +19,7 @@ use slotsim_types::{Config, Nanos};
 use super::agent::AgentEvent;
 
 /// The window's tolerance is the smaller of the mean round trip and the slot length, each divided by its value here
-/// (`journal/switch.md`).
+/// (`journal/decisions/switch.md`).
 const ROUND_TRIP_DIVISOR: Nanos = 5;
 const SLOT_DIVISOR: Nanos = 400;
 

@@ -168,7 +168,7 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-second-resume-uncounts-copies.md`.
+    /// See `journal/bugs/restored-copies/second-resume-uncounts-copies.md`.
     #[test]
     #[should_panic(expected = "the copy is not confirmed in attempt 2")]
     fn resume_confirms_a_copy_after_an_attempt_in_which_no_host_started() {

@@ -374,7 +374,7 @@ fn client_inputs_keep_their_order_if_the_input_time_decreases() {
     });
 }
 
-/// An open bug: see `journal/bug-wall-corrected-step-freezes-nodes.md`.
+/// An open bug: see `journal/bugs/clocks/wall-corrected-step-freezes-nodes.md`.
 #[test]
 #[should_panic(expected = "the message is delayed by the step")]
 fn corrected_forward_step_delays_no_message() {

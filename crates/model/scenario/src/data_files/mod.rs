@@ -1,5 +1,5 @@
 //! Reads the CSV files that a scenario names, and replaces each name by the file's data. A resolved scenario therefore
-//! needs no other file, on any host (journal/data-files.md).
+//! needs no other file, on any host (journal/decisions/data-files.md).
 
 mod labels;
 mod latency;

@@ -1,4 +1,4 @@
-//! Resolves the faults of a slot when they are first needed, and keeps those of a few slots (journal/fault-schedule.md).
+//! Resolves the faults of a slot when they are first needed, and keeps those of a few slots (journal/decisions/fault-schedule.md).
 
 use super::ValidatorFaults;
 use super::fault::{Effect, Fault, FaultContext};

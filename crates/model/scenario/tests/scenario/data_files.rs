@@ -590,7 +590,7 @@ fn region_with_the_name_of_a_statistic_is_refused_unless_regions_are_listed() {
     assert_eq!(load_network(LATENCY, ",P4,P5\nP4,4,90\nP5,90,4")[..2], ["P4=1", "P5=1"]);
 }
 
-/// Open: journal/bug-results-footers-read-as-data.md
+/// Open: journal/bugs/data-files/results-footers-read-as-data.md
 #[test]
 #[should_panic(expected = "the footer is a block")]
 fn footer_with_an_unknown_label_and_outdated_numbers_is_no_block() {

@@ -7,7 +7,7 @@ const REBUILDER_COUNT: usize = 6;
 
 /// Up to a third of the validators ask one rebuilder for their shards at once. Beyond this many validators its answers
 /// take proportionally longer, and so must the timeouts. Otherwise every requester goes on to rebuild the payload
-/// itself, and that traffic stops the chain (`journal/multi-host.md`).
+/// itself, and that traffic stops the chain (`journal/decisions/multi-host.md`).
 const UNSCALED_VALIDATOR_COUNT: u32 = 1000;
 
 fn get_timeout_factor(context: &Context) -> Nanos {

@@ -43,7 +43,7 @@ impl Rebuild {
         let validator_count = context.config.validator_count;
         let relay_timeout = context.config.timing.relay_timeout;
         // While most answers are outstanding and they keep arriving, this node's host or link is the limit, and another
-        // wave would only lengthen its queue (`journal/multi-host.md`).
+        // wave would only lengthen its queue (`journal/decisions/multi-host.md`).
         let has_progressed = std::mem::replace(&mut self.previous_shard_count, self.shards.len()) < self.shards.len();
         if has_progressed && 2 * self.shards.len() < self.visit_count as usize {
             return Some(relay_timeout);

@@ -41,7 +41,7 @@ impl Sampling {
     }
 
     /// Returns when to ask the builder. Arrivals do not postpone that, because a slow relay or custodian could then make
-    /// the answer late (`journal/shard-relays.md`).
+    /// the answer late (`journal/decisions/shard-relays.md`).
     fn get_due_time(&self, context: &Context) -> Nanos {
         match self.latest_arrival {
             Some(_) => self.requested_at + self.timeout,

@@ -1,4 +1,4 @@
-//! Directed tests of bugs that the fuzzer found, and that no stored case reaches (`journal/fuzzing.md`).
+//! Directed tests of bugs that the fuzzer found, and that no stored case reaches (`journal/decisions/fuzzing.md`).
 
 use crate::support::*;
 use slotsim_core::testing::{Disk, LATENCY};

@@ -257,7 +257,7 @@ fn state_stored_during_downloads_restores_the_open_snapshot() {
     assert_certification_survives_restarts(Config { custody_retention_slots: Some(42), ..create_config(7, 1) }, 63);
 }
 
-/// Expected failure: see `journal/bug-builder-restart-forgets-open-snapshot.md`.
+/// Expected failure: see `journal/bugs/protocol/builder-restart-forgets-open-snapshot.md`.
 #[test]
 #[should_panic(expected = "the snapshot of slot 60 has no certificate")]
 fn restarted_builder_serves_a_snapshot_whose_downloads_are_late() {

@@ -1,7 +1,7 @@
 //! The systematic Reed-Solomon code of P1: shards `0..W` are the zero-padded payload, and the rest are recovery shards.
 //!
 //! Each 64-byte column of the shards is coded independently. The library therefore gets one stripe of columns at a
-//! time, which keeps its work buffer in the L2 cache (`journal/erasure-coding.md`).
+//! time, which keeps its work buffer in the L2 cache (`journal/decisions/erasure-coding.md`).
 
 mod engine;
 #[cfg(target_arch = "x86_64")]

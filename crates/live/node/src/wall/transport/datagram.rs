@@ -20,7 +20,7 @@ const MAX_QUEUED_DATAGRAMS: usize = 32_768;
 const SEND_BATCH_SIZE: usize = 64;
 
 /// Beyond loopback, datagrams leave at this interval once a burst is used up. An interface whose queue is full drops
-/// them without an error, and a builder sends one to every validator at once (`journal/multi-host.md`).
+/// them without an error, and a builder sends one to every validator at once (`journal/decisions/multi-host.md`).
 const PACING_INTERVAL: Nanos = 30_000;
 const PACING_BURST_COUNT: Nanos = 1024;
 
@@ -36,7 +36,7 @@ const MAX_SOCKET_COUNT: usize = 8;
 pub struct DatagramSockets {
     sockets: Vec<Socket>,
     /// Control frames, and shards. The second queue waits for the first, so that a builder's proof does not wait for
-    /// its paced shards (`journal/multi-host.md`).
+    /// its paced shards (`journal/decisions/multi-host.md`).
     send_queues: [VecDeque<(SocketAddr, Frame)>; 2],
     receive_buffer: Vec<u8>,
     /// 0 on loopback.

@@ -180,7 +180,7 @@ mod tests {
         }
     }
 
-    /// Open: journal/bug-marks-lost-datagram-before-restart-unmarked.md
+    /// Open: journal/bugs/marked-slots/marks-lost-datagram-before-restart-unmarked.md
     #[test]
     #[should_panic(expected = "the count ended with its sender")]
     fn loss_is_found_if_its_sender_ends_right_after_it() {

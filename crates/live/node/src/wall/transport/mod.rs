@@ -1,7 +1,7 @@
 //! Authenticated, unreliable delivery of messages between the nodes of a run on the wall clock.
 //!
 //! Small messages go between arbitrary pairs, so they are datagrams. Chunks and other large messages use streams.
-//! Nothing blocks, and a full queue drops. Each `now` is a true time. `journal/transport.md` compares the options.
+//! Nothing blocks, and a full queue drops. Each `now` is a true time. `journal/decisions/transport.md` compares the options.
 
 mod connection;
 mod datagram;

@@ -1,3 +1,0 @@
-# Clock steps before genesis failed a validator's retrievals
-
-An independent test of the protocol core, by a model, found this on the live engine. [bug-clock-steps-expire-retrieval.md](bug-clock-steps-expire-retrieval.md) has the cause, the fix and the test.

@@ -1,5 +1,0 @@
-# A virtual run could not be resumed after SIGTERM
-
-Found by an independent test of research results, by a model.
-
-See [the same bug after Ctrl-C](bug-operator-virtual-ctrl-c-unresumable.md).

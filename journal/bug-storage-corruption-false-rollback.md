@@ -1,4 +1,0 @@
-# A flipped bit was reported as a rollback
-
-An independent test of storage, by a model, found the bug of [bug-core-corrupt-chain-false-rollback.md](bug-core-corrupt-chain-false-rollback.md),
-which has the cause, the fix and the test. Its script passes.

@@ -1,0 +1,22 @@
+# The clock hung if a node sent a message during a failover
+
+**Found by.** An independent test of several hosts, by a model.
+
+**Symptom.** After a failover no slot was saved, no cause was named, and no timeout fired.
+
+**Cause.** A packet that waited in the outbox for a node that then moved to the sender's host was counted as a batch from the host to
+itself, which never arrives.
+
+**Fix.** `Switch::begin_epoch` routes the outbox again. `--host-timeout` now also ends a wait without a known cause
+([entry](known-checker-wait-no-timeout.md)).
+
+**Where else.** With one remaining host, such packets stayed in the outbox and were lost; the same change delivers them. By the code, a host
+that skipped an epoch could wait for ever for the data of a packet from a host that had failed since. It now handles those frames before it
+cancels the waits for failed hosts. That case was not reproduced on a cluster. Its test is
+`packet_of_a_skipped_epoch_holds_the_clock_only_if_its_host_is_still_a_member`.
+
+**Test.** `message_that_is_sent_between_two_epochs_reaches_a_node_that_moves_to_the_same_host`, which fails without the fix.
+
+**Script.** The unchanged script passed in 5 of 5 runs.
+
+**Cost.** None.
