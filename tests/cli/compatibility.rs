@@ -14,7 +14,7 @@ use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, Summary, comp
 use crate::cluster::{Workspace, assert_output, assert_run_is_checked, get_text, lock_machine, reserve_cores};
 use crate::hosts::write_launcher;
 
-const VERSIONS: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+const VERSIONS: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 
 fn get_fixture_path(version: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(version).join(name)
@@ -235,27 +235,33 @@ fn client_history_keeps_its_verdict() {
 
 #[test]
 fn finished_run_on_two_hosts_keeps_its_verdict() {
-    let workspace = extract_run("0.4.0", "hosts-finished");
-    let output = workspace.execute("check out");
-    workspace.assert_promises_hold(&output);
-    assert!(get_text(&output).contains("payloads read again"));
-    assert_report_is_written(&workspace, "out");
+    for version in &VERSIONS[3..] {
+        let workspace = extract_run(version, "hosts-finished");
+        let output = workspace.execute("check out");
+        workspace.assert_promises_hold(&output);
+        assert!(get_text(&output).contains("payloads read again"));
+        assert_report_is_written(&workspace, "out");
+    }
 }
 
 #[test]
 fn report_keeps_a_stored_explanation() {
-    let workspace = extract_run("0.4.0", "virtual-explained");
-    assert_report_is_written(&workspace, "out");
-    let page = fs::read_to_string(workspace.get_path("out/report.html")).unwrap();
-    // In base64, gzip data starts with `H4sI`.
-    let data =
-        BASE64_STANDARD.decode(page.split(['>', '<', '"']).find(|text| text.starts_with("H4sI")).unwrap()).unwrap();
-    assert!(io::read_to_string(GzDecoder::new(&*data)).unwrap().contains("25688822 gwei, chosen"));
+    for version in &VERSIONS[3..] {
+        let workspace = extract_run(version, "virtual-explained");
+        assert_report_is_written(&workspace, "out");
+        let page = fs::read_to_string(workspace.get_path("out/report.html")).unwrap();
+        // In base64, gzip data starts with `H4sI`.
+        let data =
+            BASE64_STANDARD.decode(page.split(['>', '<', '"']).find(|text| text.starts_with("H4sI")).unwrap()).unwrap();
+        assert!(io::read_to_string(GzDecoder::new(&*data)).unwrap().contains("25688822 gwei, chosen"));
+    }
 }
 
 #[test]
 fn scenario_that_a_search_found_still_runs() {
-    let workspace = extract_run("0.4.0", "search");
-    fs::rename(workspace.get_path("out"), workspace.get_path("search")).unwrap();
-    workspace.assert_promises_hold(&workspace.execute("run search/scenario.toml --engine virtual --output out"));
+    for version in &VERSIONS[3..] {
+        let workspace = extract_run(version, "search");
+        fs::rename(workspace.get_path("out"), workspace.get_path("search")).unwrap();
+        workspace.assert_promises_hold(&workspace.execute("run search/scenario.toml --engine virtual --output out"));
+    }
 }
