@@ -1,0 +1,60 @@
+//! A complete saved state, and its encoding as one sequence of bytes.
+
+use crate::{
+    codec::{Loader, Saveable, Saver, Section},
+    environment::Environment,
+    error::{LoadError, LoadResult},
+};
+use bytes::Bytes;
+use integer_encoding::{VarInt, VarIntWriter};
+use std::io;
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct SavedState {
+    pub root: Bytes,
+    /// The distinct contents of every `Arc` and `Bytes`. Those of `Bytes` are unchanged, so equal ones can be stored once
+    /// for the states of several processes.
+    pub shared_values: Vec<Bytes>,
+}
+
+impl From<Saver> for SavedState {
+    fn from(saver: Saver) -> SavedState {
+        SavedState { root: saver.output.into(), shared_values: saver.shared_values.into_iter().collect() }
+    }
+}
+
+impl SavedState {
+    pub fn new(root: &impl Saveable) -> SavedState {
+        let mut saver = Saver::default();
+        saver.save_value(root);
+        saver.into()
+    }
+
+    /// Returns a loader at the start of `root`. The values of two loaders share no allocation.
+    pub fn create_loader<'a>(&'a self, environment: &'a Environment) -> Loader<'a> {
+        Loader::new(&self.root, &self.shared_values, environment)
+    }
+
+    pub fn load_root<T: Saveable>(&self, environment: &Environment) -> LoadResult<T> {
+        self.create_loader(environment).load_section(&Section(self.root.clone()))
+    }
+
+    pub fn write_bytes(&self, mut writer: impl io::Write) -> io::Result<()> {
+        self.shared_values.iter().chain([&self.root]).try_for_each(|part| {
+            writer.write_varint(part.len())?;
+            writer.write_all(part)
+        })
+    }
+
+    /// Reverses [`Self::write_bytes`]. It detects little damage, so the caller verifies a checksum first.
+    pub fn from_bytes(mut bytes: Bytes) -> LoadResult<SavedState> {
+        let error = LoadError::new_malformed::<SavedState>();
+        let mut parts = Vec::new();
+        while !bytes.is_empty() {
+            let header = usize::decode_var(&bytes).filter(|&(length, start)| length <= bytes.len() - start);
+            let (length, start) = header.ok_or(error)?;
+            parts.push(bytes.split_to(start + length).split_off(start));
+        }
+        Ok(SavedState { root: parts.pop().ok_or(error)?, shared_values: parts })
+    }
+}
