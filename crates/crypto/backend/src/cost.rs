@@ -1,5 +1,6 @@
 //! The real-world time that the model charges for [`Work`] and for the disk.
 
+use slotsim_state::Saveable;
 use slotsim_types::{BackgroundJob, MICROSECOND, Nanos, Work};
 
 /// A typical fsync of a small append on an SSD.
@@ -13,7 +14,7 @@ pub fn scale_duration(duration: Nanos, factor: f64) -> Nanos {
 }
 
 /// The modelled fsyncs of one disk: one runs at a time, and one call serves all flushes that wait when it starts.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Saveable)]
 pub struct FlushTimer {
     start: Nanos,
     finish: Nanos,

@@ -5,6 +5,7 @@
 
 use crate::real::MIN_TRANSFER_PAYLOAD_BYTES;
 use bytes::Bytes;
+use slotsim_state::{LoadResult, Loader, Saveable};
 use slotsim_types::{
     Account, Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment,
     MIN_SNAPSHOT_PAGE_COUNT, NodeId, Payload, PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement,
@@ -167,6 +168,14 @@ impl Backend for ModelledBackend {
         Vec::new()
     }
 
+    fn load_encoded_payload(&self, loader: &mut Loader) -> LoadResult<Arc<dyn EncodedPayload>> {
+        Ok(Arc::new(loader.load_value::<ModelledPayload>()?))
+    }
+
+    fn load_execution_state(&self, loader: &mut Loader) -> LoadResult<Arc<dyn ExecutionState>> {
+        Ok(Arc::new(loader.load_value::<ModelledState>()?))
+    }
+
     fn get_genesis_root(&self) -> Digest {
         Digest::compute("slotsim/modelled/genesis", &())
     }
@@ -205,8 +214,10 @@ impl Backend for ModelledBackend {
     }
 }
 
+#[derive(Saveable)]
 struct ModelledPayload {
     id: PayloadId,
+    #[saveable(environment)]
     config: Arc<Config>,
 }
 
@@ -238,7 +249,7 @@ impl EncodedPayload for ModelledPayload {
 }
 
 /// A state that is only a hash chain of the executed commitments.
-#[derive(Debug)]
+#[derive(Debug, Saveable)]
 struct ModelledState {
     root: Digest,
 }

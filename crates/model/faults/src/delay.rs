@@ -1,5 +1,6 @@
 //! Outputs that a wrapper releases later.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Context, Nanos, Output, Timer};
 use std::collections::BTreeMap;
 
@@ -7,7 +8,7 @@ use std::collections::BTreeMap;
 const MAX_OUTPUTS_PER_RELEASE: usize = 65_536;
 
 /// The id of each [`Timer::Fault`] is the release time that it stands for.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct DelayedOutputs(BTreeMap<Nanos, Vec<Output>>);
 
 impl DelayedOutputs {

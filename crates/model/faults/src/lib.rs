@@ -12,7 +12,8 @@ mod validator;
 
 use slotsim_core::Protocol;
 use slotsim_scenario::SharedFaultSchedule;
-use slotsim_types::{Node, NodeId};
+use slotsim_state::Environment;
+use slotsim_types::{Backend, Node, NodeId};
 use std::sync::Arc;
 
 /// Creates the node with id `node`. It is honest except where `schedule`, now or after a later command, has a builder
@@ -24,4 +25,17 @@ pub fn create_node(protocol: &Arc<Protocol>, schedule: &SharedFaultSchedule, nod
     } else {
         Box::new(builder::BuilderWrapper::new(honest_node, schedule.clone(), protocol.workload.clone()))
     }
+}
+
+/// Returns the inputs of a run that [`Node::restore_node`] needs.
+pub fn create_environment(
+    protocol: &Arc<Protocol>,
+    schedule: &SharedFaultSchedule,
+    backend: Arc<dyn Backend>,
+) -> Environment {
+    Environment::default()
+        .with_value(protocol.clone())
+        .with_value(protocol.config.clone())
+        .with_value(schedule.clone())
+        .with_value(backend)
 }

@@ -1,5 +1,6 @@
 //! The times at which an uplink is reserved.
 
+use slotsim_state::Saveable;
 use slotsim_types::Nanos;
 use std::cell::Cell;
 
@@ -8,14 +9,14 @@ const MAX_SCANNED_COUNT: usize = 256;
 const BLOCK_LENGTH: usize = 8;
 
 /// Disjoint intervals in order of time. A connection that waits for its window leaves gaps, which later messages fill.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Saveable)]
 pub(crate) struct Calendar {
     intervals: Vec<Interval>,
     /// The index that [`Calendar::find_start`] found last, which the next reservation mostly needs.
     found_index: Cell<usize>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Saveable)]
 struct Interval {
     start: Nanos,
     end: Nanos,

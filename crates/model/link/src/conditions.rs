@@ -1,6 +1,7 @@
 //! Injected network faults, as they apply at one instant.
 
 use crate::DropCause;
+use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId, mix_bits};
 use std::sync::Arc;
 
@@ -33,7 +34,7 @@ pub enum NetworkEffect {
 }
 
 /// The combined effect of all rules on one message.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(crate) struct Impairment {
     pub is_partitioned: bool,
     pub is_lost: bool,

@@ -1,5 +1,6 @@
 //! How Reno, CUBIC and BBR resize a congestion window at the end of a round trip. The constants are Linux's.
 
+use slotsim_state::Saveable;
 use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, SEGMENT_BYTES};
 
 /// The largest send buffer that Linux allots by default (`tcp_wmem`).
@@ -8,7 +9,7 @@ pub(crate) const MAX_WINDOW_BYTES: u32 = 4 << 20;
 /// The smallest burst that Linux sends (`tcp_min_tso_segs`).
 pub(crate) const BURST_BYTES: u32 = 2 * SEGMENT_BYTES;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub(crate) struct Window {
     pub bytes: u32,
     pub slow_start_threshold: u32,
@@ -34,7 +35,7 @@ impl Window {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Saveable)]
 pub(crate) enum Loss {
     None,
     /// Acknowledgements of later segments, or of a tail loss probe, revealed it.
@@ -70,7 +71,7 @@ pub(crate) trait Controller {
 }
 
 /// RFC 5681.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Saveable)]
 pub(crate) struct Reno;
 
 impl Controller for Reno {
@@ -86,7 +87,7 @@ impl Controller for Reno {
 }
 
 /// RFC 9438, with Linux's HyStart. Its windows are in segments, and its times in real-world seconds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Saveable)]
 pub(crate) struct Cubic {
     /// One real-world second, after scaling.
     second: Nanos,
@@ -159,7 +160,7 @@ impl Cubic {
 }
 
 /// BBR version 1, which paces at a multiple of its bandwidth estimate and does not react to loss.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Saveable)]
 pub(crate) struct Bbr {
     /// The maximum of `samples` after the last round that gave a sample, in bytes a round trip.
     bandwidth: u32,
@@ -233,7 +234,7 @@ impl Bbr {
 }
 
 /// The algorithm of a connection in [`crate::SocketQueues`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Saveable)]
 pub(crate) enum Algorithm {
     Cubic(Cubic),
     Bbr(Bbr),

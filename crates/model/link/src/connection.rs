@@ -4,12 +4,13 @@
 
 use crate::congestion::{Controller, Loss, Reno, Round, Window};
 use crate::{Topology, tcp::Transmission};
+use slotsim_state::Saveable;
 use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, SEGMENT_BYTES, mix_bits};
 
 /// A segment that is lost this often in a row is delivered by its next retransmission.
 const MAX_BACKOFF_COUNT: u32 = 6;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Saveable)]
 pub(crate) struct Connection<C = Reno> {
     pub round_trip_time: Nanos,
     /// When the last byte written so far leaves the uplink, or a retransmission timeout ends.

@@ -2,6 +2,7 @@
 
 use crate::connection::Connection;
 use rustc_hash::FxHashMap;
+use slotsim_state::Saveable;
 use slotsim_types::{NodeId, prefetch_line};
 
 /// A lookup starts loading the entry this many indices ahead.
@@ -12,7 +13,7 @@ pub(crate) type ConnectionKey = (NodeId, u32);
 
 /// A sender mostly serves its peers in the same order again. The next entry is therefore tried before the hash table,
 /// which costs two dependent cache misses (`journal/decisions/virtual-engine-speed.md`).
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Saveable)]
 pub(crate) struct ConnectionTable {
     entries: Vec<Entry>,
     /// The index after that of the entry used last, or 0 after the last entry.
@@ -20,7 +21,7 @@ pub(crate) struct ConnectionTable {
     indices: FxHashMap<ConnectionKey, u32>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 #[repr(align(64))]
 struct Entry {
     key: ConnectionKey,

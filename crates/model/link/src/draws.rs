@@ -3,6 +3,7 @@
 //! The engines differ in their clients' requests, and CPU time can swap two messages. With one counter for all of a
 //! sender's messages, one such difference would change every later draw. So messages are counted by slot, recipient and size.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId, mix_bits};
 
 /// Pairs of a recipient and a size share this many counters, by hash. Their draws are independent in any case.
@@ -11,7 +12,7 @@ const COUNTER_COUNT: usize = 256;
 /// The counters restart a slot divided by this before each slot. Few messages leave then, between the bids and the block.
 const LEAD_DIVISOR: Nanos = 32;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub(crate) struct MessageCounters {
     /// Used instead of the other fields if the topology has no slots.
     total_count: u64,

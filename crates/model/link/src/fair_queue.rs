@@ -4,10 +4,12 @@
 //! senders. Priority queues hide that. Without them it decides when a whole message completes, and what a vote waits for.
 
 use crate::Topology;
+use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId};
 use std::collections::VecDeque;
 
 /// Replaces [`Downlink`](crate::Downlink) if [`Topology::has_fair_downlinks`]. `T` stands for a message.
+#[derive(Saveable)]
 pub struct FairQueue<T> {
     /// When the message that was popped last is delivered.
     busy_until: Nanos,
@@ -17,6 +19,7 @@ pub struct FairQueue<T> {
     connections: VecDeque<ConnectionQueue<T>>,
 }
 
+#[derive(Saveable)]
 struct ConnectionQueue<T> {
     from: NodeId,
     /// Each message with its download time.

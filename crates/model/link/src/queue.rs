@@ -6,6 +6,7 @@ use crate::{
     draws::MessageCounters,
     tcp::{TcpSender, Transmission},
 };
+use slotsim_state::Saveable;
 use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority};
 
 /// The number of priority levels. Level 0 is the highest.
@@ -21,7 +22,7 @@ pub enum DropCause {
 }
 
 /// The sending side of a node's link.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub struct Uplink {
     node: NodeId,
     /// The messages that need no connection: all under `ideal`, and otherwise those that always fit in a window. It
@@ -34,14 +35,14 @@ pub struct Uplink {
 }
 
 /// The receiving side of a node's link.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub struct Downlink {
     node: NodeId,
     backlog: Backlog,
 }
 
 /// For each priority, the time at which the link has transmitted all accepted bytes of that or a higher priority.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub(crate) struct Backlog([Nanos; LEVEL_COUNT]);
 
 impl Backlog {

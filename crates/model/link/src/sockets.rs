@@ -14,6 +14,7 @@ use crate::{
     tcp::{MAX_IDLE_CONNECTION_COUNT, Transmission},
 };
 use rustc_hash::FxHashMap;
+use slotsim_state::Saveable;
 use slotsim_types::{CongestionControl, Nanos, NodeId, Priority};
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -25,6 +26,7 @@ const MAX_PACKET_BYTES: u32 = 64 << 10;
 const IDLE_TIMEOUT_SECONDS: Nanos = 60;
 
 /// The unsent messages of one node for which [`Topology::uses_socket_queue`]. `T` stands for a message.
+#[derive(Saveable)]
 pub struct SocketQueues<T> {
     sockets: FxHashMap<ConnectionKey, Socket<T>>,
     /// When each socket that has a message can send its next flight.
@@ -37,6 +39,7 @@ pub struct SocketQueues<T> {
     sweep_count: usize,
 }
 
+#[derive(Saveable)]
 struct Socket<T> {
     connection: Connection<Algorithm>,
     /// A small control message needs no handshake, because a live node sends it as a datagram.
@@ -44,6 +47,7 @@ struct Socket<T> {
     messages: VecDeque<QueuedMessage<T>>,
 }
 
+#[derive(Saveable)]
 struct QueuedMessage<T> {
     transmission: Transmission,
     impairment: Impairment,

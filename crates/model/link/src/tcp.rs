@@ -8,6 +8,7 @@ use crate::{
     Topology, calendar::Calendar, congestion::Reno, connection::Connection, connection_table::ConnectionTable,
     queue::LEVEL_COUNT,
 };
+use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId, SEGMENT_BYTES};
 
 /// The idle connections whose windows a node remembers. It closes those that it has used least recently.
@@ -19,7 +20,7 @@ const UPLINK_QUEUE_BYTES: usize = 1000 * SEGMENT_BYTES as usize;
 /// The table is not searched for connections to remove while it has fewer.
 const MIN_SWEEP_COUNT: usize = 14;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Saveable)]
 pub(crate) struct TcpSender {
     /// For each priority level, the reservations of that and the higher levels. One that is not active is out of date.
     calendars: [Calendar; LEVEL_COUNT],
@@ -32,6 +33,7 @@ pub(crate) struct TcpSender {
 }
 
 /// One message on its way from the application to a connection.
+#[derive(Saveable)]
 pub(crate) struct Transmission {
     pub from: NodeId,
     pub to: NodeId,

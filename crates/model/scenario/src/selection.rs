@@ -6,6 +6,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_link::NodeAssignment;
 use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
 use slotsim_types::{Config, NodeId, Slot, derive_random};
 use std::{cmp::Reverse, fmt, ops::Range, ops::RangeInclusive, str::FromStr, sync::Arc};
 
@@ -89,7 +90,7 @@ pub struct NodeGroup {
 }
 
 /// A resolved set of nodes. Cloning it is cheap.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Saveable)]
 pub struct NodeSet(Arc<[NodeId]>);
 
 impl_text_value!(IndexRanges, ["string", "integer"], "inclusive ranges such as \"7,9,20-30\"");

@@ -4,6 +4,7 @@ use crate::units::{Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT
 use crate::{DataFile, Distribution, FaultSettings, IndexRanges, NodeSelection, RandomDistribution};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use slotsim_state::Saveable;
 use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -335,7 +336,7 @@ pub struct StrategySettings {
 
 /// `honest` bids by its chance to prove in time, and releases its proof at once. `rational` bids the same, but holds its
 /// proof and withholds it when that pays. `naive` is honest, but bids as if every proof were on time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Saveable)]
 #[serde(rename_all = "lowercase")]
 pub enum Strategy {
     Honest,

@@ -6,10 +6,11 @@
 use crate::chain::Chain;
 use crate::follower::set_periodic_timer;
 use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
 use slotsim_types::{Context, Message, Nanos, Slot, Timer};
 
 /// The previous, the current and the next slot, as far as their observations have been requested.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct RequestedSlots([Slot; 3]);
 
 impl RequestedSlots {

@@ -1,11 +1,12 @@
 //! F6: buffers the gossiped chunks of a proof that overtake its block. A mesh peer sends each chunk only once.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Blob, BlockRef, Context, GossipMessage, NodeId, ProofGossipMessage, Slot};
 
 /// An equivocating proposer's two blocks each have a proof.
 const MAX_PROOFS_PER_PEER: usize = 2;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct EarlyProofChunks(Vec<(BlockRef, NodeId, Box<ProofGossipMessage>)>);
 
 impl EarlyProofChunks {

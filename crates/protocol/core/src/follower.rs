@@ -9,13 +9,16 @@ use crate::proof_receiver::{ProofInput, ProofReceiver};
 use crate::{Protocol, proofs};
 use slotsim_gossip::{Completion, PayloadGossip};
 use slotsim_spec::recovery;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Announcement, Context, Event, Input, Message, Nanos, NodeId, Output, Read, ReadPurpose, ReadResult, Slot,
     StatementKind, Status, StoredState, Timer,
 };
 use std::sync::Arc;
 
+#[derive(Saveable)]
 pub struct Follower {
+    #[saveable(environment)]
     pub protocol: Arc<Protocol>,
     pub chain: Chain,
     pub payloads: Payloads,

@@ -2,8 +2,10 @@
 //! its clock reads, and however long other messages were delayed.
 
 use slotsim_spec::{blocks, recovery};
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Bitmap, Context, Message, Nanos, NodeId, Slot, StatementKind, derive_random};
 
+#[derive(Saveable)]
 pub struct HeadQuery {
     /// The clock at this start. It tells the responses from those to an earlier start.
     started_at: Nanos,

@@ -5,6 +5,7 @@ use crate::chain::Chain;
 use crate::{Protocol, proofs};
 use slotsim_gossip::ProofGossip;
 use slotsim_spec::blocks;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Blob, BlockRef, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage, ProofTimer,
     Slot, Timer,
@@ -16,6 +17,7 @@ const MAX_PENDING_COPY_COUNT: usize = 4;
 /// The blocks whose late proofs are still reported. A slot's row is final three slots after its save.
 const MAX_UNPROVEN_BLOCK_COUNT: usize = 4;
 
+#[derive(Saveable)]
 pub enum ProofInput {
     /// The builder asks this node to relay the proof (F1).
     Published(Arc<Proof>),
@@ -25,6 +27,7 @@ pub enum ProofInput {
     Gossip(Box<ProofGossipMessage>),
 }
 
+#[derive(Saveable)]
 pub struct ProofReceiver {
     /// `None` unless [`slotsim_types::Config::has_gossiped_proofs`].
     pub gossip: Option<Box<ProofGossip>>,

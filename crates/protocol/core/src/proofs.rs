@@ -7,6 +7,7 @@
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
 use slotsim_spec::{ProposerRules, auction::list_timeouts};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, Output, Proof, ProofTimer,
     Slot, Timer, derive_index,
@@ -19,7 +20,7 @@ const URGENT_QUERY_COUNT: u32 = 8;
 const VALIDATOR_QUERY_COUNT: u32 = 2;
 
 /// A node's part in spreading the proof of one block.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Forwarding {
     /// This node has relayed the proof, or has handed it to the relays.
     is_forwarded: bool,

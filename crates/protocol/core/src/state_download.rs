@@ -3,6 +3,7 @@
 //! Each page that arrives prompts the request for another one, so the download runs at the rate of the links and fills
 //! no queue. Each page is verified by itself, so a timeout or a faulty builder costs no page that has arrived.
 
+use slotsim_state::Saveable;
 use slotsim_types::{
     Bitmap, Blob, Context, Digest, MIN_SNAPSHOT_PAGE_COUNT, Message, Nanos, NodeId, SNAPSHOT_PAGE_BYTES, SnapshotPage,
     Work,
@@ -13,12 +14,14 @@ const WINDOW_PAGE_COUNT: usize = 4;
 /// The timeout of a request doubles at most this many times.
 const MAX_BACKOFF_COUNT: u32 = 4;
 
+#[derive(Saveable)]
 struct PageRequest {
     index: usize,
     source: NodeId,
     sent_at: Nanos,
 }
 
+#[derive(Saveable)]
 pub struct StateDownload {
     pub root: Digest,
     /// Its length is a lower bound until the first page has arrived.

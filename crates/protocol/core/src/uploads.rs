@@ -5,6 +5,7 @@
 //! and blocks that share their queue would wait behind them.
 
 use crate::proofs;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, Output, PACKET_BYTES, Priority, Slot, Timer,
 };
@@ -15,7 +16,7 @@ const BACKLOG_DIVISOR: Nanos = 30;
 /// A client's retrieval has five slots left when it starts to collect shards.
 const MAX_RETRIEVAL_WAIT_SLOTS: Nanos = 3;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct UploadQueue {
     /// Shards and proofs precede gossip chunks, because a bid waits for them.
     waiting: VecDeque<(NodeId, Message)>,

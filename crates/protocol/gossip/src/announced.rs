@@ -8,6 +8,7 @@ use crate::{
     mesh::{Graph, Mesh},
     router::{Entry, Strategy, get_repair_timer},
 };
+use slotsim_state::Saveable;
 use slotsim_types::{
     Context, GossipMessage, GossipTimer, Message, Nanos, NodeId, PayloadId, Slot, Timer, derive_index,
 };
@@ -19,6 +20,7 @@ const PUSH_COUNT: usize = 2;
 /// The most announcements that a node keeps for blocks that have yet to arrive. The oldest is dropped first.
 const MAX_EARLY_ANNOUNCEMENT_COUNT: usize = 256;
 
+#[derive(Saveable)]
 pub(crate) struct Announced {
     mesh: Mesh,
     topic: Topic,
@@ -28,7 +30,7 @@ pub(crate) struct Announced {
     unsubscribed_peers: Vec<(NodeId, Slot)>,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(crate) struct State {
     /// Indexed by chunk, and empty until first use.
     chunks: Vec<ChunkState>,
@@ -41,7 +43,7 @@ pub(crate) struct State {
     holders: Vec<NodeId>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Saveable)]
 struct ChunkState {
     /// The peers that announced the chunk. The first `request_count` have been asked for it.
     announcers: SmallVec<[NodeId; 4]>,

@@ -1,8 +1,10 @@
 //! The verified chunks that a node holds of one payload.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Blob, Config, Context, Fragment, GossipMessage, Message, NodeId, Payload, PayloadId};
 use smallvec::{SmallVec, smallvec};
 
+#[derive(Saveable)]
 pub(crate) struct Assembly {
     pub id: PayloadId,
     pub chunk_count: u32,

@@ -3,6 +3,7 @@
 //! A backlog that exceeds the request timeout expires every request, and the responses to the retries sustain it. A node
 //! does not know the rate of its downlink, so it detects that state by duplicates that keep arriving, and backs off.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Config, Context, Nanos, Slot};
 
 /// The backoff ends this many slots after the latest duplicate that indicated a backlog.
@@ -18,7 +19,7 @@ const RECURRENCE_SLOT_COUNT: Nanos = 32;
 const MAX_BURST_RATIO: u128 = 4;
 
 /// Counts the duplicates of one payload that arrive at least half a slot after its first chunk.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(crate) struct LateDuplicates {
     first_received_at: Option<Nanos>,
     count: u32,
@@ -41,7 +42,7 @@ impl LateDuplicates {
 
 /// The latest interval in which chunks arrived at most 1/6 of a slot apart, or 1/4 after recent saturation.
 /// A downlink with a backlog is never idle. Nor is a peer's uplink with one, so a burst also restarts the period.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(crate) struct BusyPeriod {
     started_at: Nanos,
     last_received_at: Nanos,
@@ -97,7 +98,7 @@ impl BusyPeriod {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(crate) struct Backoff {
     started_at: Option<Nanos>,
     /// The slot of the latest payload whose duplicates indicated a backlog.

@@ -24,6 +24,7 @@ use members::Members;
 use mesh::Graph;
 use router::Router;
 use segmented::{Forest, Segmented};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Config, Context, Fragment, GossipMessage, GossipMode, GossipTimer, INITIAL_BUFFER_CAPACITY, Input, Nanos, NodeId,
     Payload, PayloadId, PrefetchStage, Slot, prefetch_value,
@@ -59,7 +60,7 @@ pub struct Completion {
 }
 
 /// What a router's messages hold.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Saveable)]
 enum Topic {
     Payloads,
     Proofs,
@@ -81,12 +82,14 @@ impl Topic {
 }
 
 /// The gossip state of one node. A node that is not a member ignores every call.
+#[derive(Saveable)]
 pub struct PayloadGossip(Mode);
 
 #[allow(
     clippy::large_enum_variant,
     reason = "the default mode is inline, which avoids an indirection for each message"
 )]
+#[derive(Saveable)]
 enum Mode {
     Segmented(Router<Segmented>),
     // Boxed, so that they do not enlarge the nodes of the default mode.

@@ -1,10 +1,11 @@
 //! Which nodes take part in gossip, and how fast they send.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Availability, Config, Nanos, NodeId, SECOND};
 use std::ops::Range;
 
 /// The nodes that receive payloads, as ranges of node ids.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub(crate) struct Members {
     pub all: Range<u32>,
     /// The members on which others may depend. Every builder may be Byzantine, so these are the validators, unless

@@ -4,6 +4,7 @@
 //! builder's signed claim, by which the caller authenticates it, and zeros in place of the proof's bytes.
 
 use crate::{Overlay, PayloadGossip, Topic};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Availability, Blob, BlockRef, Config, Context, Fragment, GossipMessage, GossipTimer, MAX_CHUNK_BYTES, Message,
     Nanos, NodeId, Output, Payload, PayloadId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
@@ -24,6 +25,7 @@ impl ProofOverlay {
 }
 
 /// One node's state in the proof topic.
+#[derive(Saveable)]
 pub struct ProofGossip {
     router: PayloadGossip,
     /// The expected blocks, each with the authentic proof that its chunks carry.

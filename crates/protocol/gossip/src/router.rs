@@ -5,12 +5,14 @@ use crate::{
     assembly::Assembly,
     congestion::{Backoff, BusyPeriod, LateDuplicates},
 };
+use slotsim_state::Saveable;
 use slotsim_types::{Context, Event, Fragment, GossipMessage, GossipTimer, Nanos, NodeId, Payload, PayloadId, Slot};
 
 /// The most payloads that a node buffers before a block names them. Each sender may open one per slot.
 const MAX_UNEXPECTED_PAYLOAD_COUNT: usize = 8;
 
 /// One payload at one node.
+#[derive(Saveable)]
 pub(crate) struct Entry<State> {
     pub assembly: Assembly,
     /// Set once a valid block names the payload. Nothing is forwarded, offered or requested before that.
@@ -31,7 +33,7 @@ pub(crate) struct Entry<State> {
 /// The forwarding decisions of a gossip mode.
 pub(crate) trait Strategy {
     /// What the mode keeps for each payload.
-    type State: Default;
+    type State: Default + Saveable;
 
     fn start(&mut self, _context: &mut Context) {}
 
@@ -75,6 +77,7 @@ pub(crate) trait Strategy {
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<Self::State>], slot: Slot);
 }
 
+#[derive(Saveable)]
 pub(crate) struct Router<S: Strategy> {
     /// In order of creation. The last is nearly always the one that a message names.
     entries: Vec<Entry<S::State>>,

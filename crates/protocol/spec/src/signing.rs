@@ -1,10 +1,11 @@
 //! V1 to V8: when a validator prevotes and votes, what must be durable first, and what a certificate saves.
 
 use crate::require;
+use slotsim_state::Saveable;
 use slotsim_types::{BlockRef, Config, Nanos, PrevoteRefusal, SafetyState, Slot, StatementKind, View};
 
 /// What a validator's earlier statements leave it free to sign. Only `safety` is written to disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Saveable)]
 pub struct SigningState {
     pub safety: SafetyState,
     /// After a restart only its slot is set, to the end of the lease.

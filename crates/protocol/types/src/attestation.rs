@@ -3,6 +3,7 @@
 use crate::{Bitmap, BlockRef, Slot};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use slotsim_state::Saveable;
 use std::sync::Arc;
 
 /// A validator's frozen view of a block (O1).
@@ -18,7 +19,8 @@ use std::sync::Arc;
     BorshSerialize,
     BorshDeserialize,
     Serialize,
-    Deserialize
+    Deserialize,
+    Saveable
 )]
 #[serde(rename_all = "lowercase")]
 pub enum View {
@@ -26,7 +28,7 @@ pub enum View {
     Late,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum StatementKind {
     Prevote,
     Vote,
@@ -47,7 +49,7 @@ impl StatementKind {
 }
 
 /// The message of a prevote, vote or observation. Only in an observation may `slot` exceed `block.slot`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Statement {
     pub kind: StatementKind,
     pub slot: Slot,
@@ -67,18 +69,18 @@ impl Statement {
 }
 
 /// A compressed BLS signature (`min_sig`), single or aggregated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct BlsSignature(pub [u8; 48]);
 
 /// One validator's signature of a statement. The signer is the authenticated sender of the message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Attestation {
     pub statement: Statement,
     pub signature: BlsSignature,
 }
 
 /// The combined signatures of `signers`: a certificate if they are a quorum, or evidence (O3).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Aggregate {
     pub statement: Statement,
     pub signers: Bitmap,
@@ -87,7 +89,7 @@ pub struct Aggregate {
 
 /// Values that halve the cost of verifying one aggregate (`docs/reference/payloads.md`). The recipient does not trust them, and
 /// they are neither signed nor stored.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct VerificationHint(pub [u8; VerificationHint::WIRE_SIZE]);
 
 impl VerificationHint {

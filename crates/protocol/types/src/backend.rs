@@ -4,6 +4,7 @@ use crate::{
     Account, Aggregate, Blob, BlsSignature, Digest, Fragment, NodeId, Payload, PayloadId, Signature, SigningDomain,
     Slot, SnapshotPage, Statement, Transfer, VerificationHint,
 };
+use slotsim_state::{LoadResult, Loader, Saveable, Saver, SharedSaveable};
 use std::{fmt::Debug, sync::Arc};
 
 /// Signatures, payload coding and states for one chain. Every method is deterministic and tolerates malformed input.
@@ -47,6 +48,12 @@ pub trait Backend: Send + Sync {
     /// Returns the `payload.id.length` bytes of `payload`; none if it is modelled.
     fn get_payload_bytes(&self, payload: &Payload) -> Vec<u8>;
 
+    /// Loads a saved payload of this backend.
+    fn load_encoded_payload(&self, loader: &mut Loader) -> LoadResult<Arc<dyn EncodedPayload>>;
+
+    /// Loads a saved state of this backend.
+    fn load_execution_state(&self, loader: &mut Loader) -> LoadResult<Arc<dyn ExecutionState>>;
+
     fn get_genesis_root(&self) -> Digest;
 
     fn create_genesis_state(&self) -> Arc<dyn ExecutionState>;
@@ -76,7 +83,7 @@ pub trait Backend: Send + Sync {
 }
 
 /// A payload with both of its Merkle trees, from which any chunk or shard can be taken.
-pub trait EncodedPayload: Send + Sync {
+pub trait EncodedPayload: Saveable + Send + Sync {
     fn get_id(&self) -> PayloadId;
 
     fn get_payload(&self) -> Payload;
@@ -88,7 +95,7 @@ pub trait EncodedPayload: Send + Sync {
 }
 
 /// An immutable state of all accounts.
-pub trait ExecutionState: Send + Sync + Debug + std::any::Any {
+pub trait ExecutionState: Saveable + Send + Sync + Debug + std::any::Any {
     fn get_root(&self) -> Digest;
 
     /// Returns the state after `payload`. Transfers that are malformed, unfunded or out of nonce order are skipped.
@@ -108,5 +115,25 @@ pub trait ExecutionState: Send + Sync + Debug + std::any::Any {
     /// Returns whether [`Self::get_execution_slot`] knows every client transfer that executed in `slot` or later.
     fn has_receipts_since(&self, _slot: Slot) -> bool {
         false
+    }
+}
+
+impl SharedSaveable for dyn EncodedPayload {
+    fn save_contents(&self, saver: &mut Saver) {
+        self.save_state(saver);
+    }
+
+    fn load_contents(loader: &mut Loader) -> LoadResult<Arc<Self>> {
+        loader.get_environment_value::<Arc<dyn Backend>>()?.load_encoded_payload(loader)
+    }
+}
+
+impl SharedSaveable for dyn ExecutionState {
+    fn save_contents(&self, saver: &mut Saver) {
+        self.save_state(saver);
+    }
+
+    fn load_contents(loader: &mut Loader) -> LoadResult<Arc<Self>> {
+        loader.get_environment_value::<Arc<dyn Backend>>()?.load_execution_state(loader)
     }
 }

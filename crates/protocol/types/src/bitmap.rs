@@ -2,9 +2,10 @@
 
 use crate::NodeId;
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_state::Saveable;
 
 /// A set of validators: validator `i` is bit `i % 64` of word `i / 64`. Absent words are zero.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 #[borsh(init = count_members)]
 pub struct Bitmap {
     words: Vec<u64>,

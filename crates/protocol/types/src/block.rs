@@ -2,17 +2,18 @@
 
 use crate::{Aggregate, Config, Digest, Hashable, Hashed, Nanos, NodeId, PayloadId, Slot, View};
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_state::Saveable;
 use std::sync::Arc;
 
 /// Names a block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct BlockRef {
     pub slot: Slot,
     pub id: Digest,
 }
 
 /// An Ed25519 signature of a builder or proposer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Signature(pub [u8; 64]);
 
 /// The message type that an Ed25519 signature covers, together with the chain id (B3).
@@ -24,7 +25,7 @@ pub enum SigningDomain {
 }
 
 /// What a mock proof binds (B2). Its digest is the proof value.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct ProofClaim {
     pub chain_id: Digest,
     pub block: BlockRef,
@@ -39,7 +40,7 @@ impl Hashable for ProofClaim {
 }
 
 /// A claim signed by the builder of its block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Proof {
     pub claim: Hashed<ProofClaim>,
     pub signature: Signature,
@@ -51,7 +52,7 @@ impl Proof {
 }
 
 /// The fields of a block that its id covers.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Header {
     pub slot: Slot,
     /// The parent's prevote certificate, which also names the parent.
@@ -87,7 +88,7 @@ impl Header {
 }
 
 /// A header signed by its builder.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Bid {
     pub header: Hashed<Header>,
     pub signature: Signature,
@@ -105,7 +106,7 @@ impl Bid {
 }
 
 /// A bid signed by the proposer of its slot. It dereferences to its [`Header`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Block {
     pub bid: Bid,
     pub signature: Signature,
@@ -152,7 +153,7 @@ impl std::ops::Deref for Block {
 }
 
 /// Consecutive certified blocks in increasing slots; never empty unless a faulty peer sent it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct ChainSegment {
     pub blocks: Vec<Arc<Block>>,
     /// The prevote certificate of the last block.

@@ -2,11 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use slotsim_state::Saveable;
 use std::{fmt, io, ops::Deref};
 
 /// A BLAKE3 digest. It is hexadecimal in JSON and in text.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, Saveable)]
 pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
 
 impl Digest {
@@ -40,7 +41,7 @@ pub trait Hashable: BorshSerialize {
 }
 
 /// An immutable value with its digest. Decoding recomputes the digest, so the two always match.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Saveable)]
 pub struct Hashed<T> {
     digest: Digest,
     value: T,

@@ -4,9 +4,10 @@ use crate::{
     Aggregate, Block, BlockRef, MessageSummary, Nanos, NodeId, PayloadId, Proof, Record, Slot, Statement, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_state::Saveable;
 use std::sync::Arc;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Event {
     /// The node started with every record up to `saved_slot` on its disk. Its next `Saved` is for the following slot.
     Started {
@@ -89,7 +90,7 @@ pub enum Event {
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct FrozenView {
     pub block: BlockRef,
     pub view: View,
@@ -102,7 +103,7 @@ pub struct FrozenView {
 }
 
 /// The rule that kept a validator from prevoting a valid block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum PrevoteRefusal {
     /// R1.
     Recovering,

@@ -2,6 +2,7 @@
 
 use crate::{Config, Fragment, PayloadId, Proof, Slot};
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_state::Saveable;
 use std::sync::Arc;
 
 /// The largest [`crate::GossipConfig::stripe_count`].
@@ -10,7 +11,7 @@ pub const MAX_STRIPE_COUNT: u32 = 16;
 /// A set of stripes: stripe `i` is bit `i`. Chunk `c` of a payload belongs to stripe `c % stripe_count`.
 pub type StripeMask = u16;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum GossipMessage {
     Chunk(Fragment),
     /// `segmented`: asks for an `Offer` of each of `stripes`, now or when the recipient completes it.
@@ -85,14 +86,14 @@ impl GossipMessage {
 }
 
 /// A gossip message of the proof topic. Its [`PayloadId`] holds the slot and id of a block, and the size of a proof.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct ProofGossipMessage {
     pub message: GossipMessage,
     /// The signed claim that authenticates a chunk; `None` in a control message.
     pub proof: Option<Arc<Proof>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum GossipTimer {
     /// A repair round is due for the payload of `slot` whose commitment starts with `commitment_prefix`.
     Repair { slot: Slot, commitment_prefix: u32 },

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use slotsim_state::Saveable;
 use std::{fmt, ops};
 
 /// A duration, or an instant measured from the start of slot 0, in nanoseconds.
@@ -13,7 +14,7 @@ pub const SECOND: Nanos = 1_000_000_000;
 
 /// A slot number. Slot 0 holds the genesis block. Arithmetic saturates, because peers and clients supply slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, Saveable)]
 pub struct Slot(pub u64);
 
 impl Slot {
@@ -44,7 +45,7 @@ impl fmt::Display for Slot {
 
 /// Identifies a node: validator `i` is `NodeId(i)` and builder `b` is `NodeId(validator_count + b)`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, Saveable)]
 pub struct NodeId(pub u32);
 
 impl NodeId {

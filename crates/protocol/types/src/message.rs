@@ -6,6 +6,7 @@ use crate::{
     SnapshotCertificate, SnapshotPage, Statement, Transfer, VerificationHint,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_state::Saveable;
 use std::sync::Arc;
 
 /// Bytes of transport framing that the link model adds to every message.
@@ -15,7 +16,7 @@ const FRAME_OVERHEAD_BYTES: usize = 64;
 const MAX_SMALL_PROOF_BYTES: u32 = 8192;
 
 /// A small item that its origin sends to every validator through relays.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Announcement {
     /// Solicits prevotes.
     Block(Arc<Block>),
@@ -32,11 +33,11 @@ pub enum Announcement {
 }
 
 /// Names an announcement among those of one origin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct BroadcastId(pub u64);
 
 /// The part of a payload that a retrieval needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum PayloadPart {
     /// The requester's own shard.
     Shard,
@@ -44,7 +45,7 @@ pub enum PayloadPart {
 }
 
 /// A message. Delivery is unreliable and unordered, and the sender is authenticated.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Message {
     /// From a builder to a proposer.
     Bid(Arc<Bid>),

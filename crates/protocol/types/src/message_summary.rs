@@ -6,9 +6,22 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use slotsim_state::Saveable;
 
 /// A message without its contents. `docs/guides/inspecting.md` lists the kinds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    Saveable
+)]
 pub struct MessageSummary {
     pub kind: String,
     /// The slot of the block or payload that the message concerns.

@@ -5,6 +5,7 @@ use crate::{
     Payload, PayloadId, PrefetchStage, Read, ReadResult, SharedTransferPool, Slot, Snapshot, StoredState, Transfer,
     Write,
 };
+use slotsim_state::{LoadResult, Loader, Saveable, Saver, Section};
 
 /// A paused node keeps this many inputs and drops later messages, as full socket buffers would.
 pub const MAX_HELD_INPUT_COUNT: usize = 4096;
@@ -19,6 +20,16 @@ pub trait Node: Send {
     fn handle_input(&mut self, context: &mut Context, input: Input);
 
     fn get_status(&self) -> Status;
+
+    /// Saves the node's whole state. Only the nodes of tests may keep the default, which panics.
+    fn save_node(&self, _saver: &mut Saver) -> SavedNode {
+        panic!("{} does not implement `save_node`", std::any::type_name::<Self>())
+    }
+
+    /// Gives a new node, which has had no input, the state in `saved`. The saved node may have had other wrappers.
+    fn restore_node(&mut self, _loader: &mut Loader, _saved: &SavedNode) -> LoadResult<()> {
+        panic!("{} does not implement `restore_node`", std::any::type_name::<Self>())
+    }
 
     /// Returns whether `timer` will have no effect, whatever inputs precede it. An engine need not deliver it then.
     fn is_timer_obsolete(&self, _timer: Timer) -> bool {
@@ -49,6 +60,13 @@ pub trait Node: Send {
     fn prefetch_state(&self, _input: &Input, _stage: PrefetchStage) {}
 }
 
+#[derive(Saveable)]
+pub struct SavedNode {
+    pub honest_state: Section,
+    /// `None` if the node has no wrapper that injects faults.
+    pub fault_state: Option<Section>,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     /// False from a restart until the node has a vote certificate above its restart slot and at its peers' heads (R3).
@@ -63,7 +81,7 @@ pub struct Status {
     pub buffered_item_count: usize,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub enum Input {
     /// `None` only for the first start of a run, which precedes slot 1. Every other start is a restart (R1), whatever
     /// the disk holds.
@@ -101,7 +119,7 @@ pub enum Input {
     BackgroundCompleted(BackgroundResult),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub enum Output {
     /// The recipient may be the node itself, in which case no link is involved.
     Send {
@@ -142,7 +160,7 @@ pub enum Output {
 }
 
 /// Why a node reads from its disk. The engine returns it unchanged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum ReadPurpose {
     /// To answer this peer.
     Serve(NodeId),
@@ -154,7 +172,7 @@ pub enum ReadPurpose {
     SnapshotBlock,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum Timer {
     /// The observation deadline of this slot.
     Deadline(Slot),
@@ -189,7 +207,7 @@ pub enum Timer {
     ObservationDemand(Slot),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum ProofTimer {
     Forward,
     Query,
@@ -201,7 +219,7 @@ pub enum ProofTimer {
 }
 
 /// CPU work whose duration the virtual engine models.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum Work {
     Ed25519Signing,
     Ed25519Verification,

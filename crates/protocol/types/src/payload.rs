@@ -4,12 +4,13 @@ use crate::{Config, Digest, NodeId, Slot};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use slotsim_state::Saveable;
 use std::{fmt, io};
 
 pub const MAX_CHUNK_BYTES: u32 = 65_536;
 
 /// Shared immutable bytes. Modelled payloads, fragments and snapshots leave it empty or nearly so.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Saveable)]
 pub struct Blob(pub Bytes);
 
 impl fmt::Debug for Blob {
@@ -31,7 +32,7 @@ impl BorshDeserialize for Blob {
 }
 
 /// Names the payload of a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct PayloadId {
     pub slot: Slot,
     pub commitment: Digest,
@@ -44,7 +45,7 @@ impl PayloadId {
 
 /// A gossip chunk, a custody shard or a range of shards. `data` holds its bytes and what verifies them against the
 /// commitment (P1).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Fragment {
     pub payload: PayloadId,
     pub index: u32,
@@ -75,14 +76,14 @@ impl Fragment {
 }
 
 /// A whole payload, as all of its verified chunks in order.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Saveable)]
 pub struct Payload {
     pub id: PayloadId,
     pub chunks: Vec<Fragment>,
 }
 
 /// A transfer that a client submits. It executes at most once, when `nonce` equals the sender's nonce.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, Saveable)]
 pub struct Transfer {
     pub from: u32,
     pub to: u32,
@@ -96,7 +97,7 @@ impl Transfer {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Saveable)]
 pub struct Account {
     pub balance: u64,
     pub nonce: u64,

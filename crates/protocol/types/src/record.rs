@@ -3,8 +3,9 @@
 use crate::{Block, Config, Digest, Slot};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use slotsim_state::Saveable;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, Saveable)]
 #[serde(rename_all = "lowercase")]
 pub enum Outcome {
     Proven,
@@ -13,7 +14,7 @@ pub enum Outcome {
 }
 
 /// The final result of one slot. The optional fields are `None` exactly if the outcome is `empty`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, Saveable)]
 pub struct Record {
     pub slot: Slot,
     pub outcome: Outcome,

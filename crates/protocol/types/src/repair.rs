@@ -2,9 +2,10 @@
 
 use crate::{Backend, Config, Fragment, NodeId, PayloadId, Priority, ShardPart, Slot, Work};
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_state::Saveable;
 
 /// Asks which of `segment_count` consecutive ranges of `segment_slot_count` slots the recipient has its shards of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct InventoryQuery {
     /// Distinguishes the answers from those to an earlier query of the same slots.
     pub id: u64,
@@ -14,7 +15,7 @@ pub struct InventoryQuery {
 }
 
 /// What a validator knows about its shards of the proven payloads in a range of slots.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum SegmentState {
     Complete,
     /// It lacks at least one.
@@ -24,7 +25,7 @@ pub enum SegmentState {
 }
 
 /// A rebuilder's answer to [`RepairMessage::Request`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum RebuildStatus {
     Started,
     Busy,
@@ -35,7 +36,7 @@ pub enum RebuildStatus {
 }
 
 /// A message between validators. The payloads that one message lists belong to one batch of slots.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum RepairMessage {
     /// Asks the recipient to rebuild these payloads, and to send a shard to every validator that lacks one.
     Request(Vec<PayloadId>),
@@ -87,7 +88,7 @@ impl RepairMessage {
 }
 
 /// Work that an engine does one job at a time, without delaying the node's handlers or its flushes.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub enum BackgroundJob {
     /// Reads this validator's shards of proven blocks below the tip, for `peer`.
     ReadShards {
@@ -100,7 +101,7 @@ pub enum BackgroundJob {
 }
 
 /// The result of a [`BackgroundJob`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub enum BackgroundResult {
     /// `shards` are those that the disk has.
     ShardsRead {
@@ -116,7 +117,7 @@ pub enum BackgroundResult {
 }
 
 /// Derives the shards of `recipients` from W verified `shards`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub struct RebuildJob {
     pub payload: PayloadId,
     pub shards: Vec<Fragment>,

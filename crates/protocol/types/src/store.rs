@@ -9,10 +9,11 @@ use crate::{
     SnapshotWrite,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_state::Saveable;
 use std::sync::Arc;
 
 /// What keeps a validator from signing conflicting messages across a restart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct SafetyState {
     /// V7: the validator has prevoted in no later slot.
     pub lease_slot: Slot,
@@ -21,7 +22,7 @@ pub struct SafetyState {
 }
 
 /// One atomic change to a disk. It is durable once a later flush has completed.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Write {
     /// A block above the tip.
     Block(Arc<Block>),
@@ -40,13 +41,13 @@ pub enum Write {
 }
 
 /// A builder's state after every slot below `slot`, which is the slot of a committed block.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub struct Snapshot {
     pub slot: Slot,
     pub state: Arc<dyn ExecutionState>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum Read {
     /// At most `limit` committed blocks, starting with the first above `after_slot`.
     Chain { after_slot: Slot, limit: u32 },
@@ -55,14 +56,14 @@ pub enum Read {
 }
 
 /// The result of the [`Read`] of the same name; `None` if the disk holds nothing that matches.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub enum ReadResult {
     Chain(Option<ChainSegment>),
     Shard(Option<Fragment>),
 }
 
 /// The part of a disk that concerns the tip and the slots above it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct WorkingSet {
     /// The tip alone, with both of its certificates; `None` while the tip is the genesis block.
     pub tip: Option<ChainSegment>,
@@ -128,7 +129,7 @@ impl WorkingSet {
 }
 
 /// What a restarted node finds on its disk. Data that failed its checksum is absent.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Saveable)]
 pub struct StoredState {
     pub working_set: WorkingSet,
     /// The proven payloads below the tip of which a validator's disk has no shard, in increasing slots.

@@ -5,6 +5,7 @@
 //! blocked transfers do not count against executable ones. Several transfers with one nonce can all be executable.
 
 use crate::{Account, Digest, Slot, Snapshot, Transfer};
+use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::RangeInclusive,
@@ -26,6 +27,16 @@ const MAX_REMOVED_TRANSFERS: usize = 65_536;
 
 #[derive(Clone, Default)]
 pub struct SharedTransferPool(Arc<Mutex<TransferPool>>);
+
+impl Saveable for SharedTransferPool {
+    fn save_state(&self, saver: &mut Saver) {
+        self.lock().save_state(saver);
+    }
+
+    fn load_state(loader: &mut Loader) -> LoadResult<Self> {
+        Ok(SharedTransferPool(Arc::new(Mutex::new(loader.load_value()?))))
+    }
+}
 
 impl SharedTransferPool {
     pub fn lock(&self) -> MutexGuard<'_, TransferPool> {
@@ -50,7 +61,7 @@ pub enum PoolStatus {
     Replaced,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct TransferPool {
     senders: BTreeMap<u32, SenderQueue>,
     pending_ids: BTreeSet<Digest>,
@@ -68,6 +79,7 @@ fn get_nonce_range(nonce: u64) -> RangeInclusive<TransferKey> {
     (nonce, 0, 0)..=(nonce, u32::MAX, u64::MAX)
 }
 
+#[derive(Saveable)]
 struct SenderQueue {
     transfers: BTreeMap<TransferKey, PendingTransfer>,
     executable_count: usize,
@@ -75,6 +87,7 @@ struct SenderQueue {
     next_account: Account,
 }
 
+#[derive(Saveable)]
 struct PendingTransfer {
     transfer: Transfer,
     age_slots: u32,
@@ -87,6 +100,7 @@ struct PendingTransfer {
     state_slot: Slot,
 }
 
+#[derive(Saveable)]
 struct RemovedTransfer {
     id: Digest,
     /// The slot of the state in which the pool found its nonce used.

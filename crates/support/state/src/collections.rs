@@ -2,7 +2,7 @@
 //! which they iterate.
 
 use crate::{
-    codec::{Loader, Saveable, Saver},
+    codec::{Loader, Saveable, Saver, SharedSaveable},
     error::{LoadError, LoadResult},
 };
 use rangemap::RangeSet;
@@ -11,6 +11,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, VecDeque},
     hash::{BuildHasher, Hash},
     ops::Range,
+    sync::Arc,
 };
 
 fn save_slice<T: Saveable>(items: &[T], saver: &mut Saver) {
@@ -47,6 +48,16 @@ impl<T: Saveable> Saveable for Vec<T> {
 
     fn load_state(loader: &mut Loader) -> LoadResult<Self> {
         T::load_items(loader.load_value()?, loader)
+    }
+}
+
+impl<T: Saveable + Send + Sync + 'static> SharedSaveable for [T] {
+    fn save_contents(&self, saver: &mut Saver) {
+        save_slice(self, saver);
+    }
+
+    fn load_contents(loader: &mut Loader) -> LoadResult<Arc<Self>> {
+        loader.load_value::<Vec<T>>().map(Arc::from)
     }
 }
 

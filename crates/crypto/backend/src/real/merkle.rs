@@ -3,6 +3,8 @@
 //! The key separates leaves from inner nodes and binds each leaf to its tree, index and length. A prefix would do the
 //! same, but would misalign the input, and BLAKE3 is fast only on whole powers of two of 1 KiB blocks.
 
+use slotsim_state::Saveable;
+
 pub type Hash = [u8; 32];
 
 /// The first byte of a leaf's key. The key of an inner node is all zero.
@@ -47,6 +49,7 @@ pub fn compute_root_from_path(leaf: Hash, index: usize, path: &[Hash]) -> Hash {
 }
 
 /// A complete tree: the root is node 1, and the children of node `i` are nodes `2i` and `2i + 1`.
+#[derive(Saveable)]
 pub struct MerkleTree(Vec<Hash>);
 
 impl MerkleTree {

@@ -21,6 +21,7 @@ use erasure::ErasureCode;
 use keys::SigningKeys;
 use merkle::TreeKind;
 use payload::RealPayload;
+use slotsim_state::{LoadResult, Loader};
 use slotsim_types::{
     Aggregate, Backend, Blob, BlsSignature, Config, Digest, EncodedPayload, ExecutionState, Fragment, NodeId, Payload,
     PayloadId, Signature, SigningDomain, Slot, SnapshotPage, Statement, Transfer, VerificationHint,
@@ -167,6 +168,14 @@ impl Backend for RealBackend {
 
     fn get_payload_bytes(&self, payload: &Payload) -> Vec<u8> {
         payload::iter_chunk_contents(&self.config, payload).collect::<Vec<_>>().concat()
+    }
+
+    fn load_encoded_payload(&self, loader: &mut Loader) -> LoadResult<Arc<dyn EncodedPayload>> {
+        Ok(Arc::new(loader.load_value::<RealPayload>()?))
+    }
+
+    fn load_execution_state(&self, loader: &mut Loader) -> LoadResult<Arc<dyn ExecutionState>> {
+        Ok(Arc::new(loader.load_value::<AccountState>()?))
     }
 
     fn get_genesis_root(&self) -> Digest {

@@ -7,6 +7,7 @@ use super::{
     erasure::ErasureCode,
     merkle::{self, Hash, MerkleTree, TreeKind},
 };
+use slotsim_state::Saveable;
 use slotsim_types::{Blob, Config, Digest, EncodedPayload, Fragment, NodeId, Payload, PayloadId, Slot};
 use std::sync::{Arc, OnceLock};
 
@@ -76,7 +77,9 @@ pub fn iter_chunk_contents<'a>(config: &'a Config, payload: &'a Payload) -> impl
 /// A payload and both of its trees. At least one of `shards` and `chunks` is set, and each is derived from the other.
 ///
 /// Most built payloads belong to a losing bid and never need chunks. A validator needs the chunks and only one shard.
+#[derive(Saveable)]
 pub struct RealPayload {
+    #[saveable(environment)]
     config: Arc<Config>,
     code: Arc<ErasureCode>,
     id: PayloadId,
@@ -86,6 +89,7 @@ pub struct RealPayload {
     shards: OnceLock<Vec<u8>>,
     chunks: OnceLock<Vec<Fragment>>,
     /// The first shard that was requested while `shards` was not set.
+    #[saveable(cache)]
     first_shard: OnceLock<Fragment>,
 }
 

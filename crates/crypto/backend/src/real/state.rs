@@ -8,6 +8,7 @@ use super::{
     payload, transfers,
 };
 use bytes::Bytes;
+use slotsim_state::Saveable;
 use slotsim_types::{Account, Blob, Config, Digest, ExecutionState, Payload, Slot, SnapshotPage, Transfer};
 use std::{
     collections::HashMap,
@@ -88,12 +89,15 @@ pub fn compute_genesis_root() -> Digest {
     compute_root(&hash_pages(offsets.map(|offset| &page[..PAGE_BYTES.min(ACCOUNT_TABLE_BYTES - offset)])))
 }
 
+#[derive(Saveable)]
 pub struct AccountState {
+    #[saveable(environment)]
     config: Arc<Config>,
     bytes: Bytes,
     page_hashes: Vec<Hash>,
     root: Digest,
     /// An index of the receipts, built on first use.
+    #[saveable(cache)]
     execution_slots: OnceLock<HashMap<Digest, Slot>>,
 }
 

@@ -4,9 +4,11 @@
 
 use crate::forgery::{alter_digest, alter_post_state};
 use slotsim_scenario::BuilderFaults;
+use slotsim_state::Saveable;
 use slotsim_types::{Context, Hashed, Header, Proof, ProofClaim, SigningDomain};
 use std::sync::Arc;
 
+#[derive(Saveable)]
 pub enum ProofForgery {
     Invalid,
     /// Holds the valid proof of an earlier block.

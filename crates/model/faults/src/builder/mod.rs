@@ -10,8 +10,9 @@ use crate::{delay::DelayedOutputs, forgery};
 use payload_release::PayloadRelease;
 use proof_release::ProofRelease;
 use slotsim_scenario::{BuilderFaults, SharedFaultSchedule};
+use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
-    Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof,
+    Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof, SavedNode,
     SharedTransferPool, Slot, Snapshot, Status, Timer, Workload,
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -20,6 +21,7 @@ use std::{collections::BTreeMap, sync::Arc};
 const MAX_FAULTY_BLOCK_COUNT: usize = 64;
 
 /// A block of this builder. A field is `None` if the builder publishes that item honestly.
+#[derive(Saveable)]
 struct FaultyBlock {
     /// The payloads of this builder's bids. An equivocating proposer can also sign another builder's in that slot.
     payloads: Vec<PayloadId>,
@@ -31,6 +33,11 @@ pub struct BuilderWrapper {
     honest_node: Box<dyn Node>,
     schedule: SharedFaultSchedule,
     workload: Arc<dyn Workload>,
+    state: FaultState,
+}
+
+#[derive(Default, Saveable)]
+struct FaultState {
     faulty_blocks: BTreeMap<Slot, FaultyBlock>,
     /// The payloads of the bids for the latest slot.
     bid_payloads: Vec<PayloadId>,
@@ -76,8 +83,7 @@ impl BuilderWrapper {
         schedule: SharedFaultSchedule,
         workload: Arc<dyn Workload>,
     ) -> BuilderWrapper {
-        let (faulty_blocks, bid_payloads, delayed_outputs, earlier_proof) = Default::default();
-        BuilderWrapper { honest_node, schedule, workload, faulty_blocks, bid_payloads, delayed_outputs, earlier_proof }
+        BuilderWrapper { honest_node, schedule, workload, state: FaultState::default() }
     }
 
     fn get_faults(&self, context: &Context, slot: Slot) -> BuilderFaults {
@@ -91,7 +97,7 @@ impl BuilderWrapper {
                 | Output::Report(Event::ProofOverdue(_))
                 | Output::Send { message: Message::Bid(_) | Message::Snapshot(_), .. }
         ) || classify_output(output).is_some_and(|(Publication::Payload(slot, _) | Publication::Proof(slot))| {
-            self.faulty_blocks.contains_key(&slot)
+            self.state.faulty_blocks.contains_key(&slot)
         })
     }
 
@@ -99,15 +105,20 @@ impl BuilderWrapper {
         match (classify_output(&output), output) {
             (Some(Publication::Payload(slot, payload)), output) => {
                 let is_own = |block: &&mut FaultyBlock| payload.is_none_or(|payload| block.payloads.contains(&payload));
-                match self.faulty_blocks.get_mut(&slot).filter(is_own).and_then(|block| block.payload_release.as_mut())
+                match self
+                    .state
+                    .faulty_blocks
+                    .get_mut(&slot)
+                    .filter(is_own)
+                    .and_then(|block| block.payload_release.as_mut())
                 {
-                    Some(release) => release.filter_output(context, &mut self.delayed_outputs, output),
+                    Some(release) => release.filter_output(context, &mut self.state.delayed_outputs, output),
                     None => context.outputs.push(output),
                 }
             }
             (Some(Publication::Proof(slot)), output) => {
-                match self.faulty_blocks.get_mut(&slot).and_then(|block| block.proof_release.as_mut()) {
-                    Some(release) => release.filter_output(context, &mut self.delayed_outputs, output),
+                match self.state.faulty_blocks.get_mut(&slot).and_then(|block| block.proof_release.as_mut()) {
+                    Some(release) => release.filter_output(context, &mut self.state.delayed_outputs, output),
                     None => context.outputs.push(output),
                 }
             }
@@ -136,12 +147,12 @@ impl BuilderWrapper {
         }
         let payload_release = PayloadRelease::new(context.config, block.slot, &faults);
         let proof_release =
-            ProofRelease::new(context, &self.schedule.load(), block.slot, &faults, self.earlier_proof.clone());
+            ProofRelease::new(context, &self.schedule.load(), block.slot, &faults, self.state.earlier_proof.clone());
         if payload_release.is_some() || proof_release.is_some() {
-            let payloads = self.bid_payloads.clone();
-            self.faulty_blocks.insert(block.slot, FaultyBlock { payloads, payload_release, proof_release });
-            if self.faulty_blocks.len() > MAX_FAULTY_BLOCK_COUNT {
-                self.faulty_blocks.pop_first();
+            let payloads = self.state.bid_payloads.clone();
+            self.state.faulty_blocks.insert(block.slot, FaultyBlock { payloads, payload_release, proof_release });
+            if self.state.faulty_blocks.len() > MAX_FAULTY_BLOCK_COUNT {
+                self.state.faulty_blocks.pop_first();
             }
         }
     }
@@ -149,9 +160,9 @@ impl BuilderWrapper {
     /// Applies `omit-proof`, and keeps a bid from publishing a valid proof that the builder has withheld or replaced.
     fn rewrite_bid(&mut self, context: &mut Context, proposer: NodeId, bid: Arc<Bid>) {
         let header = &bid.header;
-        self.bid_payloads.retain(|payload| payload.slot == header.slot);
-        self.bid_payloads.push(header.get_payload_id());
-        let parent = self.faulty_blocks.get(&header.get_parent().slot);
+        self.state.bid_payloads.retain(|payload| payload.slot == header.slot);
+        self.state.bid_payloads.push(header.get_payload_id());
+        let parent = self.state.faulty_blocks.get(&header.get_parent().slot);
         let release = parent.and_then(|parent| parent.proof_release.as_ref()).filter(|_| header.parent_proof.is_some());
         let is_proof_secret = release.is_some_and(|release| !release.is_valid_proof_published(context.now));
         let false_header = release
@@ -160,7 +171,7 @@ impl BuilderWrapper {
         let is_omitted = is_proof_secret || self.get_faults(context, header.slot).omit_proof;
         let noop_header = is_omitted.then(|| forgery::omit_parent_proof(header)).flatten();
         if noop_header.is_none() {
-            self.earlier_proof = header.parent_proof.clone().or(self.earlier_proof.take());
+            self.state.earlier_proof = header.parent_proof.clone().or(self.state.earlier_proof.take());
             context.send(proposer, Message::Bid(bid));
         }
         for header in false_header.into_iter().chain(noop_header) {
@@ -173,10 +184,10 @@ impl BuilderWrapper {
 impl Node for BuilderWrapper {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
         match input {
-            Input::Timer(Timer::Fault(timer_id)) => return self.delayed_outputs.handle_timer(context, timer_id),
-            Input::Timer(Timer::Deadline(_)) if !self.faulty_blocks.is_empty() => {
+            Input::Timer(Timer::Fault(timer_id)) => return self.state.delayed_outputs.handle_timer(context, timer_id),
+            Input::Timer(Timer::Deadline(_)) if !self.state.faulty_blocks.is_empty() => {
                 let saved_slot = self.honest_node.get_status().saved_slot;
-                self.faulty_blocks.retain(|&slot, _| slot > saved_slot);
+                self.state.faulty_blocks.retain(|&slot, _| slot > saved_slot);
             }
             _ => {}
         }
@@ -188,7 +199,7 @@ impl Node for BuilderWrapper {
         for output in context.outputs.split_off(start + offset) {
             self.rewrite_output(context, output);
         }
-        for block in self.faulty_blocks.values_mut() {
+        for block in self.state.faulty_blocks.values_mut() {
             block.payload_release.iter_mut().for_each(|release| release.send_chunks(context, &mut *self.honest_node));
             block.proof_release.iter_mut().for_each(ProofRelease::end_first_broadcast);
         }
@@ -200,6 +211,18 @@ impl Node for BuilderWrapper {
 
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.honest_node.find_payload(id)
+    }
+
+    fn save_node(&self, saver: &mut Saver) -> SavedNode {
+        let BuilderWrapper { honest_node, schedule: _, workload: _, state } = self;
+        SavedNode { fault_state: Some(saver.create_section(state)), ..honest_node.save_node(saver) }
+    }
+
+    fn restore_node(&mut self, loader: &mut Loader, saved: &SavedNode) -> LoadResult<()> {
+        if let Some(state) = &saved.fault_state {
+            self.state = loader.load_section(state)?;
+        }
+        self.honest_node.restore_node(loader, saved)
     }
 
     fn get_status(&self) -> Status {

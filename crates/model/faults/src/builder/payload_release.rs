@@ -2,6 +2,7 @@
 
 use crate::delay::DelayedOutputs;
 use slotsim_scenario::{BuilderFaults, NodeSet, VanishPoint};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Availability, Config, Context, GossipMessage, Input, Message, Nanos, Node, NodeId, Output, PayloadId, Slot,
 };
@@ -10,6 +11,7 @@ use slotsim_types::{
 /// the others get their shard directly and the chunks by gossip.
 const MAX_DIRECT_COPY_COUNT: usize = 32;
 
+#[derive(Saveable)]
 pub struct PayloadRelease {
     recipients: NodeSet,
     /// When the other nodes get the payload; `None` for never.

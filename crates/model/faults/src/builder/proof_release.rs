@@ -3,6 +3,7 @@
 use super::false_proof::ProofForgery;
 use crate::delay::DelayedOutputs;
 use slotsim_scenario::{BuilderFaults, FaultSchedule, NodeSet};
+use slotsim_state::Saveable;
 use slotsim_types::{Announcement, BlockRef, Context, Event, Message, Nanos, NodeId, Output, Proof, Slot};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -12,6 +13,7 @@ const MAX_UNDIVIDED_PROOF_BYTES: u32 = 1448;
 /// A copy that is timed for its recipient allows for queueing and processing of one slot divided by this.
 const SLACK_DIVISOR: Nanos = 2000;
 
+#[derive(Saveable)]
 pub struct ProofRelease {
     /// The validators that get the proof directly. Relays would pass it to their whole group.
     recipients: NodeSet,

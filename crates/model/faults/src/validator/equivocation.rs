@@ -7,6 +7,7 @@ use super::attestations::{is_observation, sign_attestation};
 use crate::{delay::DelayedOutputs, forgery::invert_view};
 use slotsim_core::Tally;
 use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, Output, SigningDomain,
     Statement, StatementKind,
@@ -18,7 +19,7 @@ const MAX_BID_COUNT: usize = 1024;
 /// The latest statements that are remembered, so that a repeated announcement is not signed again.
 const MAX_STATEMENT_COUNT: usize = 8;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Equivocation {
     bids: Vec<Arc<Bid>>,
     signed_statements: Vec<Statement>,

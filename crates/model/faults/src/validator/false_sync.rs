@@ -1,6 +1,7 @@
 //! `false-sync`: wrong responses to requests for history, proofs, shards, chunks and repair.
 
 use crate::forgery::{self, alter_digest, replace_statement};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Announcement, Blob, Block, ChainSegment, Context, Fragment, Header, Message, Output, RebuildStatus, RepairMessage,
     SegmentState, Signature, SigningDomain, Statement,
@@ -9,7 +10,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 const MAX_ANNOUNCED_BLOCK_COUNT: usize = 64;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct FalseSync {
     response_count: u32,
     /// The first segment that this validator was to serve.

@@ -11,7 +11,10 @@ use false_sync::FalseSync;
 use proof_assembly::{ProofAssembly, is_proof_part};
 use slotsim_scenario::{SharedFaultSchedule, ValidatorFaults};
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Announcement, BlockRef, Context, Input, Message, Nanos, Node, Payload, PayloadId, Status, Timer};
+use slotsim_state::{LoadResult, Loader, Saveable, Saver};
+use slotsim_types::{
+    Announcement, BlockRef, Context, Input, Message, Nanos, Node, Payload, PayloadId, SavedNode, Status, Timer,
+};
 use std::ops::Range;
 
 pub struct ValidatorWrapper {
@@ -23,7 +26,7 @@ pub struct ValidatorWrapper {
     state: Box<FaultState>,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 struct FaultState {
     genesis: BlockRef,
     equivocation: Equivocation,
@@ -111,6 +114,18 @@ impl Node for ValidatorWrapper {
 
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.honest_node.find_payload(id)
+    }
+
+    fn save_node(&self, saver: &mut Saver) -> SavedNode {
+        let ValidatorWrapper { honest_node, honest_times: _, schedule: _, state } = self;
+        SavedNode { fault_state: Some(saver.create_section(state)), ..honest_node.save_node(saver) }
+    }
+
+    fn restore_node(&mut self, loader: &mut Loader, saved: &SavedNode) -> LoadResult<()> {
+        if let Some(state) = &saved.fault_state {
+            self.state = loader.load_section(state)?;
+        }
+        self.honest_node.restore_node(loader, saved)
     }
 
     fn get_status(&self) -> Status {

@@ -1,11 +1,13 @@
 //! Joins the two parts in which a `split-view` builder sends a large proof, as the recipient's TCP stack would.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Announcement, BlockRef, Input, Message, Nanos, NodeId, Proof};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The most parts that wait for their counterpart. The oldest is dropped first.
 const MAX_PENDING_PART_COUNT: usize = 16;
 
+#[derive(Saveable)]
 struct ProofPart {
     from: NodeId,
     block: BlockRef,
@@ -14,7 +16,7 @@ struct ProofPart {
     proof: Option<Arc<Proof>>,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct ProofAssembly {
     pending_parts: VecDeque<ProofPart>,
 }

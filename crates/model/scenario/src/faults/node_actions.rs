@@ -3,6 +3,7 @@
 use super::fault::{Effect, Target};
 use super::slot_cache::Occurrence;
 use super::{DiskMode, FaultSchedule};
+use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -10,7 +11,7 @@ use std::{collections::VecDeque, sync::Arc};
 ///
 /// `Crash` and `Restart` alternate. `Pause` and `Resume` alternate while the node is up, and a crash ends a pause. The
 /// three settings persist across restarts and may change while the node is down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum NodeAction {
     Crash,
     Restart(DiskMode),
@@ -25,7 +26,7 @@ pub enum NodeAction {
 }
 
 /// A [`NodeAction`] with its node and its true time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub struct TimedNodeAction {
     pub time: Nanos,
     pub node: NodeId,

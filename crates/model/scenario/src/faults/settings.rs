@@ -5,6 +5,7 @@ use crate::units::{Amount, Share, SlotTime};
 use crate::{IndexRanges, NodeGroup, NodeSelection, Recipients};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use slotsim_state::Saveable;
 
 /// The keys that every kind accepts.
 const COMMON_KEYS: [&str; 5] = ["kind", "slots", "every", "until", "probability"];
@@ -48,7 +49,7 @@ pub enum VanishPoint {
 }
 
 /// The state of a crashed node's disk at its restart. Of overlapping crashes, the mode listed last applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema, Saveable)]
 #[serde(rename_all = "kebab-case")]
 pub enum DiskMode {
     /// Every write that a flush has taken survives, as when only the process dies.

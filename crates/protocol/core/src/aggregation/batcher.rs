@@ -3,6 +3,7 @@
 use super::Round;
 use crate::chain::BlockTree;
 use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Attestation, Bitmap, Context, Message, NodeId, Slot, Statement, Timer};
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 /// An equivocating validator can sign any number of statements; a batch takes this many of them.
 const MAX_STATEMENTS_PER_SIGNER: usize = 2;
 
+#[derive(Saveable)]
 struct Batch {
     round: Round,
     /// The id of the timer that is running for `attestations`.
@@ -37,7 +39,7 @@ impl Batch {
 }
 
 /// Sends disjoint, verified aggregates: one when every solicited member has answered, or else after each timeout.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Batcher {
     batches: Vec<Batch>,
     timer_count: u64,

@@ -1,6 +1,7 @@
 //! An origin's delivery of one announcement to every group, with retries through other relays.
 
 use super::Groups;
+use slotsim_state::Saveable;
 use slotsim_types::{Announcement, Bitmap, BroadcastId, Context, Message, NodeId, Slot, Timer};
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -11,13 +12,14 @@ pub const RELAY_GROWTH_FACTOR: usize = 6;
 /// The timeouts that relays get to find the invalid signatures of their groups before more relays repeat that work.
 const BACKOFF_TIMEOUT_COUNT: i64 = 3;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Saveable)]
 struct GroupProgress {
     tried_count: usize,
     next_relay_count: usize,
     is_finished: bool,
 }
 
+#[derive(Saveable)]
 pub struct Broadcast {
     pub id: BroadcastId,
     pub announcement: Announcement,

@@ -1,6 +1,7 @@
 //! A proposer's merging of the relays' aggregates of one round.
 
 use super::{Groups, tally::Tally};
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Bitmap, Context, NodeId, Statement};
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use std::sync::Arc;
 const MAX_PARTS_PER_RELAY: usize = 64;
 
 /// Verifies only the merged aggregate, and its parts one by one only if that fails.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Collector {
     tallies: Vec<Tally>,
     /// Relays that sent an invalid aggregate.

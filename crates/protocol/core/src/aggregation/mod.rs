@@ -16,9 +16,10 @@ pub use collector::Collector;
 pub use groups::Groups;
 pub use tally::Tally;
 
+use slotsim_state::Saveable;
 use slotsim_types::{Announcement, Slot, Statement, StatementKind};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum Phase {
     Prevote,
     Vote,
@@ -36,7 +37,7 @@ impl Phase {
 }
 
 /// One collection of attestations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub struct Round {
     pub slot: Slot,
     pub phase: Phase,

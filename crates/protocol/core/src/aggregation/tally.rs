@@ -1,9 +1,10 @@
 //! The relays' aggregates of one statement: the choice of disjoint ones, and the search for invalid ones.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Bitmap, BlsSignature, Context, NodeId, Statement};
 use std::{cmp::Reverse, sync::Arc};
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Saveable)]
 enum Verification {
     None,
     /// Valid in a sum with other parts. Two faulty relays can make their errors cancel.
@@ -11,6 +12,7 @@ enum Verification {
     Individual,
 }
 
+#[derive(Saveable)]
 struct Part {
     aggregate: Arc<Aggregate>,
     relay: NodeId,
@@ -20,6 +22,7 @@ struct Part {
     verification: Verification,
 }
 
+#[derive(Saveable)]
 pub struct Tally {
     /// The statement and the signers of the merged parts, which are disjoint. Its signature is not yet computed.
     pub merged: Aggregate,

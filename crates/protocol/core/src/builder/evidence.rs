@@ -2,11 +2,12 @@
 
 use crate::follower::Follower;
 use slotsim_spec::voting::VotingRule;
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, BlockRef, Context, StatementKind, View};
 use std::sync::Arc;
 
 /// Verified evidence about the head or higher blocks, at most one for each block and view.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct EvidenceSet(Vec<Arc<Aggregate>>);
 
 impl EvidenceSet {

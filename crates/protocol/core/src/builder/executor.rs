@@ -9,6 +9,7 @@ use crate::follower::Follower;
 use crate::payloads::Requester;
 use crate::state_download::StateDownload;
 use slotsim_spec::recovery::estimate_transfer_slots;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Block, ChainSegment, Context, Digest, ExecutionState, NodeId, Output, PayloadId, PayloadPart, Read, ReadPurpose,
     SNAPSHOT_BYTES, Slot, Snapshot, SnapshotPage, Work, derive_index,
@@ -27,12 +28,14 @@ const REPLAY_READ_LIMIT: u32 = 512;
 const REPLAY_WINDOW_RANGE: (usize, usize) = (3, 14);
 
 /// The download of a recent state from other builders.
+#[derive(Saveable)]
 struct PeerDownload {
     download: StateDownload,
     /// The slot of a durable committed block with this pre-state, once there is one.
     committed_slot: Option<Slot>,
 }
 
+#[derive(Saveable)]
 struct RecentState {
     root: Digest,
     state: Arc<dyn ExecutionState>,
@@ -40,7 +43,7 @@ struct RecentState {
     origin: Option<(Digest, PayloadId)>,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Executor {
     /// The pre-state of a durable committed block; `None` only before the start.
     saved: Option<Snapshot>,

@@ -1,5 +1,6 @@
 //! Client transfers that no saved block has executed yet.
 
+use slotsim_state::Saveable;
 use slotsim_types::{
     Context, MAX_AGE_SLOTS, MAX_PENDING_TRANSFERS, Message, Nanos, SharedTransferPool, Slot, Snapshot, Transfer,
     TransferOrigin,
@@ -10,7 +11,7 @@ use std::collections::VecDeque;
 const MAX_RETRANSMITTED_MESSAGES: usize = 8192;
 
 /// A transfer stays until the saved state has passed its nonce, so a no-op's transfers are included again.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Mempool {
     pub pool: SharedTransferPool,
     /// The slot of the latest state that the pool was updated with.

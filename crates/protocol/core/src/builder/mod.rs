@@ -13,12 +13,14 @@ use crate::Protocol;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::validator::head_certificate;
+use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
     Announcement, Context, Event, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, ReadPurpose, ReadResult,
-    RepairMessage, SharedTransferPool, Snapshot, Status, Timer,
+    RepairMessage, SavedNode, SharedTransferPool, Snapshot, Status, Timer,
 };
 use std::sync::Arc;
 
+#[derive(Saveable)]
 pub struct Builder {
     follower: Follower,
     executor: executor::Executor,
@@ -181,6 +183,15 @@ impl Node for Builder {
 
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.follower.payloads.get_payload(id)
+    }
+
+    fn save_node(&self, saver: &mut Saver) -> SavedNode {
+        SavedNode { honest_state: saver.create_section(self), fault_state: None }
+    }
+
+    fn restore_node(&mut self, loader: &mut Loader, saved: &SavedNode) -> LoadResult<()> {
+        *self = loader.load_section(&saved.honest_state)?;
+        Ok(())
     }
 
     fn get_status(&self) -> Status {

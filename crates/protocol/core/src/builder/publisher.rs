@@ -5,13 +5,14 @@ use crate::aggregation::Broadcast;
 use crate::follower::Follower;
 use crate::shard_relay;
 use slotsim_spec::stalls;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Announcement, BlockRef, BroadcastId, Context, EncodedPayload, Event, Hashed, Message, NodeId, Output, Proof,
     ProofClaim, SigningDomain, Slot, Timer,
 };
 use std::sync::Arc;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Publisher {
     unsent_shards: Vec<(BlockRef, Arc<dyn EncodedPayload>)>,
     /// The blocks whose proofs are not published, until the next observation deadline.

@@ -2,8 +2,10 @@
 
 use crate::follower::Follower;
 use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Context, Message, NodeId, PayloadId};
 
+#[derive(Saveable)]
 struct ShardRequests {
     payload: PayloadId,
     waiting_validators: Bitmap,
@@ -11,7 +13,7 @@ struct ShardRequests {
     served_validators: Bitmap,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct ShardSupply {
     requests: Vec<ShardRequests>,
 }

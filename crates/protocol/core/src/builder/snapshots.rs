@@ -2,6 +2,7 @@
 
 use crate::follower::Follower;
 use slotsim_spec::blocks::validate_snapshot_certificate;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Config, Context, Digest, ExecutionState, MAX_SNAPSHOT_PAGE_COUNT, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId,
     PayloadId, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot, Snapshot, SnapshotCertificate, derive_index,
@@ -20,7 +21,7 @@ const CERTIFICATE_SOURCE_COUNT: u64 = 4;
 const MAX_CANDIDATES: usize = 2;
 
 /// Serves the pages of states to validators and other builders.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct SnapshotServer {
     /// The pre-states of the open snapshot blocks (C1), oldest first.
     open_snapshots: Vec<Snapshot>,
@@ -95,7 +96,7 @@ impl SnapshotServer {
 }
 
 /// Finds the certified snapshots from which a builder that lacks the current state can recover it.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct SnapshotSearch {
     /// The highest certified snapshots, highest first.
     candidates: Vec<PayloadId>,

@@ -2,15 +2,17 @@
 
 use super::LateVote;
 use crate::aggregation::Round;
+use slotsim_state::Saveable;
 use slotsim_types::{Context, Message, Nanos, Statement};
 
+#[derive(Saveable)]
 struct SentVote {
     vote: LateVote,
     message: Message,
     sent_at: Nanos,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct LateVoteSender {
     latest_vote: Option<Box<SentVote>>,
 }

@@ -11,6 +11,7 @@ mod tree;
 pub use tree::{BlockTree, Entry};
 
 use slotsim_spec::{recovery, signing};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Announcement, Attestation, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Message, Nanos,
     NodeId, Output, PayloadId, Proof, Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
@@ -21,6 +22,7 @@ use std::{collections::VecDeque, sync::Arc};
 type SavedBlocks = smallvec::SmallVec<[Arc<Block>; 1]>;
 
 /// What happens once a flush has completed.
+#[derive(Saveable)]
 pub enum FlushAction {
     /// Shows the records that these committed blocks decide.
     Save(SavedBlocks),
@@ -30,7 +32,7 @@ pub enum FlushAction {
 }
 
 /// V8: a copy of the vote for `parent`, for the `proposer` of its child of `slot`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Saveable)]
 pub struct LateVote {
     pub parent: BlockRef,
     pub slot: Slot,
@@ -48,7 +50,7 @@ impl LateVote {
 }
 
 /// A change that the other parts of a node react to.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Saveable)]
 pub enum ChainChange {
     Imported {
         block: BlockRef,
@@ -62,12 +64,14 @@ pub enum ChainChange {
 }
 
 /// A block whose parent is unknown. Of B1, only `signer` and the range of the builder's id are checked.
+#[derive(Saveable)]
 struct Orphan {
     block: Arc<Block>,
     signer: NodeId,
     received_at: Nanos,
 }
 
+#[derive(Saveable)]
 pub struct Chain {
     pub tree: BlockTree,
     pub changes: VecDeque<ChainChange>,

@@ -3,11 +3,13 @@
 //! The sync never waits for these requests. A segment that is missing or invalid is requested from the sync peer.
 
 use super::serve::{MAX_SEGMENT_BLOCKS, get_read_limit};
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, ChainSegment, Context, Message, NodeId, Slot};
 use std::collections::VecDeque;
 
 const MAX_REQUEST_COUNT: u64 = 16;
 
+#[derive(Saveable)]
 struct Request {
     peer: NodeId,
     after_slot: Slot,
@@ -15,7 +17,7 @@ struct Request {
     response: Option<ChainSegment>,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct ReadAhead {
     /// In order of `after_slot`.
     requests: VecDeque<Request>,

@@ -1,17 +1,20 @@
 //! C6: the order in which builders recover from the validators. Only builders that send heartbeats count toward it.
 
 use slotsim_spec::recovery::get_recovery_delay_slots;
+use slotsim_state::Saveable;
 use slotsim_types::{Context, Message, Nanos, NodeId, Slot};
 use std::collections::BTreeMap;
 
 const HEARTBEAT_TIMEOUT_SLOTS: Nanos = 2;
 
+#[derive(Saveable)]
 struct Recovery {
     started_at: Nanos,
     heartbeat_sent_at: Nanos,
 }
 
 /// What the heartbeats of a builder with a lower index have shown.
+#[derive(Saveable)]
 struct Predecessor {
     heartbeat_received_at: Nanos,
     state_slot: Slot,
@@ -19,7 +22,7 @@ struct Predecessor {
     progressed_at: Nanos,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct RecoveryOrder {
     /// This builder's latest recovery.
     recovery: Option<Recovery>,

@@ -1,6 +1,7 @@
 //! Fetching of blocks that a certificate or an observation names, with their ancestors (O2, R3).
 
 use super::{Chain, read_ahead::ReadAhead, recovery_order::RecoveryOrder, serve};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, BlockRef, ChainSegment, Context, Message, Nanos, NodeId, Slot, Statement, StatementKind, Timer,
     derive_index,
@@ -16,6 +17,7 @@ const MAX_FAILURES_PER_OBSERVATION: u32 = 3;
 /// and with exactly a quorum up, one node that draws them one by one for too long costs a slot.
 const PARALLEL_REQUEST_COUNT: u32 = 3;
 
+#[derive(Saveable)]
 struct Target {
     /// A verified certificate, or unverified observations. Its signers are likely to have the block.
     aggregate: Arc<Aggregate>,
@@ -48,7 +50,7 @@ impl Target {
 }
 
 /// Apart from `read_ahead`, at most one request is outstanding, possibly to several peers, and it is for the first target.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Synchronizer {
     targets: Vec<Target>,
     /// The slot of the last block of the previous response, while responses keep extending the chain.

@@ -2,9 +2,11 @@
 
 use crate::proofs::Forwarding;
 use slotsim_spec::{stalls, views::Arrivals};
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Block, BlockRef, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};
 use std::sync::Arc;
 
+#[derive(Saveable)]
 pub struct Entry {
     pub reference: BlockRef,
     pub block: Arc<Block>,
@@ -58,6 +60,7 @@ impl Entry {
 }
 
 /// Entries in increasing slots. The first is the tip, which is certified, and every other has a certified parent here.
+#[derive(Saveable)]
 pub struct BlockTree {
     entries: Vec<Entry>,
 }

@@ -1,5 +1,6 @@
 //! Recently rebuilt, downloaded or encoded payloads.
 
+use slotsim_state::Saveable;
 use slotsim_types::{EncodedPayload, Payload, PayloadId, Slot};
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use std::sync::Arc;
 const CAPACITY: usize = 4;
 const LIFETIME_SLOTS: u64 = 4;
 
+#[derive(Saveable)]
 struct CachedPayload {
     payload: Payload,
     encoded: Option<Arc<dyn EncodedPayload>>,
@@ -14,7 +16,7 @@ struct CachedPayload {
 }
 
 /// Evicts the oldest entry first, but never the pinned one.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct PayloadCache {
     entries: Vec<CachedPayload>,
     pinned: Option<PayloadId>,

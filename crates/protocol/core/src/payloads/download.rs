@@ -1,5 +1,6 @@
 //! Requests for a payload or a shard to one node after another.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Context, Fragment, Message, Nanos, NodeId, Payload, PayloadId, PayloadPart, derive_index};
 
 /// With a third of the validators down, none of this many answers once in 729 payloads.
@@ -14,6 +15,7 @@ fn get_timeout_factor(context: &Context) -> Nanos {
     (context.config.validator_count / UNSCALED_VALIDATOR_COUNT).max(1).into()
 }
 
+#[derive(Saveable)]
 pub struct Download {
     pub part: PayloadPart,
     /// Nodes that are likely to hold the payload, asked before the rebuilders.

@@ -12,6 +12,7 @@ use cache::PayloadCache;
 use download::Download;
 use rebuild::Rebuild;
 use slotsim_gossip::PayloadGossip;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Bitmap, Context, EncodedPayload, Fragment, Message, Nanos, NodeId, Output, Payload, PayloadId, PayloadPart,
     ShardPart, Slot, Timer,
@@ -30,7 +31,7 @@ const CLIENT_TIMEOUT_SLOTS: u32 = 8;
 const CLIENT_DOWNLOAD_SLOTS: u32 = 3;
 
 /// Who waits for a retrieval.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Saveable)]
 pub enum Requester {
     /// This node's validator or builder.
     Local(PayloadPart),
@@ -39,6 +40,7 @@ pub enum Requester {
 }
 
 /// The answer to a [`Requester::Local`].
+#[derive(Saveable)]
 pub enum RetrievalResult {
     Shard(Fragment),
     /// The payload can be taken with [`Payloads::get_payload`].
@@ -46,11 +48,13 @@ pub enum RetrievalResult {
     Failed,
 }
 
+#[derive(Saveable)]
 enum Stage {
     Download(Download),
     Rebuild(Rebuild),
 }
 
+#[derive(Saveable)]
 struct Retrieval {
     payload: PayloadId,
     requesters: Vec<Requester>,
@@ -76,6 +80,7 @@ impl Retrieval {
     }
 }
 
+#[derive(Saveable)]
 pub struct Payloads {
     pub gossip: PayloadGossip,
     pub results: VecDeque<RetrievalResult>,

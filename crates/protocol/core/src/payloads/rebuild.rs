@@ -1,6 +1,7 @@
 //! Collection of W shards from their custodians (P3).
 
 use super::snapshot_parts::SnapshotParts;
+use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Context, Fragment, Message, Nanos, NodeId, PayloadId, derive_index};
 
 /// How often each validator is asked before a rebuild fails that no client waits for.
@@ -11,6 +12,7 @@ const MIN_WAVE_SIZE: u32 = 16;
 /// Bounds the shift of a timeout that doubles with each pass.
 const MAX_DOUBLING_COUNT: u32 = 40;
 
+#[derive(Saveable)]
 pub struct Rebuild {
     first_validator: u32,
     /// Validators visited so far, over all passes.

@@ -3,17 +3,18 @@
 //! The size of a snapshot does not follow the workload, so one shard may take a slow link many slots. Each holder therefore
 //! sends its shard in parts, one for each request, and the requests continue for as long as the snapshot is needed.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Blob, Context, Fragment, Message, Nanos, NodeId, PayloadId, RepairMessage, ShardPart};
 use std::collections::BTreeMap;
 
 /// The parts of one shard that have arrived.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 struct PartialShard {
     part_count: u32,
     data: Vec<u8>,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct SnapshotParts {
     /// Has an entry for each validator that was asked and has not sent its last part.
     partial_shards: BTreeMap<NodeId, PartialShard>,

@@ -5,6 +5,7 @@ use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::{Payloads, Requester};
 use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
     ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,
@@ -16,12 +17,13 @@ const MAX_WAITING_SAMPLERS: usize = 256;
 /// The builders that a validator asks for its missing shard. The proposer's request to all covers faulty ones.
 const SHARD_SOURCE_COUNT: usize = 2;
 
+#[derive(Saveable)]
 struct HeldShard {
     shard: Fragment,
     received_at: Nanos,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Custody {
     pub repair: Repair,
     /// Written shards of blocks whose outcome is not yet saved.

@@ -18,12 +18,14 @@ use crate::payloads::RetrievalResult;
 use crate::proof_receiver::{ProofInput, ProofReceiver};
 use crate::uploads::UploadQueue;
 use crate::{Protocol, proofs, shard_relay};
+use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
     Announcement, Context, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
-    ReadResult, RepairMessage, Slot, Status, Timer, prefetch_value,
+    ReadResult, RepairMessage, SavedNode, Slot, Status, Timer, prefetch_value,
 };
 use std::sync::Arc;
 
+#[derive(Saveable)]
 pub struct Validator {
     follower: Follower,
     voter: voter::Voter,
@@ -307,6 +309,15 @@ impl Node for Validator {
 
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.follower.payloads.get_payload(id)
+    }
+
+    fn save_node(&self, saver: &mut Saver) -> SavedNode {
+        SavedNode { honest_state: saver.create_section(self), fault_state: None }
+    }
+
+    fn restore_node(&mut self, loader: &mut Loader, saved: &SavedNode) -> LoadResult<()> {
+        *self = loader.load_section(&saved.honest_state)?;
+        Ok(())
     }
 
     fn get_status(&self) -> Status {

@@ -3,6 +3,7 @@
 use crate::chain::Entry;
 use slotsim_spec::signing::PrevoteRejection;
 use slotsim_spec::voting::{self, Ballot, VotingRule};
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, BlockRef, Context, Evidence, Slot};
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use std::sync::Arc;
 const MAX_ATTACHMENT_COUNT: usize = 8;
 
 /// The evidence for the blocks that a validator may yet prevote. It is verified only if the frozen view needs it.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct OutcomeCheck {
     /// Unverified evidence that was attached to a block.
     attachments: Vec<(BlockRef, Evidence)>,

@@ -2,6 +2,7 @@
 
 use crate::follower::Follower;
 use slotsim_spec::recovery;
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Bitmap, Context, Slot, StatementKind};
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use std::sync::Arc;
 /// valid ones out by naming blocks that do not exist.
 const MAX_PENDING_AGGREGATES: usize = 64;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Recovery {
     /// Unverified observations.
     pending: Vec<Arc<Aggregate>>,

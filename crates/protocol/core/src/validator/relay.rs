@@ -5,9 +5,10 @@ use crate::aggregation::{Batcher, Phase, Round};
 use crate::chain::Chain;
 use crate::follower::Follower;
 use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
 use slotsim_types::{Announcement, Attestation, Bitmap, BroadcastId, Context, Event, Message, NodeId, Slot, Statement};
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Relay {
     /// The relays that wait for an attestation of a round.
     solicitations: Vec<(Round, NodeId)>,

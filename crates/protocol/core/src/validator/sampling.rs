@@ -2,10 +2,12 @@
 
 use super::custody::Custody;
 use crate::chain::BlockTree;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Availability, Bitmap, Block, Context, Fragment, Message, Nanos, NodeId, PayloadId, Slot, Timer, derive_index,
 };
 
+#[derive(Saveable)]
 struct Sampling {
     payload: PayloadId,
     builder: NodeId,
@@ -54,7 +56,7 @@ impl Sampling {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Sampler {
     samplings: Vec<Sampling>,
 }

@@ -7,6 +7,7 @@ use crate::follower::Follower;
 use crate::payloads::Requester;
 use crate::state_download::StateDownload;
 use slotsim_spec::blocks::validate_snapshot_certificate;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Attestation, Bitmap, Block, Context, Event, Fragment, Message, NodeId, Output, PayloadId, PayloadPart,
     Read, ReadPurpose, RepairMessage, ShardPart, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage,
@@ -23,6 +24,7 @@ const MIN_QUERY_BATCH_SIZE: u32 = 16;
 const SHORT_QUERY_SIZE: u32 = 3;
 
 /// A shard that the disk holds. Its bytes are not kept in memory.
+#[derive(Saveable)]
 struct HeldShard {
     snapshot: PayloadId,
     /// The shard is durable once the durable tip is at least this slot.
@@ -30,6 +32,7 @@ struct HeldShard {
 }
 
 /// The work towards the certificate of an open snapshot (C1).
+#[derive(Saveable)]
 struct Certification {
     block: Arc<Block>,
     attestation: Option<Attestation>,
@@ -37,13 +40,13 @@ struct Certification {
 }
 
 /// C5: a restarted validator's search for the highest certificate.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 struct CertificateQuery {
     request_count: u32,
     responders: Bitmap,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct SnapshotCustodian {
     held_shards: Vec<HeldShard>,
     /// The highest verified certificate.

@@ -7,13 +7,14 @@ use crate::chain::{BlockTree, Entry, FlushAction, LateVote};
 use crate::follower::Follower;
 use slotsim_spec::signing::{Proposal, SigningState};
 use slotsim_spec::{recovery, stalls, views};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, BlockRef, Context, Event, FrozenView, PrevoteRefusal, Slot, Statement, StatementKind, View, WorkingSet,
     Write,
 };
 use std::sync::Arc;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Voter {
     state: SigningState,
     /// O5: the observation of the latest deadline, if it is not signed.

@@ -6,6 +6,7 @@ pub(crate) use graph::Graph;
 
 use crate::{members::Members, router::Entry};
 use graph::Connection;
+use slotsim_state::Saveable;
 use slotsim_types::{Context, GossipMessage, Message, NodeId, PayloadId, Slot, derive_index, derive_random};
 
 /// Slots for which a pruned peer is not grafted: gossipsub's 60 s, in slots of 12 s.
@@ -18,6 +19,7 @@ const RECONNECT_PEER_COUNT: usize = 2;
 /// dials another one after a missed payload.
 const SUFFICIENT_RELAY_COUNT: usize = 10;
 
+#[derive(Saveable)]
 pub(crate) struct Mesh {
     peers: Vec<Peer>,
     /// Those of this topic. Under `sampling` the topics of payloads and proofs differ.
@@ -26,6 +28,7 @@ pub(crate) struct Mesh {
     sample_count: u64,
 }
 
+#[derive(Saveable)]
 struct Peer {
     node: NodeId,
     is_in_mesh: bool,

@@ -4,6 +4,7 @@
 //! one stripe, with a fan-out proportional to its uplink, and a leaf in the others.
 
 use crate::members::{Members, get_uplink};
+use slotsim_state::Saveable;
 use slotsim_types::{Config, MAX_STRIPE_COUNT, NodeId, derive_random};
 use std::cmp::Reverse;
 
@@ -16,6 +17,7 @@ const MAX_FAN_OUT: u128 = 32;
 /// The builders of a region with fewer relays than this for each would overload them, so the publisher is their parent.
 const MIN_RELAYS_PER_BUILDER: usize = 4;
 
+#[derive(Saveable)]
 pub(crate) struct Forest {
     pub members: Members,
     pub trees: Vec<Tree>,
@@ -23,6 +25,7 @@ pub(crate) struct Forest {
     pub median_uplink: u64,
 }
 
+#[derive(Saveable)]
 pub(crate) struct Tree {
     /// Indexed by node.
     pub parents: Vec<NodeId>,

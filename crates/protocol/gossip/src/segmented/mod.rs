@@ -20,6 +20,7 @@ use crate::{
 use forest::PUBLISHER;
 use repair::Repair;
 use serving::Serving;
+use slotsim_state::Saveable;
 use slotsim_types::{Context, GossipMessage, GossipTimer, Nanos, NodeId, Slot, StripeMask, Timer};
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use subscriptions::{Subscribers, Subscriptions};
 /// The most repair intervals for which a node waits for the push.
 const MAX_PUSH_INTERVAL_COUNT: Nanos = 2;
 
+#[derive(Saveable)]
 pub(crate) struct Segmented {
     stripes: Stripes,
     /// The stripes in which this node has children. It saves a leaf the lookup in `forest`.
@@ -42,7 +44,7 @@ pub(crate) struct Segmented {
     forest: Arc<Forest>,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(crate) struct State {
     /// The stripes of which the static parent sent a chunk.
     parent_stripes: StripeMask,

@@ -13,6 +13,7 @@ use crate::{
     members::{Members, get_transmission_time, get_uplink},
     router::get_repair_timer,
 };
+use slotsim_state::Saveable;
 use slotsim_types::{
     Config, Context, GossipMessage, Message, Nanos, NodeId, PayloadId, StripeMask, Timer, derive_index,
 };
@@ -34,6 +35,7 @@ const PUBLISHER_QUERY_COUNT: usize = 16;
 const SINGLE_REQUEST_COUNT: u32 = 2;
 const HEDGED_REQUEST_COUNT: u32 = 3;
 
+#[derive(Saveable)]
 pub(super) struct Repair {
     stripes: Stripes,
     builder: NodeId,
@@ -51,13 +53,14 @@ pub(super) struct Repair {
     requests: Vec<(NodeId, u32)>,
 }
 
+#[derive(Saveable)]
 struct Peer {
     node: NodeId,
     offered_stripes: StripeMask,
     timeout_count: u32,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Saveable)]
 struct Download {
     /// The peer with the outstanding request.
     peer: Option<NodeId>,

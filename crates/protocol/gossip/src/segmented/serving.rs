@@ -1,6 +1,7 @@
 //! Responses to the repair of other nodes.
 
 use crate::assembly::Assembly;
+use slotsim_state::Saveable;
 use slotsim_types::{Context, GossipMessage, Message, Nanos, NodeId, PayloadId, StripeMask};
 
 /// The most peers that a node serves for one payload.
@@ -15,6 +16,7 @@ const EXTRA_CHUNKS_PER_CLIENT: u32 = 4;
 /// After its slot a payload gets one part in this many of an uplink, and the next payload the rest.
 const LATE_UPLINK_DIVISOR: Nanos = 4;
 
+#[derive(Saveable)]
 pub(super) struct Serving {
     payload: PayloadId,
     clients: Vec<Client>,
@@ -22,6 +24,7 @@ pub(super) struct Serving {
     busy_until: Nanos,
 }
 
+#[derive(Saveable)]
 struct Client {
     node: NodeId,
     /// The stripes that it queried and that have not been offered since.

@@ -1,10 +1,11 @@
 //! The mapping between chunks and stripes.
 
 use crate::assembly::Assembly;
+use slotsim_state::Saveable;
 use slotsim_types::{Context, GossipMessage, Message, NodeId, StripeMask};
 
 /// Chunk `i` belongs to stripe `i % count`. A stripe without chunks is complete.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Saveable)]
 pub(super) struct Stripes {
     pub count: u32,
 }

@@ -5,6 +5,7 @@
 
 use super::{forest::PUBLISHER, stripes::Stripes};
 use crate::members::{get_transmission_time, get_uplink};
+use slotsim_state::Saveable;
 use slotsim_types::{Context, GossipMessage, Message, NodeId, Slot, StripeMask};
 
 const RENEWAL_SLOT_COUNT: u64 = 8;
@@ -18,6 +19,7 @@ const MIN_COPY_COUNT: i64 = 2;
 const MAX_COPY_COUNT: i64 = 16;
 
 /// One end of a subscription.
+#[derive(Saveable)]
 struct Lease {
     peer: NodeId,
     stripe: u32,
@@ -25,7 +27,7 @@ struct Lease {
 }
 
 /// The peers to which this node pushes, besides its children.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(super) struct Subscribers(Vec<Lease>);
 
 impl Subscribers {
@@ -61,7 +63,7 @@ impl Subscribers {
 }
 
 /// The peers that push to this node in place of its parents. A peer may be [`PUBLISHER`].
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(super) struct Subscriptions {
     leases: Vec<Lease>,
     /// The stripes that a builder has pushed under the current subscription to [`PUBLISHER`].

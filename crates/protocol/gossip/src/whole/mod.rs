@@ -10,6 +10,7 @@ use crate::{
     mesh::{Graph, Mesh},
     router::{Entry, Strategy},
 };
+use slotsim_state::Saveable;
 use slotsim_types::{
     Context, GossipConfig, GossipMessage, GossipTimer, GossipsubLibrary, Message, Nanos, NodeId, Slot, Timer,
     derive_index,
@@ -25,13 +26,14 @@ const MAX_RETRANSMISSION_COUNT: usize = 3;
 /// Heartbeats for which an IWANT suppresses further ones (`iwant_followup_time`: 3 s, with heartbeats of 0.7 s).
 const IWANT_HEARTBEAT_COUNT: Nanos = 4;
 
+#[derive(Saveable)]
 pub(crate) struct Whole {
     mesh: Mesh,
     uploads: Uploads,
     is_heartbeat_set: bool,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(crate) struct State {
     /// The peers that sent IDONTWANT, and when.
     holders: Vec<(NodeId, Nanos)>,

@@ -7,13 +7,14 @@ use crate::{
     assembly::Assembly,
     members::{get_transmission_time, get_uplink},
 };
+use slotsim_state::Saveable;
 use slotsim_types::{Context, GossipMessage, Message, Nanos, NodeId, SECOND};
 
 /// The initial receive window of a yamux stream, over which libp2p sends gossipsub messages. Like a socket's buffer, it
 /// grows to the bandwidth-delay product.
 const MIN_WINDOW_BYTES: u32 = 256 * 1024;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(super) struct Uploads {
     /// The peers with an unfinished upload, and when it will have left the uplink. The last entry ends last.
     busy_peers: Vec<(NodeId, Nanos)>,

@@ -13,13 +13,16 @@ use reed_solomon_simd::{
     Error, ReedSolomonEncoder,
     rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder},
 };
+use slotsim_state::Saveable;
 use slotsim_types::Config;
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// The bytes of one stripe in all N shards together. The decoder's work buffer is up to about three times as large.
 const STRIPE_BYTES: usize = 512 << 10;
 
+#[derive(Saveable)]
 pub struct ErasureCode {
+    #[saveable(environment)]
     config: Arc<Config>,
     original_count: usize,
     recovery_count: usize,

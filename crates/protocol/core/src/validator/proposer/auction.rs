@@ -7,6 +7,7 @@ use crate::payloads::Requester;
 use slotsim_spec::ProposerRules;
 use slotsim_spec::auction::{Support, get_rank, get_reordering_timeout};
 use slotsim_spec::blocks;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, Nanos, NodeId, PayloadPart, Slot, StatementKind,
     Timer, View,
@@ -16,6 +17,7 @@ use std::{cmp::Reverse, sync::Arc};
 /// A builder bids for both outcomes, and again when it learns of a new head.
 const MAX_BIDS_PER_BUILDER: usize = 6;
 
+#[derive(Saveable)]
 struct Offer {
     bid: Arc<Bid>,
     has_valid_evidence: bool,
@@ -24,7 +26,7 @@ struct Offer {
     is_fallback: bool,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Auction {
     offers: Vec<Offer>,
     valid_evidence: Vec<Arc<Aggregate>>,

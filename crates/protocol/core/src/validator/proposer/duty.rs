@@ -13,6 +13,7 @@ use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round
 use crate::follower::Follower;
 use crate::validator::head_certificate;
 use slotsim_spec::auction::{list_timeouts, may_propose};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Announcement, Attestation, Availability, Bid, Bitmap, Block, BroadcastId, Context, Event, Message,
     NodeId, SigningDomain, Slot, Statement, StatementKind, Timer, View,
@@ -22,6 +23,7 @@ use std::sync::Arc;
 /// The broadcast ids of a slot start at the slot number times this.
 const BROADCAST_IDS_PER_SLOT: u64 = 16;
 
+#[derive(Saveable)]
 pub struct Duty {
     pub slot: Slot,
     pub auction: Auction,

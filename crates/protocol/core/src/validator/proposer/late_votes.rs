@@ -3,11 +3,12 @@
 
 use crate::aggregation::Collector;
 use crate::follower::Follower;
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Attestation, Bitmap, Context, NodeId, Statement};
 use std::sync::Arc;
 
 /// A proposer's collection of the votes for its block's parent.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct LateVotes {
     collector: Collector,
     has_certificate: bool,

@@ -15,10 +15,11 @@ use crate::follower::Follower;
 use crate::proofs;
 use duty::Duty;
 use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Attestation, Bid, BlockRef, BroadcastId, Context, NodeId, Slot, Timer};
 use std::sync::Arc;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Proposer {
     /// Every candidate keeps bids and observations, because it may yet become the proposer.
     duties: Vec<Duty>,

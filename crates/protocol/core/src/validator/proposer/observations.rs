@@ -3,6 +3,7 @@
 use crate::aggregation::Collector;
 use crate::chain::Entry;
 use crate::follower::Follower;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Bitmap, BlockRef, BlsSignature, Config, Context, Event, Evidence, NodeId, Slot, Statement,
     StatementKind, View,
@@ -19,6 +20,7 @@ pub enum Publication {
     Quorum(Vec<Arc<Aggregate>>),
 }
 
+#[derive(Saveable)]
 pub struct ObservationCollection {
     slot: Slot,
     collector: Collector,

@@ -4,8 +4,10 @@
 use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::proofs;
+use slotsim_state::Saveable;
 use slotsim_types::{Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, Slot};
 
+#[derive(Saveable)]
 struct Query {
     block: BlockRef,
     relay: NodeId,
@@ -31,7 +33,7 @@ fn estimate_upload_start(config: &Config, follower: &Follower, block: BlockRef, 
     time.max(forwarded_at)
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct ProofSupply {
     queries: Vec<Query>,
 }

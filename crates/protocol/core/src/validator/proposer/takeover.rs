@@ -2,10 +2,11 @@
 
 use crate::follower::Follower;
 use slotsim_spec::{ProposerRules, auction::list_timeouts};
+use slotsim_state::Saveable;
 use slotsim_types::{Announcement, Bitmap, Block, Config, Context, Message, Nanos, NodeId, Slot, Timer};
 use std::sync::Arc;
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Takeover {
     /// The current and the next slot, if an earlier candidate has sent a heartbeat for it.
     yielded_slots: Vec<Slot>,

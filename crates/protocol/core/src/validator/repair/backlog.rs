@@ -1,5 +1,6 @@
 //! The shards that this validator's disk lacks.
 
+use slotsim_state::Saveable;
 use slotsim_types::{BackgroundJob, Context, Event, Fragment, InventoryQuery, Output, PayloadId, SegmentState, Slot};
 use std::{collections::BTreeMap, ops::Range};
 
@@ -7,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range};
 pub const MAX_SEGMENT_COUNT: u32 = 1024;
 
 /// Each unexpired proven payload without a durable shard is in exactly one of the maps.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Backlog {
     missing: BTreeMap<Slot, PayloadId>,
     /// More than N - W validators have answered that they lack these (P5).

@@ -1,6 +1,7 @@
 //! The first part of a rebuild: asking every validator for its inventory of a batch, then W holders for their shards.
 
 use super::{BATCH_SLOT_COUNT, Batch, is_loss, send_message};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Bitmap, Context, Fragment, InventoryQuery, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Timer,
 };
@@ -19,6 +20,7 @@ const MAX_QUERY_TIMEOUTS: u32 = 3;
 const MAX_SHARD_TIMEOUTS: u32 = 6;
 
 /// One payload of the batch.
+#[derive(Saveable)]
 struct Item {
     payload: PayloadId,
     /// The validators that lack their shard.
@@ -50,6 +52,7 @@ pub struct CollectedPayload {
     pub recipients: Bitmap,
 }
 
+#[derive(Saveable)]
 pub struct Collection {
     query: InventoryQuery,
     items: Vec<Item>,

@@ -1,6 +1,7 @@
 //! P5: finding the payloads that are lost. A requester counts the answers itself, because a rebuilder may lie.
 
 use super::{Batch, backlog::MAX_SEGMENT_COUNT, is_loss, send_message};
+use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Context, InventoryQuery, NodeId, RepairMessage, SegmentState, Slot};
 
 /// Every validator may run a scan at once, so each asks only this many others in a slot.
@@ -10,6 +11,7 @@ const WAVE_SIZE: u32 = 256;
 const PASS_COUNT: u32 = 3;
 
 /// The inventories of all validators, for [`MAX_SEGMENT_COUNT`] single slots.
+#[derive(Saveable)]
 pub struct LossScan {
     query: InventoryQuery,
     /// Validators visited so far, over all passes.

@@ -16,6 +16,7 @@ use crate::follower::Follower;
 use backlog::Backlog;
 use rebuilder::Rebuilder;
 use requester::Requester;
+use slotsim_state::Saveable;
 use slotsim_types::{
     BackgroundJob, BackgroundResult, Context, Fragment, Message, NodeId, Output, PayloadId, RepairMessage, Slot,
 };
@@ -27,7 +28,7 @@ const BATCH_SLOT_COUNT: u64 = u8::BITS as u64;
 const MAX_PENDING_READS: usize = 64;
 
 /// The index of [`BATCH_SLOT_COUNT`] consecutive slots.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Saveable)]
 struct Batch(u64);
 
 impl Batch {
@@ -58,7 +59,7 @@ fn is_loss(context: &Context, lacking_count: usize) -> bool {
     lacking_count + context.config.get_witness_threshold() > context.config.validator_count as usize
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Repair {
     /// `None` while this validator has all of its shards.
     requester: Option<Box<Requester>>,

@@ -1,6 +1,7 @@
 //! The order of repair: first the slots whose shards the most validators lack, and among equals the oldest.
 
 use super::{BATCH_SLOT_COUNT, Batch, send_message};
+use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Context, InventoryQuery, NodeId, RepairMessage, SegmentState, derive_index};
 use std::{cmp::Reverse, collections::BTreeSet, ops::RangeInclusive};
 
@@ -9,6 +10,7 @@ const SEGMENT_COUNT: u64 = 64;
 
 /// The inventories of a sample of validators. All requesters use the same sample in a slot, so that they choose the same
 /// batches and share the rebuilds.
+#[derive(Saveable)]
 pub struct PriorityScan {
     query: InventoryQuery,
     /// The sampled validators that have answered.

@@ -3,6 +3,7 @@
 use super::collection::{CollectedPayload, Collection};
 use super::send_message;
 use crate::payloads::Payloads;
+use slotsim_state::Saveable;
 use slotsim_types::{
     BackgroundJob, Bitmap, Context, Fragment, InventoryQuery, NodeId, Output, PayloadId, RebuildJob, RebuildStatus,
     RepairMessage, SegmentState, Slot,
@@ -15,6 +16,7 @@ const MAX_PAYLOAD_BYTES: u64 = 64 << 20;
 const RECENT_SLOT_COUNT: u64 = 2;
 
 /// A payload that is being decoded, or whose shards may still be in flight.
+#[derive(Saveable)]
 struct Distribution {
     payload: PayloadId,
     recipients: Bitmap,
@@ -22,7 +24,7 @@ struct Distribution {
     sent_in: Option<Slot>,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Rebuilder {
     collections: Vec<Collection>,
     distributions: Vec<Distribution>,

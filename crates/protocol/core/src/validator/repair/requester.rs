@@ -9,6 +9,7 @@ use super::priority::PriorityScan;
 use super::window::{Latency, MAX_WINDOW_BYTES, MIN_WINDOW_SIZE, Window, compute_cost};
 use super::{Batch, send_message};
 use crate::follower::Follower;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Context, Fragment, InventoryQuery, Nanos, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Slot,
     Timer, derive_index, derive_random,
@@ -28,6 +29,7 @@ const LOST_PROBE_INTERVAL_SLOTS: u64 = 16;
 /// Shards are stored once a slot, or as soon as this many bytes wait.
 const STORE_THRESHOLD_BYTES: usize = 4 << 20;
 
+#[derive(Saveable)]
 struct Request {
     rebuilder: NodeId,
     attempt: u64,
@@ -37,7 +39,7 @@ struct Request {
     is_acknowledged: bool,
 }
 
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub struct Requester {
     pub backlog: Backlog,
     /// Each batch with a missing payload is queued, requested or deferred.

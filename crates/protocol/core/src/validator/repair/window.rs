@@ -1,5 +1,6 @@
 //! The limit on a requester's outstanding shards, which follows the capacity that the slot path leaves.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Config, Nanos, PayloadId};
 
 /// The limits count shards. One above this size counts in proportion, which bounds the bytes in flight at 128 MiB.
@@ -17,13 +18,14 @@ pub fn compute_cost(config: &Config, payloads: &[PayloadId]) -> usize {
 }
 
 /// How long a request took to complete.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Saveable)]
 pub struct Latency {
     pub total: Nanos,
     /// From its latest retry. Timeouts follow this, because `total` includes them: message loss would raise both in turn.
     pub last_attempt: Nanos,
 }
 
+#[derive(Saveable)]
 pub struct Window {
     size: usize,
     /// The latencies of the requests that completed since the last adjustment.
