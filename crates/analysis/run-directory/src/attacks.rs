@@ -130,7 +130,7 @@ fn list_release_targets(config: &Config, faults: &BuilderFaults) -> Vec<AttackTa
     let payload_target =
         payload_recipient_count.map(|recipient_count| AttackTarget::WithholdPayload { recipient_count });
     let proof_target = match faults {
-        _ if faults.vanish.is_some() || faults.invalid_proof || faults.replay_proof => None,
+        _ if faults.vanish.is_some() || faults.invalid_proof || faults.replay_proof || faults.bad_encoding => None,
         BuilderFaults { withhold_proof: Some(withholding), .. } => {
             count_recipients(withholding).map(|recipient_count| AttackTarget::WithholdProof { recipient_count })
         }

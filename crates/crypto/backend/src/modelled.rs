@@ -13,6 +13,13 @@ use slotsim_types::{
 };
 use std::sync::Arc;
 
+/// Ends the commitment of a payload whose shards are not its encoding.
+const MISCODED_SUFFIX: &[u8; 8] = b"miscoded";
+
+fn is_miscoded(id: &PayloadId) -> bool {
+    id.commitment.0.ends_with(MISCODED_SUFFIX)
+}
+
 /// Signs for every node of a run. Verification neither allocates nor hashes.
 pub struct ModelledBackend {
     config: Arc<Config>,
@@ -155,13 +162,19 @@ impl Backend for ModelledBackend {
         };
         let is_whole = payload.chunks.len() == self.config.get_chunk_count(payload.id.length) as usize
             && payload.chunks.iter().zip(0..).all(is_expected);
-        is_whole.then(|| self.create_payload(payload.id))
+        (is_whole && !is_miscoded(&payload.id)).then(|| self.create_payload(payload.id))
     }
 
     fn rebuild_payload(&self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>> {
         let valid_shards = shards.iter().filter(|shard| shard.payload == id && self.verify_shard(shard));
         let indices: slotsim_types::Bitmap = valid_shards.map(|shard| NodeId(shard.index)).collect();
-        (indices.len() >= self.config.get_witness_threshold()).then(|| self.create_payload(id))
+        (indices.len() >= self.config.get_witness_threshold() && !is_miscoded(&id)).then(|| self.create_payload(id))
+    }
+
+    fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload> {
+        let mut id = payload.id;
+        *id.commitment.0.last_chunk_mut().expect("a digest is longer than the suffix") = *MISCODED_SUFFIX;
+        self.create_payload(id)
     }
 
     fn get_payload_bytes(&self, _payload: &Payload) -> Vec<u8> {
@@ -237,6 +250,10 @@ impl EncodedPayload for ModelledPayload {
             id: self.id,
             chunks: (0..self.config.get_chunk_count(self.id.length)).map(|index| self.create_fragment(index)).collect(),
         }
+    }
+
+    fn get_codeword_commitment(&self) -> Digest {
+        if is_miscoded(&self.id) { Digest::compute("slotsim/modelled/codeword", &self.id) } else { self.id.commitment }
     }
 
     fn get_shard(&self, validator: NodeId) -> Fragment {

@@ -298,3 +298,25 @@ fn shard_ranges_split_into_the_shards_and_reject_malformed_input() {
         });
     }
 }
+
+#[test]
+fn miscoded_fragments_verify_and_no_subset_rebuilds() {
+    for (validator_count, length) in [(7, 1000), (7, 0), (3, 70_000), (16, 10)] {
+        let config = Config::new_uniform(validator_count, 1);
+        for_each_backend(&config, |backend| {
+            let original = build_payload(backend, &config, length);
+            let miscoded = backend.miscode_payload(&original.get_payload());
+            assert_eq!(original.get_codeword_commitment(), original.get_id().commitment);
+            assert_ne!(miscoded.get_codeword_commitment(), miscoded.get_id().commitment);
+            let payload = miscoded.get_payload();
+            assert_eq!(backend.get_payload_bytes(&payload), backend.get_payload_bytes(&original.get_payload()));
+            assert!(payload.chunks.iter().all(|chunk| backend.verify_chunk(chunk)));
+            assert!(backend.encode_payload(&payload).is_none());
+            let shards: Vec<_> = config.iter_validators().map(|validator| miscoded.get_shard(validator)).collect();
+            assert!(shards.iter().all(|shard| backend.verify_shard(shard)));
+            for subset in shards.windows(config.get_witness_threshold()) {
+                assert!(backend.rebuild_payload(payload.id, subset).is_none());
+            }
+        });
+    }
+}

@@ -45,6 +45,10 @@ pub trait Backend: Send + Sync {
     /// not match the commitment.
     fn rebuild_payload(&self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>>;
 
+    /// Commits to the bytes of `payload` and to shards that are not their encoding, for the `bad-encoding` fault. Every
+    /// chunk and shard of the result verifies.
+    fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload>;
+
     /// Returns the `payload.id.length` bytes of `payload`; none if it is modelled.
     fn get_payload_bytes(&self, payload: &Payload) -> Vec<u8>;
 
@@ -87,6 +91,10 @@ pub trait EncodedPayload: Saveable + Send + Sync {
     fn get_id(&self) -> PayloadId;
 
     fn get_payload(&self) -> Payload;
+
+    /// P7: returns the commitment to the payload's bytes and their correct encoding. It differs from the one in
+    /// [`Self::get_id`] exactly if the shards are miscoded.
+    fn get_codeword_commitment(&self) -> Digest;
 
     fn get_shard(&self, validator: NodeId) -> Fragment;
 

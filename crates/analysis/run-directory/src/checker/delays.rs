@@ -16,7 +16,7 @@ pub(super) const PAYLOAD_FAULTS: [&str; 1] = ["withhold-payload"];
 const PROOF_FAULTS: [&str; 2] = ["withhold-proof", "split-view"];
 /// The faults under which a builder can report a publication although nothing valid leaves it.
 const UNSENT_PAYLOAD_FAULTS: [&str; 1] = ["vanish"];
-const UNSENT_PROOF_FAULTS: [&str; 3] = ["vanish", "invalid-proof", "replay-proof"];
+const UNSENT_PROOF_FAULTS: [&str; 4] = ["vanish", "invalid-proof", "replay-proof", "bad-encoding"];
 /// The faults that postpone an arrival, or its report, by any time.
 const LATENCY_FAULTS: [&str; 2] = ["delay", "slow-disk"];
 

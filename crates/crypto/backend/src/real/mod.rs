@@ -166,6 +166,11 @@ impl Backend for RealBackend {
         self.encode_matching(id, self.code.decode(id.length, contents)?)
     }
 
+    fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload> {
+        let bytes = self.get_payload_bytes(payload);
+        Arc::new(RealPayload::miscode(self.config.clone(), self.code.clone(), payload.id.slot, bytes))
+    }
+
     fn get_payload_bytes(&self, payload: &Payload) -> Vec<u8> {
         payload::iter_chunk_contents(&self.config, payload).collect::<Vec<_>>().concat()
     }

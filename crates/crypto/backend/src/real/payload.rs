@@ -83,6 +83,7 @@ pub struct RealPayload {
     config: Arc<Config>,
     code: Arc<ErasureCode>,
     id: PayloadId,
+    codeword_commitment: Digest,
     chunk_tree: MerkleTree,
     shard_tree: MerkleTree,
     /// The contents of all N shards, which start with the payload's bytes.
@@ -103,7 +104,21 @@ impl RealPayload {
         let commitment = compute_commitment(slot, length, chunk_tree.get_root(), shard_tree.get_root());
         let id = PayloadId { slot, commitment, length };
         let (chunks, first_shard) = Default::default();
-        RealPayload { config, code, id, chunk_tree, shard_tree, shards: shards.into(), chunks, first_shard }
+        let (codeword_commitment, shards) = (commitment, shards.into());
+        RealPayload { config, code, id, codeword_commitment, chunk_tree, shard_tree, shards, chunks, first_shard }
+    }
+
+    /// Like [`Self::encode`], but inverts the upper half of the shards' bytes before it commits to them.
+    pub fn miscode(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: Vec<u8>) -> RealPayload {
+        let mut payload = RealPayload::encode(config, code, slot, bytes.clone());
+        let RealPayload { config, id, chunk_tree, shard_tree, shards, .. } = &mut payload;
+        let shards = shards.get_mut().expect("`encode` sets `shards`");
+        let intact_length = shards.len() / 2;
+        shards[intact_length..].iter_mut().for_each(|byte| *byte = !*byte);
+        let shard_length = config.get_shard_length(id.length) as usize;
+        *shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
+        id.commitment = compute_commitment(slot, id.length, chunk_tree.get_root(), shard_tree.get_root());
+        RealPayload { chunks: payload.create_chunks(&bytes).into(), ..payload }
     }
 
     /// Replaces the shards by the chunks, which take a third of the memory.
@@ -124,6 +139,11 @@ impl RealPayload {
         Fragment { payload: self.id, index: index as u32, data: Blob(parts.concat().into()) }
     }
 
+    fn create_chunks(&self, bytes: &[u8]) -> Vec<Fragment> {
+        let contents = split_into_chunks(&self.config, bytes).enumerate();
+        contents.map(|(index, contents)| self.create_fragment(TreeKind::Chunks, index, 0, contents)).collect()
+    }
+
     fn encode_chunks(&self) -> Vec<u8> {
         self.code.encode(self.id.length, iter_chunk_contents(&self.config, &self.get_payload()))
     }
@@ -142,10 +162,13 @@ impl EncodedPayload for RealPayload {
     fn get_payload(&self) -> Payload {
         let chunks = self.chunks.get_or_init(|| {
             let shards = self.shards.get().expect("`discard_shards` sets `chunks` first");
-            let contents = split_into_chunks(&self.config, &shards[..self.id.length as usize]).enumerate();
-            contents.map(|(index, contents)| self.create_fragment(TreeKind::Chunks, index, 0, contents)).collect()
+            self.create_chunks(&shards[..self.id.length as usize])
         });
         Payload { id: self.id, chunks: chunks.clone() }
+    }
+
+    fn get_codeword_commitment(&self) -> Digest {
+        self.codeword_commitment
     }
 
     fn get_shard(&self, validator: NodeId) -> Fragment {

@@ -1,12 +1,14 @@
 //! The faults of a builder. Each applies to the builder's block in one slot.
 
 mod false_proof;
+mod miscoding;
 mod payload_release;
 mod proof_release;
 mod rational;
 mod snapshot_release;
 
 use crate::{delay::DelayedOutputs, forgery};
+use miscoding::MiscodingBackend;
 use payload_release::PayloadRelease;
 use proof_release::ProofRelease;
 use slotsim_scenario::{BuilderFaults, SharedFaultSchedule};
@@ -192,7 +194,10 @@ impl Node for BuilderWrapper {
             _ => {}
         }
         let start = context.outputs.len();
-        self.honest_node.handle_input(context, input);
+        let (schedule, node) = (&self.schedule, context.node);
+        let is_miscoded = |slot| schedule.load().get_builder_faults(slot, node).bad_encoding;
+        let backend = &MiscodingBackend { inner: context.backend, is_miscoded };
+        self.honest_node.handle_input(&mut Context { backend, outputs: context.outputs, ..*context }, input);
         let Some(offset) = context.outputs[start..].iter().position(|output| self.needs_rewrite(output)) else {
             return;
         };

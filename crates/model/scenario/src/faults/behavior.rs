@@ -27,6 +27,7 @@ pub struct BuilderFaults {
     pub invalid_proof: bool,
     /// The builder publishes an earlier block's proof.
     pub replay_proof: bool,
+    pub bad_encoding: bool,
     /// The block drops its parent's proof and declares the parent a no-op.
     pub omit_proof: bool,
     /// `withhold-snapshot`: the only nodes to which the builder sends a snapshot during the slot.

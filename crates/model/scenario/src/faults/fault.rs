@@ -92,6 +92,7 @@ pub(super) enum BuilderFault {
     SplitView(SplitView),
     InvalidProof,
     ReplayProof,
+    BadEncoding,
     OmitProof,
     WithholdSnapshot {
         recipients: NodeSet,
@@ -213,6 +214,7 @@ impl<'a> Resolver<'a> {
             SplitView => self.resolve_builder_fault(BuilderFault::SplitView(self.resolve_split_view()?)),
             InvalidProof => self.resolve_builder_fault(BuilderFault::InvalidProof),
             ReplayProof => self.resolve_builder_fault(BuilderFault::ReplayProof),
+            BadEncoding => self.resolve_builder_fault(BuilderFault::BadEncoding),
             OmitProof => self.resolve_builder_fault(BuilderFault::OmitProof),
             WithholdSnapshot => self.resolve_builder_fault(BuilderFault::WithholdSnapshot {
                 recipients: self.select_recipients(Share::ZERO)?,

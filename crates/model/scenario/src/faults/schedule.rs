@@ -171,6 +171,7 @@ impl FaultSchedule {
                 }
                 BuilderFault::InvalidProof => result.invalid_proof = true,
                 BuilderFault::ReplayProof => result.replay_proof = true,
+                BuilderFault::BadEncoding => result.bad_encoding = true,
                 BuilderFault::OmitProof => result.omit_proof = true,
                 BuilderFault::WithholdSnapshot { recipients } => {
                     merge_fault(&mut result.snapshot_recipients, recipients, NodeSet::intersect_with)

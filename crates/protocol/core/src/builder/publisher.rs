@@ -1,4 +1,4 @@
-//! What the builder of a proposed block sends: the payload, the shards (P6) and the proof (B2).
+//! What the builder of a proposed block sends: the payload, the shards (P6) and the proof (B2, P7).
 
 use super::executor::Executor;
 use crate::aggregation::Broadcast;
@@ -7,8 +7,8 @@ use crate::shard_relay;
 use slotsim_spec::stalls;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Announcement, BlockRef, BroadcastId, Context, EncodedPayload, Event, Hashed, Message, NodeId, Output, Proof,
-    ProofClaim, SigningDomain, Slot, Timer,
+    Announcement, BlockRef, BroadcastId, Context, Digest, EncodedPayload, Event, Hashed, Message, NodeId, Output,
+    Proof, ProofClaim, SigningDomain, Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -17,6 +17,8 @@ pub struct Publisher {
     unsent_shards: Vec<(BlockRef, Arc<dyn EncodedPayload>)>,
     /// The blocks whose proofs are not published, until the next observation deadline.
     unproven_blocks: Vec<BlockRef>,
+    /// P7: the commitment that the prover derives from the payload of each unsaved block of this builder.
+    codeword_commitments: Vec<(BlockRef, Digest)>,
     /// A8: the blocks of the latest slot whose proofs wait for a certificate.
     deferred_blocks: Vec<BlockRef>,
     /// One for each proven block of the latest slot.
@@ -38,6 +40,8 @@ impl Publisher {
         let cpu_time = follower.protocol.workload.get_proving_time(context.node, entry.block.proving_cost);
         context.outputs.push(Output::Prove { block, cpu_time });
         self.unproven_blocks.push(block);
+        self.codeword_commitments.retain(|(block, _)| follower.chain.tree.find_entry(block).is_some());
+        self.codeword_commitments.push((block, encoded.get_codeword_commitment()));
         context.report(Event::PayloadPublished(block));
         follower.payloads.gossip.publish(context, &encoded.get_payload());
         follower.payloads.insert_encoded(context, encoded.clone());
@@ -87,11 +91,14 @@ impl Publisher {
         self.unproven_blocks.retain(|block| block != reference);
         let Some(block) = follower.chain.tree.find_entry(reference).map(|entry| entry.block.clone()) else { return };
         let Some(post_state) = executor.execute_block(context, follower, &block) else { return };
+        let Some(&(_, commitment)) = self.codeword_commitments.iter().find(|(block, _)| block == reference) else {
+            return;
+        };
         let claim = Hashed::new(ProofClaim {
             chain_id: context.config.chain_id,
             block: *reference,
             pre_state: block.pre_state,
-            commitment: block.commitment,
+            commitment,
             proving_cost: block.proving_cost,
             post_state: post_state.get_root(),
         });

@@ -4,7 +4,7 @@ use super::{random::Random, settings::Settings};
 use std::ops::RangeInclusive;
 
 pub const VALIDATOR_KINDS: [&str; 4] = ["equivocate", "false-observation", "false-sync", "invalid-signature"];
-pub const BUILDER_KINDS: [&str; 9] = [
+pub const BUILDER_KINDS: [&str; 10] = [
     "slow-builder",
     "prover-killer",
     "vanish",
@@ -13,6 +13,7 @@ pub const BUILDER_KINDS: [&str; 9] = [
     "split-view",
     "invalid-proof",
     "replay-proof",
+    "bad-encoding",
     "omit-proof",
 ];
 /// The faults that a builder commits with its own block: all but `omit-proof`.
