@@ -134,6 +134,12 @@ impl Scenario {
         &self.faults
     }
 
+    /// Returns this scenario with `commands` applied to its fault schedule. [`Scenario::to_toml`] omits them.
+    pub fn with_fault_commands(&self, commands: &[crate::FaultCommand]) -> Result<Scenario, ScenarioError> {
+        let apply_command = |schedule: Arc<FaultSchedule>, command| schedule.apply_command(command).map(Arc::new);
+        Ok(Scenario { faults: commands.iter().try_fold(self.faults.clone(), apply_command)?, ..self.clone() })
+    }
+
     /// Returns a new handle that starts with the faults of the scenario file. Create one per run and process.
     pub fn create_shared_fault_schedule(&self) -> SharedFaultSchedule {
         SharedFaultSchedule::new(self.faults.clone())

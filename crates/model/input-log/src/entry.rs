@@ -1,0 +1,54 @@
+//! The entries of the log.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_scenario::{FaultChange, FaultCommand};
+use slotsim_types::{Bitmap, Nanos, Transfer};
+use std::{io, sync::Arc};
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct InputEntry {
+    /// The true time from which the nodes have the input. It is at least that of the previous entry.
+    pub time: Nanos,
+    pub input: LoggedInput,
+}
+
+/// The order of the variants is part of the file format.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum LoggedInput {
+    /// A `slotsim fault` command. It takes effect `delay` after the entry's time, because nodes read the schedule ahead.
+    Fault {
+        #[borsh(serialize_with = "serialize_change", deserialize_with = "deserialize_change")]
+        change: FaultChange,
+        delay: Nanos,
+    },
+    /// Transfers that builders have admitted. Every builder gets them.
+    Transfers(Arc<[Transfer]>),
+    /// A failure that could not be replayed. Every node restarts from its disk, and `lost_nodes` from an empty one.
+    Failure { lost_nodes: Bitmap },
+}
+
+/// A [`FaultChange`] needs a self-describing format.
+fn serialize_change(change: &FaultChange, writer: &mut impl io::Write) -> io::Result<()> {
+    serde_json::to_vec(change)?.serialize(writer)
+}
+
+fn deserialize_change(reader: &mut impl io::Read) -> io::Result<FaultChange> {
+    Ok(serde_json::from_slice(&Vec::<u8>::deserialize_reader(reader)?)?)
+}
+
+impl LoggedInput {
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(self).expect("an input is serializable")
+    }
+
+    pub fn decode(bytes: &[u8]) -> io::Result<LoggedInput> {
+        borsh::from_slice(bytes)
+    }
+}
+
+impl InputEntry {
+    pub fn to_fault_command(&self) -> Option<FaultCommand> {
+        let LoggedInput::Fault { change, delay } = &self.input else { return None };
+        Some(FaultCommand { time: self.time + delay, change: change.clone() })
+    }
+}
