@@ -35,6 +35,7 @@ pub(crate) enum ErrorCode {
     NotReady,
     DiskError,
     PayloadUnavailable,
+    PayloadTimeout,
     Overloaded,
 }
 
@@ -52,7 +53,7 @@ impl ErrorCode {
             BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
             RateLimited => StatusCode::TOO_MANY_REQUESTS,
-            NotReady | DiskError | PayloadUnavailable | Overloaded => StatusCode::SERVICE_UNAVAILABLE,
+            NotReady | DiskError | PayloadUnavailable | PayloadTimeout | Overloaded => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 }

@@ -3,7 +3,7 @@
 use crate::{
     error::{ApiError, ApiResult, ErrorCode},
     ledger::Ledger,
-    payload_cache::PayloadCache,
+    payload_cache::{PayloadCache, ShardJob},
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,25 +11,30 @@ use prometheus_client::metrics::counter::Counter;
 use slotsim_backend::PublicKeys;
 use slotsim_store::{Reader, StoreError};
 use slotsim_types::{
-    Backend, Config, Input, Nanos, NodeId, Payload, PayloadId, SharedTransferPool, Slot, Snapshot, Status,
+    Backend, Bitmap, Config, Input, Nanos, NodeId, Payload, PayloadId, SharedTransferPool, Slot, Snapshot, Status,
 };
 use std::{
     convert::Infallible,
+    net::SocketAddr,
     path::PathBuf,
     sync::{Arc, OnceLock, atomic::AtomicUsize},
     time::Duration,
 };
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// The timeout of a download is this many slots or [`MIN_PAYLOAD_TIMEOUT`], whichever is longer.
+const PAYLOAD_TIMEOUT_SLOTS: u32 = 8;
+const MIN_PAYLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the server needs from its node.
 pub struct ApiOptions {
     pub config: Arc<Config>,
     pub node: NodeId,
-    /// The rate of this node's modelled downlink.
-    pub downlink_bits_per_second: u64,
     pub backend: Arc<dyn Backend>,
     pub reader: Reader,
-    /// Called when `reader` fails, before the request is answered with `disk_error`.
+    /// Unlike `reader`, it must not tell the store of a missing shard, because that would start a repair.
+    pub shard_reader: Reader,
+    /// Called when a reader fails, before the request is answered with `disk_error`.
     pub on_read_failure: fn(&StoreError),
     /// Where the payloads of slow downloads are kept, in files without a name.
     pub spill_directory: PathBuf,
@@ -41,6 +46,10 @@ pub struct ApiOptions {
     pub get_clock_offset: Box<dyn Fn(Nanos) -> Nanos + Send + Sync>,
     /// Returns false if the run may have gone on without this node's host.
     pub is_time_current: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Returns the validators that the faults leave up and reachable at the given reading of the run's clock.
+    pub list_shard_sources: Box<dyn Fn(Nanos) -> Bitmap + Send + Sync>,
+    /// Returns the current address of each node's API, by node id.
+    pub list_api_addresses: Box<dyn Fn() -> Arc<[SocketAddr]> + Send + Sync>,
     /// Queues a client's input for the node without blocking. Returns false if the queue is full.
     pub submit_input: Box<dyn Fn(Input) -> bool + Send + Sync>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
@@ -72,6 +81,8 @@ pub(crate) struct Shared {
     pub options: ApiOptions,
     /// Notifies only when the saved slot changes.
     pub progress: watch::Sender<Progress>,
+    /// While it is true, the server handles no request.
+    pub is_paused: watch::Sender<bool>,
     pub payloads: PayloadCache,
     pub ledger: Mutex<Ledger>,
     pub counters: Counters,
@@ -80,15 +91,12 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(options: ApiOptions) -> Shared {
+    pub fn new(options: ApiOptions, jobs: mpsc::UnboundedSender<ShardJob>) -> Shared {
         Shared {
-            payloads: PayloadCache::new(
-                options.spill_directory.clone(),
-                &options.config,
-                options.downlink_bits_per_second,
-            ),
+            payloads: PayloadCache::new(options.spill_directory.clone(), &options.config, jobs),
             options,
             progress: watch::Sender::default(),
+            is_paused: watch::Sender::default(),
             ledger: Mutex::default(),
             counters: Counters::default(),
             connection_count: AtomicUsize::default(),
@@ -109,8 +117,9 @@ impl Shared {
         (time, self.options.config.get_slot_at(time + (self.options.get_clock_offset)(time)))
     }
 
-    pub fn get_slot_duration(&self) -> Duration {
-        Duration::from_nanos(self.options.config.timing.slot_duration.unsigned_abs())
+    pub fn get_payload_timeout(&self) -> Duration {
+        let slot_duration = Duration::from_nanos(self.options.config.timing.slot_duration.unsigned_abs());
+        MIN_PAYLOAD_TIMEOUT.max(PAYLOAD_TIMEOUT_SLOTS * slot_duration)
     }
 
     pub fn check_read<T>(&self, result: Result<T, StoreError>) -> ApiResult<T> {
@@ -149,9 +158,9 @@ impl ApiHandle {
         self.shared.ledger.lock().pool = pool;
     }
 
-    /// Answers an [`Input::PayloadRequested`].
-    pub fn complete_retrieval(&self, id: PayloadId, payload: Option<Payload>) {
-        self.shared.payloads.complete_retrieval(id, payload);
+    /// Holds new requests while `is_paused`, as a stopped process would.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.shared.is_paused.send_if_modified(|value| std::mem::replace(value, is_paused) != is_paused);
     }
 
     /// Tells the queued retrievals whether the node holds their payloads.

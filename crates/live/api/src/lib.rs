@@ -1,7 +1,8 @@
 //! The HTTP API of a live node. `docs/reference/api.md` describes the endpoints, their errors and their limits.
 //!
 //! [`start_server`] runs it on a thread of its own, which sleeps while no client is connected. The node publishes its
-//! status through the [`ApiHandle`], and the server reads records from the store without involving the node.
+//! status through the [`ApiHandle`], and the server reads records from the store without involving the node. No read
+//! changes the state of any node.
 
 #![forbid(unsafe_code)]
 
@@ -21,6 +22,8 @@ mod records;
 mod retrieval;
 mod routes;
 mod server;
+mod shard_fetcher;
+mod shard_service;
 mod spill;
 #[cfg(test)]
 #[path = "../../store/tests/common/mod.rs"]

@@ -5,7 +5,7 @@ use crate::{
     error::{ApiError, ApiResult, ErrorCode, Path},
     handle::Shared,
     payload_cache::{Retrieval, RetrievalState},
-    retrieval::{create_unavailable_error, run_retrieval},
+    retrieval::{create_timeout_error, run_retrieval},
     spill::PART_BYTES,
     timeout::wait_while_progressing,
 };
@@ -18,14 +18,7 @@ use axum::{
 use futures_util::stream;
 use slotsim_store::is_custody_expired;
 use slotsim_types::{Outcome, PayloadId, Slot};
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
-
-/// The timeout of a request is this many slots or [`MIN_TIMEOUT`], whichever is longer.
-const TIMEOUT_SLOTS: u32 = 8;
-const MIN_TIMEOUT: Duration = Duration::from_secs(10);
+use std::sync::{Arc, atomic::Ordering};
 
 /// Returns the payload of a proven slot, rebuilt from the shards of running validators if necessary.
 #[utoipa::path(get, path = "/v1/slots/{slot}/payload", params(("slot" = u64, Path)), responses(
@@ -86,7 +79,7 @@ async fn wait_for_result(
     id: PayloadId,
     queue_timeout: QueueTimeout,
 ) -> ApiResult<Arc<Buffer>> {
-    let timeout = MIN_TIMEOUT.max(TIMEOUT_SLOTS * shared.get_slot_duration());
+    let timeout = shared.get_payload_timeout();
     let mut state = retrieval.state.clone();
     loop {
         let is_queued = match &*state.borrow_and_update() {
@@ -103,7 +96,7 @@ async fn wait_for_result(
                     format!("the payload of slot {} was queued behind other retrievals for {timeout:?}", id.slot);
                 return Err(ApiError::new(ErrorCode::Overloaded, message));
             }
-            _ => return Err(create_unavailable_error(id, &format!("it took more than {timeout:?}"))),
+            _ => return Err(create_timeout_error(id, timeout)),
         }
     }
 }

@@ -238,11 +238,13 @@ mod tests {
         }
         let mut store = slotsim_store::Store::open(directory.path(), config.clone(), NodeId(4)).unwrap().0;
         store.append(create_commit(&config, &chain[1..])).unwrap();
-        let shared = Arc::new(Shared::new(ApiOptions {
+        let options = ApiOptions {
             backend: Arc::new(slotsim_backend::ModelledBackend::new(config.clone())),
             config,
             node: NodeId(4),
-            downlink_bits_per_second: u64::MAX,
+            shard_reader: store.get_reader(),
+            list_shard_sources: Box::new(|_| Default::default()),
+            list_api_addresses: Box::new(Arc::default),
             reader: store.get_reader(),
             on_read_failure: |error| panic!("{error}"),
             spill_directory: directory.path().into(),
@@ -252,7 +254,8 @@ mod tests {
             is_time_current: Box::new(|| true),
             submit_input: Box::new(|_| false),
             wake_node: Box::new(|| {}),
-        }));
+        };
+        let shared = Arc::new(Shared::new(options, tokio::sync::mpsc::unbounded_channel().0));
         shared.progress.send_modify(|progress| progress.status.saved_slot = saved_slot);
         (shared, directory)
     }

@@ -7,6 +7,8 @@ use crate::{
     events,
     handle::{ApiHandle, ApiOptions, Shared},
     routes::create_router,
+    shard_fetcher::run_shard_fetcher,
+    shard_service::{self, serve_shard},
 };
 use axum::{Router, http::header::CONTENT_TYPE, middleware::map_response, response::Response, routing::get};
 use hyper::{
@@ -20,16 +22,15 @@ use hyper_util::{
 };
 use socket2::SockRef;
 use std::{
-    cell::LazyCell,
     io,
     pin::pin,
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, LazyLock, atomic::Ordering},
     thread,
     time::Duration,
 };
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{Notify, Semaphore, oneshot},
+    sync::{Notify, Semaphore, mpsc, oneshot},
 };
 
 /// Clients get at most half of the spare descriptors, so that they cannot make the node's disk or transport fail.
@@ -61,7 +62,9 @@ pub fn start_server(listener: std::net::TcpListener, options: ApiOptions) -> io:
         let _guard = runtime.enter();
         TcpListener::from_std(listener)?
     };
-    let shared = Arc::new(Shared::new(options));
+    let (job_sender, jobs) = mpsc::unbounded_channel();
+    let shared = Arc::new(Shared::new(options, job_sender));
+    runtime.spawn(run_shard_fetcher(shared.clone(), jobs));
     let (stop_sender, stop_receiver) = oneshot::channel();
     let server = accept_connections(listener, shared.clone());
     thread::Builder::new().name("api".into()).spawn(move || {
@@ -85,33 +88,38 @@ async fn accept_connections(listener: TcpListener, shared: Arc<Shared>) {
     let connection_limit = MAX_CONNECTIONS.min(count_spare_descriptors(&shared.options.config) / 2) as usize;
     let socket_permits = Arc::new(Semaphore::new(connection_limit + MAX_REJECTED_CONNECTIONS));
     // Most nodes never have a client, and so never build the router.
-    let router = LazyCell::new(|| add_chain_header(create_router(shared.clone()), &shared));
+    let router_state = shared.clone();
+    let router = Arc::new(LazyLock::new(move || add_chain_header(create_router(router_state.clone()), &router_state)));
     loop {
         let permit = socket_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
+        let (router, shared) = (router.clone(), shared.clone());
         if shared.connection_count.load(Ordering::Relaxed) < connection_limit {
             shared.connection_count.fetch_add(1, Ordering::Relaxed);
-            let (router, shared) = (router.clone(), shared.clone());
             tokio::spawn(async move {
-                serve_connection(stream, router, HEADER_TIMEOUT, true).await;
+                serve_connection(stream, &shared, || Router::clone(&router), HEADER_TIMEOUT, true).await;
                 shared.connection_count.fetch_sub(1, Ordering::Relaxed);
                 drop(permit);
             });
         } else {
-            shared.counters.rejected_connections.inc();
-            let message = format!("the node has reached its limit of {connection_limit} connections");
-            let error = ApiError::new(ErrorCode::Overloaded, message);
-            let router = Router::new().route(events::PATH, get(events::create_failed_stream(&error))).fallback(error);
-            let router = add_chain_header(router, &shared);
             tokio::spawn(async move {
-                serve_connection(stream, router, REJECTED_HEADER_TIMEOUT, false).await;
+                let get_router = || create_rejecting_router(&shared, connection_limit);
+                serve_connection(stream, &shared, get_router, REJECTED_HEADER_TIMEOUT, false).await;
                 drop(permit);
             });
         }
     }
+}
+
+fn create_rejecting_router(shared: &Shared, connection_limit: usize) -> Router {
+    shared.counters.rejected_connections.inc();
+    let message = format!("the node has reached its limit of {connection_limit} connections");
+    let error = ApiError::new(ErrorCode::Overloaded, message);
+    let router = Router::new().route(events::PATH, get(events::create_failed_stream(&error))).fallback(error);
+    add_chain_header(router, shared)
 }
 
 /// Names the chain in every response, so that a client notices when another run has taken the port.
@@ -121,14 +129,26 @@ fn add_chain_header(router: Router, shared: &Shared) -> Router {
 }
 
 /// Returns, and so cancels the request in progress, once the client has disconnected.
-async fn serve_connection(mut stream: TcpStream, router: Router, header_timeout: Duration, is_persistent: bool) {
+///
+/// A request for a shard needs no router, so clients that hold every connection cannot keep shards from other nodes.
+async fn serve_connection(
+    mut stream: TcpStream,
+    shared: &Shared,
+    get_router: impl Fn() -> Router,
+    header_timeout: Duration,
+    is_persistent: bool,
+) {
     let (read_half, write_half) = stream.split();
     let (socket, subscription) = (&ClientSocket::new(write_half.as_ref()), &Notify::new());
-    let service = &TowerToHyperService::new(router);
+    let get_router = &get_router;
     let handle_request = |request: hyper::Request<Incoming>| async move {
+        shared.is_paused.subscribe().wait_for(|is_paused| !is_paused).await.expect("`shared` holds the sender");
+        if let Some(encoded_name) = request.uri().path().strip_prefix(shard_service::PATH_PREFIX) {
+            return Ok(serve_shard(shared, encoded_name));
+        }
         // The response to HEAD has the headers of an event stream, but ends with them.
         let has_body = request.method() != hyper::Method::HEAD;
-        let mut handler = pin!(service.call(request));
+        let mut handler = pin!(TowerToHyperService::new(get_router()).call(request));
         let response = tokio::select! {
             biased;
             response = &mut handler => response,

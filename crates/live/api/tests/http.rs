@@ -2,8 +2,10 @@
 
 #[path = "../../store/tests/common/mod.rs"]
 mod common;
+mod mock_validators;
 
 use common::*;
+use mock_validators::{MockResponse, MockValidators};
 use serde_json::{Value, json};
 use slotsim_api::{ApiHandle, ApiOptions, start_server};
 use slotsim_backend::{GENESIS_BALANCE, KeySet, RealBackend};
@@ -30,12 +32,14 @@ struct TestNode {
     api: ApiHandle,
     address: SocketAddr,
     inputs: mpsc::Receiver<Input>,
+    validators: MockValidators,
     backend: Arc<RealBackend>,
     chain: Vec<Arc<Block>>,
     payload: Payload,
     /// Those of slots 11 to 22, each larger than the socket buffers.
     large_payloads: Vec<Payload>,
-    _store: (Store, tempfile::TempDir),
+    store: Store,
+    _directory: tempfile::TempDir,
 }
 
 impl TestNode {
@@ -65,10 +69,12 @@ impl TestNode {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, (sender, inputs)) = (listener.local_addr().unwrap(), mpsc::channel());
         let public_keys = KeySet::derive(&config, config.seed).public_keys;
+        let validators = MockValidators::start();
+        let (validator_address, sources) = (validators.address, Bitmap::from_iter(config.iter_validators()));
         let mut options = ApiOptions {
+            shard_reader: slotsim_store::Reader::open(directory.path(), config.clone(), node),
             config,
             node,
-            downlink_bits_per_second: u64::MAX,
             backend: backend.clone(),
             reader: store.get_reader(),
             on_read_failure: |error| panic!("{error}"),
@@ -77,12 +83,25 @@ impl TestNode {
             get_time: Box::new(|| 7_500_000_000),
             get_clock_offset: Box::new(|_| -SECOND),
             is_time_current: Box::new(|| true),
+            list_shard_sources: Box::new(move |_| sources.clone()),
+            list_api_addresses: Box::new(move || [validator_address; 5].into()),
             submit_input: Box::new(move |input| sender.send(input).is_ok()),
             wake_node: Box::new(|| {}),
         };
         edit_options(&mut options);
         let api = start_server(listener, options).unwrap();
-        TestNode { api, address, inputs, backend, chain, payload, large_payloads, _store: (store, directory) }
+        TestNode {
+            api,
+            address,
+            inputs,
+            validators,
+            backend,
+            chain,
+            payload,
+            large_payloads,
+            store,
+            _directory: directory,
+        }
     }
 
     /// `is_ready` stays false, because no route may wait for repair.
@@ -121,27 +140,31 @@ impl TestNode {
         assert_eq!(serde_json::from_str::<Value>(comment.strip_prefix(':').unwrap()).unwrap()["error"], code);
     }
 
-    fn answer_retrieval(&self, payload: Option<Payload>) {
-        let Input::PayloadRequested(id) = self.inputs.recv_timeout(TIMEOUT).unwrap() else {
-            panic!("expected a request")
-        };
-        self.api.complete_retrieval(id, payload);
+    fn release_shards(&self, payload: &Payload) {
+        let encoded = self.backend.encode_payload(payload).unwrap();
+        self.validators.set_responses(payload.id, move |validator| MockResponse::Shard(encoded.get_shard(validator)));
     }
 
     fn request_payload(&self, payload: &Payload) -> BufReader<TcpStream> {
         self.send_request("GET", &format!("/v1/slots/{}/payload", payload.id.slot), "", "")
     }
 
-    /// Starts 32 retrievals of small payloads, from block `first_index` on.
-    fn start_blocked_retrievals(&self, first_index: usize) -> Vec<BufReader<TcpStream>> {
+    /// Starts retrievals of small payloads, from block 30 on, whose shards never arrive.
+    fn start_blocked_retrievals(&self, count: usize) -> Vec<BufReader<TcpStream>> {
         let start_retrieval = |block: &Arc<Block>| {
+            self.validators.set_responses(block.get_payload_id(), |_| MockResponse::Disconnect);
             let client = self.send_request("GET", &format!("/v1/slots/{}/payload", block.slot), "", "");
-            assert!(
-                matches!(self.inputs.recv_timeout(TIMEOUT), Ok(Input::PayloadRequested(id)) if id.slot == block.slot)
-            );
+            self.validators.wait_for_request(block.get_payload_id());
             client
         };
-        self.chain[first_index..first_index + 32].iter().map(start_retrieval).collect()
+        self.chain[30..30 + count].iter().map(start_retrieval).collect()
+    }
+
+    /// Returns once the validators have a request for `payload`.
+    fn start_retrieval(&self, payload: &Payload) -> BufReader<TcpStream> {
+        let client = self.request_payload(payload);
+        self.validators.wait_for_request(payload.id);
+        client
     }
 
     fn assert_download(&self, client: BufReader<TcpStream>, payload: &Payload) {
@@ -153,7 +176,7 @@ impl TestNode {
         self.publish_status(true, 30);
         let start_download = |payload: &Payload| {
             let mut client = self.request_payload(payload);
-            self.answer_retrieval(Some(payload.clone()));
+            self.release_shards(payload);
             client.fill_buf().unwrap();
             client
         };
@@ -273,25 +296,27 @@ fn client_that_half_closes_gets_its_payload() {
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 10);
     let mut client = node.request_payload(&node.payload);
-    node.inputs.recv_timeout(TIMEOUT).unwrap();
+    node.validators.wait_for_request(node.payload.id);
     client.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
     // The server sends a first byte once it has read the end of the stream.
     assert!(!client.fill_buf().unwrap().is_empty(), "the half-closed connection got no response");
-    node.api.complete_retrieval(node.payload.id, Some(node.payload.clone()));
+    node.release_shards(&node.payload);
     node.assert_download(client, &node.payload);
-    assert!(node.inputs.try_recv().is_err(), "the retrieval was cancelled");
+    assert_eq!(node.read_metric("payload_retrievals_total"), 1);
 }
 
 #[test]
 fn client_that_disconnects_after_a_half_close_cancels_its_retrieval() {
     let node = TestNode::start(NodeId(0));
-    node.publish_status(true, 10);
-    let client = node.request_payload(&node.payload);
-    node.inputs.recv_timeout(TIMEOUT).unwrap();
+    node.publish_status(true, 70);
+    let (_blocked_clients, client) = (node.start_blocked_retrievals(31), node.start_retrieval(&node.payload));
     client.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
     assert_eq!(client.get_ref().peek(&mut [0]).unwrap(), 1);
+    let queued_client = node.request_payload(&node.large_payloads[0]);
+    node.release_shards(&node.large_payloads[0]);
+    node.wait_for_metric("http_queued_retrievals", 1);
     drop(client);
-    assert!(matches!(node.inputs.recv_timeout(TIMEOUT), Ok(Input::PayloadRequestCancelled(_))));
+    node.assert_download(queued_client, &node.large_payloads[0]);
 }
 
 #[test]
@@ -304,7 +329,7 @@ fn client_that_half_closes_after_pipelined_requests_gets_each_response_intact() 
     stream.shutdown(std::net::Shutdown::Write).unwrap();
     let mut client = BufReader::new(stream);
     for payload in payloads {
-        node.answer_retrieval(Some(payload.clone()));
+        node.release_shards(payload);
         assert_eq!(read_head(&mut client)[0], "HTTP/1.1 200 OK");
         let mut body = vec![0; payload.id.length as usize];
         client.read_exact(&mut body).unwrap();
@@ -323,10 +348,10 @@ fn client_that_half_closes_gets_the_responses_after_a_head_request_for_events() 
     stream.write_all(requests.as_bytes()).unwrap();
     let mut client = BufReader::new(stream);
     assert_stream_head(&mut client);
-    node.inputs.recv_timeout(TIMEOUT).unwrap();
+    node.validators.wait_for_request(node.payload.id);
     client.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
     assert!(!client.fill_buf().unwrap().is_empty(), "the request after HEAD got no response");
-    node.api.complete_retrieval(node.payload.id, Some(node.payload.clone()));
+    node.release_shards(&node.payload);
     node.assert_download(client, &node.payload);
 }
 
@@ -432,10 +457,9 @@ fn concurrent_payload_requests_share_one_retrieval() {
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 10);
     let clients: Vec<_> = (0..300).map(|_| node.send_request("GET", "/v1/slots/4/payload", "", "")).collect();
-    node.answer_retrieval(Some(node.payload.clone()));
+    node.release_shards(&node.payload);
     let expected = (200, node.backend.get_payload_bytes(&node.payload));
     assert!(clients.into_iter().all(|client| read_response(client) == expected));
-    assert!(node.inputs.try_recv().is_err(), "a second retrieval started");
     let metrics = String::from_utf8(read_response(node.send_request("GET", "/metrics", "", "")).1).unwrap();
     assert!(metrics.contains("slotsim_payload_retrievals_total 1\n") && metrics.contains("slotsim_saved_slot 10\n"));
 }
@@ -464,9 +488,10 @@ fn evicted_download_continues_after_another_retrieval_or_ends_short() {
     node.wait_for_buffer_counts(8, 0);
     for (payload, is_available) in node.large_payloads.iter().zip([true, false]) {
         let client = clients.next().unwrap();
-        let download = std::thread::spawn(|| read_response(client));
-        node.answer_retrieval(is_available.then(|| payload.clone()));
-        let ((status, body), expected) = (download.join().unwrap(), node.backend.get_payload_bytes(payload));
+        if !is_available {
+            node.validators.set_responses(payload.id, |_| MockResponse::Denial);
+        }
+        let ((status, body), expected) = (read_response(client), node.backend.get_payload_bytes(payload));
         assert_eq!((status, expected.starts_with(&body), body.len() == expected.len()), (200, true, is_available));
     }
 }
@@ -479,97 +504,70 @@ fn payload_timeout_follows_the_run_clock_and_excludes_a_queue_that_advances() {
         options.get_time = Box::new(move || time.load(Ordering::Relaxed));
     });
     node.publish_status(true, 70);
-    let unanswered_payloads: Vec<_> =
-        node.chain[30..61].iter().map(|block| Payload { id: block.get_payload_id(), chunks: Vec::new() }).collect();
-    let mut clients: Vec<_> = (node.large_payloads[..1].iter().chain(&unanswered_payloads))
-        .map(|payload| (node.request_payload(payload), node.inputs.recv_timeout(TIMEOUT).unwrap()).0)
-        .collect();
+    let (clients, first_client) = (node.start_blocked_retrievals(31), node.start_retrieval(&node.large_payloads[0]));
     let queued_client = node.request_payload(&node.large_payloads[8]);
     // The request is queued once a later connection has been answered.
     assert_eq!(node.read_metric("payload_retrievals_total"), 32);
     // The timeout of 10 s passes on the wall clock only.
     time.store(9_900 * MILLISECOND, Ordering::Relaxed);
     std::thread::sleep(Duration::from_millis(10_500));
-    node.api.complete_retrieval(node.large_payloads[0].id, Some(node.large_payloads[0].clone()));
-    node.assert_download(clients.remove(0), &node.large_payloads[0]);
+    node.release_shards(&node.large_payloads[0]);
+    node.assert_download(first_client, &node.large_payloads[0]);
     time.store(10 * SECOND, Ordering::Relaxed);
-    clients.into_iter().for_each(|client| assert_eq!(read_json(client).1["error"], "payload_unavailable"));
-    node.answer_retrieval(Some(node.large_payloads[8].clone()));
+    clients.into_iter().for_each(|client| assert_eq!(read_json(client).1["error"], "payload_timeout"));
+    node.release_shards(&node.large_payloads[8]);
     node.assert_download(queued_client, &node.large_payloads[8]);
 }
 
-/// Returns a node, and a receiver that gets a message whenever a retrieval is queued.
-fn start_node_with_uplinks(bits_per_second: u64) -> (TestNode, mpsc::Receiver<()>) {
-    start_node_with_links(bits_per_second, u64::MAX)
-}
-
-fn start_node_with_links(bits_per_second: u64, downlink_bits_per_second: u64) -> (TestNode, mpsc::Receiver<()>) {
-    let (sender, queued_retrievals) = mpsc::channel();
-    let node = TestNode::start_with(NodeId(0), |options| {
-        let placements = &mut Arc::make_mut(&mut options.config).placements;
-        placements.iter_mut().for_each(|placement| placement.uplink_bits_per_second = bits_per_second);
-        options.downlink_bits_per_second = downlink_bits_per_second;
-        options.wake_node = Box::new(move || _ = sender.send(()));
-    });
+/// Returns a node, and a receiver that gets a message whenever a retrieval asks whether the node holds its payload.
+fn start_node_with_lookups() -> (TestNode, mpsc::Receiver<()>) {
+    let (sender, lookups) = mpsc::sync_channel(0);
+    // The server's thread blocks until both messages are received, so that no lookup times out.
+    let wake_node = Box::new(move || (0..2).for_each(|_| _ = sender.send(())));
+    let node = TestNode::start_with(NodeId(0), |options| options.wake_node = wake_node);
     node.publish_status(true, 100);
-    (node, queued_retrievals)
+    (node, lookups)
+}
+
+fn request_held_payload(
+    (node, lookups): &(TestNode, mpsc::Receiver<()>),
+    slot: Slot,
+    held_payload: Option<&Payload>,
+) -> BufReader<TcpStream> {
+    let client = node.send_request("GET", &format!("/v1/slots/{slot}/payload"), "", "");
+    lookups.recv_timeout(TIMEOUT).unwrap();
+    node.api.answer_lookups(|_| held_payload.cloned());
+    lookups.recv_timeout(TIMEOUT).unwrap();
+    client
 }
 
 #[test]
-fn abandoned_retrieval_is_cancelled_and_keeps_its_permit_until_the_node_answers() {
-    let (node, queued_retrievals) = start_node_with_uplinks(10_000_000_000);
-    drop(node.start_blocked_retrievals(30));
-    for _ in 0..32 {
-        assert!(matches!(node.inputs.recv_timeout(TIMEOUT), Ok(Input::PayloadRequestCancelled(_))));
-    }
-    let client = node.request_payload(&node.payload);
-    queued_retrievals.recv_timeout(TIMEOUT).unwrap();
-    assert!(node.inputs.try_recv().is_err(), "a 33rd retrieval started");
-    node.api.complete_retrieval(node.chain[30].get_payload_id(), None);
-    node.answer_retrieval(Some(node.payload.clone()));
-    node.assert_download(client, &node.payload);
-}
-
-#[test]
-fn retrievals_wait_for_the_window_of_the_uplinks_unless_the_node_holds_the_payload() {
-    // The window is 4.5 MB.
-    assert_window_holds_two_payloads(start_node_with_uplinks(300_000_000));
-}
-
-#[test]
-fn retrievals_wait_for_the_window_of_a_slow_downlink() {
-    // The window is 4.5 MB.
-    assert_window_holds_two_payloads(start_node_with_links(10_000_000_000, 240_000_000));
-}
-
-fn assert_window_holds_two_payloads((node, queued_retrievals): (TestNode, mpsc::Receiver<()>)) {
-    let [first, second, queued, held] = node.large_payloads.first_chunk().unwrap();
-    let _clients =
-        [first, second].map(|payload| (node.request_payload(payload), node.inputs.recv_timeout(TIMEOUT).unwrap()));
-    let [queued_client, held_client] = [queued, held]
-        .map(|payload| (node.request_payload(payload), queued_retrievals.recv_timeout(TIMEOUT).unwrap()).0);
-    node.api.answer_lookups(|id| (*id == held.id).then(|| held.clone()));
-    node.assert_download(held_client, held);
-    assert!(node.inputs.try_recv().is_err(), "a third retrieval started");
-    assert_eq!(node.read_metric("http_queued_retrievals"), 1);
-    node.api.complete_retrieval(first.id, Some(first.clone()));
-    node.answer_retrieval(Some(queued.clone()));
+fn retrieval_waits_for_a_permit_unless_the_node_holds_the_payload() {
+    let test = start_node_with_lookups();
+    let (node, [queued, held]) = (&test.0, test.0.large_payloads.first_chunk().unwrap());
+    let blocked_clients: Vec<_> = (30..62).map(|slot| request_held_payload(&test, Slot(slot), None)).collect();
+    node.wait_for_metric("payload_retrievals_total", 32);
+    node.release_shards(queued);
+    let queued_client = request_held_payload(&test, queued.id.slot, None);
+    node.assert_download(request_held_payload(&test, held.id.slot, Some(held)), held);
+    assert_eq!(["payload_retrievals_total", "http_queued_retrievals"].map(|name| node.read_metric(name)), [32, 1]);
+    drop(blocked_clients);
     node.assert_download(queued_client, queued);
 }
 
 #[test]
 fn payload_errors_name_their_cause_and_wrong_bytes_are_never_served() {
-    let node = TestNode::start(NodeId(0));
-    node.publish_status(true, 10);
+    let test = start_node_with_lookups();
+    let node = &test.0;
     node.assert_error("/v1/slots/2/payload", 410, "noop_slot");
     node.assert_error("/v1/slots/3/payload", 410, "empty_slot");
     let [mut truncated, mut reordered, mut altered] = [(); 3].map(|()| node.payload.clone());
     truncated.chunks.pop();
     reordered.chunks.swap(0, 1);
     altered.chunks[0].data = altered.chunks[1].data.clone();
+    node.validators.set_responses(node.payload.id, |_| MockResponse::Denial);
     for payload in [None, Some(truncated), Some(reordered), Some(altered)] {
-        let client = node.send_request("GET", "/v1/slots/4/payload", "", "");
-        node.answer_retrieval(payload);
+        let client = request_held_payload(&test, Slot(4), payload.as_ref());
         assert_eq!(read_json(client).1["error"], "payload_unavailable");
     }
     node.publish_status(true, 105);
@@ -577,14 +575,76 @@ fn payload_errors_name_their_cause_and_wrong_bytes_are_never_served() {
 }
 
 #[test]
-fn failed_retrieval_is_final_only_if_the_payload_has_expired_meanwhile() {
-    let node = TestNode::start(NodeId(0));
+fn download_ignores_wrong_shards_and_fewer_denials_than_make_it_unavailable() {
+    let node = TestNode::start(BUILDER);
     node.publish_status(true, 10);
+    let (encoded, request_count) = (node.backend.encode_payload(&node.payload).unwrap(), AtomicI64::new(0));
+    node.validators.set_responses(node.payload.id, move |validator| match validator.0 {
+        0 | 1 => MockResponse::Denial,
+        2 => MockResponse::Shard(encoded.get_shard(validator)),
+        _ => match request_count.fetch_add(1, Ordering::Relaxed) {
+            0 => MockResponse::Shard(Fragment { index: 3, ..encoded.get_shard(NodeId(0)) }),
+            1 => MockResponse::Shard(encoded.get_shard(NodeId(2))),
+            2 => MockResponse::Disconnect,
+            _ => MockResponse::Shard(encoded.get_shard(validator)),
+        },
+    });
+    node.assert_download(node.request_payload(&node.payload), &node.payload);
+}
+
+#[test]
+fn download_times_out_while_faults_leave_too_few_validators() {
+    let time = Arc::new(AtomicI64::new(0));
+    let node = TestNode::start_with(BUILDER, |options| {
+        let time = time.clone();
+        options.get_time = Box::new(move || time.load(Ordering::Relaxed));
+        options.list_shard_sources = Box::new(|time| (0..if time < 20 * SECOND { 1 } else { 2 }).map(NodeId).collect());
+    });
+    node.publish_status(true, 10);
+    node.release_shards(&node.payload);
+    let client = node.start_retrieval(&node.payload);
+    time.store(10 * SECOND, Ordering::Relaxed);
+    assert_eq!(read_json(client).1["error"], "payload_timeout");
+    let client = node.request_payload(&node.payload);
+    node.wait_for_metric("payload_retrievals_total", 2);
+    time.store(20 * SECOND, Ordering::Relaxed);
+    node.assert_download(client, &node.payload);
+}
+
+#[test]
+fn validator_serves_a_shard_of_its_log_only_to_its_own_chain_and_not_while_it_is_paused() {
+    let mut holder = TestNode::start(NodeId(1));
+    let state = holder.backend.create_genesis_state();
+    let shard = holder.backend.build_payload(&*state, Slot(201), BUILDER, 1000, &[]).get_shard(NodeId(1));
+    holder.store.append(Write::Shard(shard.clone())).unwrap();
+    holder.store.get_flusher().flush().unwrap();
+    let chain_id = Config::new_uniform(4, 1).chain_id;
+    let request_shard = |chain_id: Digest, validator: u32, payload: PayloadId| {
+        let name = hex::encode(borsh::to_vec(&(chain_id, validator, payload)).unwrap());
+        holder.send_request("GET", &format!("/internal/shards/{name}"), "", "")
+    };
+    assert_eq!(read_response(request_shard(chain_id, 1, shard.payload)).0, 503);
+    holder.publish_status(true, 199);
+    assert_eq!(read_response(request_shard(chain_id, 1, holder.payload.id)), (200, vec![0]));
+    assert_eq!(read_response(request_shard(chain_id, 2, shard.payload)).0, 404);
+    assert_eq!(read_response(request_shard(Digest([7; 32]), 1, shard.payload)).0, 404);
+    holder.api.set_paused(true);
+    let client = request_shard(chain_id, 1, shard.payload);
+    client.get_ref().set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    assert!(client.get_ref().peek(&mut [0]).is_err(), "a paused node has answered");
+    client.get_ref().set_read_timeout(Some(TIMEOUT)).unwrap();
+    holder.api.set_paused(false);
+    assert_eq!(read_response(client), (200, borsh::to_vec(&Some(shard)).unwrap()));
+}
+
+#[test]
+fn failed_retrieval_is_final_only_if_the_payload_has_expired_meanwhile() {
     for (saved_slot, status, code) in [(104, 503, "payload_unavailable"), (105, 410, "payload_expired")] {
-        let client = node.send_request("GET", "/v1/slots/4/payload", "", "");
-        assert!(matches!(node.inputs.recv_timeout(TIMEOUT), Ok(Input::PayloadRequested(id)) if id == node.payload.id));
+        let node = TestNode::start(NodeId(0));
+        node.publish_status(true, 10);
+        let client = node.start_retrieval(&node.payload);
         node.publish_status(true, saved_slot);
-        node.api.complete_retrieval(node.payload.id, None);
+        node.validators.set_responses(node.payload.id, |_| MockResponse::Denial);
         let response = read_json(client);
         assert_eq!((response.0, response.1["error"].as_str()), (status, Some(code)));
     }
@@ -741,7 +801,7 @@ fn closes_a_connection_whose_client_accepts_no_data() {
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 20);
     let _stalled_client = node.send_request("GET", "/v1/slots/11/payload", "", "");
-    node.answer_retrieval(Some(node.large_payloads[0].clone()));
+    node.release_shards(&node.large_payloads[0]);
     // The count includes the connection of this request.
     assert_eq!(node.read_metric("http_connections"), 2);
     node.wait_for_metric("http_connections", 1);
@@ -749,26 +809,22 @@ fn closes_a_connection_whose_client_accepts_no_data() {
 
 #[test]
 fn queued_request_gets_overloaded_at_its_timeout_although_the_queue_advances() {
-    let (time, (sender, queued_retrievals)) = (Arc::new(AtomicI64::new(0)), mpsc::channel());
+    let time = Arc::new(AtomicI64::new(0));
     let node = TestNode::start_with(NodeId(0), |options| {
         let time = time.clone();
         options.get_time = Box::new(move || time.load(Ordering::Relaxed));
-        options.wake_node = Box::new(move || _ = sender.send(()));
     });
     node.publish_status(true, 70);
     let [first, second, third] = node.large_payloads.first_chunk().unwrap();
-    let unanswered_payloads: Vec<_> =
-        node.chain[30..61].iter().map(|block| Payload { id: block.get_payload_id(), chunks: Vec::new() }).collect();
-    let mut clients: Vec<_> = ([first].into_iter().chain(&unanswered_payloads))
-        .map(|payload| (node.request_payload(payload), node.inputs.recv_timeout(TIMEOUT).unwrap()).0)
-        .collect();
-    let [_second_client, third_client] = [second, third]
-        .map(|payload| (node.request_payload(payload), queued_retrievals.recv_timeout(TIMEOUT).unwrap()).0);
-    node.api.complete_retrieval(first.id, Some(first.clone()));
-    node.assert_download(clients.remove(0), first);
+    let (mut clients, first_client) = (node.start_blocked_retrievals(31), node.start_retrieval(first));
+    let [_second_client, third_client] = [(second, 1), (third, 2)].map(|(payload, queued_count)| {
+        (node.request_payload(payload), node.wait_for_metric("http_queued_retrievals", queued_count)).0
+    });
+    node.release_shards(first);
+    node.assert_download(first_client, first);
     // Later requests keep the other 31 retrievals running after the timeout of the first ones.
     time.store(5 * SECOND, Ordering::Relaxed);
-    clients.extend(unanswered_payloads.iter().chain([second]).map(|payload| node.request_payload(payload)));
+    clients.extend(node.start_blocked_retrievals(31).into_iter().chain([node.start_retrieval(second)]));
     node.wait_for_metric("http_queued_retrievals", 1);
     time.store(10 * SECOND, Ordering::Relaxed);
     assert_eq!(read_json(third_client).1["error"], "overloaded");
@@ -779,7 +835,7 @@ fn head_request_starts_a_retrieval_and_gets_no_body() {
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 10);
     let client = node.send_request("HEAD", "/v1/slots/4/payload", "", "");
-    node.answer_retrieval(Some(node.payload.clone()));
+    node.release_shards(&node.payload);
     assert_eq!(read_response(client), (200, Vec::new()));
 }
 

@@ -82,6 +82,12 @@ impl Environment {
         move |time| clock_skew + schedule.load().get_local_faults(node, time).clock_offset
     }
 
+    /// Returns [`FaultSchedule::list_shard_sources`] as a function for other threads. It sees later fault commands.
+    pub fn create_shard_source_reader(&self) -> impl Fn(Nanos) -> slotsim_types::Bitmap + Send + Sync + use<> {
+        let (schedule, node) = (self.shared_schedule.clone(), self.node);
+        move |time| schedule.load().list_shard_sources(node, time)
+    }
+
     /// Returns the first time within two slots after `time` at which the node's clock steps.
     pub fn find_clock_step(&self, time: Nanos) -> Option<Nanos> {
         let get_offset = |time| self.schedule.get_local_faults(self.node, time).clock_offset;

@@ -2,6 +2,7 @@
 //!
 //! [`launch`] describes how a supervisor starts and controls it, and `docs/internals/live-node.md` how it works.
 
+mod api_addresses;
 mod clock;
 mod disk;
 mod driver;
@@ -27,6 +28,7 @@ mod sys;
 mod urgency;
 mod wall;
 
+pub use api_addresses::write_api_addresses;
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem};
 pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
 pub use genesis_cache::DecodedGenesis;

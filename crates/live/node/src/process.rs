@@ -1,5 +1,6 @@
 //! The state of a node process that both event loops and the driver use.
 
+use crate::api_addresses::read_api_addresses;
 use crate::clock::{self, Clock};
 use crate::environment::Environment;
 use crate::network::Network;
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
 use slotsim_store::Reader;
-use slotsim_types::{Backend, Config, Input, Nanos, NodeId};
+use slotsim_types::{Backend, Config, Input, Nanos, Node, NodeId, Status};
 use std::net::TcpListener;
 use std::sync::{Arc, mpsc};
 
@@ -55,20 +56,22 @@ impl Process {
         let notifier = Arc::new(Notifier::new()?);
         let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);
         let (api_notifier, lookup_notifier, api_clock) = (notifier.clone(), notifier.clone(), clock.clone());
-        let keys = genesis.keys;
+        let (keys, addresses, cache_path) = (genesis.keys, genesis.addresses, arguments.genesis_cache.clone());
         let leased_clock = api_clock.clone();
         let options = ApiOptions {
             config: config.clone(),
             node: id,
-            downlink_bits_per_second: environment.get_topology().get_downlink_bits_per_second(id),
             backend: backend.clone(),
             reader,
+            shard_reader: Reader::open(&arguments.data_directory, config.clone(), id),
             on_read_failure: exit_after_read_failure,
             spill_directory: arguments.data_directory.clone(),
             get_public_keys: Box::new(move || keys.to_public_keys()),
             get_time: Box::new(move || api_clock.get_time()),
             get_clock_offset: Box::new(environment.create_clock_offset_reader()),
             is_time_current: Box::new(move || leased_clock.is_current()),
+            list_shard_sources: Box::new(environment.create_shard_source_reader()),
+            list_api_addresses: Box::new(move || read_api_addresses(cache_path.as_deref(), &addresses)),
             submit_input: Box::new(move |input| {
                 input_sender.try_send(input).inspect(|()| api_notifier.set_readable()).is_ok()
             }),
@@ -88,6 +91,18 @@ impl Process {
             notifier,
             store_fingerprint: StoreFingerprint::read(arguments).context("cannot read the fingerprint of the store")?,
         })
+    }
+
+    /// Shows clients the status and the saved state of `node`, and returns that status.
+    pub fn publish_state(&self, node: &dyn Node, is_custody_verified: bool) -> Status {
+        if let Some((snapshot, pool)) = node.get_saved_state().zip(node.get_transfer_pool()) {
+            self.api.publish_transfer_pool(pool);
+            self.api.publish_saved_state(snapshot);
+        }
+        let mut status = node.get_status();
+        status.is_ready &= is_custody_verified;
+        self.api.publish_status(status);
+        status
     }
 
     pub fn apply_command(&mut self, command: Command) -> Result<()> {

@@ -25,6 +25,7 @@ mod uploads;
 mod validator;
 
 pub use aggregation::Tally;
+pub use payloads::scheduler::{CollectionResult, RequestPolicy, ShardRequest, ShardResponse, ShardScheduler};
 pub use protocol::Protocol;
 pub use slotsim_spec::voting;
 

@@ -149,11 +149,13 @@ fn rejects_wrong_and_denied_payloads() {
 
 #[test]
 fn excuses_an_unavailable_payload_only_in_impaired_slots() {
-    let entries = append_operation(Request::Payload { slot: 1 }, create_error(503, "payload_unavailable"));
-    assert_violation(&entries, Availability);
-    for (range, expected_status) in [(12..=12, 0), (5..=11, 1), (13..=20, 1)] {
-        let options = CheckOptions { impaired_slots: vec![range], ..CheckOptions::default() };
-        assert_eq!(check_history(&entries, &options).unwrap().get_exit_status(), expected_status);
+    for code in ["payload_unavailable", "payload_timeout"] {
+        let entries = append_operation(Request::Payload { slot: 1 }, create_error(503, code));
+        assert_violation(&entries, Availability);
+        for (range, expected_status) in [(12..=12, 0), (5..=11, 1), (13..=20, 1)] {
+            let options = CheckOptions { impaired_slots: vec![range], ..CheckOptions::default() };
+            assert_eq!(check_history(&entries, &options).unwrap().get_exit_status(), expected_status);
+        }
     }
 }
 

@@ -26,9 +26,7 @@ use slotsim_backend::{get_thread_cpu_time, scale_duration};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{
-    BackgroundResult, Context, Input, Nanos, Node, Output, Payload, PayloadId, Slot, Status, StoredState, Timer,
-};
+use slotsim_types::{BackgroundResult, Context, Input, Nanos, Node, Output, Slot, Status, StoredState, Timer};
 use std::{mem, thread};
 
 /// An entry of the queue.
@@ -92,7 +90,6 @@ pub struct Driver<'process> {
     clock_offset: Option<Nanos>,
     clock_step_time: Option<Nanos>,
     stopwatch: HandlerStopwatch,
-    retrievals: Vec<(PayloadId, Option<Payload>)>,
     has_handled_input: bool,
     /// Whether the log has this start's `Measurement::CaughtUp`.
     is_caught_up: bool,
@@ -126,7 +123,6 @@ impl<'process> Driver<'process> {
             clock_offset: None,
             clock_step_time: None,
             stopwatch: HandlerStopwatch::default(),
-            retrievals: Vec::new(),
             has_handled_input: false,
             is_caught_up: false,
         }
@@ -147,18 +143,12 @@ impl<'process> Driver<'process> {
             .is_some()
     }
 
-    /// Queues what clients have submitted at `time`. A payload that the node has needs no protocol time.
+    /// Queues what clients have submitted at `time`.
     /// On several hosts `time` can decrease. An input then gets the timestamp of the previous one, to keep their order.
     pub fn queue_client_inputs(&mut self, time: Nanos) {
         while let Ok(input) = self.process.client_inputs.try_recv() {
-            if let Input::PayloadRequested(id) = input
-                && let Some(payload) = self.node.find_payload(&id)
-            {
-                self.process.api.complete_retrieval(id, Some(payload));
-            } else {
-                self.client_input_time = self.client_input_time.max(time);
-                self.queue_input(self.client_input_time, input);
-            }
+            self.client_input_time = self.client_input_time.max(time);
+            self.queue_input(self.client_input_time, input);
         }
     }
 

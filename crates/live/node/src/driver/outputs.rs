@@ -74,8 +74,7 @@ impl Driver<'_> {
                 self.prover.start_proof(block, cpu_time).context("cannot start the prover")?;
             }
             Output::Background(job) => self.start_background_job(job)?,
-            Output::PayloadRetrieved { id, payload } => self.retrievals.push((id, payload)),
-            Output::Work(_) => {}
+            Output::PayloadRetrieved { .. } | Output::Work(_) => {}
             Output::Report(event) => {
                 if process.is_log_synced && matches!(event, Event::ViewFrozen(_)) {
                     match self.clock {
@@ -133,15 +132,7 @@ impl Driver<'_> {
         let process = &mut *self.process;
         process.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;
         if mem::take(&mut self.has_handled_input) {
-            if let Some((snapshot, pool)) = self.node.get_saved_state().zip(self.node.get_transfer_pool()) {
-                process.api.publish_transfer_pool(pool);
-                process.api.publish_saved_state(snapshot);
-            }
-            let mut status = self.node.get_status();
-            status.is_ready &= self.store.is_custody_verified();
-            process.api.publish_status(status);
-            self.published_status = status;
-            self.retrievals.drain(..).for_each(|(id, payload)| process.api.complete_retrieval(id, payload));
+            self.published_status = process.publish_state(&*self.node, self.store.is_custody_verified());
         }
         process.api.answer_lookups(|id| self.node.find_payload(id));
         Ok(mem::take(&mut process.network.outbox))

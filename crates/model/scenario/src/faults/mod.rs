@@ -12,6 +12,7 @@ mod interval_cache;
 mod node_actions;
 mod schedule;
 mod settings;
+mod shard_sources;
 mod slot_cache;
 mod targets;
 mod timing;

@@ -6,6 +6,7 @@
 mod cache;
 mod download;
 mod rebuild;
+pub mod scheduler;
 mod snapshot_parts;
 
 use cache::PayloadCache;

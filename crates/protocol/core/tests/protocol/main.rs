@@ -16,6 +16,7 @@ mod repair;
 mod retention;
 mod retrievals;
 mod shard_relays;
+mod shard_scheduler;
 mod slow_disk;
 mod stalls;
 mod successors;

@@ -73,16 +73,24 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
             (_, Some("noop_slot")) => record.outcome == Outcome::Noop,
             (_, Some("payload_expired")) if is_retention_known => may_have_expired(operation, slot),
             // A node that lags does not know yet that the others may delete the shards.
-            (_, Some("payload_unavailable")) if history.genesis.is_expired(slot, saved_slot) => true,
-            (_, Some("payload_unavailable")) if overlaps_impaired_slots(max_start_slot, min_end_slot) => true,
-            (_, Some("payload_unavailable")) if overlaps_impaired_slots(min_start_slot, max_end_slot) => {
+            (_, Some("payload_unavailable" | "payload_timeout")) if history.genesis.is_expired(slot, saved_slot) => {
+                true
+            }
+            (_, Some("payload_unavailable" | "payload_timeout"))
+                if overlaps_impaired_slots(max_start_slot, min_end_slot) =>
+            {
+                true
+            }
+            (_, Some("payload_unavailable" | "payload_timeout"))
+                if overlaps_impaired_slots(min_start_slot, max_end_slot) =>
+            {
                 verdict.report_missing_data(format!(
                     "{}; no status shows whether that was in --impaired-slots",
                     describe_request()
                 ));
                 continue;
             }
-            (_, Some("payload_unavailable")) => false,
+            (_, Some("payload_unavailable" | "payload_timeout")) => false,
             _ => continue,
         };
         verdict.require(is_correct, || format!("{}; the slot is {:?}", describe_request(), record.outcome));

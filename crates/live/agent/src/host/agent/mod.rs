@@ -281,7 +281,11 @@ impl Agent {
         let plan = Plan { genesis_unix_nanos, clock_table: self.plan.clock_table.clone(), ..plan };
         self.timeline.update_schedule(&self.scenario, &plan)?;
         if let Some(bundle) = &self.context.bundle {
-            self.api_addresses = plan.membership.list_api_addresses(&bundle.genesis.addresses);
+            let addresses = plan.membership.list_api_addresses(&bundle.genesis.addresses);
+            if addresses != self.api_addresses {
+                slotsim_node::write_api_addresses(&self.context.genesis_cache_path, &addresses)?;
+                self.api_addresses = addresses;
+            }
         }
         (self.plan, self.plan_identity) = (plan, identity);
         Ok(())

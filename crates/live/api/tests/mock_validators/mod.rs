@@ -1,0 +1,78 @@
+//! One server in the role of the APIs of all other validators.
+
+use parking_lot::{Condvar, Mutex};
+use slotsim_types::{Digest, Fragment, NodeId, PayloadId};
+use std::{
+    collections::{HashMap, HashSet},
+    io::{BufRead, BufReader, Write},
+    net::{SocketAddr, TcpListener, TcpStream},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub enum MockResponse {
+    Shard(Fragment),
+    Denial,
+    Disconnect,
+}
+
+#[derive(Default)]
+struct MockState {
+    requested_payloads: HashSet<PayloadId>,
+    /// A request for any other payload waits.
+    responses: HashMap<PayloadId, Box<dyn Fn(NodeId) -> MockResponse + Send>>,
+}
+
+pub struct MockValidators {
+    pub address: SocketAddr,
+    state: Arc<(Mutex<MockState>, Condvar)>,
+}
+
+impl MockValidators {
+    pub fn start() -> MockValidators {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let validators = MockValidators { address: listener.local_addr().unwrap(), state: Arc::default() };
+        let state = validators.state.clone();
+        thread::spawn(move || {
+            for stream in listener.incoming().flatten() {
+                let state = state.clone();
+                thread::spawn(move || answer_request(&state, stream));
+            }
+        });
+        validators
+    }
+
+    pub fn set_responses(&self, payload: PayloadId, create_response: impl Fn(NodeId) -> MockResponse + Send + 'static) {
+        self.state.0.lock().responses.insert(payload, Box::new(create_response));
+        self.state.1.notify_all();
+    }
+
+    pub fn wait_for_request(&self, payload: PayloadId) {
+        let is_missing = |state: &mut MockState| !state.requested_payloads.contains(&payload);
+        let result = self.state.1.wait_while_for(&mut self.state.0.lock(), is_missing, TIMEOUT);
+        assert!(!result.timed_out(), "no shard of slot {} was requested", payload.slot);
+    }
+}
+
+fn answer_request((state, changed): &(Mutex<MockState>, Condvar), mut stream: TcpStream) -> Option<()> {
+    let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+    let head: String = lines.take_while(|line| !line.is_empty()).collect();
+    let name = hex::decode(head.split(' ').nth(1)?.strip_prefix("/internal/shards/")?).unwrap();
+    let (_, validator, payload): (Digest, NodeId, PayloadId) = borsh::from_slice(&name).unwrap();
+    let mut state = state.lock();
+    state.requested_payloads.insert(payload);
+    changed.notify_all();
+    changed.wait_while_for(&mut state, |state| !state.responses.contains_key(&payload), TIMEOUT);
+    let shard = match state.responses.get(&payload)?(validator) {
+        MockResponse::Shard(shard) => Some(shard),
+        MockResponse::Denial => None,
+        MockResponse::Disconnect => return None,
+    };
+    drop(state);
+    let body = borsh::to_vec(&shard).unwrap();
+    write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len()).ok()?;
+    stream.write_all(&body).ok()
+}
