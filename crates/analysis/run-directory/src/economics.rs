@@ -32,7 +32,7 @@ impl SlotEconomics {
             slot,
             block_value: workload.get_block_value(slot),
             final_value: workload.get_final_value(slot),
-            noop_penalty: workload.get_noop_penalty().0,
+            noop_penalty: workload.get_noop_penalty(slot).0,
             options: (0..).zip(config.iter_builders()).filter_map(find_option).collect(),
         }
     }

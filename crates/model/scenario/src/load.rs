@@ -91,7 +91,7 @@ impl Scenario {
         Scenario::parse_with_cache(file_name, text, overrides, voting_rules, &FileCache::default(), false)
     }
 
-    fn parse_with_cache(
+    pub(crate) fn parse_with_cache(
         file_name: &str,
         text: &str,
         overrides: &Overrides,
@@ -146,7 +146,7 @@ impl Scenario {
             let full_settings = Settings { slots: file_slot_count, ..settings.clone() };
             Scenario::resolve_settings(full_settings, voting_rules, is_new_run)
                 .map_err(|error| sources.locate_error(error))?;
-            drop_later_slots(&mut settings);
+            drop_later_slots(&mut settings, file_slot_count);
         }
         Scenario::resolve_settings(settings, voting_rules, is_new_run).map_err(|error| sources.locate_error(error))
     }
@@ -157,7 +157,7 @@ impl Scenario {
             return Ok(self);
         }
         let mut settings = Settings { slots: slot_count, ..self.get_settings().clone() };
-        drop_later_slots(&mut settings);
+        drop_later_slots(&mut settings, self.get_slot_count());
         Scenario::from_settings(settings, voting_rules)
     }
 }
@@ -187,7 +187,10 @@ fn is_empty_table((key, value): (&String, &Value)) -> bool {
 }
 
 /// Removes whatever is scheduled beyond `settings.slots`, and lists the faults among that.
-fn drop_later_slots(settings: &mut Settings) {
+fn drop_later_slots(settings: &mut Settings, original_slot_count: u64) {
+    if let Some(earlier) = settings.before.last_mut() {
+        earlier.slots.get_or_insert(original_slot_count);
+    }
     let slot_count = settings.slots;
     let truncate_slots =
         |slots: &mut IndexRanges| slots.truncate(slot_count).map(|truncated| *slots = truncated).is_some();

@@ -3,6 +3,7 @@
 use crate::data_files::embed_data_files;
 use crate::economics::Economics;
 use crate::error::{SettingError, SettingResult, check_range};
+use crate::periods::{check_changes, find_earlier_settings};
 use crate::selection::SelectionScope;
 use crate::settings::{FORMAT_VERSION, Settings, TraceSettings};
 use crate::units::Duration;
@@ -16,6 +17,7 @@ use slotsim_types::{Config, Digest, Nanos, NodeId, Slot, derive_index, derive_ra
 use std::{path::Path, sync::Arc};
 
 const MAX_SLOT_COUNT: u64 = 10_000_000;
+const MAX_FORK_COUNT: usize = 100;
 
 /// A validated scenario. Cloning it is cheap.
 #[derive(Clone, Debug)]
@@ -28,6 +30,8 @@ pub struct Scenario {
     faults: Arc<FaultSchedule>,
     trace_filter: Option<TraceFilter>,
     max_clock_skew: Nanos,
+    /// The slot of the last `[[before]]` entry, and the scenario before it.
+    earlier: Option<(Slot, Arc<Scenario>)>,
 }
 
 /// The nodes and slots whose events are traced.
@@ -69,6 +73,7 @@ impl Scenario {
             network::resolve_topology(&settings, &config, is_new_run).map_err(|error| error.prefix_key("network"))?;
         config.placements = topology.get_placements().to_vec();
         config.gossip.round_trip_time = topology.estimate_round_trip_time();
+        let earlier = Scenario::resolve_earlier_settings(&settings, voting_rules)?;
         let (config, topology) = (Arc::new(config), Arc::new(topology));
         let scope = SelectionScope { config: &config, labels: &labels, slot: None };
         let trace_filter = settings.trace.as_ref().map(|trace| TraceFilter::new(trace, scope, settings.slots));
@@ -82,13 +87,29 @@ impl Scenario {
                 distributions.median_cost,
                 topology.clone(),
                 max_clock_skew,
+                earlier.as_ref().map(|(slot, scenario)| (*slot, &*scenario.faults)),
             )?),
             settings: Arc::new(settings),
             config,
             topology,
             distributions,
             max_clock_skew,
+            earlier,
         })
+    }
+
+    fn resolve_earlier_settings(
+        settings: &Settings,
+        voting_rules: &[&str],
+    ) -> SettingResult<Option<(Slot, Arc<Scenario>)>> {
+        let Some((slot, earlier)) = find_earlier_settings(settings) else { return Ok(None) };
+        check_range("before", settings.before.len(), 0..=MAX_FORK_COUNT)?;
+        let (key, min_slot) =
+            (format!("before.{}", earlier.before.len()), earlier.before.last().map_or(1, |entry| entry.slot + 1));
+        let scenario = check_range("slot", slot, min_slot..=earlier.slots + 1)
+            .and_then(|_| check_changes(&earlier, settings))
+            .and_then(|()| Scenario::resolve_settings(Settings { trace: None, ..earlier }, voting_rules, false));
+        Ok(Some((Slot(slot), Arc::new(scenario.map_err(|error| error.prefix_key(key))?))))
     }
 
     /// Returns the scenario with its overrides and defaults, as text from which [`Scenario::parse`] restores it.
@@ -103,6 +124,11 @@ impl Scenario {
     /// Returns the number of slots that have faults and results: slots 1 to this one.
     pub fn get_slot_count(&self) -> u64 {
         self.settings.slots
+    }
+
+    /// Returns the number of slots that the run had before any fork.
+    pub fn get_initial_slot_count(&self) -> u64 {
+        self.earlier.as_ref().map_or(self.settings.slots, |(_, scenario)| scenario.get_initial_slot_count())
     }
 
     /// Returns the last slot that an engine runs. It follows the fault-free `extra_slots`.
@@ -147,7 +173,14 @@ impl Scenario {
 
     /// Returns the builders' draws. `faults` supplies the cost of `prover-killer` slots.
     pub fn create_workload(&self, faults: &SharedFaultSchedule) -> ScenarioWorkload {
-        ScenarioWorkload::new(&self.settings, self.distributions.clone(), self.economics.clone(), faults.clone())
+        let earlier = self.earlier.as_ref().map(|(slot, scenario)| (*slot, Box::new(scenario.create_workload(faults))));
+        ScenarioWorkload::new(
+            &self.settings,
+            self.distributions.clone(),
+            self.economics.clone(),
+            faults.clone(),
+            earlier,
+        )
     }
 
     /// Returns `timing.clock_skew`, which bounds [`Scenario::get_clock_skew`].

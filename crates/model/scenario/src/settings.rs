@@ -60,9 +60,27 @@ define_table! {
         trace: Option<TraceSettings> = None,
         #[serde(skip_serializing_if = "Vec::is_empty")]
         faults: Vec<FaultSettings> = Vec::new(),
+        /// The values that held before the slots at which the run was forked, in the order of those slots.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        before: Vec<EarlierSettings> = Vec::new(),
         /// The files that were read for these settings. It is not a key.
         #[serde(skip)]
         data_files: Vec<DataFile> = Vec::new(),
+    }
+}
+
+define_table! {
+    /// Each table that is given replaces the whole later table of its name.
+    EarlierSettings {
+        /// The first slot of the later values.
+        slot: u64 = 0,
+        slots: Option<u64> = None,
+        builders: Option<BuilderSettings> = None,
+        payload: Option<PayloadSettings> = None,
+        prover: Option<ProverSettings> = None,
+        workload: Option<WorkloadSettings> = None,
+        economics: Option<EconomicsSettings> = None,
+        faults: Option<Vec<FaultSettings>> = None,
     }
 }
 

@@ -91,6 +91,8 @@ pub struct ScenarioWorkload {
     /// Indexed by builder. They sum to 1.
     win_shares: Vec<f64>,
     faults: SharedFaultSchedule,
+    /// The slot of the latest fork, and the draws before it.
+    earlier: Option<(Slot, Box<ScenarioWorkload>)>,
 }
 
 impl ScenarioWorkload {
@@ -100,6 +102,7 @@ impl ScenarioWorkload {
         distributions: Arc<SlotDistributions>,
         economics: Arc<Economics>,
         faults: SharedFaultSchedule,
+        earlier: Option<(Slot, Box<ScenarioWorkload>)>,
     ) -> ScenarioWorkload {
         let mut win_shares: Vec<f64> = get_win_shares(settings).into_iter().map(Share::as_f64).collect();
         let unlisted_count = settings.builders.count as usize - win_shares.len();
@@ -119,35 +122,47 @@ impl ScenarioWorkload {
             economics,
             win_shares,
             faults,
+            earlier,
+        }
+    }
+
+    /// Returns the workload whose settings hold in `slot`. Every public query starts with it.
+    fn select_period(&self, slot: Slot) -> &ScenarioWorkload {
+        match &self.earlier {
+            Some((fork_slot, earlier)) if slot < *fork_slot => earlier.select_period(slot),
+            _ => self,
         }
     }
 
     /// Returns what the block of `slot` is worth when the builders bid, in gwei. No bid exceeds it.
     pub fn get_block_value(&self, slot: Slot) -> u64 {
+        let period = self.select_period(slot);
         let draw_value = || {
-            let median_cost = self.distributions.median_cost;
-            let cost_ratio = if median_cost > 0.0 { self.draw_proving_cost(slot) / median_cost } else { 1.0 };
-            self.economics.draw_block_value(slot, self.get_payload_bytes(slot), cost_ratio)
+            let median_cost = period.distributions.median_cost;
+            let cost_ratio = if median_cost > 0.0 { period.draw_proving_cost(slot) / median_cost } else { 1.0 };
+            period.economics.draw_block_value(slot, period.get_payload_bytes(slot), cost_ratio)
         };
-        let measured_value = self.distributions.find_row(self.seed, slot).and_then(|row| row.block_value);
+        let measured_value = period.distributions.find_row(period.seed, slot).and_then(|row| row.block_value);
         measured_value.unwrap_or_else(draw_value).round() as u64
     }
 
     /// Returns what the block of `slot` earns its builder if it is proven, in gwei.
     pub fn get_final_value(&self, slot: Slot) -> i64 {
-        self.economics.draw_final_value(slot, self.get_block_value(slot))
+        let period = self.select_period(slot);
+        period.economics.draw_final_value(slot, period.get_block_value(slot))
     }
 
     /// Returns `economics.noop_penalty`.
-    pub fn get_noop_penalty(&self) -> Share {
-        self.economics.noop_penalty
+    pub fn get_noop_penalty(&self, slot: Slot) -> Share {
+        self.select_period(slot).economics.noop_penalty
     }
 
     pub fn get_payload_bytes(&self, slot: Slot) -> u32 {
-        let measured_size = self.distributions.find_row(self.seed, slot).map(|row| row.payload_bytes.into());
-        let random_bits = derive_random(self.seed, "payload-size", &[slot.0]);
-        let byte_count = self.distributions.sizes.draw_value(slot, random_bits, measured_size);
-        (byte_count as u64).min(self.max_payload_size.0) as u32
+        let period = self.select_period(slot);
+        let measured_size = period.distributions.find_row(period.seed, slot).map(|row| row.payload_bytes.into());
+        let random_bits = derive_random(period.seed, "payload-size", &[slot.0]);
+        let byte_count = period.distributions.sizes.draw_value(slot, random_bits, measured_size);
+        (byte_count as u64).min(period.max_payload_size.0) as u32
     }
 
     /// Returns the declared cost of `slot` without any `prover-killer` fault.
@@ -197,30 +212,32 @@ fn get_listed_speed(speeds: &[f64], builder_index: usize) -> f64 {
 
 impl Workload for ScenarioWorkload {
     fn get_bid_plan(&self, slot: Slot, builder: NodeId) -> BidPlan {
-        let injected_cost = self.faults.load().get_builder_faults(slot, builder).proving_cost;
+        let period = self.select_period(slot);
+        let injected_cost = period.faults.load().get_builder_faults(slot, builder).proving_cost;
         BidPlan {
-            value: self.get_bid_value(slot, builder),
-            payload_bytes: self.get_payload_bytes(slot),
+            value: period.get_bid_value(slot, builder),
+            payload_bytes: period.get_payload_bytes(slot),
             proving_cost: match injected_cost {
-                None => self.draw_proving_cost(slot) as Nanos,
+                None => period.draw_proving_cost(slot) as Nanos,
                 Some(InjectedCost { fixed_cost, drawn_cost_factor }) => {
-                    fixed_cost.max((drawn_cost_factor * self.draw_proving_cost(slot)) as Nanos)
+                    fixed_cost.max((drawn_cost_factor * period.draw_proving_cost(slot)) as Nanos)
                 }
             },
         }
     }
 
-    fn get_proving_time(&self, builder: NodeId, proving_cost: Nanos) -> Nanos {
-        (proving_cost as f64 / self.get_speed(builder)) as Nanos
+    fn get_proving_time(&self, slot: Slot, builder: NodeId, proving_cost: Nanos) -> Nanos {
+        (proving_cost as f64 / self.select_period(slot).get_speed(builder)) as Nanos
     }
 
     /// An injected fault of the block takes precedence over the builder's strategy.
     fn find_proof_option(&self, slot: Slot, builder: NodeId) -> Option<ProofOption> {
-        let economics = &self.economics;
-        let has_option = economics.strategies[self.get_builder_index(builder)] == Strategy::Rational
-            && self.faults.load().get_builder_faults(slot, builder) == BuilderFaults::default();
+        let period = self.select_period(slot);
+        let economics = &period.economics;
+        let has_option = economics.strategies[period.get_builder_index(builder)] == Strategy::Rational
+            && period.faults.load().get_builder_faults(slot, builder) == BuilderFaults::default();
         has_option.then(|| {
-            let (block_value, bid_value) = (self.get_block_value(slot), self.get_bid_value(slot, builder));
+            let (block_value, bid_value) = (period.get_block_value(slot), period.get_bid_value(slot, builder));
             let is_exercised = economics.is_withholding_profitable(slot, block_value, bid_value);
             ProofOption { decision_time: economics.decision_time, is_exercised }
         })

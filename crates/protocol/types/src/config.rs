@@ -381,7 +381,7 @@ pub trait Workload: Send + Sync {
     fn get_bid_plan(&self, slot: Slot, builder: NodeId) -> BidPlan;
 
     /// Returns the CPU time that `builder` needs for a proof of the declared `proving_cost`.
-    fn get_proving_time(&self, builder: NodeId, proving_cost: Nanos) -> Nanos;
+    fn get_proving_time(&self, slot: Slot, builder: NodeId, proving_cost: Nanos) -> Nanos;
 
     /// Returns `None` if `builder` releases its proof of `slot` at once. The honest builder never calls it.
     fn find_proof_option(&self, _slot: Slot, _builder: NodeId) -> Option<ProofOption> {

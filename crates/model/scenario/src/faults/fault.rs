@@ -46,6 +46,8 @@ pub(super) struct Fault {
     is_redrawn: bool,
     /// False for a selection such as `random:0` or a `loss` of 0%, with which the fault does nothing.
     pub has_nodes: bool,
+    /// [`FaultContext::median_cost`] of the settings that list the fault, which a fork may change.
+    median_cost: f64,
 }
 
 /// The variant of a fault's [`Effect`].
@@ -127,8 +129,15 @@ impl Fault {
             }
             _ => true,
         };
-        let fault =
-            Fault { kind: settings.kind, target, timing, settings: Arc::new(settings.clone()), is_redrawn, has_nodes };
+        let fault = Fault {
+            kind: settings.kind,
+            target,
+            timing,
+            settings: Arc::new(settings.clone()),
+            is_redrawn,
+            has_nodes,
+            median_cost: context.median_cost,
+        };
         fault.check_later_draws(context)?;
         Ok((fault, effect))
     }
@@ -172,7 +181,14 @@ impl Fault {
 
     pub fn resolve_effect(&self, context: &FaultContext, draw_index: u64) -> SettingResult<Effect> {
         let resolver = Resolver::new(&self.settings, context, &self.timing, draw_index);
-        resolver.resolve_effect(context.median_cost)
+        resolver.resolve_effect(self.median_cost)
+    }
+
+    /// Returns whether a fork leaves `earlier` as it is, by listing this fault.
+    pub fn is_continuation_of(&self, earlier: &Fault) -> bool {
+        (&self.settings, self.timing.seed) == (&earlier.settings, earlier.timing.seed)
+            && earlier.timing.configured_slots.end == u64::MAX
+            && (self.kind != FaultKind::ProverKiller || self.median_cost == earlier.median_cost)
     }
 }
 

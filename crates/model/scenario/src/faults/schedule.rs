@@ -26,6 +26,10 @@ pub struct FaultSchedule {
     pub(super) context: FaultContext,
     /// Commands only append to this list.
     pub(super) faults: Vec<Fault>,
+    /// Seeds the next injected fault. A fork does not change it.
+    injection_counter: u64,
+    /// [`FaultContext::median_cost`] before the slot of each fork.
+    earlier_median_costs: Vec<(Slot, f64)>,
     byzantine_validators: Bitmap,
     cache: SlotCache,
 }
@@ -38,6 +42,7 @@ impl FaultSchedule {
         median_cost: f64,
         topology: Arc<Topology>,
         max_clock_skew: Nanos,
+        earlier: Option<(Slot, &FaultSchedule)>,
     ) -> SettingResult<FaultSchedule> {
         check_fault_count(settings.faults.len())?;
         let mut schedule = FaultSchedule {
@@ -50,6 +55,8 @@ impl FaultSchedule {
                 max_clock_skew,
             },
             faults: Vec::with_capacity(settings.faults.len()),
+            injection_counter: settings.faults.len() as u64,
+            earlier_median_costs: Vec::new(),
             byzantine_validators: Bitmap::default(),
             cache: SlotCache::default(),
         };
@@ -62,11 +69,37 @@ impl FaultSchedule {
             let seed = derive_random(settings.seed, fault.kind.into(), &[first_slot, *ordinal]);
             schedule.add_fault(fault, seed, 0).map_err(|error| error.prefix_key(format!("faults.{index}")))?;
         }
+        if let Some((slot, earlier)) = earlier {
+            schedule.prepend_schedule(slot, earlier);
+        }
         Ok(schedule)
     }
 
+    /// Makes this schedule equal `earlier` before `slot`.
+    fn prepend_schedule(&mut self, slot: Slot, earlier: &FaultSchedule) {
+        let mut removed_faults = earlier.faults.clone();
+        for fault in &mut self.faults {
+            let index = removed_faults.iter().position(|earlier| fault.is_continuation_of(earlier));
+            fault.timing.configured_slots.start =
+                index.map_or(slot.0, |index| removed_faults.remove(index).timing.configured_slots.start);
+        }
+        for Fault { timing, .. } in &mut removed_faults {
+            timing.configured_slots.end = timing.configured_slots.end.min(slot.0).min(self.context.slot_count + 1);
+        }
+        self.faults.append(&mut removed_faults);
+        self.injection_counter = earlier.injection_counter;
+        self.earlier_median_costs =
+            [&earlier.earlier_median_costs[..], &[(slot, earlier.context.median_cost)]].concat();
+        self.byzantine_validators.union_with(&earlier.byzantine_validators);
+    }
+
     fn add_fault(&mut self, settings: &FaultSettings, seed: u64, injected_at: Nanos) -> SettingResult {
-        let (fault, effect) = Fault::new(settings, &self.context, seed, injected_at)?;
+        let mut context = self.context.clone();
+        let injection_slot = context.config.get_slot_at(injected_at);
+        if let Some(&(_, cost)) = self.earlier_median_costs.iter().find(|(fork_slot, _)| injection_slot < *fork_slot) {
+            context.median_cost = cost;
+        }
+        let (fault, effect) = Fault::new(settings, &context, seed, injected_at)?;
         if let Some(selection) = &settings.validators
             && selection.is_proposer()
             && fault.target == Target::Validator
@@ -86,6 +119,8 @@ impl FaultSchedule {
         let mut schedule = FaultSchedule {
             context: self.context.clone(),
             faults: self.faults.clone(),
+            injection_counter: self.injection_counter,
+            earlier_median_costs: self.earlier_median_costs.clone(),
             byzantine_validators: self.byzantine_validators.clone(),
             cache: SlotCache::default(),
         };
@@ -119,7 +154,8 @@ impl FaultSchedule {
         match &command.change {
             FaultChange::Add(settings) => {
                 check_fault_count(self.faults.len() + 1)?;
-                let seed = derive_random(self.context.config.seed, "injected-fault", &[self.faults.len() as u64]);
+                let seed = derive_random(self.context.config.seed, "injected-fault", &[self.injection_counter]);
+                self.injection_counter += 1;
                 self.add_fault(settings, seed, command.time)
             }
             FaultChange::End(kind) => {
@@ -214,6 +250,18 @@ impl FaultSchedule {
     /// Returns whether the schedule has a fault of `kind`, in any slot.
     pub fn has_fault(&self, kind: FaultKind) -> bool {
         self.faults.iter().any(|fault| fault.kind == kind)
+    }
+
+    /// Returns an upper bound on how far the `clock-offset` faults that start before `end_slot` put any clock ahead.
+    pub fn get_clock_offset_bound(&self, end_slot: Slot) -> Nanos {
+        let faults = self
+            .faults
+            .iter()
+            .filter(|fault| fault.kind == FaultKind::ClockOffset && fault.timing.overlaps(&(0..end_slot.0)));
+        faults.fold(0, |bound, fault| match fault.resolve_effect(&self.context, 0) {
+            Ok(Effect::Node { fault: NodeFault::ClockOffset(offset @ 1..), .. }) => bound.saturating_add(offset),
+            _ => bound,
+        })
     }
 
     /// Returns whether any validator fault, in any slot, selects `node`.

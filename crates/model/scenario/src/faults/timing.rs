@@ -23,6 +23,8 @@ pub(super) struct FaultTiming {
     pub is_per_slot: bool,
     /// The times between the fault's injection and its end by a command.
     pub lifetime: Range<Nanos>,
+    /// The slots between the fork that added the fault and the one that removed it.
+    pub configured_slots: Range<u64>,
 }
 
 impl FaultTiming {
@@ -75,12 +77,15 @@ impl FaultTiming {
             duration: resolve_time("duration", settings.duration, 1..Nanos::MAX)?,
             is_per_slot: settings.has_proposer(),
             lifetime: injected_at..Nanos::MAX,
+            configured_slots: 0..u64::MAX,
         })
     }
 
     /// Returns the times of `slot` if a builder or validator fault applies in it.
     pub fn get_slot_times(&self, slot: Slot) -> Option<Range<Nanos>> {
-        let applies = self.is_scheduled(slot.0) && self.lifetime.contains(&self.get_slot_start(slot.0));
+        let applies = self.configured_slots.contains(&slot.0)
+            && self.is_scheduled(slot.0)
+            && self.lifetime.contains(&self.get_slot_start(slot.0));
         applies.then(|| self.get_slot_start(slot.0)..self.get_slot_start(slot.0 + 1))
     }
 
@@ -98,7 +103,7 @@ impl FaultTiming {
         let start = (self.get_slot_start(first_slot) + self.offset).max(self.lifetime.start);
         let end = self.duration.map_or(Nanos::MAX, |duration| start + duration).min(self.lifetime.end);
         Some(start.max(self.get_slot_start(slot.0))..end.min(self.get_slot_start(slot.0 + 1)))
-            .filter(|times| !times.is_empty())
+            .filter(|times| !times.is_empty() && self.configured_slots.contains(&slot.0))
     }
 
     /// Iterates over the slots in which a builder or validator fault applies.
@@ -125,7 +130,9 @@ impl FaultTiming {
     /// Returns whether the fault has started by `time` and is not over.
     pub fn is_in_progress(&self, time: Nanos) -> bool {
         let scheduled_times = self.get_slot_start(self.slots.get_first())..self.get_slot_start(self.last_slot + 1);
-        scheduled_times.contains(&time) && self.lifetime.contains(&time)
+        scheduled_times.contains(&time)
+            && self.lifetime.contains(&time)
+            && self.configured_slots.contains(&((time / self.slot_duration) as u64))
     }
 
     /// Returns the first range of `slots`, in any repetition, that contains or follows `slot`.

@@ -4,6 +4,7 @@ mod data_files;
 mod diagnostics;
 mod economics;
 mod faults;
+mod fork;
 mod large_schedules;
 mod loading;
 mod removed_settings;

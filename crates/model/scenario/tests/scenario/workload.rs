@@ -96,5 +96,5 @@ fn prover_killer_can_multiply_the_drawn_cost() {
 #[test]
 fn speed_divides_proving_time() {
     let workload = create_workload(&parse_scenario("builders.speeds = [2, 0.5]"));
-    assert_eq!([1000, 1001, 1002].map(|node| workload.get_proving_time(NodeId(node), 100)), [50, 200, 100]);
+    assert_eq!([1000, 1001, 1002].map(|node| workload.get_proving_time(Slot(1), NodeId(node), 100)), [50, 200, 100]);
 }

@@ -37,7 +37,8 @@ impl Publisher {
     ) {
         let id = encoded.get_id();
         let Some(entry) = follower.chain.tree.find_entry(&block) else { return };
-        let cpu_time = follower.protocol.workload.get_proving_time(context.node, entry.block.proving_cost);
+        let cpu_time =
+            follower.protocol.workload.get_proving_time(entry.block.slot, context.node, entry.block.proving_cost);
         context.outputs.push(Output::Prove { block, cpu_time });
         self.unproven_blocks.push(block);
         self.codeword_commitments.retain(|(block, _)| follower.chain.tree.find_entry(block).is_some());

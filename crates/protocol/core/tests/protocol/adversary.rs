@@ -25,7 +25,7 @@ impl Workload for FixedWorkload {
         BidPlan { value: builder.0.into(), payload_bytes: 100_000, proving_cost: 172 * MILLISECOND }
     }
 
-    fn get_proving_time(&self, _builder: NodeId, proving_cost: Nanos) -> Nanos {
+    fn get_proving_time(&self, _slot: Slot, _builder: NodeId, proving_cost: Nanos) -> Nanos {
         proving_cost
     }
 }

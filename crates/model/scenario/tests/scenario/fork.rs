@@ -1,0 +1,122 @@
+//! `Scenario::fork_at` and `[[before]]`.
+
+use slotsim_scenario::{FaultChange, FaultCommand, FileCache, NodeActionCursor, Overrides, Scenario, ScenarioError};
+use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, Slot, Workload};
+
+const RULES: &[&str] = &["view-merge", "frozen-only"];
+const SLOT_DURATION: Nanos = 1200 * MILLISECOND;
+const TEXT: &str = r#"
+slots = 60
+validators.count = 10
+builders.count = 3
+trace.slots = "50-60"
+faults = [{kind = "prover-killer", probability = "30%"}, {kind = "crash", validators = "0-1", slots = "10-39"}]
+"#;
+
+fn parse_text(text: &str, assignments: &[&str]) -> Result<Scenario, ScenarioError> {
+    let assignments = assignments.iter().map(|&text| text.into()).collect();
+    Scenario::parse("test.toml", text, &Overrides { assignments, ..Default::default() }, RULES)
+}
+
+/// Returns the fork as a run directory stores it.
+fn fork_scenario(scenario: &Scenario, slot: u64, assignments: &[&str]) -> Result<Scenario, ScenarioError> {
+    let assignments: Vec<String> = assignments.iter().map(|&text| text.into()).collect();
+    parse_text(&scenario.fork_at(slot, &assignments, RULES, &FileCache::default())?.to_toml(), &[])
+}
+
+/// Returns the fault label, a bid and its proving time for slots 0 to 60.
+fn list_draws(scenario: &Scenario) -> Vec<(String, BidPlan, Nanos)> {
+    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
+    let draw_slot = |slot| {
+        let plan = workload.get_bid_plan(slot, NodeId(10));
+        let proving_time = workload.get_proving_time(slot, NodeId(10), plan.proving_cost);
+        (scenario.get_fault_schedule().get_slot_label(slot, None), plan, proving_time)
+    };
+    (0..=60).map(Slot).map(draw_slot).collect()
+}
+
+fn list_action_slots(scenario: &Scenario) -> Vec<Nanos> {
+    let mut cursor = NodeActionCursor::new(scenario.get_fault_schedule().clone());
+    cursor.take_actions(Nanos::MAX).map(|action| action.time / SLOT_DURATION).collect()
+}
+
+#[test]
+fn fork_has_original_draws_before_its_slot_and_changed_draws_after() {
+    let original = parse_text(TEXT, &[]).unwrap();
+    for assignment in
+        ["faults=[]", "faults.0.probability=90%", "prover.cost=1s", "payload.size=1kB", "builders.speeds=[2]"]
+    {
+        let draws = list_draws(&fork_scenario(&original, 20, &[assignment]).unwrap());
+        assert_eq!(draws[..20], list_draws(&original)[..20], "{assignment}");
+        assert_eq!(draws[20..], list_draws(&parse_text(TEXT, &[assignment]).unwrap())[20..], "{assignment}");
+        assert_ne!(draws[20..], list_draws(&original)[20..], "{assignment}");
+    }
+}
+
+#[test]
+fn crash_continues_unless_fork_removes_it() {
+    let original = parse_text(TEXT, &[]).unwrap();
+    for (assignment, restart_slot) in [("prover.cost=1s", 40), ("faults=[]", 20), ("slots=25", 26)] {
+        let fork = fork_scenario(&original, 20, &[assignment]).unwrap();
+        assert_eq!(list_action_slots(&fork), [10, 10, restart_slot, restart_slot], "{assignment}");
+    }
+}
+
+#[test]
+fn fork_of_fork_keeps_later_changes() {
+    let first = fork_scenario(&parse_text(TEXT, &[]).unwrap(), 30, &["payload.size=1kB", "slots=100"]).unwrap();
+    for slot in [1, 15, 30, 45] {
+        let unchanged = fork_scenario(&first, slot, &[]).unwrap();
+        assert_eq!(
+            (list_draws(&unchanged), unchanged.get_initial_slot_count()),
+            (list_draws(&first), 60),
+            "slot {slot}"
+        );
+        let draws = list_draws(&fork_scenario(&first, slot, &["faults=[]"]).unwrap());
+        assert_eq!(draws[1..slot as usize], list_draws(&first)[1..slot as usize]);
+        assert!(draws[slot as usize..].iter().all(|(label, ..)| label.is_empty()));
+        assert_eq!(draws.iter().position(|(_, plan, _)| plan.payload_bytes == 1000), Some(30));
+    }
+    assert_eq!(fork_scenario(&first, 15, &["slots=20"]).unwrap().get_slot_count(), 20);
+}
+
+#[test]
+fn injected_fault_keeps_its_draws_in_fork() {
+    let original = parse_text(TEXT, &[]).unwrap();
+    let command =
+        FaultCommand { time: 0, change: FaultChange::parse_add("vanish", &["probability=50%".into()]).unwrap() };
+    let [expected, found] = [original.clone(), fork_scenario(&original, 20, &["faults.0.probability=1%"]).unwrap()]
+        .map(|scenario| {
+            let schedule = scenario.get_fault_schedule().apply_command(&command).unwrap();
+            Vec::from_iter((1..60).map(|slot| schedule.get_builder_faults(Slot(slot), NodeId(10)).vanish))
+        });
+    assert_eq!(found, expected);
+}
+
+#[test]
+fn refuses_fixed_keys_and_invalid_slots() {
+    let original = parse_text(TEXT, &[]).unwrap();
+    for (key, value) in [
+        ("seed", "2"),
+        ("validators.count", "11"),
+        ("timing.observation_deadline", "50%"),
+        ("protocol.voting_rule", "frozen-only"),
+        ("prover.proof_wire_size", "1kB"),
+        ("network.jitter", "0%"),
+    ] {
+        let error = fork_scenario(&original, 20, &[&format!("{key}={value}")]).unwrap_err().to_string();
+        assert!(error.contains(&format!("{key}: it cannot change during a run")), "{error}");
+    }
+    for (slot, assignment) in [(0, "slots=60"), (62, "slots=90"), (20, "slots=19")] {
+        let error = fork_scenario(&original, slot, &[assignment]).unwrap_err().to_string();
+        assert!(error.contains(&format!("--slot: {slot} is out of range")), "{error}");
+    }
+    for (entries, expected) in [
+        ("{slot = 5, builders.count = 4}", "builders.count"),
+        ("{slot = 9}, {slot = 5}", "before.1.slot"),
+        ("{}", "before.0.slot"),
+    ] {
+        let error = parse_text(&format!("{TEXT}before = [{entries}]"), &[]).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
