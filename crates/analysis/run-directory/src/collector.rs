@@ -1,7 +1,7 @@
 //! The hot path: sorts events and measurements into the frames of their slots.
 
 use crate::{
-    Measurement, RetrievalResult, TraceFilter,
+    Measurement, TraceFilter,
     arrivals::{Arrival, ArrivalKey},
     histogram::BinScale,
     open_frame::OpenFrame,
@@ -203,12 +203,7 @@ impl EventCollector {
             }
             Measurement::Retrieval { node, slot, result, requested_at } => {
                 frame.retrievals.push((node, slot, result));
-                frame.failed_retrievals.extend((result == RetrievalResult::Failed).then_some((
-                    node,
-                    slot,
-                    requested_at,
-                    time,
-                )));
+                frame.failed_retrievals.extend(result.is_failure().then_some((node, slot, requested_at, time)));
             }
             Measurement::NodeUnreachable(node) => frame.add_action(node, Action::Unreachable, 0),
             Measurement::UnplannedFailure { kind, node, host, wall_time_lost } => {

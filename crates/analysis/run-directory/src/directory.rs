@@ -10,7 +10,7 @@ use std::{
 };
 
 /// The version of every file in a run directory but the recording, which has its own.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 pub const LOCK_FILE: &str = "lock";
 pub const MANIFEST_FILE: &str = "manifest.json";

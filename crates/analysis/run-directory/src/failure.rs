@@ -94,6 +94,7 @@ impl Summary {
         let omitted_count = self.unplanned_failures.len() - failures.len();
         texts.extend((omitted_count > 0).then(|| format!("summary.json lists {omitted_count} more")));
         let mut lines: Vec<_> = texts.into_iter().map(|text| ("unplanned", text)).collect();
+        lines.extend(self.disturbed_from_slot.map(|slot| ("disturbed", format!("from slot {slot}"))));
         let (slots, outcomes) = (&self.slots.marked_slots, &self.slots.marked_outcomes);
         if slots.slot_count > 0 {
             let counts = format!("{} proven, {} no-op, {} empty", outcomes.proven, outcomes.noop, outcomes.empty);
@@ -107,6 +108,11 @@ impl Summary {
     pub(crate) fn describe_timing_distortion(&self) -> String {
         let (marked_count, overloaded_count) =
             (self.slots.marked_slots.slot_count, self.host_overloaded_slots.slot_count);
+        if let Some(slot) =
+            self.disturbed_from_slot.filter(|_| self.clock.as_deref() == Some("wall") && marked_count == 0)
+        {
+            return format!("unplanned failures disturbed this run on the wall clock from slot {slot}");
+        }
         if marked_count == 0 {
             return "the host was overloaded; use fewer nodes or longer slots".into();
         }

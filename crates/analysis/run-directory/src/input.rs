@@ -78,12 +78,21 @@ pub enum RetrievalResult {
     Correct,
     /// The response does not match the payload commitment.
     Wrong,
-    /// The node returned no payload.
+    /// The node answered that the payload is unavailable. Before recording version 6, this includes timeouts.
     Failed,
     /// The node did not try to retrieve the payload: its API was at a limit, or its disk had failed.
     Refused,
     /// The connection to the node failed or broke, as it does if the node is down.
     Unreachable,
+    /// The node's retrieval reached its timeout.
+    TimedOut,
+}
+
+impl RetrievalResult {
+    /// Returns whether the node tried to retrieve the payload and returned none.
+    pub fn is_failure(self) -> bool {
+        matches!(self, RetrievalResult::Failed | RetrievalResult::TimedOut)
+    }
 }
 
 /// The time whose state an [`Audit`] reads.

@@ -60,6 +60,7 @@ pub struct Recorder {
     unopened_files: Option<UnopenedFiles>,
     checkpoint_time: Instant,
     checkpoint_slot: Slot,
+    is_wall_clock: bool,
 }
 
 struct UnopenedFiles {
@@ -83,6 +84,7 @@ impl Recorder {
             unopened_files: None,
             checkpoint_time: Instant::now(),
             checkpoint_slot: Slot::GENESIS,
+            is_wall_clock: false,
             options,
         }
     }
@@ -141,6 +143,12 @@ impl Recorder {
             self.files.insert(files).write_rows(self.checker.rows.drain(..))?;
         }
         Ok(())
+    }
+
+    /// Applies the wall clock's rules from the next frame on: an unplanned failure other than a stall invalidates the timing
+    /// of the whole run, and marks no slot.
+    pub fn enable_wall_clock_rules(&mut self) {
+        self.is_wall_clock = true;
     }
 
     pub fn get_options(&self) -> &RecorderOptions {
@@ -271,6 +279,9 @@ impl Recorder {
     }
 
     fn check_next_frame(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        if self.is_wall_clock && !self.checker.is_wall_clock() {
+            self.add_entry(Entry::WallClock)?;
+        }
         let mut open_frame = self.pending.take_first_frame();
         open_frame.correct_late_arrivals(|key| self.checker.get_viewers_without_payload(key));
         if let Some(files) = &mut self.files {

@@ -68,6 +68,8 @@ pub(crate) enum Entry {
     SparseMaxClockOffsets(Vec<(NodeId, Nanos)>),
     /// The nodes by the last slot in which an fsync of the next frame can end under `slow-disk`, if that slot follows the frame.
     FsyncEndSlots(BTreeMap<Slot, Bitmap>),
+    /// The run is on the wall clock. From here on, an unplanned failure marks no slot and invalidates the timing.
+    WallClock,
 }
 
 /// For each slot after that of a frame, the validators whose clocks an injected offset made show it during that frame.

@@ -111,6 +111,22 @@ pub enum ColumnType {
     Text,
 }
 
+/// What decides the values of a column.
+#[derive(Clone, Copy, PartialEq)]
+enum ColumnSource {
+    /// The run's inputs alone, so the values are equal on both engines.
+    Model,
+    /// The keys and the backend too, as for ids and roots.
+    Keys,
+    /// The speed of the host.
+    Host,
+}
+
+/// Returns whether `name` is a column of `slots.csv` that is equal on both engines. `model_digest` covers exactly these.
+pub fn is_model_column(name: &str) -> bool {
+    SlotRow::COLUMN_SOURCES.contains(&(name, ColumnSource::Model))
+}
+
 /// Bytes that are already encoded, and so get no length prefix.
 struct RawBytes(Vec<u8>);
 
@@ -121,7 +137,7 @@ impl BorshSerialize for RawBytes {
 }
 
 macro_rules! define_row {
-    ($($(#[$attribute:meta])* $name:ident: $type:ty => $column_type:ident,)*) => {
+    ($($(#[$attribute:meta])* $name:ident: $type:ty => ($column_type:ident, $source:ident),)*) => {
         /// The results of one slot; `docs/reference/results.md` describes every column.
         ///
         /// Times are in milliseconds from the start of the slot, unless stated otherwise.
@@ -136,6 +152,17 @@ macro_rules! define_row {
             /// The name and type of each column, in order.
             pub const COLUMNS: &[(&str, ColumnType)] = &[$((stringify!($name), ColumnType::$column_type),)*];
 
+            const COLUMN_SOURCES: &[(&str, ColumnSource)] = &[$((stringify!($name), ColumnSource::$source),)*];
+
+            /// Returns the `model_digest` of a table that ends with this row, and whose earlier rows have `digest`.
+            pub fn extend_model_digest(&self, digest: Digest) -> Digest {
+                let mut bytes = Vec::new();
+                $(if ColumnSource::$source == ColumnSource::Model {
+                    borsh::to_writer(&mut bytes, &self.$name).expect("a cell is not NaN");
+                })*
+                Digest::compute("slotsim/model-row", &(digest, RawBytes(bytes)))
+            }
+
             /// Returns the digest of a table of the first `column_count` columns, whose earlier rows have `digest`.
             pub(crate) fn extend_digest(&self, digest: Digest, column_count: usize) -> Digest {
                 let cells = [$(borsh::to_vec(&self.$name).expect("a cell is not NaN"),)*];
@@ -146,79 +173,79 @@ macro_rules! define_row {
 }
 
 define_row! {
-    slot: u64 => Integer,
-    block_id: Option<Digest> => Text,
-    proposer: u32 => Integer,
+    slot: u64 => (Integer, Model),
+    block_id: Option<Digest> => (Text, Keys),
+    proposer: u32 => (Integer, Model),
     /// The builder's index among the builders.
-    builder: Option<u32> => Integer,
-    outcome: RowOutcome => Text,
-    reason: Reason => Text,
-    pre_state: Option<Digest> => Text,
-    post_state: Option<Digest> => Text,
-    payload_bytes: Option<u32> => Integer,
-    proving_cost_ms: Option<f64> => Float,
-    timely_count: u32 => Integer,
-    prevote_count: u32 => Integer,
-    vote_count: u32 => Integer,
-    saved_in_slot: Option<u64> => Integer,
+    builder: Option<u32> => (Integer, Model),
+    outcome: RowOutcome => (Text, Model),
+    reason: Reason => (Text, Model),
+    pre_state: Option<Digest> => (Text, Keys),
+    post_state: Option<Digest> => (Text, Keys),
+    payload_bytes: Option<u32> => (Integer, Model),
+    proving_cost_ms: Option<f64> => (Float, Model),
+    timely_count: u32 => (Integer, Model),
+    prevote_count: u32 => (Integer, Model),
+    vote_count: u32 => (Integer, Model),
+    saved_in_slot: Option<u64> => (Integer, Model),
     /// The kinds of the injected faults, joined by `+`.
-    fault: String => Text,
-    proposer_down: bool => Boolean,
-    down_validator_count: u32 => Integer,
-    bid_value: Option<u64> => Integer,
+    fault: String => (Text, Model),
+    proposer_down: bool => (Boolean, Model),
+    down_validator_count: u32 => (Integer, Model),
+    bid_value: Option<u64> => (Integer, Model),
     /// What the block is worth when the builders bid.
-    block_value: Option<u64> => Integer,
-    prover_cpu_ms: Option<f64> => Float,
-    payload_release_ms: Option<f64> => Float,
-    proof_release_ms: Option<f64> => Float,
-    block_p50_ms: Option<f64> => Float,
-    block_p99_ms: Option<f64> => Float,
-    payload_received_count: u64 => Integer,
-    payload_p10_ms: Option<f64> => Float,
-    payload_p50_ms: Option<f64> => Float,
-    payload_p90_ms: Option<f64> => Float,
-    payload_p99_ms: Option<f64> => Float,
-    payload_max_ms: Option<f64> => Float,
-    proof_received_count: u64 => Integer,
-    proof_p50_ms: Option<f64> => Float,
-    proof_p99_ms: Option<f64> => Float,
-    prevote_certificate_ms: Option<f64> => Float,
-    vote_certificate_ms: Option<f64> => Float,
+    block_value: Option<u64> => (Integer, Model),
+    prover_cpu_ms: Option<f64> => (Float, Host),
+    payload_release_ms: Option<f64> => (Float, Model),
+    proof_release_ms: Option<f64> => (Float, Model),
+    block_p50_ms: Option<f64> => (Float, Model),
+    block_p99_ms: Option<f64> => (Float, Model),
+    payload_received_count: u64 => (Integer, Model),
+    payload_p10_ms: Option<f64> => (Float, Model),
+    payload_p50_ms: Option<f64> => (Float, Model),
+    payload_p90_ms: Option<f64> => (Float, Model),
+    payload_p99_ms: Option<f64> => (Float, Model),
+    payload_max_ms: Option<f64> => (Float, Model),
+    proof_received_count: u64 => (Integer, Model),
+    proof_p50_ms: Option<f64> => (Float, Model),
+    proof_p99_ms: Option<f64> => (Float, Model),
+    prevote_certificate_ms: Option<f64> => (Float, Model),
+    vote_certificate_ms: Option<f64> => (Float, Model),
     /// From the payload's first honest holder to its 99th percentile arrival.
-    payload_delay_ms: Option<f64> => Float,
+    payload_delay_ms: Option<f64> => (Float, Model),
     /// The same for the proof.
-    proof_delay_ms: Option<f64> => Float,
+    proof_delay_ms: Option<f64> => (Float, Model),
     /// From the Q-th vote to the vote certificate.
-    vote_delay_ms: Option<f64> => Float,
+    vote_delay_ms: Option<f64> => (Float, Model),
     /// From the start of the following slot, like the next two columns.
-    time_to_save_p50_ms: Option<f64> => Float,
-    time_to_save_p99_ms: Option<f64> => Float,
-    time_to_save_max_ms: Option<f64> => Float,
-    bytes: u64 => Integer,
-    messages: u64 => Integer,
-    duplicate_bytes: u64 => Integer,
-    repaired_shard_count: u64 => Integer,
-    host_lateness_p99_ms: Option<f64> => Float,
-    host_lateness_max_ms: Option<f64> => Float,
-    proof_host_lateness_p99_ms: Option<f64> => Float,
+    time_to_save_p50_ms: Option<f64> => (Float, Model),
+    time_to_save_p99_ms: Option<f64> => (Float, Model),
+    time_to_save_max_ms: Option<f64> => (Float, Model),
+    bytes: u64 => (Integer, Model),
+    messages: u64 => (Integer, Model),
+    duplicate_bytes: u64 => (Integer, Model),
+    repaired_shard_count: u64 => (Integer, Model),
+    host_lateness_p99_ms: Option<f64> => (Float, Host),
+    host_lateness_max_ms: Option<f64> => (Float, Host),
+    proof_host_lateness_p99_ms: Option<f64> => (Float, Host),
     /// From the previous slot's observation deadline until this slot's proposer had evidence.
-    evidence_delay_ms: Option<f64> => Float,
-    loss_cause: Option<LossCause> => Text,
+    evidence_delay_ms: Option<f64> => (Float, Model),
+    loss_cause: Option<LossCause> => (Text, Model),
     /// The block that was proposed for an empty slot, and its builder's index.
-    victim_block_id: Option<Digest> => Text,
-    victim_builder: Option<u32> => Integer,
-    payload_host_lateness_p99_ms: Option<f64> => Float,
-    vote_host_lateness_p99_ms: Option<f64> => Float,
-    wall_time_to_save_p99_ms: Option<f64> => Float,
+    victim_block_id: Option<Digest> => (Text, Keys),
+    victim_builder: Option<u32> => (Integer, Model),
+    payload_host_lateness_p99_ms: Option<f64> => (Float, Host),
+    vote_host_lateness_p99_ms: Option<f64> => (Float, Host),
+    wall_time_to_save_p99_ms: Option<f64> => (Float, Host),
     /// Validators that had the block by the observation deadline, and so froze a view of it.
-    block_received_count: u64 => Integer,
+    block_received_count: u64 => (Integer, Model),
     /// The kinds of the unplanned failures that mark the slot, joined by `+`.
-    unplanned_failure: String => Text,
+    unplanned_failure: String => (Text, Model),
     /// What the block is worth at the end of the slot, and earns its builder if it is proven.
-    final_value: Option<i64> => Integer,
-    noop_penalty: Option<u64> => Integer,
+    final_value: Option<i64> => (Integer, Model),
+    noop_penalty: Option<u64> => (Integer, Model),
     /// Whether a rational builder withheld its proof; `None` if the builder had no such option.
-    option_exercised: Option<bool> => Boolean,
+    option_exercised: Option<bool> => (Boolean, Model),
 }
 
 impl SlotRow {

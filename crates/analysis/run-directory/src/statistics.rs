@@ -32,6 +32,7 @@ pub(crate) struct Statistics {
     noop_run_counts: BTreeMap<u64, u64>,
     pub slots: SlotStatistics,
     pub digest: Digest,
+    pub model_digest: Digest,
     overloaded_slots: Vec<u64>,
     /// It includes the slots whose rows are not final.
     marked_slots: BTreeSet<u64>,
@@ -57,6 +58,7 @@ impl Statistics {
             noop_run_counts: BTreeMap::new(),
             slots,
             digest: Digest::default(),
+            model_digest: Digest::default(),
             overloaded_slots: Vec::new(),
             marked_slots: BTreeSet::new(),
             queue_drop_count: Some(0),
@@ -134,6 +136,7 @@ impl Statistics {
 
     pub fn extend_digest(&mut self, row: &SlotRow) {
         self.digest = Digest::compute("slotsim/row", &(self.digest, row));
+        self.model_digest = row.extend_model_digest(self.model_digest);
     }
 
     /// The times to save of `row` may still change.

@@ -43,6 +43,9 @@ pub struct Summary {
     pub notes: Vec<String>,
     /// Covers every column of every row.
     pub digest: Digest,
+    /// Covers the columns that satisfy [`crate::is_model_column`]; `None` in a file before format version 5.
+    #[serde(default)]
+    pub model_digest: Option<Digest>,
     pub wall_seconds: f64,
     pub cpu_seconds_per_slot: f64,
     pub timing_valid: bool,
@@ -61,6 +64,9 @@ pub struct Summary {
     pub clock: Option<String>,
     #[serde(default)]
     pub wall_time_to_save_ms: Option<Percentiles>,
+    /// The first slot of an unplanned failure that the protocol could observe, which is any but a stall.
+    #[serde(default)]
+    pub disturbed_from_slot: Option<u64>,
     /// The first 1,000 of each kind.
     #[serde(default)]
     pub unplanned_failures: Vec<UnplannedFailure>,

@@ -40,6 +40,9 @@ pub(super) struct Failures {
     saved_slot: Slot,
     /// How many slots a `clock-offset` has put the chain ahead of true time.
     lead_slots: u64,
+    /// See [`crate::recording::Entry::WallClock`].
+    pub is_wall_clock: bool,
+    pub disturbed_from_slot: Option<Slot>,
 }
 
 impl Failures {
@@ -48,6 +51,10 @@ impl Failures {
         self.next.reports.extend(&failures.reports);
         self.next.crashed.clone_from(&failures.crashed);
         self.has_next = true;
+    }
+
+    pub fn add_disturbance(&mut self, slot: Slot) {
+        self.disturbed_from_slot = Some(self.disturbed_from_slot.map_or(slot, |first_slot| first_slot.min(slot)));
     }
 
     /// Adds an entry without nodes or marks to `listed`, and returns its index; `None` if that is full for `kind`.
@@ -134,6 +141,10 @@ impl Checker {
     /// Returns whether the next frame needs its [`FrameFailures`] even if it has no report.
     pub fn needs_crashed_nodes(&self) -> bool {
         self.has_open_failure() || !self.unobserved.is_empty()
+    }
+
+    pub fn is_wall_clock(&self) -> bool {
+        self.failures.is_wall_clock
     }
 
     fn has_open_failure(&self) -> bool {
@@ -228,6 +239,9 @@ impl Checker {
     /// Nodes had saved `saved_slot` at the time of `report`, unless earlier frames show a higher slot.
     fn add_failure_report(&mut self, report: FailureReport, saved_slot: Slot) {
         let (frame_slot, slot) = (self.current_slot, self.config.get_slot_at(report.time));
+        if report.kind != FailureKind::Stall {
+            self.failures.add_disturbance(slot);
+        }
         let mut activities = self.activities.range(saved_slot + 1..);
         let unsaved = activities.find(|(_, activity)| activity.saved_in_slot.is_none_or(|saved_in| saved_in >= slot));
         let first_unsaved_slot = unsaved.map_or(slot, |(&unsaved_slot, _)| unsaved_slot.min(slot));
@@ -318,11 +332,14 @@ impl Checker {
     pub(super) fn add_missing_events_mark(&mut self, slot: Slot, nodes: &[NodeId]) {
         let loss_slots = nodes.iter().filter_map(|node| self.nodes[node.as_usize()].get_first_unobserved_slot());
         let (loss_slot, failures) = (loss_slots.min().unwrap_or(slot), &mut self.failures);
+        failures.add_disturbance(loss_slot);
         let known_index = failures.missing_events_indices.get(&loss_slot).copied();
         let index = known_index.unwrap_or_else(|| failures.add_entry(FailureKind::Resume, loss_slot, None));
         failures.missing_events_indices.insert(loss_slot, index);
         if let Some(entry) = index.map(|index| &mut failures.listed[index]) {
-            entry.marked_slots.push(slot.0);
+            if !failures.is_wall_clock {
+                entry.marked_slots.push(slot.0);
+            }
             entry.nodes.extend(nodes.iter().map(|node| node.0));
             entry.nodes.sort_unstable();
             entry.nodes.dedup();
@@ -358,6 +375,9 @@ impl Checker {
 
     /// Marks `slots`, whose rows are not final.
     fn mark_slots(&mut self, failure: &OpenFailure, slots: impl IntoIterator<Item = u64>) {
+        if self.failures.is_wall_clock {
+            return;
+        }
         let mut entry = failure.index.map(|index| &mut self.failures.listed[index]);
         for slot in slots {
             let activity = self.activities.entry(Slot(slot)).or_default();

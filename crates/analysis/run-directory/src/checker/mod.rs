@@ -265,6 +265,7 @@ impl Checker {
                 }
             }
             Entry::UnreadDisks(disks) => return self.unread_disks.clone_from(disks),
+            Entry::WallClock => self.failures.is_wall_clock = true,
             Entry::End(_) | Entry::Seal(_) => {}
         }
         self.unread_disks.clear();
@@ -333,9 +334,11 @@ impl Checker {
             dropped_faults: report.dropped_faults,
             notes: Vec::new(),
             digest: statistics.digest,
+            model_digest: Some(statistics.model_digest),
             wall_seconds: report.wall_seconds,
             cpu_seconds_per_slot: report.cpu_seconds_per_slot,
-            timing_valid: statistics.is_timing_valid(),
+            timing_valid: statistics.is_timing_valid()
+                && !(self.is_wall_clock() && self.failures.disturbed_from_slot.is_some()),
             host_overloaded_slots: statistics.iter_overloaded_slots().collect(),
             finality_stalls: self.stalls.slots.clone(),
             stalls: self.stalls.listed.clone(),
@@ -343,6 +346,7 @@ impl Checker {
             time_to_save_ms: compute_percentiles(histograms.time_to_save_ms.iter().copied()),
             clock: report.clock,
             wall_time_to_save_ms: compute_percentiles(statistics.iter_bins(SampleKind::WallSaved)),
+            disturbed_from_slot: self.failures.disturbed_from_slot.map(|slot| slot.0),
             unplanned_failures: self.failures.listed.clone(),
             slots: statistics.slots.clone(),
             recovery_slots: self.get_recovery_times(),

@@ -60,7 +60,9 @@ impl Checker {
                     let is_explained = state.was_down_since(frame.slot - 1) || state.was_cut_off_since(frame.slot - 1);
                     self.retrievals.connection_failure_count += u64::from(!is_explained);
                 }
-                RetrievalResult::Failed => self.retrievals.pending_failures.push((node, slot)),
+                RetrievalResult::Failed | RetrievalResult::TimedOut => {
+                    self.retrievals.pending_failures.push((node, slot))
+                }
                 RetrievalResult::Wrong => {
                     let message = format!("{} returned a wrong payload to a client", describe_node(&self.config, node));
                     self.promises.availability.add_violation(slot, message);

@@ -112,8 +112,10 @@ impl Checker {
             !matches!(reason, Reason::Timely | Reason::Unsaved) || self.attacks.has_target(slot);
         if depends_on_all_events && let Some(histograms) = &markable_histograms {
             self.add_missing_events_mark(slot, &unobserved_nodes);
-            row.unplanned_failure = FailureKind::Resume.to_string();
-            self.statistics.mark_slot(slot.0, histograms.iter().map(|(index, histogram)| (*index, histogram)));
+            if !self.is_wall_clock() {
+                row.unplanned_failure = FailureKind::Resume.to_string();
+                self.statistics.mark_slot(slot.0, histograms.iter().map(|(index, histogram)| (*index, histogram)));
+            }
         }
         activity.economics.iter().for_each(|economics| economics.complete_row(&mut row));
         let missing_arrivals = self.measure_delays(&mut row, activity, block);

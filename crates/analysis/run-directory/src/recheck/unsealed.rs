@@ -27,6 +27,9 @@ const REDEFINED_COLUMNS: [&str; 7] = [
 /// The same for the fields of the summary that do not follow from its rows. `check` names those that differ in a note.
 const REDEFINED_FIELDS: [&str; 3] = ["format_version", "fault_model_exceeded_in_slot", "finality_stalls"];
 
+/// The fields that format version 5 added. Their defaults are null, so a default does not show that a file predates them.
+const VERSION_5_FIELDS: [&str; 2] = ["model_digest", "disturbed_from_slot"];
+
 /// `summary.json` as it was written, and with the defaults of later fields.
 pub struct RecordedSummary {
     written: Value,
@@ -42,6 +45,9 @@ impl RecordedSummary {
 
     /// Compares the field at the dotted `path` with that of `summary`, as far as the file's version has it.
     pub fn find_difference(&self, path: &str, summary: &Value) -> Option<String> {
+        if self.written["format_version"].as_u64() < Some(5) && VERSION_5_FIELDS.contains(&path) {
+            return None;
+        }
         let [written, parsed, expected] = [&self.written, &self.parsed, summary]
             .map(|document| path.split('.').fold(document, |value, key| &value[key]));
         let mut expected = expected.clone();

@@ -3,11 +3,13 @@
 mod chain_sources;
 mod custody;
 mod damaged_files;
+mod disturbance;
 mod divergence;
 mod failures;
 mod files;
 mod late_audits;
 mod late_reports;
+mod model_digest;
 mod promises;
 mod rollbacks;
 mod rows;
