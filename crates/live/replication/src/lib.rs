@@ -1,0 +1,200 @@
+//! Runs the [`Supervisor`] of one process on a thread, with the file and the connections of the replicated log.
+//!
+//! The caller gets every [`Output`] except `WriteLog` and `Send`, in order.
+
+#![cfg(target_os = "linux")]
+#![forbid(unsafe_code)]
+
+mod local_socket;
+mod log_file;
+mod transport;
+mod worker;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use slotsim_supervisor::{
+    CoordinatorSettings, HostIndex, Input, LossCause, Message, Output, ProcessId, Settings, StoreReport, StoredState,
+    Supervisor,
+};
+use slotsim_types::{Nanos, NodeId};
+
+pub use crate::log_file::LOG_FILE_NAME;
+use crate::log_file::LogFile;
+pub use crate::transport::{Caller, Connector};
+use crate::transport::{Request, start_collector};
+use crate::worker::{Shared, Worker};
+
+/// The limit on the uncommitted inputs of one process.
+pub const MAX_PENDING_INPUT_BYTES: usize = 4 << 20;
+/// Further messages are dropped while the worker waits for its disk.
+const MAX_QUEUED_MESSAGE_COUNT: usize = 4096;
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub enum Transport {
+    /// On one machine: the name of an abstract Unix socket, on which the agent listens.
+    Local(String),
+    Remote(Connector),
+}
+
+impl Transport {
+    fn into_connector(self) -> Connector {
+        match self {
+            Transport::Local(name) => Box::new(move |_| local_socket::create_caller(name.clone())),
+            Transport::Remote(connector) => connector,
+        }
+    }
+}
+
+/// The threads run until [`SupervisorHandle::stop`].
+#[derive(Clone)]
+pub struct SupervisorHandle {
+    shared: Arc<Shared>,
+    inputs: Sender<Option<Input>>,
+    /// Disconnects when the worker has ended.
+    worker_exit: Arc<Mutex<Receiver<()>>>,
+}
+
+impl SupervisorHandle {
+    /// `directory` is created at the first write, which follows the host's admission. Until then its log may still appear.
+    pub fn start_host(
+        directory: &Path,
+        settings: Settings,
+        host: HostIndex,
+        process: ProcessId,
+        transport: Transport,
+    ) -> Result<(SupervisorHandle, Receiver<Output>)> {
+        let socket_name = if let Transport::Local(name) = &transport { Some(name.clone()) } else { None };
+        let node_count = settings.node_hosts.len();
+        let create_supervisor = |stored| Supervisor::create_host(settings, host, process, stored);
+        let (handle, outputs) =
+            start_worker(directory, node_count, process, transport.into_connector(), create_supervisor)?;
+        if let Some(name) = socket_name {
+            let server = handle.clone();
+            local_socket::serve_requests(&name, move |request| server.answer_request(request))
+                .inspect_err(|_| handle.stop())?;
+        }
+        Ok((handle, outputs))
+    }
+
+    pub fn start_coordinator(
+        directory: &Path,
+        settings: Settings,
+        coordinator_settings: CoordinatorSettings,
+        process: ProcessId,
+        transport: Transport,
+    ) -> Result<(SupervisorHandle, Receiver<Output>)> {
+        let (connector, node_count) = (transport.into_connector(), settings.node_hosts.len());
+        let callers = Vec::from_iter(settings.hosts.iter().map(|&host| connector(host)));
+        let create_supervisor =
+            |stored| Supervisor::create_coordinator(settings, coordinator_settings, process, stored);
+        let (handle, outputs) = start_worker(directory, node_count, process, connector, create_supervisor)?;
+        for caller in callers {
+            let handle = handle.clone();
+            start_collector(caller, process, move |messages| {
+                handle.queue_messages(messages);
+                !handle.shared.is_stop_requested.load(Ordering::Acquire)
+            });
+        }
+        Ok((handle, outputs))
+    }
+
+    pub fn send_input(&self, input: Input) {
+        _ = self.inputs.send(Some(input));
+    }
+
+    /// Returns the protocol time of the input once it is committed. After a timeout it may still be committed later.
+    pub fn commit_input(&self, min_time: Nanos, data: Vec<u8>, timeout: Duration) -> Result<Nanos> {
+        let (sender, receiver) = mpsc::channel();
+        let mut submissions = self.shared.submissions.lock();
+        ensure!(!self.shared.is_stop_requested.load(Ordering::Acquire), "the run has ended");
+        let byte_count = data.len() + submissions.pending.values().map(|(length, _)| length).sum::<usize>();
+        ensure!(
+            byte_count <= MAX_PENDING_INPUT_BYTES,
+            "{byte_count} bytes of inputs would wait for the run's log, and the limit is {MAX_PENDING_INPUT_BYTES}"
+        );
+        submissions.count += 1;
+        let request_id = submissions.count;
+        submissions.pending.insert(request_id, (data.len(), sender));
+        self.send_input(Input::SubmitInput { request_id, min_time, data: data.into() });
+        drop(submissions);
+        let result = receiver.recv_timeout(timeout).ok();
+        result.context("a majority of the hosts has not stored the input yet; it may still take effect")
+    }
+
+    /// See [`Supervisor::validate_store`].
+    pub fn validate_store(&self, node: NodeId, store: Option<&StoreReport>) -> Option<LossCause> {
+        self.shared.supervisor.lock().validate_store(node, store)
+    }
+
+    /// Returns the number of finished syncs of the log's file.
+    pub fn get_write_count(&self) -> u64 {
+        self.shared.write_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the error of a write that is being retried.
+    pub fn get_write_error(&self) -> Option<String> {
+        self.shared.write_error.lock().clone()
+    }
+
+    /// Answers the request of a [`Caller`]. It may block for a second.
+    pub fn answer_request(&self, request: &[u8]) -> Result<Vec<u8>> {
+        let mut response = Vec::new();
+        match postcard::from_bytes(request).context("invalid request to the supervisor")? {
+            Request::Deliver(messages) => self.queue_messages(messages),
+            Request::Collect(coordinator) => response = self.shared.mailboxes.wait_for_messages(coordinator),
+        }
+        Ok(postcard::to_stdvec(&response)?)
+    }
+
+    /// Saves the recorded versions and ends the threads. It does not wait for a disk that hangs.
+    pub fn stop(&self) {
+        self.shared.is_stop_requested.store(true, Ordering::Release);
+        _ = self.inputs.send(None);
+        _ = self.worker_exit.lock().recv_timeout(STOP_TIMEOUT);
+    }
+
+    fn queue_messages(&self, messages: Vec<Message>) {
+        if self.shared.queued_message_count.load(Ordering::Relaxed) < MAX_QUEUED_MESSAGE_COUNT {
+            self.shared.queued_message_count.fetch_add(messages.len(), Ordering::Relaxed);
+            messages.into_iter().for_each(|message| self.send_input(Input::Message(message)));
+        }
+    }
+}
+
+fn start_worker(
+    directory: &Path,
+    node_count: usize,
+    process: ProcessId,
+    connector: Connector,
+    create_supervisor: impl FnOnce(StoredState) -> Supervisor,
+) -> Result<(SupervisorHandle, Receiver<Output>)> {
+    let (file, stored) = LogFile::read_file(directory, node_count)?;
+    let shared = Arc::new(Shared {
+        process,
+        supervisor: Mutex::new(create_supervisor(stored)),
+        mailboxes: Default::default(),
+        queued_message_count: Default::default(),
+        submissions: Default::default(),
+        write_count: Default::default(),
+        write_error: Default::default(),
+        is_stop_requested: Default::default(),
+    });
+    let ((input_sender, inputs), (outputs, output_receiver)) = (mpsc::channel(), mpsc::channel());
+    let (exit_guard, worker_exit) = mpsc::channel();
+    let handle =
+        SupervisorHandle { shared: shared.clone(), inputs: input_sender, worker_exit: Arc::new(worker_exit.into()) };
+    let (directory, senders) = (directory.to_owned(), Default::default());
+    let worker = Worker { shared, directory, node_count, file, connector, senders, inputs, outputs };
+    thread::Builder::new().name("supervisor".into()).spawn(move || {
+        worker.run_until_stopped();
+        drop(exit_guard);
+    })?;
+    Ok((handle, output_receiver))
+}

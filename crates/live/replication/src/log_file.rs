@@ -1,0 +1,161 @@
+//! `supervisor.log`: a header, two regions for the recorded store versions, and then the appended [`LogWrite`]s.
+//!
+//! Each item is a frame: a 32-bit length, a CRC-32 of the length and the body, and a postcard body. The versions share the
+//! file with the bound, so that no copy of a running run has a recent bound without recent versions.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use slotsim_files::{Durability, replace_file, sync_parent_directory};
+use slotsim_supervisor::{LogWrite, StoreVersions, StoredState};
+
+pub const LOG_FILE_NAME: &str = "supervisor.log";
+const FORMAT_VERSION: u32 = 1;
+const HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 8;
+/// The largest encoding of a node's id and version.
+const MAX_VERSION_BYTES: usize = 50;
+
+pub(crate) struct LogFile {
+    pub path: PathBuf,
+    region_bytes: usize,
+    /// `None` until the first write.
+    file: Option<File>,
+    /// The length of the file when it was read; `None` if it did not exist.
+    initial_length: Option<u64>,
+    synced_length: u64,
+    /// All that follows `synced_length`. A failed writeback may drop any of it, so a retry writes it again.
+    unsynced_bytes: Vec<u8>,
+    /// Selects the region for the versions. It increases with each sync, so the other region is always durable.
+    sync_count: u64,
+    versions: StoreVersions,
+    are_versions_unsynced: bool,
+}
+
+impl LogFile {
+    /// Reads the file up to its first invalid frame. The supervisor handles the result like any old copy.
+    pub fn read_file(directory: &Path, node_count: usize) -> Result<(LogFile, StoredState)> {
+        let path = directory.join(LOG_FILE_NAME);
+        let contents = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            result => Some(result.with_context(|| format!("cannot read {}", path.display()))?),
+        };
+        let initial_length = contents.as_ref().map(|bytes| bytes.len() as u64);
+        let mut bytes = contents.unwrap_or_default();
+        if let Some(((version, stored_count), _)) = decode_frame::<(u32, usize)>(&bytes) {
+            let name = path.display();
+            ensure!(version == FORMAT_VERSION, "{name} has format {version}, and this build reads {FORMAT_VERSION}");
+            ensure!(
+                stored_count == node_count,
+                "{name} is of another run, with {stored_count} nodes instead of {node_count}"
+            );
+        }
+        let region_bytes = HEADER_BYTES + node_count * MAX_VERSION_BYTES;
+        let mut end = HEADER_BYTES + 2 * region_bytes;
+        bytes.resize(bytes.len().max(end), 0);
+        let header = encode_frame(&(FORMAT_VERSION, node_count));
+        bytes[..header.len()].copy_from_slice(&header);
+        let regions = bytes[HEADER_BYTES..end].chunks(region_bytes).filter_map(decode_frame::<(u64, StoreVersions)>);
+        let (sync_count, versions) = regions.map(|(region, _)| region).max().unwrap_or_default();
+        let mut stored = StoredState { recorded_versions: versions.clone(), ..StoredState::default() };
+        while let Some((write, length)) = decode_frame(&bytes[end..])
+            && stored.log.apply_write(&write).is_ok()
+        {
+            end += length;
+        }
+        bytes.truncate(end);
+        let file = LogFile {
+            path,
+            region_bytes,
+            file: None,
+            initial_length,
+            synced_length: 0,
+            unsynced_bytes: bytes,
+            sync_count: sync_count + 1,
+            versions,
+            are_versions_unsynced: false,
+        };
+        Ok((file, stored))
+    }
+
+    /// Returns whether another file has appeared at the path before the first write.
+    pub fn is_replaced(&self) -> bool {
+        self.file.is_none() && self.read_length() != self.initial_length
+    }
+
+    fn read_length(&self) -> Option<u64> {
+        fs::metadata(&self.path).ok().map(|metadata| metadata.len())
+    }
+
+    /// Appends `writes`, and saves `versions` if the log has ever been written. After an error, call it again.
+    pub fn write_changes(&mut self, writes: &[LogWrite], versions: &StoreVersions) -> io::Result<()> {
+        if self.file.is_none() && !writes.is_empty() {
+            self.create_file()?;
+        }
+        let Some(file) = &self.file else { return Ok(()) };
+        let needs_sync = writes.iter().any(LogWrite::needs_sync);
+        if *versions != self.versions || (needs_sync && self.are_versions_unsynced) {
+            let offset = HEADER_BYTES + (self.sync_count % 2) as usize * self.region_bytes;
+            file.write_all_at(&encode_frame(&(self.sync_count, versions)), offset as u64)?;
+            self.versions.clone_from(versions);
+            self.are_versions_unsynced = true;
+        }
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let mut bytes = self.unsynced_bytes.clone();
+        writes.iter().for_each(|write| bytes.extend(encode_frame(write)));
+        file.write_all_at(&bytes, self.synced_length)?;
+        if needs_sync {
+            file.sync_data()?;
+            self.synced_length += std::mem::take(&mut bytes).len() as u64;
+            self.sync_count += u64::from(std::mem::take(&mut self.are_versions_unsynced));
+        }
+        self.unsynced_bytes = bytes;
+        Ok(())
+    }
+
+    /// Writes the valid contents again, because the previous process may have left some in the page cache alone.
+    fn create_file(&mut self) -> io::Result<()> {
+        if self.is_replaced() {
+            return Err(io::Error::other("another file has taken its place; start this process again"));
+        }
+        let directory = self.path.parent().expect("the path is in a directory");
+        let new_directories = Vec::from_iter(directory.ancestors().take_while(|path| !path.join(".").exists()));
+        fs::create_dir_all(directory)?;
+        new_directories.into_iter().try_for_each(sync_parent_directory)?;
+        let result = replace_file(&self.path, &self.unsynced_bytes, Durability::Synced);
+        self.initial_length = self.read_length();
+        result?;
+        self.file = Some(File::options().write(true).open(&self.path)?);
+        self.synced_length = std::mem::take(&mut self.unsynced_bytes).len() as u64;
+        Ok(())
+    }
+}
+
+fn encode_frame(value: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(value).expect("the value has a known length");
+    let length = u32::try_from(body.len()).expect("a frame is below 4 GiB");
+    [&length.to_le_bytes(), &compute_checksum(length, &body).to_le_bytes(), &body[..]].concat()
+}
+
+/// Returns the value at the start of `bytes`, and the length of its frame.
+fn decode_frame<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, usize)> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let length = u32::from_le_bytes(*length);
+    let body = rest.get(..length as usize).filter(|body| compute_checksum(length, body).to_le_bytes() == *checksum)?;
+    Some((postcard::from_bytes(body).ok()?, FRAME_HEADER_BYTES + body.len()))
+}
+
+fn compute_checksum(length: u32, body: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&length.to_le_bytes());
+    hasher.update(body);
+    hasher.finalize()
+}

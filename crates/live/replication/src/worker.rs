@@ -1,0 +1,136 @@
+//! The thread that drives the supervisor: it makes the ticks, writes the log and sends the messages.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, Sender, SyncSender};
+use std::thread;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use slotsim_supervisor::{Address, HostIndex, Input, LogWrite, Output, ProcessId, Supervisor, TICK_INTERVAL};
+use slotsim_types::Nanos;
+
+use crate::log_file::LogFile;
+use crate::transport::{Connector, Mailboxes, start_sender};
+
+/// One sync covers at most this many inputs.
+const MAX_BATCH_INPUT_COUNT: usize = 1024;
+
+/// What the worker shares with the handles.
+pub(crate) struct Shared {
+    pub process: ProcessId,
+    /// Never locked during I/O.
+    pub supervisor: Mutex<Supervisor>,
+    pub mailboxes: Mailboxes,
+    pub queued_message_count: AtomicUsize,
+    pub submissions: Mutex<Submissions>,
+    pub write_count: AtomicU64,
+    pub write_error: Mutex<Option<String>>,
+    pub is_stop_requested: AtomicBool,
+}
+
+#[derive(Default)]
+pub(crate) struct Submissions {
+    pub count: u64,
+    /// The size of each uncommitted input and the channel for its time, by request id.
+    pub pending: HashMap<u64, (usize, Sender<Nanos>)>,
+}
+
+pub(crate) struct Worker {
+    pub shared: Arc<Shared>,
+    pub directory: PathBuf,
+    pub node_count: usize,
+    pub file: LogFile,
+    pub connector: Connector,
+    pub senders: HashMap<HostIndex, SyncSender<slotsim_supervisor::Message>>,
+    /// `None` only wakes the thread.
+    pub inputs: Receiver<Option<Input>>,
+    pub outputs: Sender<Output>,
+}
+
+impl Worker {
+    pub fn run_until_stopped(mut self) {
+        let mut next_tick = Instant::now();
+        loop {
+            let first = self.inputs.recv_timeout(next_tick.saturating_duration_since(Instant::now()));
+            let is_last_batch = self.shared.is_stop_requested.load(Ordering::Acquire);
+            let inputs = first.into_iter().chain(self.inputs.try_iter()).take(MAX_BATCH_INPUT_COUNT);
+            let mut inputs = Vec::from_iter(inputs.flatten());
+            let is_tick_due = Instant::now() >= next_tick;
+            if is_tick_due {
+                next_tick = Instant::now() + TICK_INTERVAL;
+                // It goes first, because the other inputs may cause the first write.
+                inputs.splice(..0, self.reload_file());
+                inputs.push(Input::Tick);
+            }
+            let (writes, outputs) = self.handle_inputs(inputs);
+            if (is_tick_due || is_last_batch || !writes.is_empty()) && !self.write_with_retries(&writes) {
+                break;
+            }
+            outputs.into_iter().for_each(|output| self.execute_output(output));
+            if is_last_batch {
+                break;
+            }
+        }
+        self.shared.submissions.lock().pending.clear();
+    }
+
+    fn reload_file(&mut self) -> Option<Input> {
+        let is_host = self.shared.supervisor.lock().get_address().get_host().is_some();
+        let result =
+            (is_host && self.file.is_replaced()).then(|| LogFile::read_file(&self.directory, self.node_count))?;
+        let (file, stored) = result.ok()?;
+        self.file = file;
+        Some(Input::DirectoryChanged(stored))
+    }
+
+    fn handle_inputs(&self, inputs: Vec<Input>) -> (Vec<LogWrite>, Vec<Output>) {
+        let message_count = inputs.iter().filter(|input| matches!(input, Input::Message(_))).count();
+        self.shared.queued_message_count.fetch_sub(message_count, Ordering::Relaxed);
+        let (mut supervisor, mut outputs) = (self.shared.supervisor.lock(), Vec::new());
+        inputs.into_iter().for_each(|input| supervisor.handle_input(input, &mut outputs));
+        let (mut writes, mut other_outputs) = (Vec::new(), Vec::new());
+        for output in outputs {
+            match output {
+                Output::WriteLog(write) => writes.push(write),
+                other => other_outputs.push(other),
+            }
+        }
+        (writes, other_outputs)
+    }
+
+    /// Returns false if the worker must stop before the write has succeeded. Meanwhile the process is silent to its peers.
+    fn write_with_retries(&mut self, writes: &[LogWrite]) -> bool {
+        let versions = self.shared.supervisor.lock().get_recorded_versions().clone();
+        while let Err(error) = self.file.write_changes(writes, &versions) {
+            *self.shared.write_error.lock() = Some(format!("cannot write {}: {error}", self.file.path.display()));
+            if self.shared.is_stop_requested.load(Ordering::Acquire) {
+                return false;
+            }
+            thread::sleep(TICK_INTERVAL);
+        }
+        *self.shared.write_error.lock() = None;
+        self.shared.write_count.fetch_add(u64::from(writes.iter().any(LogWrite::needs_sync)), Ordering::Relaxed);
+        true
+    }
+
+    fn execute_output(&mut self, output: Output) {
+        if let Output::ApplyInput(input) = &output
+            && input.process == self.shared.process
+            && let Some((_, waiter)) = self.shared.submissions.lock().pending.remove(&input.request_id)
+        {
+            _ = waiter.send(input.time);
+        }
+        match output {
+            Output::Send { to: Address::Coordinator(process), message } => {
+                self.shared.mailboxes.push_message(process, message);
+            }
+            Output::Send { to: Address::Host(host), message } => {
+                _ = self.senders.entry(host).or_insert_with(|| start_sender((self.connector)(host))).try_send(message);
+            }
+            other => _ = self.outputs.send(other),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Runs supervisors with their real threads and files. The hosts' services are function calls.
+
+#![cfg(target_os = "linux")]
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use slotsim_replication::{LOG_FILE_NAME, MAX_PENDING_INPUT_BYTES, SupervisorHandle, Transport};
+use slotsim_supervisor::{
+    Cause, CoordinatorSettings, Input, Inventory, LossCause, Output, Settings, StoreReport, StoreVersion,
+};
+use slotsim_types::NodeId;
+use tempfile::TempDir;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Host `i` has validator `i`.
+struct Cluster {
+    directory: TempDir,
+    host_count: usize,
+    hosts: Arc<Mutex<BTreeMap<usize, SupervisorHandle>>>,
+    coordinator: Option<(SupervisorHandle, Receiver<Output>)>,
+    process_count: u64,
+}
+
+impl Cluster {
+    fn new(host_count: usize) -> Cluster {
+        let directory = tempfile::tempdir().unwrap();
+        Cluster { directory, host_count, hosts: Arc::default(), coordinator: None, process_count: 0 }
+    }
+
+    fn get_log_path(&self, name: impl ToString) -> PathBuf {
+        self.directory.path().join(name.to_string()).join(LOG_FILE_NAME)
+    }
+
+    fn create_arguments(&mut self) -> (Settings, u64, Transport) {
+        let (indices, hosts) = (0..self.host_count, self.hosts.clone());
+        let settings = Settings {
+            validator_count: self.host_count as u32,
+            hosts: indices.clone().collect(),
+            node_hosts: indices.collect(),
+            is_wall_clock: false,
+        };
+        let transport = Transport::Remote(Box::new(move |index| {
+            let hosts = hosts.clone();
+            Box::new(move |request| {
+                let host = hosts.lock().get(&index).cloned().context("connection refused")?;
+                host.answer_request(&request)
+            })
+        }));
+        self.process_count += 1;
+        let local_transport = Transport::Local(format!("slotsim-test-{:?}", self.directory.path().file_name()));
+        (settings, self.process_count, if self.host_count == 1 { local_transport } else { transport })
+    }
+
+    /// The host's store ends at `offset`.
+    fn start_host(&mut self, index: usize, offset: u64) {
+        let ((settings, process, transport), path) = (self.create_arguments(), self.get_log_path(index));
+        let (host, outputs) =
+            SupervisorHandle::start_host(path.parent().unwrap(), settings, index, process, transport).unwrap();
+        self.hosts.lock().insert(index, host.clone());
+        let (node, version) = (NodeId(index as u32), StoreVersion { position: (0, offset), ..Default::default() });
+        thread::spawn(move || {
+            for output in outputs {
+                if let Output::Fence { generation, .. } = output {
+                    let stores = [(node, StoreReport { version, ..Default::default() })].into();
+                    host.send_input(Input::Fenced {
+                        generation,
+                        inventory: Inventory { stores, ..Default::default() },
+                    });
+                }
+            }
+        });
+    }
+
+    fn start_processes(&mut self, offset: u64) {
+        (0..self.host_count).for_each(|index| self.start_host(index, offset));
+        let ((settings, process, transport), path) = (self.create_arguments(), self.get_log_path("coordinator"));
+        let timeouts = CoordinatorSettings {
+            failover_timeout: TIMEOUT,
+            host_timeout: TIMEOUT,
+            is_start_manual: false,
+            lease_duration: Duration::ZERO,
+            declared_lost_hosts: [].into(),
+            reached_time: None,
+        };
+        let result =
+            SupervisorHandle::start_coordinator(path.parent().unwrap(), settings, timeouts, process, transport);
+        self.coordinator = Some(result.unwrap());
+    }
+
+    fn stop_processes(&mut self) {
+        self.coordinator.take().inspect(|(coordinator, _)| coordinator.stop());
+        std::mem::take(&mut *self.hosts.lock()).values().for_each(SupervisorHandle::stop);
+    }
+
+    fn get_host(&self, index: usize) -> SupervisorHandle {
+        self.hosts.lock()[&index].clone()
+    }
+
+    /// Returns the time of the next start and the inputs before it, or the first refusal.
+    fn wait_for_start(&self) -> Result<(i64, Vec<Vec<u8>>), Cause> {
+        let ((coordinator, outputs), mut inputs) = (self.coordinator.as_ref().unwrap(), Vec::new());
+        loop {
+            match outputs.recv_timeout(TIMEOUT).unwrap() {
+                Output::ApplyInput(input) => inputs.push(input.data.to_vec()),
+                Output::ListFaultyValidators { generation, .. } => {
+                    coordinator.send_input(Input::FaultyValidators { generation, validators: [].into() });
+                }
+                Output::Start(lineage) => return Ok((lineage.generations.last().unwrap().1.time, inputs)),
+                Output::Wait(Cause::SilentHosts(_)) => {}
+                Output::Wait(cause) | Output::Stop(cause) => return Err(cause),
+                _ => {}
+            }
+        }
+    }
+
+    /// Starts a run in which host 0 records the offset 7 and commits the bound 99 and one input.
+    fn start_run(host_count: usize) -> Cluster {
+        let mut cluster = Cluster::new(host_count);
+        cluster.start_processes(0);
+        assert_eq!(cluster.wait_for_start(), Ok((0, vec![])));
+        let (host, version) = (cluster.get_host(0), StoreVersion { position: (0, 7), ..Default::default() });
+        host.send_input(Input::RequestBound(99));
+        assert_eq!(host.commit_input(150, b"input".to_vec(), TIMEOUT).unwrap(), 150);
+        host.send_input(Input::StoreVersions([(NodeId(0), version)].into()));
+        cluster
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.stop_processes();
+    }
+}
+
+#[test]
+fn agent_of_one_machine_commits_the_inputs_of_its_coordinator() {
+    let cluster = Cluster::start_run(1);
+    let (coordinator, _) = cluster.coordinator.as_ref().unwrap();
+    assert_eq!(coordinator.commit_input(0, vec![0; MAX_PENDING_INPUT_BYTES], TIMEOUT).unwrap(), 150);
+    let error = coordinator.commit_input(0, vec![0; MAX_PENDING_INPUT_BYTES + 1], TIMEOUT).unwrap_err();
+    assert!(error.to_string().contains("the limit is 4194304"), "{error}");
+}
+
+#[test]
+fn bound_and_inputs_survive_torn_and_absent_files() {
+    let mut cluster = Cluster::start_run(2);
+    cluster.stop_processes();
+    fs::remove_file(cluster.get_log_path("coordinator")).unwrap();
+    let path = cluster.get_log_path(0);
+    fs::write(&path, [fs::read(&path).unwrap(), vec![9, 0, 0, 0, 1]].concat()).unwrap();
+    for _ in 0..2 {
+        cluster.start_processes(7);
+        assert_eq!(cluster.wait_for_start(), Ok((100, vec![b"input".to_vec()])));
+        cluster.stop_processes();
+    }
+}
+
+#[test]
+fn refused_resume_changes_no_file() {
+    let mut cluster = Cluster::start_run(2);
+    cluster.stop_processes();
+    let read_files =
+        |cluster: &Cluster| ["coordinator", "0", "1"].map(|it| fs::read(cluster.get_log_path(it)).unwrap());
+    let expected_files = read_files(&cluster);
+    cluster.start_processes(6);
+    let losses = [(0, [(NodeId(0), LossCause::Outdated)].into())].into();
+    assert_eq!(cluster.wait_for_start(), Err(Cause::TooManyLosses { count: 1, limit: 0, losses }));
+    cluster.stop_processes();
+    assert_eq!(read_files(&cluster), expected_files);
+}
+
+#[test]
+fn hosts_join_once_their_directories_appear() {
+    let mut cluster = Cluster::start_run(3);
+    let root = cluster.directory.path().to_owned();
+    let get_paths = |index: usize| (root.join(index.to_string()), root.join(format!("unmounted-{index}")));
+    for index in [1, 2] {
+        cluster.get_host(index).stop();
+        fs::rename(get_paths(index).0, get_paths(index).1).unwrap();
+    }
+    [1, 2].into_iter().for_each(|index| cluster.start_host(index, 7));
+    cluster.get_host(0).stop();
+    cluster.start_host(0, 7);
+    assert_eq!(cluster.wait_for_start(), Err(Cause::NoMajority([1, 2].into())));
+    for (directory, moved_directory) in [1, 2].map(get_paths) {
+        assert!(!directory.exists());
+        if directory.ends_with("2") {
+            fs::rename(moved_directory, directory).unwrap();
+        }
+    }
+    assert_eq!(cluster.wait_for_start().unwrap().0, 100);
+}

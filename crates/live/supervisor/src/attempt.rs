@@ -1,0 +1,233 @@
+//! One attempt of the coordinator to start a generation: seal the members, adopt the latest log, validate, and install.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::cause::Cause;
+use crate::entry::{Address, Entry, Generation, GenerationId};
+use crate::input::Input;
+use crate::log::Log;
+use crate::message::{Body, Message, SealedHost};
+use crate::output::Output;
+use crate::quorum::Survey;
+use crate::replica::{RETRY_TICKS, Replica};
+use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
+use crate::validation::{Assessment, Verdict};
+
+pub(crate) struct Attempt {
+    pub members: Arc<BTreeMap<HostIndex, ProcessId>>,
+    pub phase: Phase,
+    /// The members that must end their nodes before they answer the seal.
+    stopping_hosts: BTreeSet<HostIndex>,
+    sealed_hosts: BTreeMap<HostIndex, Arc<SealedHost>>,
+    installed_hosts: BTreeSet<HostIndex>,
+    /// The log from which the generation would continue. It replaces the coordinator's only after the validation.
+    log: Log,
+    assessment: Assessment,
+    sealed_at: u64,
+    requested_at: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Phase {
+    Sealing,
+    /// This host has committed entries that `log` lacks.
+    Fetching(Address),
+    ListingFaultyValidators,
+    CheckingShards,
+    AwaitingLeaseExpiry,
+    Installing,
+    /// The `Restart` is proposed or committed.
+    Starting,
+}
+
+/// Why an attempt ends without a generation.
+pub(crate) enum Abort {
+    Refused(Cause),
+    /// The next attempt must stop every node.
+    StopAllNodes,
+}
+
+impl Attempt {
+    pub fn begin(
+        replica: &mut Replica,
+        generation: GenerationId,
+        members: BTreeMap<HostIndex, ProcessId>,
+        stopping_hosts: BTreeSet<HostIndex>,
+    ) -> Attempt {
+        replica.seal_log(generation);
+        let mut attempt = Attempt {
+            members: Arc::new(members),
+            phase: Phase::Sealing,
+            stopping_hosts,
+            sealed_hosts: BTreeMap::new(),
+            installed_hosts: BTreeSet::new(),
+            log: replica.log.clone(),
+            assessment: Assessment::default(),
+            sealed_at: 0,
+            requested_at: 0,
+        };
+        attempt.enter_phase(replica, Phase::Sealing);
+        attempt
+    }
+
+    /// Returns the members whose answers the current phase still needs.
+    pub fn list_awaited_hosts(&self) -> BTreeSet<HostIndex> {
+        let is_awaited = |host: &HostIndex| match self.phase {
+            Phase::Sealing => !self.sealed_hosts.contains_key(host),
+            Phase::Fetching(source) => source == Address::Host(*host),
+            Phase::Installing => !self.installed_hosts.contains(host),
+            _ => false,
+        };
+        self.members.keys().copied().filter(is_awaited).collect()
+    }
+
+    /// Sends the requests of `phase`.
+    fn enter_phase(&mut self, replica: &mut Replica, phase: Phase) {
+        (self.phase, self.requested_at) = (phase, replica.tick);
+        for host in self.list_awaited_hosts() {
+            let request = match phase {
+                Phase::Sealing => {
+                    Body::Seal { members: self.members.clone(), must_stop_nodes: self.stopping_hosts.contains(&host) }
+                }
+                Phase::Fetching(_) => Body::Fetch { start: self.log.get_committed_length() },
+                _ => Body::Install { log: Box::new(replica.log.create_summary()), suffix: replica.log.copy_suffix() },
+            };
+            replica.send_message(Address::Host(host), request);
+        }
+    }
+
+    pub fn handle_input(
+        &mut self,
+        replica: &mut Replica,
+        settings: &CoordinatorSettings,
+        input: Input,
+    ) -> Result<(), Abort> {
+        match (input, self.phase) {
+            (Input::Tick, phase) if replica.tick - self.requested_at >= RETRY_TICKS => self.enter_phase(replica, phase),
+            (Input::Message(message), _) => self.handle_message(replica, settings, message)?,
+            (Input::FaultyValidators { generation, validators }, Phase::ListingFaultyValidators)
+                if generation == replica.generation =>
+            {
+                match self.assessment.count_losses(&replica.settings, &validators) {
+                    Verdict::Restart => self.phase = Phase::AwaitingLeaseExpiry,
+                    Verdict::CheckShards(holders) => {
+                        let node_hosts = self.assessment.node_hosts.clone();
+                        replica.outputs.push(Output::CheckShards { generation, holders, node_hosts });
+                        self.phase = Phase::CheckingShards;
+                    }
+                    Verdict::StopAllNodes => return Err(Abort::StopAllNodes),
+                    Verdict::Refuse(cause) => return Err(Abort::Refused(cause)),
+                }
+            }
+            (Input::ShardsChecked { generation, result }, Phase::CheckingShards)
+                if generation == replica.generation =>
+            {
+                let losses = self.assessment.losses.clone();
+                result.map_err(|error| Abort::Refused(Cause::TooFewShards { error, losses }))?;
+                self.phase = Phase::AwaitingLeaseExpiry;
+            }
+            _ => {}
+        }
+        if self.phase == Phase::AwaitingLeaseExpiry {
+            let has_every_host = self.assessment.node_hosts.iter().all(|host| self.members.contains_key(host));
+            if has_every_host || replica.tick - self.sealed_at > convert_to_ticks(settings.lease_duration) {
+                self.install_log(replica);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_message(
+        &mut self,
+        replica: &mut Replica,
+        settings: &CoordinatorSettings,
+        message: Message,
+    ) -> Result<(), Abort> {
+        let sender = message.from.get_host().filter(|_| message.generation == replica.generation);
+        match (&message.body, sender, self.phase) {
+            (Body::Sealed(sealed), Some(host), Phase::Sealing) => {
+                self.sealed_hosts.insert(host, sealed.clone());
+                if self.sealed_hosts.len() == self.members.len() {
+                    self.sealed_at = replica.tick;
+                    self.adopt_latest_log(replica, settings)?;
+                }
+            }
+            (Body::Committed(batch), Some(_), Phase::Fetching(_)) if batch.start == self.log.get_committed_length() => {
+                self.log.extend_committed(batch);
+                self.adopt_latest_log(replica, settings)?;
+            }
+            (Body::Installed, Some(host), Phase::Installing) => {
+                self.installed_hosts.insert(host);
+                if self.installed_hosts.len() == self.members.len() {
+                    replica.add_proposal(Entry::Restart(Arc::new(self.assessment.create_restart(&replica.settings))));
+                    self.phase = Phase::Starting;
+                }
+            }
+            _ => replica.handle_message(message),
+        }
+        Ok(())
+    }
+
+    fn adopt_latest_log(&mut self, replica: &mut Replica, settings: &CoordinatorSettings) -> Result<(), Abort> {
+        let (own_log, own_suffix) = (replica.log.create_summary(), replica.log.copy_suffix());
+        let hosts = self.sealed_hosts.iter().map(|(&index, host)| (index, self.members[&index], &host.log));
+        let survey = Survey::new(replica.process, &own_log, hosts);
+        let (source, longest_log) = survey.get_longest_log();
+        if self.log.get_committed_length() < longest_log.committed_length {
+            self.enter_phase(replica, Phase::Fetching(source));
+            return Ok(());
+        }
+        for (owner, _) in survey.list_ranked_logs() {
+            let suffix = owner.get_host().map_or(&own_suffix, |host| &self.sealed_hosts[&host].suffix);
+            if self.log.replace_suffix(suffix, Default::default()) {
+                break;
+            }
+        }
+        // The statuses that began the attempt may have been stale. The sealed logs are final.
+        let latest_log = self.log.create_summary();
+        survey.check_quorum(&replica.settings, &latest_log, &settings.declared_lost_hosts).map_err(Abort::Refused)?;
+        self.validate_stores(replica, settings)
+    }
+
+    fn validate_stores(&mut self, replica: &mut Replica, settings: &CoordinatorSettings) -> Result<(), Abort> {
+        let mut state = replica.state.clone();
+        let mut pending_inputs = state.apply_prefix(self.log.get_entries());
+        if let Some(previous) = state.get_generation() {
+            if replica.state.get_generation().is_some() && previous.coordinator != replica.process {
+                return Err(Abort::Refused(Cause::Replaced));
+            }
+            let was_left_out = |index| previous.members.get(index) != self.members.get(index);
+            if self.sealed_hosts.iter().any(|(index, host)| host.is_running && was_left_out(index)) {
+                return Err(Abort::StopAllNodes);
+            }
+        }
+        let records = &replica.recorded_versions;
+        self.assessment =
+            Assessment::new(&replica.settings, &state, &self.sealed_hosts, records, settings.reached_time)
+                .map_err(Abort::Refused)?;
+        self.phase = Phase::AwaitingLeaseExpiry;
+        if self.assessment.needs_count() {
+            let get_input = |entry: &Entry| if let Entry::Input(input) = entry { Some(input.clone()) } else { None };
+            pending_inputs.extend(replica.iter_proposals().filter_map(get_input));
+            let (generation, time) = (replica.generation, self.assessment.start_time);
+            replica.outputs.push(Output::ListFaultyValidators { generation, time, pending_inputs });
+            self.phase = Phase::ListingFaultyValidators;
+        }
+        Ok(())
+    }
+
+    /// The first step of an attempt that changes a file.
+    fn install_log(&mut self, replica: &mut Replica) {
+        let is_excluded = |host: &HostIndex| !replica.settings.is_wall_clock && !self.members.contains_key(host);
+        self.log.append_entry(Entry::Generation(Arc::new(Generation {
+            id: replica.generation,
+            coordinator: replica.process,
+            members: (*self.members).clone(),
+            excluded_hosts: replica.settings.hosts.iter().copied().filter(is_excluded).collect(),
+        })));
+        replica.log = std::mem::take(&mut self.log);
+        replica.open_session();
+        self.enter_phase(replica, Phase::Installing);
+    }
+}

@@ -1,0 +1,80 @@
+//! Why a recovery waits, or a run stops.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use slotsim_types::NodeId;
+
+use crate::entry::LossCause;
+use crate::settings::HostIndex;
+
+/// The lost nodes of each host.
+pub type HostLosses = BTreeMap<HostIndex, BTreeMap<NodeId, LossCause>>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Cause {
+    #[error("no answer from {}", format_hosts(.0))]
+    SilentHosts(BTreeSet<HostIndex>),
+    /// These hosts do not answer, or answer without the run's log.
+    #[error(
+        "the run's log has no majority without the data of {hosts}; start each with its latest directory, or pass it to \
+         `resume --lost-hosts`",
+        hosts = format_hosts(.0)
+    )]
+    NoMajority(BTreeSet<HostIndex>),
+    #[error(
+        "the data of {hosts} is from another timeline of the run; restore all directories from the same one",
+        hosts = format_hosts(.0)
+    )]
+    OtherTimeline(BTreeSet<HostIndex>),
+    #[error(
+        "{count} validators would be lost, unrepaired, Byzantine or about to lose their disks, and the limit is {limit} \
+         ({}); start each host with its latest directory",
+        format_losses(.losses)
+    )]
+    TooManyLosses { count: usize, limit: usize, losses: HostLosses },
+    #[error("{error} ({}); start each host with its latest directory", format_losses(.losses))]
+    TooFewShards { error: String, losses: HostLosses },
+    /// The stores of these hosts, or else the coordinator's events, have passed the bound.
+    #[error(
+        "{data} later than the run's log allows, so the log is an old copy; restore all files from one backup of the \
+         stopped run",
+        data = if .0.is_empty() { "the evidence is".into() } else { format!("stores of {} are", format_hosts(.0)) }
+    )]
+    OutdatedLog(BTreeSet<HostIndex>),
+    #[error("another coordinator has taken over the run")]
+    Replaced,
+}
+
+impl Cause {
+    /// Returns the hosts that the message names.
+    pub fn list_hosts(&self) -> BTreeSet<HostIndex> {
+        match self {
+            Cause::SilentHosts(hosts)
+            | Cause::NoMajority(hosts)
+            | Cause::OtherTimeline(hosts)
+            | Cause::OutdatedLog(hosts) => hosts.clone(),
+            Cause::TooManyLosses { losses, .. } | Cause::TooFewShards { losses, .. } => {
+                losses.keys().copied().collect()
+            }
+            Cause::Replaced => BTreeSet::new(),
+        }
+    }
+}
+
+fn format_hosts(hosts: &BTreeSet<HostIndex>) -> String {
+    Vec::from_iter(hosts.iter().map(|host| format!("host {host}"))).join(", ")
+}
+
+fn format_losses(losses: &HostLosses) -> String {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for (host, nodes) in losses {
+        nodes.values().for_each(|cause| *counts.entry((host, cause)).or_default() += 1);
+    }
+    let format_count = |((host, cause), count)| match (cause, count) {
+        (&LossCause::HostSilent, _) => format!("host {host} does not answer"),
+        (_, 1) => format!("1 store of host {host} is {cause}"),
+        _ => format!("{count} stores of host {host} are {cause}"),
+    };
+    Vec::from_iter(counts.into_iter().map(format_count)).join(", ")
+}

@@ -1,0 +1,119 @@
+//! One voter's OmniPaxos instance, which lasts for one generation.
+//!
+//! A process never loads an instance from its disk, because that may be an old copy. A voter's promise therefore needs no
+//! write, and its accepted entries are written only for the next generation to find.
+
+use omnipaxos::ballot_leader_election::Ballot;
+use omnipaxos::storage::NoSnapshot;
+use omnipaxos::util::LogEntry;
+use omnipaxos::{ClusterConfig, OmniPaxos, ServerConfig};
+use omnipaxos_storage::memory_storage::MemoryStorage;
+use serde::{Deserialize, Serialize};
+
+use crate::entry::Entry;
+use crate::log::{Log, Span};
+
+const ELECTION_TICKS: u64 = 10;
+const RESEND_TICKS: u64 = 3;
+
+impl omnipaxos::storage::Entry for Entry {
+    type Snapshot = NoSnapshot;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PaxosMessage {
+    /// OmniPaxos tolerates lost messages, but not reordered ones.
+    sequence_number: u64,
+    message: omnipaxos::messages::Message<Entry>,
+}
+
+/// Voters are named by their position in [`Generation::list_voters`](crate::Generation::list_voters).
+pub(crate) struct Consensus {
+    /// `None` for a single voter, which the library does not support.
+    paxos: Option<Box<OmniPaxos<Entry, MemoryStorage<Entry>>>>,
+    /// The index in the [`Log`] of the instance's first entry.
+    base_index: usize,
+    decided_count: usize,
+    sent_count: u64,
+    received_numbers: Vec<u64>,
+}
+
+impl Consensus {
+    pub fn new(voter: usize, voter_count: usize, base_index: usize) -> Consensus {
+        let cluster =
+            ClusterConfig { configuration_id: 1, nodes: (1..=voter_count as u64).collect(), flexible_quorum: None };
+        let server = ServerConfig {
+            pid: voter as u64 + 1,
+            election_tick_timeout: ELECTION_TICKS,
+            resend_message_tick_timeout: RESEND_TICKS,
+            buffer_size: 1,
+            leader_priority: u32::from(voter == 0),
+            ..ServerConfig::default()
+        };
+        let build = || cluster.build_for_server(server, MemoryStorage::default()).expect("the configuration is valid");
+        let paxos = (voter_count > 1).then(build).map(Box::new);
+        Consensus { paxos, base_index, decided_count: 0, sent_count: 0, received_numbers: vec![0; voter_count] }
+    }
+
+    /// Before the first election, this is the voter that would win it.
+    pub fn get_leader(&self) -> usize {
+        self.paxos.as_ref().and_then(|paxos| paxos.get_current_leader()).map_or(0, |(pid, _)| pid as usize - 1)
+    }
+
+    /// Only the leader calls this.
+    pub fn append_entry(&mut self, entry: Entry, log: &mut Log) {
+        let Some(paxos) = &mut self.paxos else {
+            log.append_entry(entry);
+            return log.commit_prefix(log.get_entries().len());
+        };
+        if paxos.get_promise() == Ballot::default() {
+            paxos.try_become_leader();
+        }
+        paxos.append(entry).expect("an instance is never reconfigured");
+        self.update_log(log);
+    }
+
+    pub fn handle_message(&mut self, sender: usize, message: PaxosMessage, log: &mut Log) {
+        if let Some(paxos) = &mut self.paxos
+            && message.sequence_number > self.received_numbers[sender]
+        {
+            self.received_numbers[sender] = message.sequence_number;
+            paxos.handle_incoming(message.message);
+            self.update_log(log);
+        }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.paxos.iter_mut().for_each(|paxos| paxos.tick());
+    }
+
+    /// Returns the messages to send, each with its recipient.
+    pub fn take_messages(&mut self) -> Vec<(usize, PaxosMessage)> {
+        let mut messages = Vec::new();
+        self.paxos.iter_mut().for_each(|paxos| paxos.take_outgoing_messages(&mut messages));
+        let add_number = |message: omnipaxos::messages::Message<Entry>| {
+            self.sent_count += 1;
+            (message.get_receiver() as usize - 1, PaxosMessage { sequence_number: self.sent_count, message })
+        };
+        messages.into_iter().map(add_number).collect()
+    }
+
+    /// Copies the accepted entries to `log`. They change only in the accept phase, whose ballot is the promised one.
+    fn update_log(&mut self, log: &mut Log) {
+        let Some(paxos) = self.paxos.as_ref().filter(|paxos| matches!(paxos.get_current_leader(), Some((_, true))))
+        else {
+            return;
+        };
+        let read_entry = |index| match paxos.read(index) {
+            Some(LogEntry::Decided(entry) | LogEntry::Undecided(entry)) => entry,
+            other => unreachable!("entry {index} is {other:?}, although the log is never compacted"),
+        };
+        let entries = (self.decided_count..paxos.get_accepted_idx()).map(read_entry).collect();
+        // This fails if `log` has learned from a peer that more was committed, or something else in a later ballot.
+        log.replace_suffix(&Span { start: self.base_index + self.decided_count, entries }, paxos.get_promise());
+        self.decided_count = self.decided_count.max(paxos.get_decided_idx());
+        if self.decided_count > 0 {
+            log.commit_prefix(self.base_index + self.decided_count);
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! The coordinator's side: it watches the hosts, and decides when to attempt a generation, with whom, and when to stop.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::attempt::{Abort, Attempt, Phase};
+use crate::cause::Cause;
+use crate::detector::{FailureDetector, SILENCE_TICKS};
+use crate::entry::{Address, GenerationId};
+use crate::input::Input;
+use crate::log::LogSummary;
+use crate::message::{Body, HostStatus, Message};
+use crate::output::Output;
+use crate::quorum::Survey;
+use crate::replica::Replica;
+use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
+
+/// A refused attempt is repeated after this many ticks, because nodes get repaired and a read may have failed only once.
+const BACKOFF_TICKS: u64 = 20;
+const EXCLUSION_INTERVAL_TICKS: u64 = 10;
+
+pub(crate) struct Coordinator {
+    settings: CoordinatorSettings,
+    statuses: BTreeMap<HostIndex, HostStatus>,
+    detector: FailureDetector,
+    /// The hosts whose nodes have not moved, according to the latest log.
+    remaining_hosts: BTreeSet<HostIndex>,
+    /// Those of them that have timed out.
+    lost_hosts: BTreeSet<HostIndex>,
+    /// It stays while its generation runs.
+    attempt: Option<Attempt>,
+    next_attempt_at: u64,
+    /// When the current recovery began, or passed its validation.
+    progress_at: u64,
+    wait_cause: Option<Cause>,
+}
+
+impl Coordinator {
+    pub fn new(replica: &Replica, settings: CoordinatorSettings) -> Coordinator {
+        Coordinator {
+            settings,
+            statuses: BTreeMap::new(),
+            detector: FailureDetector::default(),
+            remaining_hosts: replica.settings.hosts.clone(),
+            lost_hosts: BTreeSet::new(),
+            attempt: None,
+            next_attempt_at: 0,
+            progress_at: 0,
+            wait_cause: None,
+        }
+    }
+
+    pub fn handle_input(&mut self, replica: &mut Replica, input: Input) {
+        let result = match input {
+            Input::Tick => self.handle_tick(replica),
+            Input::Message(Message { from: Address::Host(host), body: Body::Status(status), .. }) => {
+                self.handle_status(replica, host, *status)
+            }
+            input => self.advance_attempt(replica, input),
+        };
+        replica.outputs.extend(result.err().map(Output::Stop));
+    }
+
+    fn handle_tick(&mut self, replica: &mut Replica) -> Result<(), Cause> {
+        for host in replica.settings.hosts.clone() {
+            if !replica.state.get_generation().is_some_and(|it| it.excluded_hosts.contains(&host)) {
+                replica.send_message(Address::Host(host), Body::Poll { tick: replica.tick });
+            } else if replica.tick.is_multiple_of(EXCLUSION_INTERVAL_TICKS) {
+                replica.send_message(Address::Host(host), Body::Exclude);
+            }
+        }
+        self.review_hosts(replica)?;
+        self.advance_attempt(replica, Input::Tick)?;
+        self.check_timeout(replica)
+    }
+
+    fn handle_status(&mut self, replica: &mut Replica, host: HostIndex, status: HostStatus) -> Result<(), Cause> {
+        if self.statuses.get(&host).is_some_and(|previous| previous.tick >= status.tick) {
+            return Ok(());
+        }
+        self.detector.record_answer(host, &status.silent_peers, replica.tick);
+        let process = status.process;
+        if self.statuses.insert(host, status).is_some_and(|previous| previous.process == process) {
+            return Ok(());
+        }
+        self.next_attempt_at = replica.tick;
+        self.review_hosts(replica)
+    }
+
+    /// Ends an attempt or a generation that no longer fits the hosts, and begins the next attempt when it can.
+    fn review_hosts(&mut self, replica: &mut Replica) -> Result<(), Cause> {
+        if self.is_running(replica) {
+            (self.progress_at, self.wait_cause) = (replica.tick, None);
+            self.settings.declared_lost_hosts.clear();
+        }
+        self.update_lost_hosts(replica);
+        let statuses = Vec::from_iter(self.iter_statuses(replica).map(|(_, status)| status));
+        let is_outbid = statuses.iter().any(|status| status.generation > replica.generation);
+        if is_outbid && has_had_generation(replica) {
+            return Err(Cause::Replaced);
+        }
+        if let Some(attempt) = &self.attempt {
+            let is_requested = statuses.iter().any(|it| it.needs_recovery && it.generation == replica.generation);
+
+            // Nothing moves on the wall clock, so a generation without a lost host would gain nothing.
+            let may_keep_lost_hosts = self.is_running(replica) && replica.settings.is_wall_clock;
+            let has_lost_member = attempt.members.keys().any(|host| self.lost_hosts.contains(host));
+            let has_new_process =
+                self.iter_candidates(replica).any(|(host, process)| attempt.members.get(&host) != Some(&process));
+            if is_outbid {
+                self.next_attempt_at = replica.tick + BACKOFF_TICKS;
+            } else if !(has_new_process || (has_lost_member && !may_keep_lost_hosts) || is_requested) {
+                return Ok(());
+            }
+            self.attempt = None;
+        }
+        if replica.tick >= self.next_attempt_at { self.begin_attempt(replica, false) } else { Ok(()) }
+    }
+
+    fn update_lost_hosts(&mut self, replica: &Replica) {
+        let generation = if self.is_running(replica) {
+            replica.state.get_generation().cloned()
+        } else {
+            let own_log = replica.log.create_summary();
+            let hosts = self.statuses.keys().copied().filter(|&host| self.detector.is_answering(host, replica.tick));
+            self.create_survey(replica, &own_log, hosts).get_latest_log().started_generation.clone()
+        };
+        self.remaining_hosts.clone_from(&replica.settings.hosts);
+        self.remaining_hosts.retain(|host| generation.as_ref().is_none_or(|it| !it.excluded_hosts.contains(host)));
+        // No peer talks to a process that has not been sealed.
+        for (&host, _) in self.statuses.iter().filter(|(_, status)| status.generation == GenerationId::default()) {
+            self.detector.reset_links(host);
+        }
+        let timeout_ticks = convert_to_ticks(self.settings.failover_timeout);
+        self.lost_hosts = self.detector.list_lost_hosts(&self.remaining_hosts, timeout_ticks, replica.tick);
+    }
+
+    fn begin_attempt(&mut self, replica: &mut Replica, must_stop_all_nodes: bool) -> Result<(), Cause> {
+        let members = BTreeMap::from_iter(self.iter_candidates(replica));
+        let absent_hosts = &self.remaining_hosts - &members.keys().copied().collect();
+        if members.is_empty() || !absent_hosts.is_subset(&self.lost_hosts) {
+            if replica.tick >= SILENCE_TICKS {
+                self.report_wait(replica, Cause::SilentHosts(absent_hosts));
+            }
+            return Ok(());
+        }
+        let own_log = replica.log.create_summary();
+        let survey = self.create_survey(replica, &own_log, members.keys().copied());
+        let latest_log = survey.get_latest_log();
+        // A coordinator that cannot succeed must not seal the hosts of one that works.
+        if let Err(cause) = survey.check_quorum(&replica.settings, latest_log, &self.settings.declared_lost_hosts) {
+            return self.handle_refusal(replica, cause);
+        }
+        let was_member =
+            |host| latest_log.started_generation.iter().any(|it| it.members.get(host) == members.get(host));
+        let must_stop = |&host: &_| replica.settings.is_wall_clock && (must_stop_all_nodes || !was_member(host));
+        let stopping_hosts = members.keys().filter(must_stop).copied().collect();
+        let sealed_numbers = members.keys().map(|host| self.statuses[host].generation.number);
+        let number = sealed_numbers.fold(survey.get_highest_number().max(replica.generation.number), u64::max) + 1;
+        // Multiplying by an odd number keeps the id as random as that of the process.
+        let generation = GenerationId { number, id: replica.process.wrapping_mul(2 * number + 1) };
+        self.attempt = Some(Attempt::begin(replica, generation, members, stopping_hosts));
+        Ok(())
+    }
+
+    fn advance_attempt(&mut self, replica: &mut Replica, input: Input) -> Result<(), Cause> {
+        let Some(attempt) = &mut self.attempt else {
+            if let Input::Message(message) = input {
+                replica.handle_message(message);
+            }
+            return Ok(());
+        };
+        let was_validated = attempt.phase > Phase::CheckingShards;
+        let Err(abort) = attempt.handle_input(replica, &self.settings, input) else {
+            if !was_validated && attempt.phase > Phase::CheckingShards {
+                (self.progress_at, self.wait_cause) = (replica.tick, None);
+            }
+            return Ok(());
+        };
+        (self.attempt, self.next_attempt_at) = (None, replica.tick + BACKOFF_TICKS);
+        match abort {
+            Abort::StopAllNodes => self.begin_attempt(replica, true),
+            Abort::Refused(cause) => self.handle_refusal(replica, cause),
+        }
+    }
+
+    /// A `resume` that has heard every host fails at once. A running run gives the user time to restart a host.
+    fn handle_refusal(&mut self, replica: &mut Replica, cause: Cause) -> Result<(), Cause> {
+        if cause == Cause::Replaced || (!has_had_generation(replica) && self.lost_hosts.is_empty()) {
+            return Err(cause);
+        }
+        self.report_wait(replica, cause);
+        Ok(())
+    }
+
+    fn report_wait(&mut self, replica: &mut Replica, cause: Cause) {
+        if self.wait_cause.as_ref() != Some(&cause) {
+            replica.outputs.push(Output::Wait(cause.clone()));
+            self.wait_cause = Some(cause);
+        }
+    }
+
+    fn check_timeout(&mut self, replica: &mut Replica) -> Result<(), Cause> {
+        let is_unstarted = |host| !self.statuses.contains_key(host);
+        if self.settings.is_start_manual
+            && !has_had_generation(replica)
+            && self.remaining_hosts.iter().any(is_unstarted)
+        {
+            self.progress_at = replica.tick;
+        }
+        let is_checking_shards = self.attempt.as_ref().is_some_and(|attempt| attempt.phase == Phase::CheckingShards);
+        if is_checking_shards || replica.tick - self.progress_at <= convert_to_ticks(self.settings.host_timeout) {
+            return Ok(());
+        }
+        let awaited_hosts = self.attempt.as_ref().map(Attempt::list_awaited_hosts).filter(|hosts| !hosts.is_empty());
+        Err(self
+            .wait_cause
+            .clone()
+            .unwrap_or(Cause::SilentHosts(awaited_hosts.unwrap_or(self.remaining_hosts.clone()))))
+    }
+
+    fn is_running(&self, replica: &Replica) -> bool {
+        self.attempt.is_some() && replica.is_started()
+    }
+
+    /// Iterates over the remaining hosts that answer.
+    fn iter_statuses(&self, replica: &Replica) -> impl Iterator<Item = (HostIndex, &HostStatus)> + use<'_> {
+        let tick = replica.tick;
+        let hosts = self.remaining_hosts.iter().filter(move |&&host| self.detector.is_answering(host, tick));
+        hosts.map(|&host| (host, &self.statuses[&host]))
+    }
+
+    /// Iterates over the processes with which an attempt would begin now.
+    fn iter_candidates(&self, replica: &Replica) -> impl Iterator<Item = (HostIndex, ProcessId)> + use<'_> {
+        let statuses = self.iter_statuses(replica).filter(|(host, _)| !self.lost_hosts.contains(host));
+        statuses.map(|(host, status)| (host, status.process))
+    }
+
+    fn create_survey<'a>(
+        &'a self,
+        replica: &Replica,
+        own_log: &'a LogSummary,
+        hosts: impl Iterator<Item = HostIndex>,
+    ) -> Survey<'a> {
+        let get_log = |host| (host, self.statuses[&host].process, &self.statuses[&host].log);
+        Survey::new(replica.process, own_log, hosts.map(get_log))
+    }
+}
+
+fn has_had_generation(replica: &Replica) -> bool {
+    replica.state.get_generation().is_some()
+}

@@ -1,0 +1,134 @@
+//! A host's side of a recovery. It only answers the coordinator, and decides nothing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::entry::Address;
+use crate::input::Input;
+use crate::log::{LogSummary, Span};
+use crate::message::{Body, HostStatus, Message, SealedHost};
+use crate::output::Output;
+use crate::replica::Replica;
+use crate::settings::HostIndex;
+use crate::store::StoreVersions;
+
+#[derive(Default)]
+pub(crate) struct Host {
+    /// The sender of the latest seal.
+    coordinator: Option<Address>,
+    /// The answer to that seal, once the driver has fenced the nodes.
+    sealed: Option<Arc<SealedHost>>,
+    /// The end of the coordinator's log, while the entries before it are fetched.
+    pending_suffix: Option<Span>,
+    is_running: bool,
+    /// What the host has answered to the latest seal is no longer true.
+    needs_recovery: bool,
+    silent_peers: BTreeSet<HostIndex>,
+}
+
+impl Host {
+    pub fn handle_input(&mut self, replica: &mut Replica, input: Input) {
+        match input {
+            Input::Message(message) => self.handle_message(replica, message),
+            Input::Fenced { generation, inventory } if generation == replica.generation && self.sealed.is_none() => {
+                self.sealed = Some(Arc::new(SealedHost {
+                    log: replica.log.create_summary(),
+                    suffix: replica.log.copy_suffix(),
+                    is_running: self.is_running,
+                    inventory,
+                    recorded_versions: replica.recorded_versions.clone(),
+                }));
+                self.answer_seal(replica);
+            }
+            Input::StoreVersions(versions) => publish_versions(replica, versions),
+            Input::SilentPeers(peers) => self.silent_peers = peers,
+            Input::RequestRecovery => self.needs_recovery |= replica.is_started(),
+            Input::DirectoryChanged(stored) => {
+                (replica.log, replica.recorded_versions) = (stored.log, stored.recorded_versions);
+                (self.needs_recovery, self.pending_suffix) = (true, None);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_message(&mut self, replica: &mut Replica, message: Message) {
+        let (from, generation) = (message.from, message.generation);
+        let is_current = generation == replica.generation;
+        match message.body {
+            Body::Poll { tick } => {
+                let status = HostStatus {
+                    tick,
+                    process: replica.process,
+                    generation: replica.generation,
+                    log: replica.log.create_summary(),
+                    silent_peers: self.silent_peers.clone(),
+                    needs_recovery: self.needs_recovery,
+                };
+                replica.send_message(from, Body::Status(Box::new(status)));
+            }
+            Body::Seal { .. } if is_current => self.answer_seal(replica),
+            Body::Seal { members, must_stop_nodes }
+                if generation > replica.generation && members.values().any(|&process| process == replica.process) =>
+            {
+                self.is_running = (self.is_running || replica.is_started()) && !must_stop_nodes;
+                (self.coordinator, self.sealed, self.pending_suffix) = (Some(from), None, None);
+                self.needs_recovery = false;
+                replica.seal_log(generation);
+                let members = Arc::unwrap_or_clone(members);
+                replica.outputs.push(Output::Fence { generation, members, must_stop_nodes });
+            }
+            Body::Install { .. } if is_current && replica.has_session() => replica.send_message(from, Body::Installed),
+            Body::Install { log, suffix } if is_current && !self.needs_recovery => {
+                self.begin_installation(replica, from, &log, suffix)
+            }
+            Body::Committed(batch) if is_current && self.pending_suffix.is_some() => {
+                if batch.start == replica.log.get_committed_length() {
+                    replica.log.extend_committed(&batch);
+                    self.continue_installation(replica, from);
+                }
+            }
+            Body::Exclude if generation >= replica.generation => replica.outputs.push(Output::Exit),
+            _ => replica.handle_message(message),
+        }
+    }
+
+    fn answer_seal(&self, replica: &mut Replica) {
+        if let Some((coordinator, sealed)) = self.coordinator.zip(self.sealed.clone()) {
+            replica.send_message(coordinator, Body::Sealed(sealed));
+        }
+    }
+
+    fn begin_installation(&mut self, replica: &mut Replica, coordinator: Address, log: &LogSummary, suffix: Span) {
+        if log.conflicts_with(&replica.log.create_summary()) {
+            // The driver cannot take back what it has applied.
+            if replica.state.applied_length > 0 {
+                return replica.outputs.push(Output::Exit);
+            }
+            replica.log.clear_entries();
+        }
+        self.pending_suffix = Some(suffix);
+        self.continue_installation(replica, coordinator);
+    }
+
+    fn continue_installation(&mut self, replica: &mut Replica, coordinator: Address) {
+        let start = replica.log.get_committed_length();
+        let Some(suffix) = self.pending_suffix.take_if(|suffix| suffix.start <= start) else {
+            return replica.send_message(coordinator, Body::Fetch { start });
+        };
+        if replica.log.replace_suffix(&suffix, Default::default()) {
+            replica.open_session();
+            replica.send_message(coordinator, Body::Installed);
+        }
+    }
+}
+
+/// Records the versions of this host's stores here, on the voters and on the coordinator.
+fn publish_versions(replica: &mut Replica, versions: StoreVersions) {
+    let Some(generation) = replica.state.get_generation() else { return };
+    let mut recipients = BTreeSet::from_iter(generation.list_voters());
+    recipients.insert(Address::Coordinator(generation.coordinator));
+    recipients.remove(&replica.address);
+    replica.record_versions(&versions);
+    let versions = Arc::new(versions);
+    recipients.into_iter().for_each(|recipient| replica.send_message(recipient, Body::Record(versions.clone())));
+}

@@ -1,0 +1,114 @@
+//! The supervisor of a live run: a state machine that reads no clock, socket, disk or global random source.
+//!
+//! The coordinator and each host drive one [`Supervisor`]. Together they keep a replicated log of the generations, the
+//! bound and the inputs. Every change of the processes takes the same path, which `docs/internals/supervisor.md` explains.
+//!
+//! A driver passes each [`Input`] to [`Supervisor::handle_input`], and executes the [`Output`]s in order.
+
+#![forbid(unsafe_code)]
+
+mod attempt;
+mod cause;
+mod consensus;
+mod coordinator;
+mod detector;
+mod entry;
+mod host;
+mod input;
+mod log;
+mod message;
+mod output;
+mod quorum;
+mod replica;
+mod settings;
+mod state;
+mod store;
+mod validation;
+
+use slotsim_types::NodeId;
+
+pub use crate::cause::{Cause, HostLosses};
+use crate::coordinator::Coordinator;
+use crate::entry::Entry;
+pub use crate::entry::{Address, Generation, GenerationId, InputEntry, LossCause, NodeMove, Restart};
+use crate::host::Host;
+pub use crate::input::{Input, StoredState};
+pub use crate::log::{InvalidWrite, Log, LogWrite};
+pub use crate::message::Message;
+pub use crate::output::{Lineage, Output};
+use crate::replica::Replica;
+pub use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, Settings, TICK_INTERVAL};
+pub use crate::store::{Inventory, StoreReport, StoreVersion, StoreVersions};
+
+pub struct Supervisor {
+    replica: Replica,
+    role: Role,
+}
+
+enum Role {
+    Host(Host),
+    Coordinator(Box<Coordinator>),
+    /// After [`Output::Exit`] or [`Output::Stop`].
+    Ended,
+}
+
+impl Supervisor {
+    pub fn create_host(settings: Settings, host: HostIndex, process: ProcessId, stored: StoredState) -> Supervisor {
+        let replica = Replica::new(settings, Address::Host(host), process, stored.log, stored.recorded_versions);
+        Supervisor { replica, role: Role::Host(Host::default()) }
+    }
+
+    pub fn create_coordinator(
+        settings: Settings,
+        coordinator_settings: CoordinatorSettings,
+        process: ProcessId,
+        stored: StoredState,
+    ) -> Supervisor {
+        let address = Address::Coordinator(process);
+        let replica = Replica::new(settings, address, process, stored.log, stored.recorded_versions);
+        let role = Role::Coordinator(Box::new(Coordinator::new(&replica, coordinator_settings)));
+        Supervisor { replica, role }
+    }
+
+    /// Appends the effects of `input` to `outputs`. An input for the other role has none.
+    pub fn handle_input(&mut self, input: Input, outputs: &mut Vec<Output>) {
+        let replica = &mut self.replica;
+        if matches!(self.role, Role::Ended) {
+            return;
+        }
+        if matches!(input, Input::Tick) {
+            replica.handle_tick();
+        }
+        match (input, &mut self.role) {
+            (Input::SubmitInput { request_id, min_time: time, data }, _) => {
+                replica.add_proposal(Entry::Input(InputEntry { process: replica.process, request_id, time, data }));
+            }
+            (Input::RequestBound(time), _) => replica.request_bound(time),
+            (input, Role::Host(host)) => host.handle_input(replica, input),
+            (input, Role::Coordinator(coordinator)) => coordinator.handle_input(replica, input),
+            (_, Role::Ended) => {}
+        }
+        if matches!(replica.outputs.last(), Some(Output::Exit | Output::Stop(_))) {
+            self.role = Role::Ended;
+        } else {
+            replica.advance_session();
+        }
+        // Every other output may depend on the write.
+        outputs.extend(replica.log.take_write().map(Output::WriteLog));
+        outputs.append(&mut replica.outputs);
+    }
+
+    pub fn get_address(&self) -> Address {
+        self.replica.address
+    }
+
+    /// Returns the latest versions of stores that this process has learned. The driver saves them now and then.
+    pub fn get_recorded_versions(&self) -> &StoreVersions {
+        &self.replica.recorded_versions
+    }
+
+    /// Returns why a host must not start `node` from `store` in the running generation, if there is a cause.
+    pub fn validate_store(&self, node: NodeId, store: Option<&StoreReport>) -> Option<LossCause> {
+        validation::validate_store(&self.replica.state, &[&self.replica.recorded_versions], node, store)
+    }
+}

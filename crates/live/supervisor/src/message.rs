@@ -1,0 +1,73 @@
+//! The messages between the supervisors of a run's processes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::PaxosMessage;
+use crate::entry::{Address, Entry, GenerationId};
+use crate::log::{LogSummary, Span};
+use crate::settings::{HostIndex, ProcessId};
+use crate::store::{Inventory, StoreVersions};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) from: Address,
+    /// The latest generation for which the sender has sealed its log.
+    pub(crate) generation: GenerationId,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// The coordinator asks for a `Status`, which repeats `tick`.
+    Poll {
+        tick: u64,
+    },
+    Status(Box<HostStatus>),
+    /// The coordinator asks a host to accept nothing more from older generations.
+    Seal {
+        members: Arc<BTreeMap<HostIndex, ProcessId>>,
+        must_stop_nodes: bool,
+    },
+    Sealed(Arc<SealedHost>),
+    /// The coordinator's log, which ends with the new generation. The host fetches the committed part.
+    Install {
+        log: Box<LogSummary>,
+        suffix: Span,
+    },
+    Installed,
+    /// The recipient's nodes have moved.
+    Exclude,
+
+    Propose(Entry),
+    Paxos(Box<PaxosMessage>),
+    /// Asks for the committed entries from `start` on.
+    Fetch {
+        start: usize,
+    },
+    Committed(Span),
+    Record(Arc<StoreVersions>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HostStatus {
+    pub tick: u64,
+    pub process: ProcessId,
+    pub generation: GenerationId,
+    pub log: LogSummary,
+    pub silent_peers: BTreeSet<HostIndex>,
+    pub needs_recovery: bool,
+}
+
+/// All that a recovery needs to know about one host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SealedHost {
+    pub log: LogSummary,
+    pub suffix: Span,
+    /// Whether its nodes have started and were not stopped since.
+    pub is_running: bool,
+    pub inventory: Inventory,
+    pub recorded_versions: StoreVersions,
+}

@@ -1,0 +1,242 @@
+//! The part of the supervisor that every process has: its copy of the log, its proposals and its outputs.
+
+use std::sync::Arc;
+
+use slotsim_types::Nanos;
+
+use crate::consensus::Consensus;
+use crate::entry::{Address, Entry, Generation, GenerationId};
+use crate::log::Log;
+use crate::message::{Body, Message};
+use crate::output::Output;
+use crate::settings::{ProcessId, Settings};
+use crate::state::{INITIAL_BOUND, LogState};
+use crate::store::StoreVersions;
+
+/// A request that has had no effect is repeated after this many ticks.
+pub(crate) const RETRY_TICKS: u64 = 5;
+
+pub(crate) struct Replica {
+    pub settings: Settings,
+    pub address: Address,
+    pub process: ProcessId,
+    pub tick: u64,
+    pub log: Log,
+    /// It advances only in a generation that has started with this process, because `log` may be of another timeline before.
+    pub state: LogState,
+    /// The process takes part in no earlier generation.
+    pub generation: GenerationId,
+    pub recorded_versions: StoreVersions,
+    pub outputs: Vec<Output>,
+    /// `None` while the log is sealed.
+    session: Option<Session>,
+    /// The proposals that are not known to be committed, each with the tick at which it was last sent.
+    proposals: Vec<(Entry, Option<u64>)>,
+}
+
+/// The membership of this process in one generation.
+struct Session {
+    generation: Arc<Generation>,
+    voters: Vec<Address>,
+    /// `None` unless this process is a voter.
+    consensus: Option<Consensus>,
+    /// The index of the generation's `Restart`.
+    base_index: usize,
+    /// The voter that gets the proposals of a process that is none.
+    contact: usize,
+    /// The committed length at the last flush, and the last tick at which it grew or nothing was pending.
+    progress: (usize, u64),
+}
+
+impl Replica {
+    pub fn new(settings: Settings, address: Address, process: ProcessId, log: Log, versions: StoreVersions) -> Replica {
+        Replica {
+            state: LogState::new(&settings),
+            settings,
+            address,
+            process,
+            tick: 0,
+            log,
+            generation: GenerationId::default(),
+            recorded_versions: versions,
+            outputs: Vec::new(),
+            session: None,
+            proposals: Vec::new(),
+        }
+    }
+
+    pub fn send_message(&mut self, to: Address, body: Body) {
+        let message = Message { from: self.address, generation: self.generation, body };
+        self.outputs.push(Output::Send { to, message });
+    }
+
+    /// Stops voting and learning in every generation before `generation`.
+    pub fn seal_log(&mut self, generation: GenerationId) {
+        self.generation = generation;
+        self.session = None;
+        self.proposals.retain(|(entry, _)| !matches!(entry, Entry::Restart(_)));
+    }
+
+    /// Joins the generation with which the log ends.
+    pub fn open_session(&mut self) {
+        let Some(Entry::Generation(generation)) = self.log.get_entries().last().cloned() else {
+            unreachable!("an installed log ends with its generation");
+        };
+        let (voters, base_index) = (generation.list_voters(), self.log.get_entries().len());
+        let voter = voters.iter().position(|&voter| voter == self.address);
+        let consensus = voter.map(|voter| Consensus::new(voter, voters.len(), base_index));
+        let progress = (self.log.get_committed_length(), self.tick);
+        self.session = Some(Session { generation, voters, consensus, base_index, contact: 0, progress });
+        self.proposals.iter_mut().for_each(|(_, sent_at)| *sent_at = None);
+    }
+
+    pub fn has_session(&self) -> bool {
+        self.session.is_some()
+    }
+
+    /// Returns whether `self.generation` has started.
+    pub fn is_started(&self) -> bool {
+        self.state.get_generation().is_some_and(|generation| generation.id == self.generation)
+    }
+
+    /// Proposes `entry` until it is committed, also in later generations.
+    pub fn add_proposal(&mut self, entry: Entry) {
+        self.proposals.push((entry, None));
+    }
+
+    pub fn request_bound(&mut self, time: Nanos) {
+        if !self.iter_proposals().any(|entry| includes_entry(entry, &Entry::Bound(time))) {
+            self.proposals.retain(|(entry, _)| !matches!(entry, Entry::Bound(_)));
+            self.add_proposal(Entry::Bound(time));
+        }
+    }
+
+    pub fn iter_proposals(&self) -> impl Iterator<Item = &Entry> {
+        self.proposals.iter().map(|(entry, _)| entry)
+    }
+
+    pub fn record_versions(&mut self, versions: &StoreVersions) {
+        for (&node, &version) in versions.iter().filter(|(_, version)| self.state.is_in_lineage(version.generation)) {
+            let recorded = self.recorded_versions.entry(node).or_default();
+            *recorded = version.max(*recorded);
+        }
+    }
+
+    pub fn handle_message(&mut self, Message { from, generation, body }: Message) {
+        if let Body::Record(versions) = &body {
+            return self.record_versions(versions);
+        }
+        if generation != self.generation {
+            return;
+        }
+        if let Body::Fetch { start } = body
+            && let Some(batch) = self.log.copy_committed_batch(start)
+        {
+            return self.send_message(from, Body::Committed(batch));
+        }
+        let Some(session) = &mut self.session else { return };
+        let sender = session.voters.iter().position(|&voter| voter == from);
+        match (body, sender, &mut session.consensus) {
+            (Body::Propose(entry), _, Some(_)) => self.send_proposal(entry),
+            (Body::Paxos(message), Some(sender), Some(consensus)) => {
+                consensus.handle_message(sender, *message, &mut self.log);
+            }
+            (Body::Committed(batch), Some(sender), _) => {
+                session.contact = sender;
+                self.log.extend_committed(&batch);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.tick += 1;
+        let is_started = self.is_started();
+        let Some(session) = &mut self.session else { return };
+        if let Some(consensus) = &mut session.consensus {
+            consensus.handle_tick();
+            // OmniPaxos notices a lost message only by the next one, so the leader appends a no-op.
+            let is_leader = session.voters[consensus.get_leader()] == self.address;
+            if is_started && is_leader && self.tick - session.progress.1 >= RETRY_TICKS {
+                consensus.append_entry(Entry::Bound(INITIAL_BOUND), &mut self.log);
+                session.progress.1 = self.tick;
+            }
+        }
+        let mut has_timed_out = false;
+        for (_, sent_at) in &mut self.proposals {
+            has_timed_out |= sent_at.take_if(|sent_at| self.tick - *sent_at >= RETRY_TICKS).is_some();
+        }
+        session.contact = (session.contact + usize::from(has_timed_out)) % session.voters.len();
+        let voter = session.voters[self.tick as usize % session.voters.len()];
+        if voter != self.address {
+            self.send_message(voter, Body::Fetch { start: self.log.get_committed_length() });
+        }
+    }
+
+    fn send_proposal(&mut self, entry: Entry) {
+        let Some(session) = &mut self.session else { return };
+        let voter = session.voters[session.consensus.as_ref().map_or(session.contact, Consensus::get_leader)];
+        let Some(consensus) = session.consensus.as_mut().filter(|_| voter == self.address) else {
+            return self.send_message(voter, Body::Propose(entry));
+        };
+        let suffix = &self.log.get_entries()[self.log.get_committed_length()..];
+        if !self.state.contains_entry(&entry) && !suffix.iter().any(|accepted| includes_entry(accepted, &entry)) {
+            consensus.append_entry(entry, &mut self.log);
+        }
+    }
+
+    /// Sends the proposals and the messages that are due, and applies the committed entries.
+    pub fn advance_session(&mut self) {
+        for index in 0..self.proposals.len() {
+            let (entry, sent_at) = &self.proposals[index];
+            if sent_at.is_none() && self.is_started() != matches!(entry, Entry::Restart(_)) {
+                self.send_proposal(entry.clone());
+                self.proposals[index].1 = Some(self.tick);
+            }
+        }
+        let Some(mut session) = self.session.take() else { return };
+        let committed_length = self.log.get_committed_length();
+        if let Some(consensus) = &mut session.consensus {
+            for (voter, message) in consensus.take_messages() {
+                self.send_message(session.voters[voter], Body::Paxos(Box::new(message)));
+            }
+            if session.voters[consensus.get_leader()] == self.address
+                && let Some(batch) = self.log.copy_committed_batch(session.progress.0)
+            {
+                for learner in session.generation.iter_addresses().filter(|it| !session.voters.contains(it)) {
+                    self.send_message(learner, Body::Committed(batch.clone()));
+                }
+            }
+        }
+        if committed_length > session.progress.0 || committed_length == self.log.get_entries().len() {
+            session.progress = (committed_length, self.tick);
+        }
+        if committed_length > session.base_index {
+            self.apply_committed_entries();
+        }
+        self.session = Some(session);
+    }
+
+    fn apply_committed_entries(&mut self) {
+        let (was_started, previous_bound) = (self.is_started(), self.state.bound);
+        let inputs = self.state.apply_prefix(&self.log.get_entries()[..self.log.get_committed_length()]);
+        self.outputs.extend(inputs.into_iter().map(Output::ApplyInput));
+        if !was_started {
+            self.recorded_versions.retain(|_, version| self.state.is_in_lineage(version.generation));
+            self.outputs.push(Output::Start(self.state.lineage.clone()));
+        }
+        if self.state.bound > previous_bound {
+            self.outputs.push(Output::RaiseBound(self.state.bound));
+        }
+        self.proposals.retain(|(entry, _)| !matches!(entry, Entry::Restart(_)) && !self.state.contains_entry(entry));
+    }
+}
+
+/// Returns whether `entry` changes nothing after `earlier`.
+fn includes_entry(earlier: &Entry, entry: &Entry) -> bool {
+    match (earlier, entry) {
+        (Entry::Bound(earlier), Entry::Bound(time)) => time <= earlier,
+        (Entry::Input(earlier), Entry::Input(input)) => earlier == input,
+        _ => false,
+    }
+}

@@ -1,0 +1,56 @@
+//! The constants of a run that the supervisor needs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use slotsim_types::{Nanos, NodeId};
+
+/// The interval between two [`Input::Tick`](crate::Input::Tick).
+pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The position of a host in `--hosts`.
+pub type HostIndex = usize;
+/// A random number that a process draws at its start.
+pub type ProcessId = u64;
+
+/// Equal in every process of a run.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub validator_count: u32,
+    /// The hosts before the log's first entry.
+    pub hosts: BTreeSet<HostIndex>,
+    /// The host of each node before the log's first entry.
+    pub node_hosts: Vec<HostIndex>,
+    pub is_wall_clock: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorSettings {
+    /// How long a host may be silent before a generation starts without it.
+    pub failover_timeout: Duration,
+    /// How long a recovery may make no progress before the run stops.
+    pub host_timeout: Duration,
+    /// Whether the wait for the first answer of each host has no timeout, because the user starts the hosts.
+    pub is_start_manual: bool,
+    /// How long a host may still answer clients after the members of a new generation have fenced it.
+    pub lease_duration: Duration,
+    /// `--lost-hosts`: this coordinator's first generation does not need the logs of these hosts.
+    pub declared_lost_hosts: BTreeSet<HostIndex>,
+    /// A protocol time that the run's recorded events have reached.
+    pub reached_time: Option<Nanos>,
+}
+
+impl Settings {
+    /// Returns W = ceil(N/3).
+    pub(crate) fn get_witness_threshold(&self) -> usize {
+        self.validator_count.div_ceil(3) as usize
+    }
+
+    pub(crate) fn is_validator(&self, node: NodeId) -> bool {
+        node.0 < self.validator_count
+    }
+}
+
+pub(crate) fn convert_to_ticks(duration: Duration) -> u64 {
+    duration.as_nanos().div_ceil(TICK_INTERVAL.as_nanos()).try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,43 @@
+//! What the supervisor knows about the store of a node.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use slotsim_types::{Nanos, NodeId};
+
+use crate::entry::GenerationId;
+
+/// Increases with every flush of a store, along one lineage. The agent writes `generation` and `incarnation` into the
+/// store, durably, before each start of its node. A store without them has the defaults.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StoreVersion {
+    pub generation: GenerationId,
+    /// Increases whenever `position` may decrease within a generation, as after an injected disk fault.
+    pub incarnation: u32,
+    /// The end of the flushed part of the store's log.
+    pub position: (u64, u64),
+}
+
+pub type StoreVersions = BTreeMap<NodeId, StoreVersion>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoreReport {
+    pub version: StoreVersion,
+    /// The store itself shows that it has lost flushed data, and no fault explains that.
+    pub is_damaged: bool,
+    /// The node has lost data, by a fault or not, and has not been `ready` since.
+    pub is_unrepaired: bool,
+    /// A protocol time that the node is known to have reached.
+    pub reached_time: Option<Nanos>,
+}
+
+/// A host's answer to [`Output::Fence`](crate::Output::Fence).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Every store in the host's directory. Those of other hosts' nodes are ignored.
+    pub stores: BTreeMap<NodeId, StoreReport>,
+    /// The nodes that have not been `ready` since their host was last in `restarted_hosts`. Only the wall clock needs them.
+    pub unready_nodes: BTreeSet<NodeId>,
+    /// If the host's protocol clock ran until the fence: a time that no node of any host has reached.
+    pub clock_time: Option<Nanos>,
+}
