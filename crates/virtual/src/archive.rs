@@ -15,7 +15,7 @@ struct SharedEntry {
     vote_certificate: Option<Arc<Aggregate>>,
 }
 
-/// At each height, the first block and the first vote certificate that a disk of one partition committed. Height 0 is
+/// At each height, the first block and the first vote certificate that a disk of one worker committed. Height 0 is
 /// the child of the genesis block.
 #[derive(Default)]
 pub struct SharedChain {
@@ -269,7 +269,7 @@ impl Archive {
     }
 
     /// Returns whether the disk has a shard of `payload` in custody. `shared_height` is the result of
-    /// [`SharedChain::find_proven_height`], which is the same for all disks of a partition.
+    /// [`SharedChain::find_proven_height`], which is the same for all disks of a worker.
     #[inline]
     pub fn has_shard(&self, shared: &SharedChain, payload: &PayloadId, shared_height: Option<usize>) -> bool {
         let is_on_shared_chain = shared_height.is_some_and(|height| height + 1 < self.length);

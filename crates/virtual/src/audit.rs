@@ -1,4 +1,4 @@
-//! The checker's view of the simulated disks: an image that each partition takes at the end of a slot.
+//! The checker's view of the simulated disks: an image that each worker takes at the end of a slot.
 
 use crate::{archive::SharedChain, disk::DiskImage, placement::Placement};
 use parking_lot::Mutex;
@@ -6,7 +6,7 @@ use slotsim_results::Audit;
 use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, Slot, Status};
 use std::sync::Arc;
 
-/// Each partition keeps its own copies of this many latest blocks.
+/// Each worker keeps its own copies of this many latest blocks.
 const ACTIVE_BLOCK_COUNT: usize = 16;
 
 pub struct NodeImage {
@@ -16,20 +16,20 @@ pub struct NodeImage {
 }
 
 #[derive(Default)]
-pub struct PartitionImage {
-    /// The partition keeps appending to it, which changes nothing that `nodes` refer to.
+pub struct WorkerImage {
+    /// The worker keeps appending to it, which changes nothing that `nodes` refer to.
     pub chain: Arc<Mutex<SharedChain>>,
     pub nodes: Vec<NodeImage>,
-    /// The events that the partition has handled since time 0.
+    /// The events that the worker has handled since time 0.
     pub event_count: u64,
     /// The slot of the oldest client request that has neither an answer nor a timeout.
     pub unanswered_request_slot: Option<Slot>,
 }
 
-/// The images of all partitions at one instant.
+/// The images of all workers at one instant.
 pub struct ClusterImage<'a> {
     pub placement: &'a Placement,
-    pub partitions: Vec<PartitionImage>,
+    pub workers: Vec<WorkerImage>,
     deduplicated_length: usize,
 }
 
@@ -37,18 +37,18 @@ impl ClusterImage<'_> {
     pub fn new(placement: &Placement) -> ClusterImage<'_> {
         ClusterImage {
             placement,
-            partitions: placement.partitions.iter().map(|_| Default::default()).collect(),
+            workers: placement.workers.iter().map(|_| Default::default()).collect(),
             deduplicated_length: 0,
         }
     }
 
-    /// Makes the partitions share the blocks that their nodes no longer use, so that the chain is in memory once.
+    /// Makes the workers share the blocks that their nodes no longer use, so that the chain is in memory once.
     pub fn deduplicate_chains(&mut self) {
-        let Some((first, others)) = self.partitions.split_first() else { return };
+        let Some((first, others)) = self.workers.split_first() else { return };
         let first_chain = first.chain.lock();
         let length = first_chain.get_length().saturating_sub(ACTIVE_BLOCK_COUNT);
-        for partition in others {
-            partition.chain.lock().deduplicate_entries(&first_chain, self.deduplicated_length..length);
+        for worker in others {
+            worker.chain.lock().deduplicate_entries(&first_chain, self.deduplicated_length..length);
         }
         self.deduplicated_length = length;
     }
@@ -56,8 +56,8 @@ impl ClusterImage<'_> {
     /// Returns `None` if there is no such node, or no slot has finished.
     fn find_node(&self, node: NodeId) -> Option<(&NodeImage, &Mutex<SharedChain>)> {
         let location = self.placement.locations.get(node.as_usize())?;
-        let partition = &self.partitions[location.get_partition() as usize];
-        Some((partition.nodes.get(location.get_node_index() as usize)?, &partition.chain))
+        let worker = &self.workers[location.get_worker() as usize];
+        Some((worker.nodes.get(location.get_node_index() as usize)?, &worker.chain))
     }
 
     /// Returns the status of every node, indexed by [`NodeId`].
@@ -74,10 +74,10 @@ impl Audit for ClusterImage<'_> {
 
     fn get_shard_holders(&mut self, payload: PayloadId) -> Bitmap {
         let mut holders = Bitmap::default();
-        for (partition, nodes) in self.partitions.iter().zip(&self.placement.partitions) {
-            let chain = partition.chain.lock();
+        for (worker, nodes) in self.workers.iter().zip(&self.placement.workers) {
+            let chain = worker.chain.lock();
             let shared_height = chain.find_proven_height(&payload);
-            for (image, &node) in partition.nodes.iter().zip(nodes) {
+            for (image, &node) in worker.nodes.iter().zip(nodes) {
                 if image.disk.has_shard(&chain, &payload, shared_height) {
                     holders.insert(node);
                 }
@@ -87,7 +87,7 @@ impl Audit for ClusterImage<'_> {
     }
 
     fn list_snapshots(&mut self) -> Vec<PayloadId> {
-        let images = self.partitions.iter().flat_map(|partition| &partition.nodes);
+        let images = self.workers.iter().flat_map(|worker| &worker.nodes);
         images.filter_map(|image| image.disk.get_certified_snapshot()).collect()
     }
 

@@ -4,7 +4,7 @@
 //! every event that it still holds or has just sent, then reads the same from every other worker. That is the only
 //! synchronization. A worker can be at most one round ahead of another, so two sets of buffers suffice.
 
-use crate::event::Outbox;
+use crate::schedule::Outbox;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use slotsim_types::{Nanos, prefetch_line_for_write};

@@ -1,8 +1,8 @@
 //! The virtual engine: runs every node's handlers on every message in simulated time.
 //!
 //! ```text
-//! Partition (one per thread): Schedule -> Machine: core, prover, link, Disk -> outputs -> Schedule or Exchange
-//!                             reports -> EventCollector, disks -> PartitionImage, once a slot -> Recorder (the checker)
+//! Worker (one per thread): Schedule -> Machine (slotsim_machine) -> Schedule or Exchange
+//!                             reports -> EventCollector, disks -> WorkerImage, once a slot -> Recorder (the checker)
 //! ```
 //!
 //! A node's history depends only on the order of its own events, and that order only on the scenario and its seed. So
@@ -14,25 +14,24 @@ mod archive;
 mod audit;
 mod disk;
 mod error;
-mod event;
 mod exchange;
 mod governor;
-mod machine;
 mod parallel;
-mod partition;
 mod placement;
 mod queue;
 mod replicas;
 mod resume;
+mod schedule;
 mod setup;
 mod simulation;
 mod slab;
 mod wheel;
+mod worker;
 
 pub use error::{Error, Result};
-pub use partition::Observer;
 pub use resume::{EarlierResults, ResumeOutcome, resume};
 pub use setup::NodeWrapper;
+pub use worker::Observer;
 
 use setup::Setup;
 use slotsim_results::{CheckSources, Recorder, RunDirectory, SlotRow, Summary};

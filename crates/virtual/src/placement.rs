@@ -1,4 +1,4 @@
-//! Assigns nodes to partitions so that messages between partitions are slow and the partitions are equally large.
+//! Assigns nodes to workers so that messages between workers are slow and the workers are equally large.
 
 use crate::{exchange::MAX_WORKER_COUNT, queue::WindowLength};
 use slotsim_link::Topology;
@@ -18,42 +18,42 @@ pub struct Location(u32);
 impl Location {
     const PARTITION_BITS: u32 = MAX_WORKER_COUNT.ilog2();
 
-    fn new(partition: u32, node_index: u32) -> Location {
-        Location(node_index << Location::PARTITION_BITS | partition)
+    fn new(worker: u32, node_index: u32) -> Location {
+        Location(node_index << Location::PARTITION_BITS | worker)
     }
 
-    pub fn get_partition(self) -> u32 {
+    pub fn get_worker(self) -> u32 {
         self.0 % (1 << Location::PARTITION_BITS)
     }
 
-    /// Returns the index of the node in its partition.
+    /// Returns the index of the node in its worker.
     pub fn get_node_index(self) -> u32 {
         self.0 >> Location::PARTITION_BITS
     }
 }
 
 pub struct Placement {
-    /// The nodes of each partition. None is empty.
-    pub partitions: Vec<Vec<NodeId>>,
+    /// The nodes of each worker. None is empty.
+    pub workers: Vec<Vec<NodeId>>,
     /// Indexed by [`NodeId`].
     pub locations: Vec<Location>,
-    /// Indexed like `partitions`.
+    /// Indexed like `workers`.
     pub window_lengths: Vec<Vec<WindowLength>>,
-    /// No message between two partitions takes less. It is positive.
+    /// No message between two workers takes less. It is positive.
     pub lookahead: Nanos,
 }
 
 impl Placement {
     /// Joins the nearest nodes into clusters until one would grow too large, then packs the clusters into at most
-    /// `partition_count` partitions. The latency at which the joining stopped is the lookahead. If that gains
+    /// `worker_count` workers. The latency at which the joining stopped is the lookahead. If that gains
     /// less than [`MIN_LOOKAHEAD_FACTOR`], the nodes are assigned one by one.
-    pub fn new(topology: &Topology, partition_count: usize) -> Placement {
+    pub fn new(topology: &Topology, worker_count: usize) -> Placement {
         let node_count = topology.get_node_count();
         let nodes = (0..node_count as u32).map(NodeId);
-        if partition_count <= 1 {
-            return Placement::from_partitions(topology, vec![nodes.collect()], Nanos::MAX);
+        if worker_count <= 1 {
+            return Placement::from_workers(topology, vec![nodes.collect()], Nanos::MAX);
         }
-        let max_cluster_size = node_count.div_ceil(partition_count * MIN_CLUSTERS_PER_PARTITION);
+        let max_cluster_size = node_count.div_ceil(worker_count * MIN_CLUSTERS_PER_PARTITION);
         // The spanning tree takes quadratic time, so it starts with only the nodes that have the lowest latencies.
         let min_latency = topology.get_min_latency();
         let mut latency_limit = min_latency;
@@ -72,24 +72,24 @@ impl Placement {
             let placement = topology.get_placements()[cluster[0].as_usize()];
             (Reverse(cluster.len()), Reverse(placement.uplink_bits_per_second), placement.region)
         });
-        let mut partitions = vec![Vec::new(); partition_count];
+        let mut workers = vec![Vec::new(); worker_count];
         for cluster in clusters {
-            partitions.iter_mut().min_by_key(|nodes| nodes.len()).expect("partition_count > 1").extend(cluster);
+            workers.iter_mut().min_by_key(|nodes| nodes.len()).expect("worker_count > 1").extend(cluster);
         }
-        partitions.retain(|nodes| !nodes.is_empty());
-        Placement::from_partitions(topology, partitions, lookahead)
+        workers.retain(|nodes| !nodes.is_empty());
+        Placement::from_workers(topology, workers, lookahead)
     }
 
-    fn from_partitions(topology: &Topology, partitions: Vec<Vec<NodeId>>, lookahead: Nanos) -> Placement {
-        let mut locations = vec![Location::default(); partitions.iter().map(Vec::len).sum()];
-        for (nodes, partition) in partitions.iter().zip(0..) {
+    fn from_workers(topology: &Topology, workers: Vec<Vec<NodeId>>, lookahead: Nanos) -> Placement {
+        let mut locations = vec![Location::default(); workers.iter().map(Vec::len).sum()];
+        for (nodes, worker) in workers.iter().zip(0..) {
             for (node, node_index) in nodes.iter().zip(0..) {
-                locations[node.as_usize()] = Location::new(partition, node_index);
+                locations[node.as_usize()] = Location::new(worker, node_index);
             }
         }
         let get_length = |&node: &NodeId| WindowLength::from_latency(topology.get_min_node_latency(node));
-        let window_lengths = partitions.iter().map(|nodes| nodes.iter().map(get_length).collect()).collect();
-        Placement { partitions, locations, window_lengths, lookahead }
+        let window_lengths = workers.iter().map(|nodes| nodes.iter().map(get_length).collect()).collect();
+        Placement { workers, locations, window_lengths, lookahead }
     }
 }
 
@@ -147,16 +147,16 @@ mod tests {
     use slotsim_scenario::{Overrides, Scenario};
 
     #[test]
-    fn lookahead_is_the_lowest_latency_between_partitions_or_less() {
+    fn lookahead_is_the_lowest_latency_between_workers_or_less() {
         let scenario = Scenario::load("standard", &Overrides::default(), &["view-merge"]).unwrap();
         let topology = scenario.get_topology();
-        for (partition_count, has_clusters) in [(2, true), (5, true), (16, false), (24, false)] {
-            let Placement { partitions, lookahead, .. } = Placement::new(topology, partition_count);
-            let max_cluster_size = topology.get_node_count().div_ceil(partition_count * MIN_CLUSTERS_PER_PARTITION);
+        for (worker_count, has_clusters) in [(2, true), (5, true), (16, false), (24, false)] {
+            let Placement { workers, lookahead, .. } = Placement::new(topology, worker_count);
+            let max_cluster_size = topology.get_node_count().div_ceil(worker_count * MIN_CLUSTERS_PER_PARTITION);
             let cluster_latency = join_clusters(topology, max_cluster_size, Nanos::MAX).unwrap().1;
             assert_eq!(lookahead, if has_clusters { cluster_latency } else { topology.get_min_latency() });
-            for (index, nodes) in partitions.iter().enumerate() {
-                for &other in partitions[..index].iter().flatten() {
+            for (index, nodes) in workers.iter().enumerate() {
+                for &other in workers[..index].iter().flatten() {
                     assert!(nodes.iter().all(|&node| topology.get_latency(node, other) >= lookahead));
                 }
             }

@@ -1,4 +1,4 @@
-//! The event queue of one partition, which returns a node's events of one window together.
+//! The event queue of one worker, which returns a node's events of one window together.
 //!
 //! Each node divides time into *windows* that are no longer than its lowest latency. No message that is sent during one
 //! of its windows arrives in it, so the node can handle that window's events at its start, in one *visit*. The nodes'
@@ -34,14 +34,14 @@ impl WindowLength {
     }
 }
 
-/// Orders the events of one node by `time`, then by `order`, which is unique and does not depend on the partitioning.
+/// Orders the events of one node by `time`, then by `order`, which is unique and does not depend on the placement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EventKey {
     pub time: Nanos,
     pub order: u64,
-    /// The index of the node in its partition.
+    /// The index of the node in its worker.
     pub node_index: u32,
-    /// The index of the event in the partition's slab.
+    /// The index of the event in the worker's slab.
     pub event_index: u32,
 }
 
@@ -80,7 +80,7 @@ pub struct EventQueue {
 
 impl EventQueue {
     pub fn new(window_lengths: Vec<WindowLength>, interval: Range<Nanos>) -> EventQueue {
-        let bucket_shift = window_lengths.iter().min().expect("a partition has a node").shift;
+        let bucket_shift = window_lengths.iter().min().expect("a worker has a node").shift;
         EventQueue {
             visits: Visits::new(window_lengths.len()),
             fine_number: (interval.start >> bucket_shift) - 1,

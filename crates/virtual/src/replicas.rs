@@ -1,4 +1,4 @@
-//! A partition's own copies of the blocks, certificates and proofs that every node receives.
+//! A worker's own copies of the blocks, certificates and proofs that every node receives.
 //!
 //! Nodes clone and drop these many times a slot. If all threads shared one copy, they would spend their time on its
 //! reference count.
@@ -13,7 +13,7 @@ const CACHE_LENGTH: usize = 4;
 
 struct Replica<T> {
     value: Arc<T>,
-    /// Other partitions' copies that are equal to `value`. They save comparing a signer set for every message.
+    /// Other workers' copies that are equal to `value`. They save comparing a signer set for every message.
     sources: Vec<Arc<T>>,
 }
 
@@ -26,7 +26,7 @@ pub struct Replicas {
 }
 
 impl Replicas {
-    /// Replaces the announcement in `input`, if any, by an equal one that this partition owns.
+    /// Replaces the announcement in `input`, if any, by an equal one that this worker owns.
     #[inline]
     pub fn localize_input(&mut self, input: &mut Input) {
         let Input::Message {

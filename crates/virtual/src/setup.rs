@@ -1,12 +1,12 @@
-//! What all partitions of a run share.
+//! What all workers of a run share.
 
 use crate::error::{Error, Result};
-use slotsim_backend::{FSYNC_DURATION, ModelledBackend, READ_DURATION, RealBackend, scale_duration};
+use slotsim_backend::{ModelledBackend, RealBackend};
 use slotsim_core::Protocol;
-use slotsim_link::Topology;
+use slotsim_machine::Model;
 use slotsim_results::RecorderOptions;
 use slotsim_scenario::{FaultKind, FaultSchedule, Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Config, Digest, Nanos, Node, NodeId, Slot, Work};
+use slotsim_types::{Backend, Config, Digest, Node, NodeId};
 use std::sync::Arc;
 
 /// Replaces or wraps a node each time that it starts. Tests use it to inject bugs.
@@ -14,17 +14,8 @@ pub type NodeWrapper = Arc<dyn Fn(NodeId, Box<dyn Node>) -> Box<dyn Node> + Send
 
 pub struct Setup {
     pub scenario: Scenario,
-    pub config: Arc<Config>,
-    pub backend: Arc<dyn Backend>,
-    pub topology: Arc<Topology>,
+    pub model: Model,
     pub faults: Arc<FaultSchedule>,
-    pub slot_count: u64,
-    /// The first slot that is never simulated, and its start.
-    pub end_slot: Slot,
-    pub end_time: Nanos,
-    pub fsync_duration: Nanos,
-    pub read_duration: Nanos,
-    ticks_per_work_nanosecond: f64,
     protocol: Arc<Protocol>,
     shared_faults: SharedFaultSchedule,
     node_wrapper: Option<NodeWrapper>,
@@ -40,20 +31,10 @@ impl Setup {
         let shared_faults = scenario.create_shared_fault_schedule();
         let protocol = Protocol::new(config.clone(), &*backend, Arc::new(scenario.create_workload(&shared_faults)))
             .map_err(|error| Error::Setup(error.to_string()))?;
-        let work_time_factor = settings.get_work_time_factor();
-        let end_slot = scenario.get_final_slot() + 1;
         Ok(Setup {
             scenario: scenario.clone(),
-            topology: scenario.get_topology().clone(),
+            model: Model::new(scenario, config, backend),
             faults: scenario.get_fault_schedule().clone(),
-            slot_count: scenario.get_slot_count(),
-            end_slot,
-            end_time: config.get_slot_start(end_slot),
-            fsync_duration: scale_duration(FSYNC_DURATION, work_time_factor),
-            read_duration: scale_duration(READ_DURATION, work_time_factor),
-            ticks_per_work_nanosecond: work_time_factor / config.timing.get_tick() as f64,
-            config,
-            backend,
             protocol,
             shared_faults,
             node_wrapper,
@@ -63,7 +44,7 @@ impl Setup {
     pub fn create_node(&self, id: NodeId) -> Box<dyn Node> {
         // No fault is injected into a virtual run, so an honest validator needs no wrapper, which would hide its state
         // from the prefetcher. The wrapper also joins the parts of a `split-view` proof.
-        let needs_wrapper = self.config.is_builder(id)
+        let needs_wrapper = self.model.config.is_builder(id)
             || self.faults.is_byzantine_validator(id)
             || self.faults.has_fault(FaultKind::SplitView);
         let node = if needs_wrapper {
@@ -78,23 +59,12 @@ impl Setup {
         }
     }
 
-    #[inline]
-    pub fn get_work_duration(&self, work: Work) -> Nanos {
-        self.scale_work(slotsim_backend::get_work_duration(work))
-    }
-
-    /// Returns the simulated time of work that takes `duration` on the reference machine.
-    #[inline]
-    pub fn scale_work(&self, duration: Nanos) -> Nanos {
-        scale_duration(duration, self.ticks_per_work_nanosecond) * self.config.timing.get_tick()
-    }
-
     pub fn create_recorder_options(&self) -> RecorderOptions {
         RecorderOptions {
             scenario: self.scenario.clone(),
-            config: self.config.clone(),
-            backend: self.backend.clone(),
-            slot_count: self.slot_count,
+            config: self.model.config.clone(),
+            backend: self.model.backend.clone(),
+            slot_count: self.model.slot_count,
             faults: self.shared_faults.clone(),
             trace: self.scenario.get_trace_filter().cloned(),
         }

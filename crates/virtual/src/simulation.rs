@@ -1,8 +1,8 @@
-//! Drives the partitions and the checker from time 0 to the end of a run.
+//! Drives the workers and the checker from time 0 to the end of a run.
 
 use crate::{
     RunOptions, RunOutcome, RunProgress, audit::ClusterImage, error::Result, exchange::MAX_WORKER_COUNT, parallel,
-    partition::Partition, placement::Placement, setup::Setup,
+    placement::Placement, setup::Setup, worker::Worker,
 };
 use slotsim_results::{EngineReport, EventCollector, Recorder};
 use slotsim_types::Slot;
@@ -38,12 +38,12 @@ impl Supervisor<'_> {
     ) -> Result<ControlFlow<()>> {
         let slot = self.next_slot;
         self.next_slot = slot + 1;
-        self.recorder.advance(collectors, self.setup.config.get_slot_start(self.next_slot), &mut self.image)?;
+        self.recorder.advance(collectors, self.setup.model.config.get_slot_start(self.next_slot), &mut self.image)?;
         self.image.deduplicate_chains();
         if let Some(on_progress) = &mut self.on_progress {
             on_progress(RunProgress {
                 slot,
-                final_slot: self.setup.end_slot - 1,
+                final_slot: self.setup.model.end_slot - 1,
                 results: self.recorder.get_progress(),
             });
         }
@@ -52,12 +52,12 @@ impl Supervisor<'_> {
     }
 
     fn is_complete(&self) -> bool {
-        self.next_slot == self.setup.end_slot
+        self.next_slot == self.setup.model.end_slot
     }
 }
 
-/// Returns the number of partitions. With more than one, the checker takes one of the threads.
-fn choose_partition_count(thread_count: Option<usize>, node_count: usize) -> usize {
+/// Returns the number of workers. With more than one, the checker takes one of the threads.
+fn choose_worker_count(thread_count: Option<usize>, node_count: usize) -> usize {
     let worker_count = match thread_count {
         Some(thread_count) => thread_count.saturating_sub(1).max(thread_count.min(2)),
         None if node_count < 4 * MIN_NODES_PER_WORKER => 1,
@@ -74,8 +74,8 @@ pub fn simulate(setup: &Setup, recorder: Recorder, options: RunOptions) -> Resul
     let (process_clock, thread_clock) = (cpu_time::ProcessTime::now(), cpu_time::ThreadTime::now());
     let thread_count = if options.observer.is_some() { Some(1) } else { options.thread_count };
     let placement =
-        Placement::new(&setup.topology, choose_partition_count(thread_count, setup.config.get_node_count()));
-    let partition_count = placement.partitions.len();
+        Placement::new(&setup.model.topology, choose_worker_count(thread_count, setup.model.config.get_node_count()));
+    let worker_count = placement.workers.len();
     let mut supervisor = Supervisor {
         setup,
         image: ClusterImage::new(&placement),
@@ -85,19 +85,19 @@ pub fn simulate(setup: &Setup, recorder: Recorder, options: RunOptions) -> Resul
         interrupt: options.interrupt,
     };
     let mut observer = options.observer.map(|observer| observer as _);
-    let mut partitions: Vec<Partition> = (0..partition_count)
-        .map(|index| Partition::new(setup, &placement, index, supervisor.create_collector(), observer.take()))
+    let mut workers: Vec<Worker> = (0..worker_count)
+        .map(|index| Worker::new(setup, &placement, index, supervisor.create_collector(), observer.take()))
         .collect();
-    let cpu_time = if let [partition] = &mut partitions[..] {
-        run_partition(partition, &mut supervisor)?;
+    let cpu_time = if let [worker] = &mut workers[..] {
+        run_worker(worker, &mut supervisor)?;
         thread_clock.elapsed()
     } else {
-        parallel::run_partitions(partitions, placement.lookahead, &mut supervisor)?;
+        parallel::run_workers(workers, placement.lookahead, &mut supervisor)?;
         process_clock.elapsed()
     };
 
     let simulated_slot_count = supervisor.next_slot.0 as f64;
-    let event_count: u64 = supervisor.image.partitions.iter().map(|partition| partition.event_count).sum();
+    let event_count: u64 = supervisor.image.workers.iter().map(|worker| worker.event_count).sum();
     let mut report = EngineReport {
         is_complete: supervisor.is_complete(),
         wall_seconds: started_at.elapsed().as_secs_f64(),
@@ -106,23 +106,23 @@ pub fn simulate(setup: &Setup, recorder: Recorder, options: RunOptions) -> Resul
         ..Default::default()
     };
     report.figures.insert("events_per_slot".into(), (event_count as f64 / simulated_slot_count).round().into());
-    report.figures.insert("partition_count".into(), partition_count.into());
-    if partition_count > 1 {
+    report.figures.insert("worker_count".into(), worker_count.into());
+    if worker_count > 1 {
         report.figures.insert("lookahead_ms".into(), (placement.lookahead as f64 / 1e6).into());
     }
     let (summary, rows) = supervisor.recorder.finish_with_rows([], &mut supervisor.image, report)?;
-    let partitions = supervisor.image.partitions.iter();
-    let unanswered_request_slot = partitions.filter_map(|partition| partition.unanswered_request_slot).min();
+    let workers = supervisor.image.workers.iter();
+    let unanswered_request_slot = workers.filter_map(|worker| worker.unanswered_request_slot).min();
     Ok(RunOutcome { summary, rows, statuses: supervisor.image.list_statuses(), unanswered_request_slot })
 }
 
-/// Alternates between the only partition and the checker on the calling thread.
-fn run_partition(partition: &mut Partition, supervisor: &mut Supervisor) -> Result<()> {
+/// Alternates between the only worker and the checker on the calling thread.
+fn run_worker(worker: &mut Worker, supervisor: &mut Supervisor) -> Result<()> {
     loop {
         let slot = supervisor.next_slot;
-        partition.run_until(supervisor.setup.config.get_slot_start(slot + 1));
-        partition.finish_slot(slot, &mut supervisor.image.partitions[0]);
-        if supervisor.check_slot([&mut partition.collector])?.is_break() {
+        worker.run_until(supervisor.setup.model.config.get_slot_start(slot + 1));
+        worker.finish_slot(slot, &mut supervisor.image.workers[0]);
+        if supervisor.check_slot([&mut worker.engine.collector])?.is_break() {
             return Ok(());
         }
     }

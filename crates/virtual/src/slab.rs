@@ -3,7 +3,7 @@
 //! With one free list, consecutive events are on different pages, and each misses the TLB when it is written and again
 //! when it is read (`journal/decisions/virtual-engine-scale.md`).
 
-use crate::event::{EventKind, NO_INPUT, PendingEvent};
+use slotsim_machine::{EventKind, NO_INPUT, PendingEvent};
 use slotsim_types::{Nanos, prefetch_pointee};
 
 /// 32 events of 128 bytes fill 4 KiB.
@@ -51,7 +51,7 @@ impl EventSlab {
     /// Returns the index of the first entry of a free page.
     fn open_page(&mut self, interval_index: usize) -> u32 {
         let page_index = self.free_page_indices.pop().unwrap_or_else(|| {
-            self.events.extend((0..PAGE_LENGTH).map(|_| PendingEvent { input: NO_INPUT, kind: EventKind::Delivery }));
+            self.events.extend((0..PAGE_LENGTH).map(|_| PendingEvent { input: NO_INPUT, kind: EventKind::Fault }));
             self.pages.push(Page::default());
             self.pages.len() as u32 - 1
         });

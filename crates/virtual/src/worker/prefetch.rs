@@ -1,7 +1,8 @@
 //! Hides cache misses by loading the state of the next visits in stages, each of which reads what the one before loaded.
 
-use super::Partition;
+use super::Worker;
 use crate::queue::EventKey;
+use slotsim_machine::Journal;
 use slotsim_types::{Announcement, Input, Message, PrefetchStage, Timer, prefetch_value};
 
 /// The visits that each stage loads together. A prefetch that misses the TLB stalls the processor, and the page walks
@@ -11,11 +12,11 @@ const BATCH_LENGTH: usize = 4;
 /// A node takes about 5 kB, so fewer nodes stay in a core's own cache, and prefetching them only costs time.
 const MIN_NODE_COUNT: usize = 160;
 
-impl Partition<'_> {
+impl Worker<'_> {
     /// Call at the start of each visit.
     #[inline(always)]
     pub(super) fn prefetch_visits(&self) {
-        let visit_index = self.schedule.queue.get_visits().get_started_count() - 1;
+        let visit_index = self.engine.schedule.queue.get_visits().get_started_count() - 1;
         if visit_index.is_multiple_of(BATCH_LENGTH) && self.machines.len() >= MIN_NODE_COUNT {
             self.prefetch_batches(visit_index);
         }
@@ -26,11 +27,15 @@ impl Partition<'_> {
         // The first visit of a bucket also loads the batches that no earlier one could.
         let get_keys = |batch_distance: usize| {
             let start = visit_index + batch_distance * BATCH_LENGTH;
-            self.schedule.queue.get_visits().get_keys(if visit_index == 0 { 0 } else { start }..start + BATCH_LENGTH)
+            self.engine
+                .schedule
+                .queue
+                .get_visits()
+                .get_keys(if visit_index == 0 { 0 } else { start }..start + BATCH_LENGTH)
         };
         for key in get_keys(3) {
             prefetch_value(&self.machines[key.node_index as usize]);
-            prefetch_value(self.schedule.peek_event(key));
+            prefetch_value(self.engine.schedule.peek_event(key));
         }
         self.prefetch_nodes(get_keys(2), PrefetchStage::Fields);
         self.prefetch_nodes(get_keys(1), PrefetchStage::Buffers);
@@ -40,7 +45,8 @@ impl Partition<'_> {
     fn prefetch_nodes(&self, keys: &[EventKey], stage: PrefetchStage) {
         let mut gossip_node_index = u32::MAX;
         for key in keys {
-            let (machine, input) = (&self.machines[key.node_index as usize], &self.schedule.peek_event(key).input);
+            let (machine, input) =
+                (&self.machines[key.node_index as usize], &self.engine.schedule.peek_event(key).input);
             match input {
                 Input::Message { message: Message::Attestation(_), .. } => continue,
                 Input::Message { message: Message::Gossip(_), .. } | Input::Timer(Timer::Gossip(_)) => {
@@ -52,14 +58,23 @@ impl Partition<'_> {
                 Input::Flushed
                 | Input::Timer(Timer::Deadline(_))
                 | Input::Message { message: Message::Announcement(Announcement::PrevoteCertificate(..)), .. } => {
-                    machine.disk.prefetch_state(stage, true);
-                    self.collector.prefetch_node(machine.id);
+                    prefetch_journal(&machine.disk.journal, stage);
+                    machine.disk.contents.prefetch_state(stage);
+                    self.engine.collector.prefetch_node(machine.id);
                 }
-                _ => machine.disk.prefetch_state(stage, false),
+                _ => prefetch_journal(&machine.disk.journal, stage),
             }
             if let Some(process) = &machine.process {
                 process.prefetch_state(input, stage);
             }
         }
+    }
+}
+
+#[inline(always)]
+fn prefetch_journal(journal: &Journal, stage: PrefetchStage) {
+    match stage {
+        PrefetchStage::Fields => prefetch_value(journal),
+        PrefetchStage::Buffers => journal.prefetch_buffers(),
     }
 }

@@ -1,0 +1,74 @@
+//! The upcoming faults of a set of machines.
+
+use crate::event::{EventClass, EventKind, ScheduledEvent};
+use slotsim_link::NetworkConditions;
+use slotsim_scenario::{FaultSchedule, IntervalCache, NodeAction, NodeActionCursor, TimedNodeAction};
+use slotsim_types::{Nanos, NodeId};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// A cache over a fault schedule. It holds no state of the run: after a fault command, or to continue from saved machines,
+/// an engine creates a new one. The [`EventKind::Fault`] events of the old one do no harm.
+pub struct FaultCalendar {
+    schedule: Arc<FaultSchedule>,
+    cursor: NodeActionCursor,
+    /// Every action up to this time has been loaded.
+    horizon: Nanos,
+    /// The loaded actions that have not happened, earliest first. No queue is empty.
+    pending_actions: BTreeMap<NodeId, VecDeque<TimedNodeAction>>,
+    network_conditions: IntervalCache<NetworkConditions>,
+}
+
+impl FaultCalendar {
+    /// Returns a calendar for machines that have applied every action up to and including `applied_time`.
+    pub fn new(schedule: Arc<FaultSchedule>, applied_time: Nanos) -> FaultCalendar {
+        let mut cursor = NodeActionCursor::new(schedule.clone());
+        cursor.take_actions(applied_time).for_each(drop);
+        let (pending_actions, network_conditions) = Default::default();
+        FaultCalendar { schedule, cursor, horizon: applied_time, pending_actions, network_conditions }
+    }
+
+    pub fn get_schedule(&self) -> &Arc<FaultSchedule> {
+        &self.schedule
+    }
+
+    /// Returns the time up to which the actions have been loaded. No machine may handle a later event.
+    pub fn get_horizon(&self) -> Nanos {
+        self.horizon
+    }
+
+    /// Loads the actions up to `time` of the nodes that `is_local` selects, and returns the events to queue for them.
+    pub fn load_actions(&mut self, time: Nanos, is_local: impl Fn(NodeId) -> bool) -> Vec<ScheduledEvent> {
+        self.horizon = self.horizon.max(time);
+        let actions = self.cursor.take_actions(self.horizon).filter(|action| is_local(action.node));
+        let create_event = |action @ TimedNodeAction { node, time, .. }| {
+            self.pending_actions.entry(node).or_default().push_back(action);
+            ScheduledEvent { node, time, order: EventClass::Fault.get_order(u64::MAX / 2), kind: EventKind::Fault }
+        };
+        actions.map(create_event).collect()
+    }
+
+    /// Iterates over the loaded actions of `node` that have not happened.
+    pub fn iter_actions(&self, node: NodeId) -> impl Iterator<Item = &TimedNodeAction> {
+        self.pending_actions.get(&node).into_iter().flatten()
+    }
+
+    pub(crate) fn find_crash_time(&self, node: NodeId) -> Option<Nanos> {
+        self.iter_actions(node).find(|action| action.action == NodeAction::Crash).map(|action| action.time)
+    }
+
+    /// Removes the next action of `node` if it is due by `time`.
+    pub(crate) fn pop_action(&mut self, node: NodeId, time: Nanos) -> Option<NodeAction> {
+        let actions = self.pending_actions.get_mut(&node)?;
+        let action = actions.pop_front_if(|action| action.time <= time)?;
+        if actions.is_empty() {
+            self.pending_actions.remove(&node);
+        }
+        Some(action.action)
+    }
+
+    #[inline]
+    pub(crate) fn get_network_conditions(&mut self, time: Nanos) -> &NetworkConditions {
+        self.network_conditions.get_value(&self.schedule, time, FaultSchedule::get_network_conditions)
+    }
+}

@@ -1,0 +1,107 @@
+//! What the model needs from an engine.
+
+use crate::calendar::FaultCalendar;
+use crate::damage::DiskDamage;
+use crate::event::{EventKind, PendingEvent};
+use slotsim_results::Measurement;
+use slotsim_types::{
+    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, PayloadId, Read, ReadResult, Slot, Snapshot,
+    StoredState, Write,
+};
+
+/// The durable data of the machines' disks. A write reaches it when the model completes its flush.
+pub trait Storage {
+    /// The part of one disk's data that is kept in its [`crate::Machine`].
+    type Contents;
+    /// A failure of the host. The machine must get no further event.
+    type Error;
+
+    /// Sees a write that is not durable yet. It must not change the result of any other method.
+    fn observe_write(&mut self, _write: &Write) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
+    /// Makes `writes` durable.
+    fn sync_writes(
+        &mut self,
+        contents: &mut Self::Contents,
+        writes: impl Iterator<Item = Write>,
+    ) -> Result<(), Self::Error>;
+
+    /// Makes repaired shards of proven blocks durable (P4).
+    fn sync_shards(&mut self, contents: &mut Self::Contents, shards: &[Fragment]) -> Result<(), Self::Error>;
+
+    /// Replaces a builder's snapshot, so that a restart finds it.
+    fn write_snapshot(&mut self, contents: &mut Self::Contents, snapshot: Snapshot);
+
+    fn read(&mut self, contents: &Self::Contents, read: Read) -> Result<ReadResult, Self::Error>;
+
+    /// Returns a retained proven payload up to `saved_slot`, chosen with `draw`.
+    fn select_payload(
+        &mut self,
+        contents: &Self::Contents,
+        saved_slot: Slot,
+        draw: impl Fn(&str, usize) -> usize,
+    ) -> Option<PayloadId>;
+
+    /// Returns what a restarted node finds.
+    fn load_state(&mut self, contents: &Self::Contents) -> StoredState;
+
+    /// Damages the disk of a node that is down.
+    fn apply_damage(&mut self, contents: &mut Self::Contents, node: NodeId, damage: DiskDamage);
+}
+
+/// The surroundings of a machine while it handles one event, the *current* one.
+pub trait Engine: Storage {
+    fn get_event(&mut self) -> &mut PendingEvent;
+
+    /// Removes the current event, and returns its input. The model calls
+    /// either this or [`Engine::postpone_event`] once for each event.
+    fn take_input(&mut self) -> Input;
+
+    /// Queues the current event again at `time`, with the same order.
+    fn postpone_event(&mut self, time: Nanos);
+
+    /// Queues an event of the current machine, and returns its input, which is [`crate::NO_INPUT`], for the caller to fill.
+    fn schedule_event(&mut self, time: Nanos, order: u64, kind: EventKind) -> &mut Input;
+
+    /// Like [`Engine::schedule_event`], for a message to the other node `to`.
+    fn schedule_message(&mut self, to: NodeId, time: Nanos, order: u64, kind: EventKind) -> &mut Input;
+
+    /// Starts loading into the cache what [`Engine::schedule_message`] reads. `to` need not be a node of the run.
+    fn prefetch_route(&self, _to: NodeId) {}
+
+    /// Returns a buffer for the outputs of handlers, which is empty between them.
+    fn get_outputs(&mut self) -> &mut Vec<Output>;
+
+    fn get_calendar(&mut self) -> &mut FaultCalendar;
+
+    /// Calls [`FaultCalendar::load_actions`] for at least `time`, and queues the resulting events.
+    fn load_fault_actions(&mut self, time: Nanos);
+
+    /// Returns the node for a start of the machine `id`.
+    fn create_node(&mut self, id: NodeId) -> Box<dyn Node>;
+
+    /// Starts the work of a proof, and cancels those of other slots.
+    fn start_proof(&mut self, _block: BlockRef, _cpu_time: Nanos) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
+    /// Waits for the work of a proof, and returns the CPU time that it took.
+    fn finish_proof(&mut self, _block: BlockRef, modelled_cpu_time: Nanos) -> Result<Nanos, Self::Error> {
+        Ok(modelled_cpu_time)
+    }
+
+    fn record_event(&mut self, node: NodeId, time: Nanos, event: &Event);
+
+    fn record_measurement(&mut self, time: Nanos, measurement: Measurement);
+
+    /// Counts a message of the current machine toward the slot of the current event.
+    fn record_sent_message(&mut self, wire_size: usize);
+
+    /// Counts a message that a fault or a full queue has dropped.
+    fn record_dropped_message(&mut self) {}
+
+    /// Counts a message that the downlink has accepted.
+    fn record_received_message(&mut self, _wire_size: u32) {}
+}

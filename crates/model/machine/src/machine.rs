@@ -1,0 +1,137 @@
+//! The state of one node's machine: its process, clock, cores, link and disk.
+
+use crate::event::{EventClass, EventKind, ScheduledEvent};
+use crate::{journal::Journal, model::Model};
+use slotsim_link::{Downlink, FairQueue, SocketQueues, Uplink};
+use slotsim_types::{
+    BlockRef, Config, Input, MAX_HELD_BYTES, MAX_HELD_INPUT_COUNT, Message, Nanos, Node, NodeId, PayloadId,
+    derive_random, mix_bits,
+};
+
+/// What every event of a node uses, in three cache lines, so that all machines together occupy few memory pages.
+/// `C` is [`crate::Storage::Contents`].
+#[repr(C, align(64))]
+pub struct Machine<C> {
+    /// `None` while the node is down.
+    pub process: Option<Box<dyn Node>>,
+    /// When the node's core has finished all work so far.
+    pub(crate) busy_until: Nanos,
+    /// A cached lower bound on the time of the next crash.
+    pub(crate) min_crash_time: Nanos,
+    /// The node's clock minus the true time.
+    pub(crate) clock_offset: Nanos,
+    pub disk: Box<Disk<C>>,
+    pub id: NodeId,
+    /// The number of times that the node has stopped.
+    pub(crate) incarnation: u32,
+    pub(crate) is_paused: bool,
+    pub(crate) is_disk_full: bool,
+    /// Whether the current `disk-full` fault has stopped the node.
+    pub(crate) has_failed_write: bool,
+    pub(crate) is_crashed: bool,
+    pub(crate) downlink: Downlink,
+    /// Counts the node's events from a seeded start, and so orders simultaneous ones.
+    pub(crate) event_counter: u64,
+    pub(crate) uplink: Uplink,
+    pub(crate) fsync_duration: Nanos,
+    pub(crate) cold: Box<ColdState>,
+}
+
+pub struct Disk<C> {
+    pub journal: Journal,
+    pub contents: C,
+}
+
+/// The part of a machine that only faults, proving, repair, retrievals, large messages and `whole` gossip use.
+#[derive(Default)]
+pub(crate) struct ColdState {
+    /// The part of `clock_offset` that no fault causes.
+    pub clock_skew: Nanos,
+    /// Each message with the order of its event.
+    pub fair_queue: FairQueue<(u64, Input)>,
+    pub sockets: SocketQueues<Message>,
+    pub prover_jobs: Vec<ProverJob>,
+    /// When the latest background job finishes.
+    pub background_finish_time: Nanos,
+    /// The inputs that wait for the end of a pause.
+    pub held_inputs: Vec<Input>,
+    /// The wire size of their messages.
+    pub held_bytes: usize,
+    /// The seeded retrievals that the node has not answered, each with its start, oldest first.
+    pub retrievals: Vec<(PayloadId, Nanos)>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ProverJob {
+    pub block: BlockRef,
+    pub cpu_time: Nanos,
+    pub finish_time: Nanos,
+}
+
+impl<C> Machine<C> {
+    /// Returns the machine of `process` before time 0, and the event that starts it.
+    pub fn new(
+        model: &Model,
+        id: NodeId,
+        clock_skew: Nanos,
+        process: Box<dyn Node>,
+        contents: C,
+    ) -> (Machine<C>, ScheduledEvent) {
+        let machine = Machine {
+            // The node and its disk are allocated together, so that they share memory pages.
+            process: Some(process),
+            disk: Box::new(Disk { journal: Journal::new(), contents }),
+            busy_until: Nanos::MIN,
+            min_crash_time: Nanos::MIN,
+            event_counter: derive_random(model.config.seed, "event-order", &[id.0.into()]),
+            id,
+            incarnation: 0,
+            clock_offset: clock_skew,
+            is_paused: false,
+            is_disk_full: false,
+            has_failed_write: false,
+            is_crashed: false,
+            fsync_duration: model.fsync_duration,
+            downlink: Downlink::new(id),
+            uplink: Uplink::new(id),
+            cold: Box::new(ColdState { clock_skew, ..ColdState::default() }),
+        };
+        (machine, ScheduledEvent { node: id, time: 0, order: EventClass::Fault.get_order(0), kind: EventKind::Start })
+    }
+
+    /// Must follow each replacement of the engine's [`crate::FaultCalendar`].
+    pub fn forget_crash_time(&mut self) {
+        self.min_crash_time = Nanos::MIN;
+    }
+
+    /// Returns the start of the oldest seeded retrieval that has neither an answer nor a timeout.
+    pub fn find_unanswered_retrieval_time(&self) -> Option<Nanos> {
+        self.cold.retrievals.first().map(|&(_, time)| time)
+    }
+
+    /// Keeps `input` for the end of a pause. A node that is down loses it.
+    #[cold]
+    pub(crate) fn hold_input(&mut self, input: Input, config: &Config) {
+        if self.process.is_none() {
+            return;
+        }
+        if let Input::Message { message, .. } = &input {
+            if self.cold.held_inputs.len() >= MAX_HELD_INPUT_COUNT || self.cold.held_bytes >= MAX_HELD_BYTES {
+                return;
+            }
+            self.cold.held_bytes += message.get_wire_size(config);
+        }
+        self.cold.held_inputs.push(input);
+    }
+
+    /// Returns the tie-breaker of the next event that this node creates.
+    #[inline]
+    pub(crate) fn draw_order(&mut self, class: EventClass) -> u64 {
+        self.event_counter = self.event_counter.wrapping_add(1);
+        class.get_order(mix_bits(self.event_counter))
+    }
+
+    pub(crate) fn update_trace_offset(&mut self) {
+        self.process.iter_mut().for_each(|process| process.set_trace_offset(self.clock_offset));
+    }
+}

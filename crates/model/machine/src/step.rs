@@ -1,0 +1,142 @@
+//! Handles one event of one machine.
+
+mod disk;
+mod faults;
+mod link;
+mod outputs;
+mod retrieval;
+
+use crate::engine::Engine;
+use crate::event::{EventClass, EventKind, fill_input};
+use crate::machine::{Machine, ProverJob};
+use crate::model::Model;
+use slotsim_results::Measurement;
+use slotsim_types::{BackgroundResult, BlockRef, Context, Input, Nanos};
+
+struct Step<'a, E: Engine> {
+    machine: &'a mut Machine<E::Contents>,
+    model: &'a Model,
+    engine: &'a mut E,
+    /// The time of the event. Its handler starts later if the core is busy.
+    now: Nanos,
+}
+
+impl<C> Machine<C> {
+    /// Handles the current event of `engine`, which has this `time` and `order`.
+    #[inline(always)]
+    pub fn handle_event<E: Engine<Contents = C>>(
+        &mut self,
+        model: &Model,
+        engine: &mut E,
+        time: Nanos,
+        order: u64,
+    ) -> Result<(), E::Error> {
+        Step { machine: self, model, engine, now: time }.handle_event(order)
+    }
+}
+
+impl<E: Engine> Step<'_, E> {
+    #[inline(always)]
+    fn handle_event(&mut self, order: u64) -> Result<(), E::Error> {
+        let (machine, topology, event) = (&mut *self.machine, &*self.model.topology, self.engine.get_event());
+        if let Input::Message { received_at, .. } = &mut event.input {
+            *received_at = self.now + machine.clock_offset;
+        }
+        let is_delivered = match event.kind {
+            EventKind::Arrival { .. } if machine.process.is_none() => false,
+            EventKind::Arrival { wire_size, .. } if topology.has_fair_downlinks() => {
+                self.push_fair_queue(order, wire_size);
+                return Ok(());
+            }
+            EventKind::Arrival { wire_size, priority } => {
+                let Some(time) = machine.downlink.receive_message(topology, self.now, wire_size as usize, priority)
+                else {
+                    let input = self.engine.take_input();
+                    self.record_downlink_drop(&input);
+                    return Ok(());
+                };
+                self.engine.record_received_message(wire_size);
+                if time > self.now {
+                    self.engine.get_event().kind = EventKind::Delivery;
+                    self.engine.postpone_event(time);
+                    return Ok(());
+                }
+                true
+            }
+            EventKind::Delivery => true,
+            EventKind::FairDelivery => {
+                self.pop_fair_queue();
+                true
+            }
+            EventKind::Completion { incarnation } if incarnation != machine.incarnation => false,
+            EventKind::Completion { .. } => match event.input {
+                Input::Flushed => {
+                    let disk = &mut *machine.disk;
+                    self.engine.sync_writes(&mut disk.contents, disk.journal.complete_flush())?;
+                    true
+                }
+                Input::BackgroundCompleted(BackgroundResult::ShardsStored(ref shards)) => {
+                    let shards = shards.clone();
+                    self.engine.sync_shards(&mut machine.disk.contents, &shards)?;
+                    true
+                }
+                Input::ProofComputed(block) => self.finish_proof(block)?,
+                _ => true,
+            },
+            EventKind::UplinkTurn => {
+                self.pop_socket_queues(self.now);
+                false
+            }
+            EventKind::Start => self.start_node(false).map(|()| false)?,
+            EventKind::Fault => self.apply_fault_actions().map(|()| false)?,
+            EventKind::RetrievalStart { index } => self.start_retrieval(index).map(|()| false)?,
+            EventKind::RetrievalTimeout => {
+                self.expire_retrievals();
+                false
+            }
+        };
+        if is_delivered {
+            return self.deliver_input(E::take_input);
+        }
+        self.engine.take_input();
+        Ok(())
+    }
+
+    /// Returns whether the prover finishes `block` now. It does not if the job was cancelled.
+    fn finish_proof(&mut self, block: BlockRef) -> Result<bool, E::Error> {
+        let is_due = |job: &mut ProverJob| job.block == block && job.finish_time == self.now;
+        let Some(job) = self.machine.cold.prover_jobs.extract_if(.., is_due).next() else { return Ok(false) };
+        let cpu_time = self.engine.finish_proof(block, job.cpu_time)?;
+        self.engine.record_measurement(self.now, Measurement::ProverCpu { slot: block.slot, cpu_time });
+        Ok(true)
+    }
+
+    /// Runs a handler as soon as the node's core is free. `take_input` is a closure so that the input moves only once.
+    #[inline(always)]
+    fn deliver_input(&mut self, take_input: impl FnOnce(&mut E) -> Input) -> Result<(), E::Error> {
+        let machine = &mut *self.machine;
+        let Some(process) = machine.process.as_mut().filter(|_| !machine.is_paused) else {
+            machine.hold_input(take_input(self.engine), &self.model.config);
+            return Ok(());
+        };
+        machine.busy_until = machine.busy_until.max(self.now);
+        let input = take_input(self.engine);
+        let mut context = Context {
+            now: machine.busy_until + machine.clock_offset,
+            node: machine.id,
+            config: &self.model.config,
+            backend: &*self.model.backend,
+            outputs: self.engine.get_outputs(),
+        };
+        process.handle_input(&mut context, input);
+        self.apply_outputs()
+    }
+
+    #[inline(always)]
+    fn schedule_completion(&mut self, time: Nanos, input: Input) {
+        if time < self.model.end_time {
+            let kind = EventKind::Completion { incarnation: self.machine.incarnation };
+            fill_input(self.engine.schedule_event(time, self.machine.draw_order(EventClass::Completion), kind), input);
+        }
+    }
+}

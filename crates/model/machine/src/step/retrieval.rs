@@ -1,0 +1,69 @@
+//! The start and the end of a seeded retrieval.
+
+use super::Step;
+use crate::engine::Engine;
+use crate::event::{EventClass, EventKind};
+use crate::retrievals::count_retrievals;
+use slotsim_results::{Measurement, RetrievalResult};
+use slotsim_types::{Config, Input, Nanos, Payload, PayloadId};
+
+/// A request that has no answer after this many further slots has failed.
+const TIMEOUT_SLOTS: u64 = 8;
+
+fn get_expiry(config: &Config, requested_at: Nanos) -> Nanos {
+    config.get_slot_start(config.get_slot_at(requested_at) + TIMEOUT_SLOTS + 1) - 1
+}
+
+impl<E: Engine> Step<'_, E> {
+    /// Requests a payload that the node itself reports as proven. A node that has not caught up gets no request.
+    #[cold]
+    pub(super) fn start_retrieval(&mut self, index: u32) -> Result<(), E::Error> {
+        let (config, faults) = (&*self.model.config, self.engine.get_calendar().get_schedule());
+        if u64::from(index) >= count_retrievals(self.model, faults, config.get_slot_at(self.now)) {
+            return Ok(());
+        }
+        let status = self.machine.process.as_ref().map(|process| process.get_status());
+        let Some(status) = status.filter(|status| status.is_caught_up) else { return Ok(()) };
+        let counters = [config.get_time_counter(self.now)];
+        let draw = |stream: &str, bound| slotsim_types::derive_index(config.seed, stream, &counters, bound);
+        let Some(payload) = self.engine.select_payload(&self.machine.disk.contents, status.saved_slot, draw) else {
+            return Ok(());
+        };
+        self.machine.cold.retrievals.push((payload, self.now));
+        let order = EventClass::Timeout.get_order(u64::MAX) - u64::from(index);
+        self.engine.schedule_event(get_expiry(config, self.now), order, EventKind::RetrievalTimeout);
+        self.deliver_input(|_| Input::PayloadRequested(payload))
+    }
+
+    #[cold]
+    pub(super) fn expire_retrievals(&mut self) {
+        let (config, now) = (&*self.model.config, self.now);
+        self.record_retrievals(now, RetrievalResult::Failed, |_, requested_at| get_expiry(config, requested_at) <= now);
+    }
+
+    #[cold]
+    pub(super) fn finish_retrieval(&mut self, id: PayloadId, payload: Option<Payload>) {
+        let result = match payload {
+            None => RetrievalResult::Failed,
+            Some(payload) if payload.id == id && self.model.backend.encode_payload(&payload).is_some() => {
+                RetrievalResult::Correct
+            }
+            Some(_) => RetrievalResult::Wrong,
+        };
+        self.record_retrievals(self.machine.busy_until, result, |payload, _| payload == id);
+    }
+
+    /// Ends the retrievals that `is_selected` accepts, given their payload and their start.
+    fn record_retrievals(
+        &mut self,
+        time: Nanos,
+        result: RetrievalResult,
+        is_selected: impl Fn(PayloadId, Nanos) -> bool,
+    ) {
+        let (node, retrievals) = (self.machine.id, &mut self.machine.cold.retrievals);
+        for (payload, requested_at) in retrievals.extract_if(.., |&mut (payload, start)| is_selected(payload, start)) {
+            self.engine
+                .record_measurement(time, Measurement::Retrieval { node, slot: payload.slot, result, requested_at });
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The event loop over the machines that one thread simulates.
+
+mod engine;
+mod prefetch;
+
+pub use engine::Observer;
+
+use crate::{
+    audit::{NodeImage, WorkerImage},
+    disk::DiskContents,
+    placement::Placement,
+    queue::WindowLength,
+    replicas::Replicas,
+    schedule::Outbox,
+    setup::Setup,
+};
+use engine::WorkerEngine;
+use slotsim_machine::{Engine, Machine, fill_input, iter_retrieval_events};
+use slotsim_results::EventCollector;
+use slotsim_types::{Nanos, NodeId, Slot};
+
+pub struct Worker<'a> {
+    setup: &'a Setup,
+    window_lengths: &'a [Vec<WindowLength>],
+    machines: Vec<Machine<DiskContents>>,
+    pub engine: WorkerEngine<'a>,
+    replicas: Replicas,
+    event_count: u64,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(
+        setup: &'a Setup,
+        placement: &'a Placement,
+        index: usize,
+        collector: EventCollector,
+        observer: Option<Observer<'a>>,
+    ) -> Worker<'a> {
+        let mut engine = WorkerEngine::new(setup, placement, index, collector, observer);
+        let create_machine = |&id: &NodeId| {
+            let (process, contents) = (setup.create_node(id), DiskContents::new(&setup.model.config, id));
+            let (machine, start) = Machine::new(&setup.model, id, setup.scenario.get_clock_skew(id), process, contents);
+            engine.queue_local_event(start);
+            machine
+        };
+        let machines = placement.workers[index].iter().map(create_machine).collect();
+        engine.load_fault_actions(0);
+        let (window_lengths, replicas) = (&placement.window_lengths, Replicas::default());
+        Worker { setup, window_lengths, machines, engine, replicas, event_count: 0 }
+    }
+
+    /// Handles the current slot's events in every window that starts before `horizon`, which is within the slot or its end.
+    pub fn run_until(&mut self, horizon: Nanos) {
+        while self.engine.schedule.queue.start_visit(horizon) {
+            self.prefetch_visits();
+            while let Some(key) = self.engine.schedule.queue.pop_key() {
+                self.engine.current_key = key;
+                self.event_count += 1;
+                let machine = &mut self.machines[key.node_index as usize];
+                let Ok(()) = machine.handle_event(&self.setup.model, &mut self.engine, key.time, key.order);
+            }
+        }
+    }
+
+    /// Returns the lowest start of a window among the events that this worker holds or has put in its outboxes.
+    pub fn get_next_window_start(&self) -> Nanos {
+        let starts = self.engine.outboxes.iter().zip(self.window_lengths).flat_map(|(outbox, window_lengths)| {
+            outbox.keys.iter().map(|key| window_lengths[key.node_index as usize].get_start(key.time))
+        });
+        starts.fold(self.engine.schedule.queue.get_next_window_start(), Nanos::min)
+    }
+
+    pub fn receive_outbox(&mut self, outbox: &mut Outbox) {
+        for (key, event) in outbox.keys.drain(..).zip(outbox.events.drain(..)) {
+            let input = self.engine.schedule.push(key.time, key.order, key.node_index, event.kind);
+            fill_input(input, event.input);
+            self.replicas.localize_input(input);
+        }
+    }
+
+    /// Records the traffic of `slot`, all of whose events have been handled, and copies the nodes' state to `image`.
+    pub fn finish_slot(&mut self, slot: Slot, image: &mut WorkerImage) {
+        let (config, engine) = (&*self.setup.model.config, &mut self.engine);
+        for (machine, counts) in self.machines.iter().zip(&mut engine.sent_counts) {
+            let (byte_count, message_count) = std::mem::take(counts);
+            engine.collector.record_traffic(machine.id, config.get_slot_start(slot), byte_count, message_count);
+        }
+        engine.schedule.queue.start_interval(config.get_slot_start(slot + 2));
+        engine.load_fault_actions(config.get_slot_start(slot + 1));
+        iter_retrieval_events(config, slot + 1).for_each(|event| engine.queue_local_event(event));
+        image.chain = engine.chain.clone();
+        image.event_count = self.event_count;
+        let needs_status = slot.0 >= self.setup.model.slot_count;
+        let machines = self.machines.iter().take_while(|_| needs_status);
+        let request_time = machines.filter_map(Machine::find_unanswered_retrieval_time).min();
+        image.unanswered_request_slot = request_time.map(|time| config.get_slot_at(time));
+        image.nodes.clear();
+        image.nodes.extend(self.machines.iter().map(|machine| NodeImage {
+            disk: machine.disk.contents.create_image(&machine.disk.journal),
+            status: machine.process.as_ref().filter(|_| needs_status).map(|process| process.get_status()),
+        }));
+    }
+}

@@ -1,0 +1,202 @@
+//! What the machines of one worker have in common: their event queue, their chain and their collector.
+
+use crate::{
+    archive::SharedChain,
+    disk::DiskContents,
+    placement::{Location, Placement},
+    queue::{EventKey, EventQueue},
+    schedule::{Outbox, Schedule},
+    setup::Setup,
+};
+use parking_lot::Mutex;
+use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, PendingEvent, ScheduledEvent, Storage};
+use slotsim_results::{EventCollector, Measurement};
+use slotsim_types::{
+    Event, Fragment, Input, Nanos, Node, NodeId, Output, PayloadId, Read, ReadResult, Slot, Snapshot, StoredState,
+    Write,
+};
+use std::{convert::Infallible, sync::Arc};
+
+/// Receives the node, the true time and the event of every report.
+pub type Observer<'a> = &'a mut (dyn FnMut(NodeId, Nanos, &Event) + Send);
+
+pub struct WorkerEngine<'a> {
+    setup: &'a Setup,
+    locations: &'a [Location],
+    index: u32,
+    pub(super) schedule: Schedule,
+    /// The key of the event being handled.
+    pub(super) current_key: EventKey,
+    outputs: Vec<Output>,
+    /// Messages for other workers, indexed by worker.
+    pub outboxes: Vec<Outbox>,
+    calendar: FaultCalendar,
+    pub(super) chain: Arc<Mutex<SharedChain>>,
+    pub collector: EventCollector,
+    observer: Option<Observer<'a>>,
+    /// The bytes and the messages that each machine has sent during the slot.
+    pub(super) sent_counts: Vec<(u64, u64)>,
+}
+
+impl<'a> WorkerEngine<'a> {
+    pub fn new(
+        setup: &'a Setup,
+        placement: &'a Placement,
+        index: usize,
+        collector: EventCollector,
+        observer: Option<Observer<'a>>,
+    ) -> WorkerEngine<'a> {
+        let first_interval = 0..setup.model.config.timing.slot_duration;
+        WorkerEngine {
+            setup,
+            locations: &placement.locations,
+            index: index as u32,
+            schedule: Schedule::new(EventQueue::new(placement.window_lengths[index].clone(), first_interval)),
+            current_key: EventKey { time: 0, order: 0, node_index: 0, event_index: 0 },
+            outputs: Vec::new(),
+            outboxes: placement.workers.iter().map(|_| Outbox::default()).collect(),
+            calendar: FaultCalendar::new(setup.faults.clone(), -1),
+            chain: Arc::default(),
+            collector,
+            observer,
+            sent_counts: vec![(0, 0); placement.workers[index].len()],
+        }
+    }
+
+    /// Queues `event` if its node belongs to this worker.
+    pub fn queue_local_event(&mut self, event: ScheduledEvent) {
+        let location = self.locations[event.node.as_usize()];
+        if location.get_worker() == self.index {
+            self.schedule.push(event.time, event.order, location.get_node_index(), event.kind);
+        }
+    }
+}
+
+impl Storage for WorkerEngine<'_> {
+    type Contents = DiskContents;
+    type Error = Infallible;
+
+    #[inline]
+    fn sync_writes(&mut self, disk: &mut DiskContents, writes: impl Iterator<Item = Write>) -> Result<(), Infallible> {
+        writes.for_each(|write| disk.apply_write(write, &self.chain));
+        Ok(())
+    }
+
+    fn sync_shards(&mut self, disk: &mut DiskContents, shards: &[Fragment]) -> Result<(), Infallible> {
+        disk.restore_shards(&self.chain.lock(), shards);
+        Ok(())
+    }
+
+    fn write_snapshot(&mut self, disk: &mut DiskContents, snapshot: Snapshot) {
+        disk.write_snapshot(snapshot);
+    }
+
+    fn read(&mut self, disk: &DiskContents, read: Read) -> Result<ReadResult, Infallible> {
+        Ok(disk.read(&self.chain.lock(), read))
+    }
+
+    fn select_payload(
+        &mut self,
+        disk: &DiskContents,
+        saved_slot: Slot,
+        draw: impl Fn(&str, usize) -> usize,
+    ) -> Option<PayloadId> {
+        const RECENT_BLOCK_COUNT: usize = 8;
+        const RETENTION_MARGIN_SLOTS: u64 = 4;
+        let (archive, chain) = (disk.get_archive(), self.chain.lock());
+        let block_count = archive.count_blocks_below(&chain, saved_slot + 1);
+        let age_bound = if draw("client-recency", 4) == 0 { block_count.min(RECENT_BLOCK_COUNT) } else { block_count };
+        let mut heights = (0..block_count - draw("client-age", age_bound)).rev().take(RECENT_BLOCK_COUNT);
+        let payload = heights.find_map(|height| archive.get_proven_payload(&chain, height));
+        payload.filter(|payload| archive.is_retained(payload.slot - RETENTION_MARGIN_SLOTS))
+    }
+
+    fn load_state(&mut self, disk: &DiskContents) -> StoredState {
+        disk.load_state(&self.chain.lock())
+    }
+
+    fn apply_damage(&mut self, disk: &mut DiskContents, node: NodeId, damage: DiskDamage) {
+        match damage {
+            DiskDamage::Empty => *disk = DiskContents::new(&self.setup.model.config, node),
+            _ => disk.apply_damage(&self.chain.lock(), damage),
+        }
+    }
+}
+
+impl Engine for WorkerEngine<'_> {
+    #[inline(always)]
+    fn get_event(&mut self) -> &mut PendingEvent {
+        self.schedule.get_event(&self.current_key)
+    }
+
+    #[inline(always)]
+    fn take_input(&mut self) -> Input {
+        self.schedule.take_input(&self.current_key)
+    }
+
+    #[inline(always)]
+    fn postpone_event(&mut self, time: Nanos) {
+        self.schedule.queue.push(EventKey { time, ..self.current_key });
+    }
+
+    #[inline(always)]
+    fn schedule_event(&mut self, time: Nanos, order: u64, kind: EventKind) -> &mut Input {
+        self.schedule.push(time, order, self.current_key.node_index, kind)
+    }
+
+    #[inline(always)]
+    fn schedule_message(&mut self, to: NodeId, time: Nanos, order: u64, kind: EventKind) -> &mut Input {
+        let location = self.locations[to.as_usize()];
+        if location.get_worker() == self.index {
+            self.schedule.push(time, order, location.get_node_index(), kind)
+        } else {
+            self.outboxes[location.get_worker() as usize].push(time, order, location.get_node_index(), kind)
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_route(&self, to: NodeId) {
+        slotsim_types::prefetch_line(self.locations.as_ptr().wrapping_add(to.as_usize()));
+    }
+
+    #[inline(always)]
+    fn get_outputs(&mut self) -> &mut Vec<Output> {
+        &mut self.outputs
+    }
+
+    #[inline(always)]
+    fn get_calendar(&mut self) -> &mut FaultCalendar {
+        &mut self.calendar
+    }
+
+    /// Loads the actions up to one slot after `time`, so that no window of theirs has started.
+    #[cold]
+    fn load_fault_actions(&mut self, time: Nanos) {
+        let is_local = |node: NodeId| self.locations[node.as_usize()].get_worker() == self.index;
+        let events = self.calendar.load_actions(time + self.setup.model.config.timing.slot_duration, is_local);
+        events.into_iter().for_each(|event| self.queue_local_event(event));
+    }
+
+    fn create_node(&mut self, id: NodeId) -> Box<dyn Node> {
+        self.setup.create_node(id)
+    }
+
+    #[inline(always)]
+    fn record_event(&mut self, node: NodeId, time: Nanos, event: &Event) {
+        self.collector.record_event(node, time, event);
+        if let Some(observer) = &mut self.observer {
+            observer(node, time, event);
+        }
+    }
+
+    fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
+        self.collector.record_measurement(time, measurement);
+    }
+
+    #[inline(always)]
+    fn record_sent_message(&mut self, wire_size: usize) {
+        let (byte_count, message_count) = &mut self.sent_counts[self.current_key.node_index as usize];
+        *byte_count += wire_size as u64;
+        *message_count += 1;
+    }
+}
