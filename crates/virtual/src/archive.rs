@@ -263,11 +263,6 @@ impl Archive {
         self.get_proven_payload(shared, self.count_blocks_below(shared, payload.slot)) == Some(*payload)
     }
 
-    /// Returns whether clients may still request the payload of `slot`.
-    pub fn is_retained(&self, slot: Slot) -> bool {
-        self.retention_slot_count.is_none_or(|slot_count| slot + slot_count >= self.tip_slot)
-    }
-
     /// Returns whether the disk has a shard of `payload` in custody. `shared_height` is the result of
     /// [`SharedChain::find_proven_height`], which is the same for all disks of a worker.
     #[inline]

@@ -38,10 +38,6 @@ impl DiskContents {
         }
     }
 
-    pub fn get_archive(&self) -> &Archive {
-        &self.archive
-    }
-
     /// Starts loading what the end of a flush touches.
     #[inline(always)]
     pub fn prefetch_state(&self, stage: PrefetchStage) {

@@ -75,7 +75,7 @@ pub fn run_workers(workers: Vec<Worker>, lookahead: Nanos, supervisor: &mut Supe
 fn run_epochs(mut lanes: Vec<Lane>, setup: &Setup, lookahead: Nanos) {
     let core_count = thread::available_parallelism().map_or(1, usize::from);
     let mut governor = ThreadGovernor::new(lanes.len().min(core_count));
-    while lanes[0].slot < setup.model.end_slot {
+    while lanes[0].slot < setup.end_slot {
         let (exchange, started_at) = (Exchange::new(lanes.len()), Instant::now());
         let lanes_per_thread = lanes.len().div_ceil(governor.get_thread_count());
         let contention_flags: Option<Vec<bool>> = thread::scope(|scope| {
@@ -108,7 +108,7 @@ fn run_thread(
 ) -> Option<bool> {
     let _guard = ExchangeGuard(exchange);
     let (mut round, mut is_stopping) = (0, false);
-    while lanes[0].slot < setup.model.end_slot && !is_stopping {
+    while lanes[0].slot < setup.end_slot && !is_stopping {
         round += 1;
         let requests_stop = monitor.poll_epoch_end();
         for lane in lanes.iter_mut() {

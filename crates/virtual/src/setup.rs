@@ -6,7 +6,7 @@ use slotsim_core::Protocol;
 use slotsim_machine::Model;
 use slotsim_results::RecorderOptions;
 use slotsim_scenario::{FaultKind, FaultSchedule, Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Config, Digest, Node, NodeId};
+use slotsim_types::{Backend, Config, Digest, Node, NodeId, Slot};
 use std::sync::Arc;
 
 /// Replaces or wraps a node each time that it starts. Tests use it to inject bugs.
@@ -16,6 +16,8 @@ pub struct Setup {
     pub scenario: Scenario,
     pub model: Model,
     pub faults: Arc<FaultSchedule>,
+    /// The first slot that is never simulated.
+    pub end_slot: Slot,
     protocol: Arc<Protocol>,
     shared_faults: SharedFaultSchedule,
     node_wrapper: Option<NodeWrapper>,
@@ -35,6 +37,7 @@ impl Setup {
             scenario: scenario.clone(),
             model: Model::new(scenario, config, backend),
             faults: scenario.get_fault_schedule().clone(),
+            end_slot: scenario.get_final_slot() + 1,
             protocol,
             shared_faults,
             node_wrapper,

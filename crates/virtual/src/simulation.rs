@@ -43,7 +43,7 @@ impl Supervisor<'_> {
         if let Some(on_progress) = &mut self.on_progress {
             on_progress(RunProgress {
                 slot,
-                final_slot: self.setup.model.end_slot - 1,
+                final_slot: self.setup.end_slot - 1,
                 results: self.recorder.get_progress(),
             });
         }
@@ -52,7 +52,7 @@ impl Supervisor<'_> {
     }
 
     fn is_complete(&self) -> bool {
-        self.next_slot == self.setup.model.end_slot
+        self.next_slot == self.setup.end_slot
     }
 }
 

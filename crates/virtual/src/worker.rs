@@ -38,9 +38,11 @@ impl<'a> Worker<'a> {
     ) -> Worker<'a> {
         let mut engine = WorkerEngine::new(setup, placement, index, collector, observer);
         let create_machine = |&id: &NodeId| {
-            let (process, contents) = (setup.create_node(id), DiskContents::new(&setup.model.config, id));
-            let (machine, start) = Machine::new(&setup.model, id, setup.scenario.get_clock_skew(id), process, contents);
-            engine.queue_local_event(start);
+            // The node and its disk are allocated together, so that they share memory pages.
+            let process = setup.create_node(id);
+            let mut machine =
+                Machine::new(id, setup.scenario.get_clock_skew(id), DiskContents::new(&setup.model.config, id));
+            engine.queue_local_event(machine.boot(&setup.model, &setup.faults, process, 0, false));
             machine
         };
         let machines = placement.workers[index].iter().map(create_machine).collect();

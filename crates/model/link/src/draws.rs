@@ -1,6 +1,6 @@
 //! The counters from which a sender's jitter and loss are drawn.
 //!
-//! The engines differ in their clients' requests, and CPU time can swap two messages. With one counter for all of a
+//! Two runs that differ in one setting differ in a few messages, or in their order. With one counter for all of a
 //! sender's messages, one such difference would change every later draw. So messages are counted by slot, recipient and size.
 
 use slotsim_state::Saveable;
@@ -24,11 +24,6 @@ pub(crate) struct MessageCounters {
 impl MessageCounters {
     pub fn new() -> MessageCounters {
         MessageCounters { total_count: 0, slot_key: 0, restart_time: Nanos::MIN, counts: Box::new([0; COUNTER_COUNT]) }
-    }
-
-    /// Forgets the messages of the current slot, as a new process does.
-    pub fn restart_slot(&mut self) {
-        self.restart_time = Nanos::MIN;
     }
 
     /// Counts a message, and returns the key of its draws.

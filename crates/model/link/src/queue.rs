@@ -115,12 +115,6 @@ impl Uplink {
         Uplink { node, backlog: Backlog::EMPTY, counters, tcp_finish: Nanos::MIN, tcp: Box::default() }
     }
 
-    /// Call when the node's process ends. Its next messages start on new connections.
-    pub fn close_connections(&mut self) {
-        *self.tcp = TcpSender::default();
-        self.counters.restart_slot();
-    }
-
     /// Returns the number of connections whose state is in memory.
     pub fn get_connection_count(&self) -> usize {
         self.tcp.get_connection_count()

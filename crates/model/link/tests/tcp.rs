@@ -104,7 +104,7 @@ fn small_messages_do_not_keep_a_window_open() {
 fn warm_connection_keeps_its_window_until_it_is_closed() {
     let mut sender = Sender::new_fast(TopologyOptions { transport: TransportModel::TcpWarm, ..TCP_OPTIONS });
     assert_eq!([0, 12, 3600].map(|seconds| sender.count_rounds(seconds * SECOND, 300_000)), [4, 0, 0]);
-    sender.uplink.close_connections();
+    sender.uplink = Uplink::new(NodeId(0));
     assert_eq!(sender.count_rounds(3612 * SECOND, 300_000), 4);
 }
 

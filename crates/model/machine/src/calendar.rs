@@ -48,13 +48,10 @@ impl FaultCalendar {
         actions.map(create_event).collect()
     }
 
-    /// Iterates over the loaded actions of `node` that have not happened.
-    pub fn iter_actions(&self, node: NodeId) -> impl Iterator<Item = &TimedNodeAction> {
-        self.pending_actions.get(&node).into_iter().flatten()
-    }
-
-    pub(crate) fn find_crash_time(&self, node: NodeId) -> Option<Nanos> {
-        self.iter_actions(node).find(|action| action.action == NodeAction::Crash).map(|action| action.time)
+    /// Returns the time of the next crash of `node` among the loaded actions.
+    pub fn find_crash_time(&self, node: NodeId) -> Option<Nanos> {
+        let crash = self.pending_actions.get(&node)?.iter().find(|action| action.action == NodeAction::Crash);
+        crash.map(|action| action.time)
     }
 
     /// Removes the next action of `node` if it is due by `time`.

@@ -5,8 +5,7 @@ use crate::damage::DiskDamage;
 use crate::event::{EventKind, PendingEvent};
 use slotsim_results::Measurement;
 use slotsim_types::{
-    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, PayloadId, Read, ReadResult, Slot, Snapshot,
-    StoredState, Write,
+    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Snapshot, StoredState, Write,
 };
 
 /// The durable data of the machines' disks. A write reaches it when the model completes its flush.
@@ -35,14 +34,6 @@ pub trait Storage {
     fn write_snapshot(&mut self, contents: &mut Self::Contents, snapshot: Snapshot);
 
     fn read(&mut self, contents: &Self::Contents, read: Read) -> Result<ReadResult, Self::Error>;
-
-    /// Returns a retained proven payload up to `saved_slot`, chosen with `draw`.
-    fn select_payload(
-        &mut self,
-        contents: &Self::Contents,
-        saved_slot: Slot,
-        draw: impl Fn(&str, usize) -> usize,
-    ) -> Option<PayloadId>;
 
     /// Returns what a restarted node finds.
     fn load_state(&mut self, contents: &Self::Contents) -> StoredState;

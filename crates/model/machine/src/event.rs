@@ -16,20 +16,19 @@ const _: () = assert!(size_of::<PendingEvent>() <= 128, "PendingEvent exceeds 12
 /// Fills the `input` of events that have none. It owns no memory.
 pub const NO_INPUT: Input = Input::Flushed;
 
+/// An event with an `incarnation` is discarded if the node has stopped since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EventKind {
     /// The last bit of a message reaches the node's downlink.
     Arrival { wire_size: u32, priority: Priority },
-    /// A message leaves a congested downlink, or the node sent it to itself.
-    Delivery,
     /// A message leaves a fair downlink, on which the next connection's turn starts.
-    FairDelivery,
+    FairDelivery { incarnation: u32 },
     /// A socket of the node can send its next flight.
-    UplinkTurn,
-    /// A timer, flush, read or proof ends. It is discarded unless the node is still in the same `incarnation`.
+    UplinkTurn { incarnation: u32 },
+    /// A timer, flush, read or proof ends, a message leaves a congested downlink, or the node sent one to itself.
     Completion { incarnation: u32 },
-    /// The first start of the node.
-    Start,
+    /// The node of a new [`crate::Machine`] starts.
+    Start { is_restart: bool },
     /// The node's fault actions up to this time apply.
     Fault,
     /// The seeded retrieval with this index in its slot starts, if the slot has that many.

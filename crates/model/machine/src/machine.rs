@@ -3,10 +3,14 @@
 use crate::event::{EventClass, EventKind, ScheduledEvent};
 use crate::{journal::Journal, model::Model};
 use slotsim_link::{Downlink, FairQueue, SocketQueues, Uplink};
+use slotsim_scenario::FaultSchedule;
 use slotsim_types::{
     BlockRef, Config, Input, MAX_HELD_BYTES, MAX_HELD_INPUT_COUNT, Message, Nanos, Node, NodeId, PayloadId,
     derive_random, mix_bits,
 };
+
+/// An odd multiplier, 2^64 divided by the golden ratio, which spreads the counters of nearby start times.
+const EVENT_COUNTER_STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// What every event of a node uses, in three cache lines, so that all machines together occupy few memory pages.
 /// `C` is [`crate::Storage::Contents`].
@@ -55,10 +59,17 @@ pub(crate) struct ColdState {
     pub background_finish_time: Nanos,
     /// The inputs that wait for the end of a pause.
     pub held_inputs: Vec<Input>,
-    /// The wire size of their messages.
+    /// The number and the wire size of their messages.
+    pub held_message_count: usize,
     pub held_bytes: usize,
     /// The seeded retrievals that the node has not answered, each with its start, oldest first.
     pub retrievals: Vec<(PayloadId, Nanos)>,
+}
+
+impl ColdState {
+    pub fn new(clock_skew: Nanos) -> ColdState {
+        ColdState { clock_skew, ..ColdState::default() }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -69,34 +80,72 @@ pub(crate) struct ProverJob {
 }
 
 impl<C> Machine<C> {
-    /// Returns the machine of `process` before time 0, and the event that starts it.
-    pub fn new(
-        model: &Model,
-        id: NodeId,
-        clock_skew: Nanos,
-        process: Box<dyn Node>,
-        contents: C,
-    ) -> (Machine<C>, ScheduledEvent) {
-        let machine = Machine {
-            // The node and its disk are allocated together, so that they share memory pages.
-            process: Some(process),
+    /// Returns a machine without a process. [`Machine::boot`] must follow.
+    pub fn new(id: NodeId, clock_skew: Nanos, contents: C) -> Machine<C> {
+        Machine {
+            process: None,
             disk: Box::new(Disk { journal: Journal::new(), contents }),
-            busy_until: Nanos::MIN,
-            min_crash_time: Nanos::MIN,
-            event_counter: derive_random(model.config.seed, "event-order", &[id.0.into()]),
+            busy_until: 0,
+            min_crash_time: 0,
+            event_counter: 0,
             id,
             incarnation: 0,
-            clock_offset: clock_skew,
+            clock_offset: 0,
             is_paused: false,
             is_disk_full: false,
             has_failed_write: false,
             is_crashed: false,
-            fsync_duration: model.fsync_duration,
+            fsync_duration: 0,
             downlink: Downlink::new(id),
             uplink: Uplink::new(id),
-            cold: Box::new(ColdState { clock_skew, ..ColdState::default() }),
-        };
-        (machine, ScheduledEvent { node: id, time: 0, order: EventClass::Fault.get_order(0), kind: EventKind::Start })
+            cold: Box::new(ColdState::new(clock_skew)),
+        }
+    }
+
+    /// Gives the machine `process` and the faults that apply at `time`, and returns the event that starts the process then.
+    /// The engine's calendar must hold only later actions.
+    pub fn boot(
+        &mut self,
+        model: &Model,
+        faults: &FaultSchedule,
+        process: Box<dyn Node>,
+        time: Nanos,
+        is_restart: bool,
+    ) -> ScheduledEvent {
+        self.reset(model, faults, process, time);
+        ScheduledEvent {
+            node: self.id,
+            time,
+            order: EventClass::Fault.get_order(0),
+            kind: EventKind::Start { is_restart },
+        }
+    }
+
+    pub(crate) fn reset(&mut self, model: &Model, faults: &FaultSchedule, process: Box<dyn Node>, time: Nanos) {
+        let (id, local_faults) = (self.id, faults.get_local_faults(self.id, time));
+        self.process = Some(process);
+        (self.busy_until, self.min_crash_time) = (time, time);
+        // Messages of the previous process may be in flight, so each start counts from another value.
+        self.event_counter = derive_random(model.config.seed, "event-order", &[id.0.into()])
+            .wrapping_add(model.config.get_time_counter(time).wrapping_mul(EVENT_COUNTER_STRIDE));
+        self.clock_offset = self.cold.clock_skew + local_faults.clock_offset;
+        (self.is_paused, self.is_disk_full) = (faults.has_pause(id, time), local_faults.is_disk_full);
+        self.fsync_duration = model.fsync_duration + local_faults.disk_delay;
+        (self.downlink, self.uplink) = (Downlink::new(id), Uplink::new(id));
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    /// Returns whether a `disk-full` fault has stopped the node.
+    pub fn has_failed_write(&self) -> bool {
+        self.has_failed_write
+    }
+
+    /// Returns when the node's core has finished all work so far.
+    pub fn get_busy_time(&self) -> Nanos {
+        self.busy_until
     }
 
     /// Must follow each replacement of the engine's [`crate::FaultCalendar`].
@@ -116,9 +165,10 @@ impl<C> Machine<C> {
             return;
         }
         if let Input::Message { message, .. } = &input {
-            if self.cold.held_inputs.len() >= MAX_HELD_INPUT_COUNT || self.cold.held_bytes >= MAX_HELD_BYTES {
+            if self.cold.held_message_count >= MAX_HELD_INPUT_COUNT || self.cold.held_bytes >= MAX_HELD_BYTES {
                 return;
             }
+            self.cold.held_message_count += 1;
             self.cold.held_bytes += message.get_wire_size(config);
         }
         self.cold.held_inputs.push(input);

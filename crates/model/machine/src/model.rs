@@ -3,7 +3,7 @@
 use slotsim_backend::{FSYNC_DURATION, READ_DURATION, scale_duration};
 use slotsim_link::Topology;
 use slotsim_scenario::Scenario;
-use slotsim_types::{Backend, Config, Nanos, Slot, Work};
+use slotsim_types::{Backend, Config, Nanos, Work};
 use std::sync::Arc;
 
 pub struct Model {
@@ -11,9 +11,6 @@ pub struct Model {
     pub backend: Arc<dyn Backend>,
     pub topology: Arc<Topology>,
     pub slot_count: u64,
-    /// The first slot that is never simulated, and its start.
-    pub end_slot: Slot,
-    pub end_time: Nanos,
     pub(crate) fsync_duration: Nanos,
     pub(crate) read_duration: Nanos,
     ticks_per_work_nanosecond: f64,
@@ -22,12 +19,9 @@ pub struct Model {
 impl Model {
     pub fn new(scenario: &Scenario, config: Arc<Config>, backend: Arc<dyn Backend>) -> Model {
         let work_time_factor = scenario.get_settings().get_work_time_factor();
-        let end_slot = scenario.get_final_slot() + 1;
         Model {
             topology: scenario.get_topology().clone(),
             slot_count: scenario.get_slot_count(),
-            end_slot,
-            end_time: config.get_slot_start(end_slot),
             fsync_duration: scale_duration(FSYNC_DURATION, work_time_factor),
             read_duration: scale_duration(READ_DURATION, work_time_factor),
             ticks_per_work_nanosecond: work_time_factor / config.timing.get_tick() as f64,

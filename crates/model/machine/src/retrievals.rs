@@ -9,7 +9,7 @@ use slotsim_types::{Config, Nanos, NodeId, Slot, derive_index};
 /// Without a disruption a run makes about this many requests, but at most one in `MIN_INTERVAL_SLOTS` and at least one
 /// in `MAX_INTERVAL_SLOTS` slots, so that they hardly load the network.
 const REQUESTS_PER_RUN: u64 = 16;
-pub(crate) const MIN_INTERVAL_SLOTS: u64 = 4;
+const MIN_INTERVAL_SLOTS: u64 = 4;
 const MAX_INTERVAL_SLOTS: u64 = 16;
 
 /// Iterates over the events that an engine must queue before `slot`. They do not depend on the faults, so it may do so early.

@@ -57,18 +57,23 @@ impl<E: Engine> Step<'_, E> {
                 };
                 self.engine.record_received_message(wire_size);
                 if time > self.now {
-                    self.engine.get_event().kind = EventKind::Delivery;
+                    self.engine.get_event().kind = EventKind::Completion { incarnation: machine.incarnation };
                     self.engine.postpone_event(time);
                     return Ok(());
                 }
                 true
             }
-            EventKind::Delivery => true,
-            EventKind::FairDelivery => {
+            EventKind::Completion { incarnation }
+            | EventKind::FairDelivery { incarnation }
+            | EventKind::UplinkTurn { incarnation }
+                if incarnation != machine.incarnation =>
+            {
+                false
+            }
+            EventKind::FairDelivery { .. } => {
                 self.pop_fair_queue();
                 true
             }
-            EventKind::Completion { incarnation } if incarnation != machine.incarnation => false,
             EventKind::Completion { .. } => match event.input {
                 Input::Flushed => {
                     let disk = &mut *machine.disk;
@@ -83,11 +88,11 @@ impl<E: Engine> Step<'_, E> {
                 Input::ProofComputed(block) => self.finish_proof(block)?,
                 _ => true,
             },
-            EventKind::UplinkTurn => {
+            EventKind::UplinkTurn { .. } => {
                 self.pop_socket_queues(self.now);
                 false
             }
-            EventKind::Start => self.start_node(false).map(|()| false)?,
+            EventKind::Start { is_restart } => self.start_node(is_restart).map(|()| false)?,
             EventKind::Fault => self.apply_fault_actions().map(|()| false)?,
             EventKind::RetrievalStart { index } => self.start_retrieval(index).map(|()| false)?,
             EventKind::RetrievalTimeout => {
@@ -134,9 +139,7 @@ impl<E: Engine> Step<'_, E> {
 
     #[inline(always)]
     fn schedule_completion(&mut self, time: Nanos, input: Input) {
-        if time < self.model.end_time {
-            let kind = EventKind::Completion { incarnation: self.machine.incarnation };
-            fill_input(self.engine.schedule_event(time, self.machine.draw_order(EventClass::Completion), kind), input);
-        }
+        let kind = EventKind::Completion { incarnation: self.machine.incarnation };
+        fill_input(self.engine.schedule_event(time, self.machine.draw_order(EventClass::Completion), kind), input);
     }
 }

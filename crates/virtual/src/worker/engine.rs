@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, PendingEvent, ScheduledEvent, Storage};
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{
-    Event, Fragment, Input, Nanos, Node, NodeId, Output, PayloadId, Read, ReadResult, Slot, Snapshot, StoredState,
-    Write,
+    Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Snapshot, StoredState, Write,
 };
 use std::{convert::Infallible, sync::Arc};
 
@@ -55,7 +54,7 @@ impl<'a> WorkerEngine<'a> {
             current_key: EventKey { time: 0, order: 0, node_index: 0, event_index: 0 },
             outputs: Vec::new(),
             outboxes: placement.workers.iter().map(|_| Outbox::default()).collect(),
-            calendar: FaultCalendar::new(setup.faults.clone(), -1),
+            calendar: FaultCalendar::new(setup.faults.clone(), 0),
             chain: Arc::default(),
             collector,
             observer,
@@ -93,22 +92,6 @@ impl Storage for WorkerEngine<'_> {
 
     fn read(&mut self, disk: &DiskContents, read: Read) -> Result<ReadResult, Infallible> {
         Ok(disk.read(&self.chain.lock(), read))
-    }
-
-    fn select_payload(
-        &mut self,
-        disk: &DiskContents,
-        saved_slot: Slot,
-        draw: impl Fn(&str, usize) -> usize,
-    ) -> Option<PayloadId> {
-        const RECENT_BLOCK_COUNT: usize = 8;
-        const RETENTION_MARGIN_SLOTS: u64 = 4;
-        let (archive, chain) = (disk.get_archive(), self.chain.lock());
-        let block_count = archive.count_blocks_below(&chain, saved_slot + 1);
-        let age_bound = if draw("client-recency", 4) == 0 { block_count.min(RECENT_BLOCK_COUNT) } else { block_count };
-        let mut heights = (0..block_count - draw("client-age", age_bound)).rev().take(RECENT_BLOCK_COUNT);
-        let payload = heights.find_map(|height| archive.get_proven_payload(&chain, height));
-        payload.filter(|payload| archive.is_retained(payload.slot - RETENTION_MARGIN_SLOTS))
     }
 
     fn load_state(&mut self, disk: &DiskContents) -> StoredState {

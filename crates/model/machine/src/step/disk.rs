@@ -1,4 +1,4 @@
-//! Reads, the flushes of a stopped process, and background jobs.
+//! Reads and background jobs.
 
 use super::Step;
 use crate::{engine::Engine, journal::append_commit};
@@ -15,12 +15,6 @@ impl<E: Engine> Step<'_, E> {
             }
             (_, result) => result,
         })
-    }
-
-    /// Ends the outstanding flushes of a process that has stopped. Their writes all survive or are all lost.
-    pub(super) fn end_flushes(&mut self, keeps_writes: bool) -> Result<(), E::Error> {
-        let disk = &mut *self.machine.disk;
-        self.engine.sync_writes(&mut disk.contents, disk.journal.take_flushing_writes().filter(|_| keeps_writes))
     }
 
     /// Jobs run one at a time on a core of their own, as a prover does. Stored shards reach the disk when the job completes.

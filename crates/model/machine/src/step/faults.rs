@@ -1,7 +1,7 @@
 //! Starts nodes and applies node faults: crashes with their disk modes, pauses, clock offsets and disk faults.
 
 use super::Step;
-use crate::{damage::DiskDamage, engine::Engine};
+use crate::{damage::DiskDamage, engine::Engine, machine::ColdState};
 use slotsim_results::Measurement;
 use slotsim_scenario::{DiskMode, NodeAction};
 use slotsim_types::{Input, Nanos};
@@ -24,6 +24,9 @@ impl<E: Engine> Step<'_, E> {
         while let Some(action) = self.engine.get_calendar().pop_action(self.machine.id, self.now) {
             self.apply_fault_action(action)?;
         }
+        if self.machine.process.is_none() && !self.machine.is_crashed && !self.machine.has_failed_write {
+            self.restart_node()?;
+        }
         Ok(())
     }
 
@@ -32,14 +35,12 @@ impl<E: Engine> Step<'_, E> {
         match action {
             NodeAction::Crash => {
                 (machine.is_crashed, machine.is_paused) = (true, false);
-                self.stop_node(self.now);
+                let disk_mode = self.engine.get_calendar().get_schedule().find_crash_mode(machine.id, self.now);
+                self.stop_node(self.now, disk_mode == Some(DiskMode::Keep))?;
             }
             NodeAction::Restart(disk_mode) => {
                 machine.is_crashed = false;
-                // The mode of overlapping crashes is known only now.
-                self.end_flushes(disk_mode == DiskMode::Keep)?;
                 self.damage_disk(disk_mode);
-                self.restart_node()?;
             }
             NodeAction::Pause => machine.is_paused = true,
             NodeAction::Resume => self.resume_node()?,
@@ -51,59 +52,47 @@ impl<E: Engine> Step<'_, E> {
             }
             NodeAction::SetDiskFull(is_disk_full) => {
                 machine.is_disk_full = is_disk_full;
-                if !is_disk_full && std::mem::take(&mut machine.has_failed_write) {
-                    self.restart_node()?;
-                }
+                machine.has_failed_write &= is_disk_full;
             }
             NodeAction::SetDiskDelay(delay) => machine.fsync_duration = self.model.fsync_duration + delay,
         }
         Ok(())
     }
 
-    /// Starts a stopped node, unless a crash or a full disk still keeps it down.
+    /// Only the disk survives a stop, so the process of a live node can start from that alone.
     fn restart_node(&mut self) -> Result<(), E::Error> {
-        let machine = &mut *self.machine;
-        if machine.is_crashed || machine.has_failed_write {
-            return Ok(());
-        }
-        // A node that restarts during a pause handles its start when the pause ends.
-        let actions = self.engine.get_calendar().iter_actions(machine.id);
-        machine.is_paused |= actions.take_while(|it| it.time == self.now).any(|it| it.action == NodeAction::Pause);
+        let process = self.engine.create_node(self.machine.id);
+        self.machine.reset(self.model, self.engine.get_calendar().get_schedule(), process, self.now);
         self.start_node(true)
     }
 
+    /// A node that starts during a pause handles its start when the pause ends.
     #[cold]
     pub(super) fn start_node(&mut self, is_restart: bool) -> Result<(), E::Error> {
         let machine = &mut *self.machine;
-        if is_restart {
-            machine.process = Some(self.engine.create_node(machine.id));
-        }
         machine.update_trace_offset();
         let stored_state = is_restart.then(|| Box::new(self.engine.load_state(&machine.disk.contents)));
         self.deliver_input(|_| Input::Start(stored_state))
     }
 
-    /// Ends the node's process at `time`, if it runs. The caller decides whether its unsynced writes survive.
+    /// Ends the node's process at `time`, if it runs. The writes of its outstanding flushes all survive or are all lost.
     #[cold]
-    pub(super) fn stop_node(&mut self, time: Nanos) {
+    pub(super) fn stop_node(&mut self, time: Nanos, completes_flushes: bool) -> Result<(), E::Error> {
         let machine = &mut *self.machine;
         if machine.process.take().is_none() {
-            return;
+            return Ok(());
         }
         machine.incarnation += 1;
-        machine.uplink.close_connections();
-        machine.cold.sockets = Default::default();
-        machine.busy_until = time;
-        (machine.cold.prover_jobs, machine.cold.background_finish_time) = (Vec::new(), 0);
-        (machine.cold.held_inputs, machine.cold.held_bytes) = (Vec::new(), 0);
-        machine.cold.retrievals.clear();
+        *machine.cold = ColdState::new(machine.cold.clock_skew);
         self.engine.record_measurement(time, Measurement::NodeDown(machine.id));
+        let writes = machine.disk.journal.take_flushing_writes().filter(|_| completes_flushes);
+        self.engine.sync_writes(&mut machine.disk.contents, writes)
     }
 
     /// Ends a pause. The node receives the held messages only now, so they are late for a deadline during the pause.
     fn resume_node(&mut self) -> Result<(), E::Error> {
         let machine = &mut *self.machine;
-        (machine.is_paused, machine.cold.held_bytes) = (false, 0);
+        (machine.is_paused, machine.cold.held_message_count, machine.cold.held_bytes) = (false, 0, 0);
         let node_time = self.now + machine.clock_offset;
         for mut input in std::mem::take(&mut machine.cold.held_inputs) {
             if let Input::Message { received_at, .. } = &mut input {
@@ -118,7 +107,7 @@ impl<E: Engine> Step<'_, E> {
         let machine = &mut *self.machine;
         if let Some(damage) = DiskDamage::draw(&self.model.config, machine.id, self.now, disk_mode) {
             self.engine.apply_damage(&mut machine.disk.contents, machine.id, damage);
-            self.engine.record_measurement(machine.busy_until.max(self.now), Measurement::DiskLost(machine.id));
+            self.engine.record_measurement(self.now, Measurement::DiskLost(machine.id));
         }
     }
 }

@@ -22,7 +22,7 @@ impl<E: Engine> Step<'_, E> {
             return;
         }
         let input = if to == from {
-            self.engine.schedule_event(send_time, order, EventKind::Delivery)
+            self.engine.schedule_event(send_time, order, EventKind::Completion { incarnation: machine.incarnation })
         } else {
             let (wire_size, priority) = (message.get_wire_size(config), message.get_priority(config));
             self.engine.record_sent_message(wire_size);
@@ -66,7 +66,8 @@ impl<E: Engine> Step<'_, E> {
             }
         }
         if let Some(wake_time) = self.machine.cold.sockets.take_wake_time() {
-            self.engine.schedule_event(wake_time, self.machine.draw_order(EventClass::Message), EventKind::UplinkTurn);
+            let kind = EventKind::UplinkTurn { incarnation: self.machine.incarnation };
+            self.engine.schedule_event(wake_time, self.machine.draw_order(EventClass::Message), kind);
         }
     }
 
@@ -89,7 +90,8 @@ impl<E: Engine> Step<'_, E> {
     #[inline(never)]
     pub(super) fn pop_fair_queue(&mut self) {
         if let Some((time, (order, input))) = self.machine.cold.fair_queue.pop_message(self.now) {
-            fill_input(self.engine.schedule_event(time, order, EventKind::FairDelivery), input);
+            let kind = EventKind::FairDelivery { incarnation: self.machine.incarnation };
+            fill_input(self.engine.schedule_event(time, order, kind), input);
         }
     }
 

@@ -63,8 +63,7 @@ impl<E: Engine> Step<'_, E> {
                     if machine.is_disk_full =>
                 {
                     machine.has_failed_write = true;
-                    self.end_flushes(true)?;
-                    self.stop_node(time);
+                    self.stop_node(time, true)?;
                     break;
                 }
                 Output::Write(write) => {

@@ -5,10 +5,16 @@ use crate::engine::Engine;
 use crate::event::{EventClass, EventKind};
 use crate::retrievals::count_retrievals;
 use slotsim_results::{Measurement, RetrievalResult};
-use slotsim_types::{Config, Input, Nanos, Payload, PayloadId};
+use slotsim_types::{Config, Input, Nanos, Payload, PayloadId, Read, ReadResult, Slot, derive_index};
 
 /// A request that has no answer after this many further slots has failed.
 const TIMEOUT_SLOTS: u64 = 8;
+
+/// A quarter of the requests are for one of this many latest slots, whose payloads nodes may have in memory.
+const RECENT_SLOT_COUNT: u64 = 8;
+
+/// Custody must outlast a retrieval by this many slots, also on nodes that are slightly ahead.
+const RETENTION_MARGIN_SLOTS: u64 = 4;
 
 fn get_expiry(config: &Config, requested_at: Nanos) -> Nanos {
     config.get_slot_start(config.get_slot_at(requested_at) + TIMEOUT_SLOTS + 1) - 1
@@ -24,15 +30,32 @@ impl<E: Engine> Step<'_, E> {
         }
         let status = self.machine.process.as_ref().map(|process| process.get_status());
         let Some(status) = status.filter(|status| status.is_caught_up) else { return Ok(()) };
-        let counters = [config.get_time_counter(self.now)];
-        let draw = |stream: &str, bound| slotsim_types::derive_index(config.seed, stream, &counters, bound);
-        let Some(payload) = self.engine.select_payload(&self.machine.disk.contents, status.saved_slot, draw) else {
-            return Ok(());
-        };
+        let Some(payload) = self.select_payload(status.saved_slot)? else { return Ok(()) };
         self.machine.cold.retrievals.push((payload, self.now));
-        let order = EventClass::Timeout.get_order(u64::MAX) - u64::from(index);
+        let order = EventClass::Timeout.get_order(0);
         self.engine.schedule_event(get_expiry(config, self.now), order, EventKind::RetrievalTimeout);
         self.deliver_input(|_| Input::PayloadRequested(payload))
+    }
+
+    /// Draws a slot, and returns the latest proven payload of the few slots up to it, or else the next one.
+    fn select_payload(&mut self, saved_slot: Slot) -> Result<Option<PayloadId>, E::Error> {
+        let config = &*self.model.config;
+        let counters = [config.get_time_counter(self.now)];
+        let draw = |stream, bound: u64| derive_index(config.seed, stream, &counters, bound as usize) as u64;
+        let age_bound = if draw("client-recency", 4) == 0 { saved_slot.0.min(RECENT_SLOT_COUNT) } else { saved_slot.0 };
+        let slot = saved_slot - draw("client-age", age_bound);
+        let read = Read::Chain { after_slot: slot - RECENT_SLOT_COUNT, limit: RECENT_SLOT_COUNT as u32 + 1 };
+        let ReadResult::Chain(Some(segment)) = self.engine.read(&self.machine.disk.contents, read)? else {
+            return Ok(None);
+        };
+        let proven_pairs = segment.blocks.windows(2).filter(|pair| pair[1].parent_proof.is_some());
+        let payloads = proven_pairs.map(|pair| pair[0].get_payload_id()).filter(|payload| payload.slot <= saved_slot);
+        let is_retained = |payload: &PayloadId| {
+            config
+                .custody_retention_slots
+                .is_none_or(|count| payload.slot - RETENTION_MARGIN_SLOTS + count > saved_slot)
+        };
+        Ok(payloads.reduce(|earlier, later| if later.slot <= slot { later } else { earlier }).filter(is_retained))
     }
 
     #[cold]

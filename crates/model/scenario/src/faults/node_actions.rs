@@ -5,7 +5,10 @@ use super::slot_cache::Occurrence;
 use super::{DiskMode, FaultSchedule};
 use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId};
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 /// Something that an engine does to a node.
 ///
@@ -50,6 +53,27 @@ pub(super) enum NodeFault {
     SlowDisk(Nanos),
 }
 
+impl FaultSchedule {
+    /// Returns the most damaging disk mode among the crashes that hold `node` down at `time`.
+    pub fn find_crash_mode(&self, node: NodeId, time: Nanos) -> Option<DiskMode> {
+        let get_mode = |fault| if let NodeFault::Crash(disk_mode) = fault { Some(disk_mode) } else { None };
+        self.iter_node_faults(node, time).filter_map(get_mode).max()
+    }
+
+    /// Returns whether a `pause` fault covers `node` at `time`, even if the node is down.
+    pub fn has_pause(&self, node: NodeId, time: Nanos) -> bool {
+        self.iter_node_faults(node, time).any(|fault| fault == NodeFault::Pause)
+    }
+
+    fn iter_node_faults(&self, node: NodeId, time: Nanos) -> impl Iterator<Item = NodeFault> {
+        let occurrences = self.list_occurrences(Target::Node, time).into_iter();
+        occurrences.filter_map(move |occurrence| match self.get_effect(&occurrence) {
+            Effect::Node { nodes, fault } if nodes.contains(node) => Some(*fault),
+            _ => None,
+        })
+    }
+}
+
 /// The start or the end of a fault on one node.
 struct Boundary {
     node: NodeId,
@@ -77,8 +101,8 @@ pub struct NodeActionCursor {
     time: Nanos,
     /// The node faults that apply at `time`, in the order of the schedule.
     active_occurrences: Vec<Occurrence>,
-    /// Indexed by [`NodeId`].
-    conditions: Vec<NodeCondition>,
+    /// Only the nodes that have had a fault, because each live node has a cursor.
+    conditions: BTreeMap<NodeId, NodeCondition>,
     pending_actions: VecDeque<TimedNodeAction>,
 }
 
@@ -86,7 +110,7 @@ impl NodeActionCursor {
     /// Returns a cursor at the start of the run.
     pub fn new(schedule: Arc<FaultSchedule>) -> NodeActionCursor {
         NodeActionCursor {
-            conditions: vec![NodeCondition::default(); schedule.context.config.get_node_count()],
+            conditions: BTreeMap::new(),
             schedule,
             time: 0,
             active_occurrences: Vec::new(),
@@ -144,7 +168,7 @@ impl NodeActionCursor {
         boundaries.sort_by_key(|boundary| boundary.node);
         for batch in boundaries.chunk_by(|left, right| left.node == right.node) {
             let node = batch[0].node;
-            let actions = self.conditions[node.as_usize()].apply_boundaries(batch);
+            let actions = self.conditions.entry(node).or_default().apply_boundaries(batch);
             self.pending_actions.extend(actions.map(|action| TimedNodeAction { time, node, action }));
         }
         (self.time, self.active_occurrences) = (time, occurrences);
