@@ -50,26 +50,25 @@ fn expand_fields(path: TokenStream, fields: &Fields, save_tag: TokenStream) -> R
     let (saver, loader) = (quote!(saver), quote!(loader));
     let (mut bindings, mut saves, mut loads) = (quote!(), save_tag, quote!());
     for (index, (field, member)) in fields.iter().zip(fields.members()).enumerate() {
-        if let Some(value) = expand_unsaved_field(field)? {
-            loads.extend(quote!(#member: #value,));
-            continue;
-        }
-        let binding = format_ident!("field_{index}", span = field.ty.span());
+        let (binding, span) = (format_ident!("field_{index}", span = field.ty.span()), field.ty.span());
+        let (save, load) = match parse_mode(field)?.as_deref() {
+            None => (quote_spanned!(span=> #saver.save_value(#binding)), quote_spanned!(span=> #loader.load_value()?)),
+            Some("chunked") => {
+                (quote!(::slotsim_state::save_chunks(#binding, saver)), quote!(::slotsim_state::load_chunks(loader)?))
+            }
+            Some("environment") => (quote!(let _ = #binding), quote!(loader.get_environment_value()?)),
+            Some("cache") => (quote!(let _ = #binding), quote!(::core::default::Default::default())),
+            Some(_) => return Err(Error::new(field.span(), "expected `chunked`, `environment` or `cache`")),
+        };
         bindings.extend(quote!(#member: #binding,));
-        saves.extend(quote_spanned!(field.ty.span()=> #saver.save_value(#binding);));
-        loads.extend(quote_spanned!(field.ty.span()=> #member: #loader.load_value()?,));
+        saves.extend(quote!(#save;));
+        loads.extend(quote!(#member: #load,));
     }
-    Ok((quote!(#path { #bindings .. } => { #saves }), quote!(::core::result::Result::Ok(#path { #loads }))))
+    Ok((quote!(#path { #bindings } => { #saves }), quote!(::core::result::Result::Ok(#path { #loads }))))
 }
 
-/// Returns the expression that replaces `field` if it has a `saveable` attribute.
-fn expand_unsaved_field(field: &Field) -> Result<Option<TokenStream>> {
-    let Some(attribute) = field.attrs.iter().find(|attribute| attribute.path().is_ident("saveable")) else {
-        return Ok(None);
-    };
-    match attribute.parse_args::<Ident>()?.to_string().as_str() {
-        "environment" => Ok(Some(quote!(loader.get_environment_value()?))),
-        "cache" => Ok(Some(quote!(::core::default::Default::default()))),
-        _ => Err(Error::new(attribute.span(), "expected `environment` or `cache`")),
-    }
+/// Returns the argument of the `saveable` attribute of `field`.
+fn parse_mode(field: &Field) -> Result<Option<String>> {
+    let attribute = field.attrs.iter().find(|attribute| attribute.path().is_ident("saveable"));
+    attribute.map(|attribute| Ok(attribute.parse_args::<Ident>()?.to_string())).transpose()
 }

@@ -93,7 +93,7 @@ impl Saver {
 pub struct Loader<'a> {
     pub(crate) input: &'a [u8],
     shared_values: &'a [Bytes],
-    environment: &'a Environment,
+    pub(crate) environment: &'a Environment,
     /// Keyed by the index in `shared_values`, and by type because values of two types can have one encoding.
     loaded_values: FxHashMap<(usize, TypeId), Box<dyn Any>>,
 }

@@ -6,8 +6,7 @@ use crate::{
     error::{LoadError, LoadResult},
 };
 use bytes::Bytes;
-use integer_encoding::{VarInt, VarIntWriter};
-use std::io;
+use integer_encoding::VarInt;
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct SavedState {
@@ -39,14 +38,18 @@ impl SavedState {
         self.create_loader(environment).load_section(&Section(self.root.clone()))
     }
 
-    pub fn write_bytes(&self, mut writer: impl io::Write) -> io::Result<()> {
-        self.shared_values.iter().chain([&self.root]).try_for_each(|part| {
-            writer.write_varint(part.len())?;
-            writer.write_all(part)
-        })
+    pub fn to_bytes(&self) -> Bytes {
+        let parts = self.shared_values.iter().chain([&self.root]);
+        let mut saver = Saver::default();
+        saver.output.reserve(parts.clone().map(|part| part.len().required_space() + part.len()).sum());
+        for part in parts {
+            saver.save_value(&part.len());
+            saver.output.extend_from_slice(part);
+        }
+        saver.output.into()
     }
 
-    /// Reverses [`Self::write_bytes`]. It detects little damage, so the caller verifies a checksum first.
+    /// Reverses [`Self::to_bytes`]. It detects little damage, so the caller verifies a checksum first.
     pub fn from_bytes(mut bytes: Bytes) -> LoadResult<SavedState> {
         let error = LoadError::new_malformed::<SavedState>();
         let mut parts = Vec::new();

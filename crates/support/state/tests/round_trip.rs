@@ -22,9 +22,7 @@ fn create_state() -> State {
 }
 
 fn encode_value(value: &impl Saveable) -> Bytes {
-    let mut bytes = Vec::new();
-    SavedState::new(value).write_bytes(&mut bytes).unwrap();
-    bytes.into()
+    SavedState::new(value).to_bytes()
 }
 
 fn decode_value<T: Saveable>(bytes: Bytes) -> Result<T, LoadError> {

@@ -1,0 +1,95 @@
+//! The names and the encoding of checkpoint files.
+//!
+//! A file is a sequence of frames: a length, a BLAKE3 hash and Snappy data. A checkpoint has two, its [`Header`] and its
+//! state. An object has one.
+
+use bytes::Bytes;
+use slotsim_state::{Environment, Saveable, SavedState};
+use std::{
+    fs,
+    io::{self, Read},
+    path::{Path, PathBuf},
+};
+
+pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+const OBJECT_DIRECTORY: &str = "objects";
+
+pub(crate) type Hash = [u8; blake3::OUT_LEN];
+
+/// A hash of the build and of the inputs of the run.
+pub type Identity = Hash;
+
+#[derive(Saveable)]
+pub(crate) struct Header {
+    pub slot: u64,
+    pub files: Vec<FilePrefix>,
+    /// The shared values that are objects, by their index in the state.
+    pub objects: Vec<(usize, Hash)>,
+    /// Ties the second frame to this one.
+    pub state_hash: Hash,
+}
+
+/// What an append-only file of the run directory held.
+#[derive(Saveable)]
+pub(crate) struct FilePrefix {
+    pub name: String,
+    pub length: u64,
+    pub hash: Hash,
+}
+
+impl Header {
+    pub fn encode_frame(&self, identity: &Identity) -> io::Result<Vec<u8>> {
+        encode_frame(&[&identity[..], &SavedState::new(self).to_bytes()].concat())
+    }
+
+    /// Compares `identity` first, because only the build that wrote a header can decode it.
+    pub fn read_frame(file: &mut impl Read, identity: &Identity, slot: u64) -> io::Result<Header> {
+        let mut bytes = read_frame(file)?;
+        require(bytes.starts_with(identity), "the checkpoint belongs to another build or run")?;
+        let state = SavedState::from_bytes(bytes.split_off(identity.len()));
+        let header: Header =
+            state.and_then(|state| state.load_root(&Environment::default())).map_err(io::Error::other)?;
+        require(header.slot == slot, "the file name differs from the checkpoint's slot").map(|()| header)
+    }
+}
+
+pub(crate) fn require(condition: bool, message: &str) -> io::Result<()> {
+    if condition { Ok(()) } else { Err(io::Error::new(io::ErrorKind::InvalidData, message)) }
+}
+
+pub(crate) fn encode_frame(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    let body = snap::raw::Encoder::new().compress_vec(bytes)?;
+    Ok([&(body.len() as u64).to_le_bytes()[..], blake3::hash(&body).as_bytes(), &body].concat())
+}
+
+pub(crate) fn read_frame(file: &mut impl Read) -> io::Result<Bytes> {
+    let (mut length, mut hash, mut body) = ([0; 8], Hash::default(), Vec::new());
+    file.read_exact(&mut length)?;
+    file.read_exact(&mut hash)?;
+    file.take(u64::from_le_bytes(length)).read_to_end(&mut body)?;
+    let is_intact = body.len() as u64 == u64::from_le_bytes(length) && blake3::hash(&body) == hash;
+    require(is_intact, "a frame is truncated or fails its checksum")?;
+    Ok(snap::raw::Decoder::new().decompress_vec(&body)?.into())
+}
+
+pub(crate) fn get_checkpoint_path(run_directory: &Path, slot: u64) -> PathBuf {
+    run_directory.join(CHECKPOINT_DIRECTORY).join(format!("slot-{slot}.bin"))
+}
+
+pub(crate) fn get_object_directory(run_directory: &Path) -> PathBuf {
+    run_directory.join(CHECKPOINT_DIRECTORY).join(OBJECT_DIRECTORY)
+}
+
+pub(crate) fn get_object_path(run_directory: &Path, hash: Hash) -> PathBuf {
+    get_object_directory(run_directory).join(blake3::Hash::from(hash).to_string())
+}
+
+/// Returns the slots of the checkpoint files in ascending order. An unreadable directory has none.
+pub(crate) fn list_checkpoint_slots(run_directory: &Path) -> Vec<u64> {
+    let parse_name =
+        |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix("slot-")?.strip_suffix(".bin")?.parse().ok();
+    let entries = fs::read_dir(run_directory.join(CHECKPOINT_DIRECTORY)).into_iter().flatten().flatten();
+    let mut slots: Vec<u64> = entries.filter_map(parse_name).collect();
+    slots.sort_unstable();
+    slots
+}

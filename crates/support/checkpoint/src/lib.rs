@@ -1,0 +1,18 @@
+//! The checkpoints of a run directory.
+//!
+//! ```text
+//! checkpoints/slot-N.bin      the state at the start of slot N, and the length and hash of each output file at that time
+//! checkpoints/objects/HASH    a large shared value, such as a chunk of the chain, stored once for all checkpoints
+//! ```
+//!
+//! Checkpoints are derived data. One that is damaged, or has another [`Identity`], is never returned.
+
+#![forbid(unsafe_code)]
+
+mod format;
+mod reader;
+mod writer;
+
+pub use format::{CHECKPOINT_DIRECTORY, Identity};
+pub use reader::{Checkpoint, CheckpointReader};
+pub use writer::CheckpointWriter;
