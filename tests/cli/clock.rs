@@ -65,7 +65,7 @@ fn node_that_is_stopped_from_outside_invalidates_the_timing_on_the_wall_clock() 
 }
 
 #[test]
-fn stop_that_is_reported_many_slots_late_marks_its_own_slots_on_the_wall_clock() {
+fn stop_that_is_reported_many_slots_late_disturbs_the_run_on_the_wall_clock() {
     let (_lock, workspace) = (reserve_cores(), Workspace::new(1000, ""));
     let run = workspace.spawn("run small.toml --output out --clock wall --allow-overload");
     workspace.wait_for_saved_slot(0, 1);
@@ -78,9 +78,8 @@ fn stop_that_is_reported_many_slots_late_marks_its_own_slots_on_the_wall_clock()
     workspace.wait_for_saved_slot(0, stop_slot + 16);
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "node-stopped");
-    let rows = workspace.open_run().read_rows().unwrap();
-    let unmarked_rows = rows[stop_slot as usize - 1..][..10].iter().filter(|row| !row.is_marked());
-    assert_eq!(Vec::from_iter(unmarked_rows.map(|row| row.slot)), [0; 0], "the stop began in slot {stop_slot}");
+    let summary = workspace.open_run().read_summary().unwrap();
+    assert!(summary.disturbed_from_slot.is_some() && !summary.timing_valid, "{summary}");
 }
 
 #[test]

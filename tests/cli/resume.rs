@@ -515,20 +515,3 @@ fn snapshot_file_that_a_restore_within_one_attempt_has_left_is_refused() {
     fs::write(path, "").unwrap();
     assert_output(&resume_host_fixture(&workspace), 2, "the store of node 1 has a file of slot 40");
 }
-
-#[test]
-fn resume_marks_an_unchecked_slot_that_the_failure_log_names() {
-    use slotsim_node::{EventLogWriter, LogEntry, LogItem};
-    use slotsim_results::{FailureKind, Measurement};
-
-    let (_lock, workspace) = (reserve_cores(), extract_run("0.2.0", "live-interrupted"));
-    // Without evidence, every slot of this wall-clock run is unchecked. Slot 1 begins at 500 ms.
-    fs::write(workspace.get_path("out/evidence.bin"), [0; 12]).unwrap();
-    let (kind, node) = (FailureKind::NodeStopped, Some(slotsim_types::NodeId(0)));
-    let item = LogItem::Measurement(Measurement::UnplannedFailure { kind, node, host: Some(0), wall_time_lost: 0 });
-    let mut log = EventLogWriter::open(&workspace.get_path("out/failures.log")).unwrap();
-    log.append_entry(&LogEntry { time: 600 * slotsim_types::MILLISECOND, item });
-    log.write_frames().unwrap();
-    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
-    assert_eq!(workspace.open_run().read_rows().unwrap()[0].unplanned_failure, "node-stopped");
-}

@@ -8,7 +8,7 @@ correct time, but were up to 40 slots behind and answered `payload_unavailable`.
 **Cause.** `CorrectClock` changed only the genesis time. The modelled core, the modelled links and the timers kept times from the stepped clock,
 so each later message left 30 s in the future.
 
-**Status.** Open.
+**Status.** Fixed: [the wall clock is monotonic](../../decisions/wall-clock-rules.md).
 
 **First attempt, undone.** Commit 57270802 moved the queue, the jobs and the modelled core back at the correction, reset the link and delivered
 `ClockStepped`. That ended the freeze, but caused [false violations](../verdicts/corrected-step-false-violation.md), which are worse.
@@ -17,7 +17,7 @@ so each later message left 30 s in the future.
 written. The readers in `tail.rs` and `remote/events.rs` would have to read past the watermark and reorder a node's entries, and so would the code that
 skips checked entries after a restart. That is no small change, and it was rejected from reading the code.
 
-**Test.** `corrected_forward_step_delays_no_message` is expected to fail.
+**Test.** `wall_clock_follows_the_monotonic_clock_and_never_decreases`.
 
 **The empty slots after the marks.** With the library's step, the host's validators lost their slots as `bids-refused` until the run ended, with and
 without the rewind. The library changes only `clock_gettime`. The kernel's `timerfd` keeps the real time, so each wake-up was 30 s late, which a real step

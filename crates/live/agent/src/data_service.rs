@@ -14,7 +14,7 @@ use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::failover::list_unrepaired_nodes;
 use slotsim_control::foreign_stores::{read_reference_blocks, read_stored_blocks};
 use slotsim_control::layout::Layout;
-use slotsim_control::plan::{HostPhase, HostState, Plan, get_unix_nanos};
+use slotsim_control::plan::{HostPhase, HostState, Plan};
 use slotsim_node::is_store_replaced;
 use slotsim_scenario::Scenario;
 use slotsim_store::read_latest_flush;
@@ -23,7 +23,6 @@ use slotsim_types::{Bitmap, Config, MILLISECOND, Nanos, NodeId, SECOND};
 use crate::audit::{LocalStores, Stores};
 use crate::exclusion::start_lease_renewal;
 use crate::flush_history::StorePositions;
-use crate::link_cuts::LinkMonitor;
 use crate::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
 use crate::tail::LogTail;
 
@@ -40,8 +39,8 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 }
 
 pub fn encode_plan(plan: Plan) -> Result<Vec<u8>> {
-    let (genesis_unix_nanos, unix_nanos) = (plan.genesis_unix_nanos, get_unix_nanos());
-    Ok(borsh::to_vec(&PlanResponse { plan: Json(plan), genesis_unix_nanos, unix_nanos })?)
+    let (genesis_monotonic_time, monotonic_time) = (plan.genesis_monotonic_time, slotsim_clock::get_monotonic_time());
+    Ok(borsh::to_vec(&PlanResponse { plan: Json(plan), genesis_monotonic_time, monotonic_time })?)
 }
 
 /// A host's service.
@@ -55,8 +54,6 @@ pub struct DataService {
     report: Arc<Mutex<HostReport>>,
     reader: Mutex<Option<EventReader>>,
     events_requested_at: Mutex<Instant>,
-    /// `None` on the protocol clock.
-    link_monitor: Option<Arc<Mutex<LinkMonitor>>>,
 }
 
 /// The position of the one reader of events, and its latest batch in case that response was lost.
@@ -76,10 +73,7 @@ impl DataService {
         report: Arc<Mutex<HostReport>>,
         mesh: Option<Arc<Mesh>>,
     ) -> Result<Arc<DataService>> {
-        let (link_monitor, heartbeat_mesh) =
-            mesh.is_none().then(|| LinkMonitor::start(cluster, layout, host_index, plan.clone())).transpose()?.unzip();
         let service = Arc::new(DataService {
-            link_monitor,
             stores: LocalStores::open(config, |_| layout),
             layout: layout.clone(),
             config: config.clone(),
@@ -93,10 +87,10 @@ impl DataService {
         // The audit never takes more than one core from the nodes.
         service.stores.set_parallel(false);
         let (listener, handler) = (bind_listener(cluster.host_addresses[host_index])?, service.clone());
-        if let Some(mesh) = &mesh {
+        if let Some(mesh) = mesh.as_ref().filter(|_| service.plan.lock().clock_table.is_some()) {
             start_lease_renewal(service.clone(), mesh.clone(), config.clone(), host_index, service.plan.clone());
         }
-        serve_requests(listener, cluster.key, mesh.or(heartbeat_mesh), move |request| handler.handle_request(request));
+        serve_requests(listener, cluster.key, mesh, move |request| handler.handle_request(request));
         Ok(service)
     }
 
@@ -109,7 +103,7 @@ impl DataService {
     fn is_admission_pending(&self) -> bool {
         let is_clock_running = {
             let plan = self.plan.lock();
-            plan.clock_table.is_some() && plan.genesis_unix_nanos.is_some() && !plan.is_stop_requested
+            plan.clock_table.is_some() && plan.genesis_monotonic_time.is_some() && !plan.is_stop_requested
         };
         let state = &self.report.lock().state;
         is_clock_running
@@ -273,7 +267,6 @@ impl DataService {
             .try_for_each(|tail| tail.read_until(end_time))?;
         reader.take().into_iter().for_each(|reader| tail.add_logs(reader.tail));
         let has_later_entries = tail.take_entries(end_time, |node, entry| entries.push((node, entry)));
-        let links = self.link_monitor.as_ref().map(|monitor| monitor.lock().create_report(cursor.time));
         let batch = EventBatch {
             plan_version: plan.get_version(),
             report,
@@ -282,7 +275,6 @@ impl DataService {
             end_time,
             has_later_entries,
             time,
-            links,
         };
         *reader = Some(EventReader { tail, cursor, batch: batch.clone() });
         Ok(batch)
@@ -310,7 +302,6 @@ mod tests {
             report: Arc::default(),
             reader: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
-            link_monitor: None,
         }
     }
 
@@ -341,7 +332,7 @@ mod tests {
             (true, HostPhase::Starting, None, true),
         ] {
             let clock_table = (!is_wall_clock).then(|| table.clone());
-            *service.plan.lock() = Plan { genesis_unix_nanos: Some(0), clock_table, ..Plan::default() };
+            *service.plan.lock() = Plan { genesis_monotonic_time: Some(0), clock_table, ..Plan::default() };
             service.report.lock().state = HostState { phase, inherited_time_bound, ..HostState::default() };
             let requests = [
                 Request::Chain { node, after_slot, limit: 1 },

@@ -144,7 +144,7 @@ mod tests {
     fn host_0_learns_its_exclusion_from_a_host_with_a_higher_index() {
         let cluster = start_hosts(|_| {
             let plan = Json(create_plan_without_host_0());
-            borsh::to_vec(&PlanResponse { plan, genesis_unix_nanos: None, unix_nanos: 0 }).unwrap()
+            borsh::to_vec(&PlanResponse { plan, genesis_monotonic_time: None, monotonic_time: 0 }).unwrap()
         });
         let plan = Mutex::default();
         poll_exclusion(&cluster, 0, 1, &plan);

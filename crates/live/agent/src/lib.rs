@@ -8,7 +8,7 @@ pub mod data_service;
 pub mod exclusion;
 pub mod flush_history;
 pub mod host;
-pub mod link_cuts;
+
 pub mod messages;
 pub mod observed_stores;
 pub mod plan_client;

@@ -15,7 +15,6 @@ use slotsim_types::{Bitmap, Nanos, NodeId, PayloadId, Slot};
 
 use crate::audit::ShardSearch;
 use crate::flush_history::StorePositions;
-use crate::link_cuts::LinkReport;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -68,8 +67,8 @@ pub struct CheckerLimit {
 pub struct PlanResponse {
     pub plan: Json<Plan>,
     /// The start of slot 0 and the time of this response, both on the responder's clock.
-    pub genesis_unix_nanos: Option<i64>,
-    pub unix_nanos: i64,
+    pub genesis_monotonic_time: Option<i64>,
+    pub monotonic_time: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -93,8 +92,6 @@ pub struct EventBatch {
     pub has_later_entries: bool,
     /// The reading of the host's clock.
     pub time: Option<Nanos>,
-    /// `None` on the protocol clock.
-    pub links: Option<LinkReport>,
 }
 
 /// What a host last reported.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use slotsim_channel::Client;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::layout::Layout;
-use slotsim_control::plan::{ClockFigures, Plan, get_unix_nanos};
+use slotsim_control::plan::{ClockFigures, Plan};
 use slotsim_types::Nanos;
 
 use crate::messages::{PlanResponse, Request};
@@ -142,13 +142,13 @@ impl PlanClient {
 
     fn request_plan(&mut self, source_index: usize) -> Option<PlanResponse> {
         loop {
-            let sent_at = get_unix_nanos();
+            let sent_at = slotsim_clock::get_monotonic_time();
             let response: PlanResponse = self.sources[source_index].send_request(&Request::Plan).ok()?;
-            let round_trip = (get_unix_nanos() - sent_at).max(0);
+            let round_trip = (slotsim_clock::get_monotonic_time() - sent_at).max(0);
             if std::mem::replace(&mut self.source_index, source_index) != source_index {
                 self.samples.clear();
             }
-            self.add_sample(Sample { offset: sent_at + round_trip / 2 - response.unix_nanos, round_trip });
+            self.add_sample(Sample { offset: sent_at + round_trip / 2 - response.monotonic_time, round_trip });
             if self.samples.len() >= INITIAL_SAMPLE_COUNT {
                 return Some(response);
             }
@@ -170,7 +170,7 @@ impl PlanClient {
     /// Takes the attempt of the source, which decides what a starting host joins.
     fn join_attempt(&mut self, response: PlanResponse) {
         let mut plan = self.plan.lock();
-        if response.plan.0.attempt != plan.attempt || response.genesis_unix_nanos.is_none() {
+        if response.plan.0.attempt != plan.attempt || response.genesis_monotonic_time.is_none() {
             // The source may be a coordinator that was resumed from an old copy of the run directory.
             let membership = std::cmp::max_by_key(&plan.membership, &response.plan.0.membership, |it| it.epoch).clone();
             *plan = Plan { membership, ..response.plan.0.clone() };
@@ -185,13 +185,13 @@ impl PlanClient {
         if source_attempt != plan.attempt {
             return;
         }
-        let estimate = response.genesis_unix_nanos.map(|genesis| genesis + estimate_offset(&self.samples));
-        plan.genesis_unix_nanos = match plan.genesis_unix_nanos.zip(estimate) {
+        let estimate = response.genesis_monotonic_time.map(|genesis| genesis + estimate_offset(&self.samples));
+        plan.genesis_monotonic_time = match plan.genesis_monotonic_time.zip(estimate) {
             Some((genesis, estimate)) if (estimate - genesis).abs() > self.correction_threshold => {
                 self.figures.max_correction = self.figures.max_correction.max((estimate - genesis).abs());
                 Some(estimate)
             }
-            _ => plan.genesis_unix_nanos.or(estimate),
+            _ => plan.genesis_monotonic_time.or(estimate),
         };
     }
 }

@@ -65,20 +65,12 @@ pub fn list_moves(config: &Config, node_hosts: &[usize], members: &[usize]) -> V
 
 /// Returns few hosts without which none of the `broken_links` between two hosts remains. A link is a host and the
 /// peer from which it hears nothing. Of two hosts with equally many, it prefers the one that is silent more often.
-pub fn select_cut_hosts(broken_links: Vec<[usize; 2]>) -> Vec<usize> {
-    select_cut_hosts_with_tie_break(broken_links, &[])
-}
-
-/// Like [`select_cut_hosts`], but of two hosts with equally many `broken_links`, it first prefers the one with more `lossy_links`.
-pub fn select_cut_hosts_with_tie_break(mut broken_links: Vec<[usize; 2]>, lossy_links: &[[usize; 2]]) -> Vec<usize> {
-    let count_lossy_links = |host| lossy_links.iter().filter(|link| link.contains(&host)).count();
+pub fn select_cut_hosts(mut broken_links: Vec<[usize; 2]>) -> Vec<usize> {
     let select_host = || {
         let mut link_counts = BTreeMap::<_, (usize, usize)>::new();
         broken_links.iter().flatten().for_each(|&host| link_counts.entry(host).or_default().0 += 1);
         broken_links.iter().for_each(|&[_, peer]| link_counts.entry(peer).or_default().1 += 1);
-        let (host, _) = link_counts.into_iter().max_by_key(|&(host, (broken_count, silent_count))| {
-            (broken_count, count_lossy_links(host), silent_count)
-        })?;
+        let (host, _) = link_counts.into_iter().max_by_key(|&(_, counts)| counts)?;
         broken_links.retain(|link| !link.contains(&host));
         Some(host)
     };

@@ -69,14 +69,6 @@ impl Layout {
         self.root.join("flush-history.json")
     }
 
-    pub fn get_failure_log_path(&self) -> PathBuf {
-        self.root.join("failures.log")
-    }
-
-    pub fn get_link_cuts_path(&self) -> PathBuf {
-        self.root.join("link-cuts.json")
-    }
-
     pub fn get_bundle_path(&self) -> PathBuf {
         self.root.join("bundle.json")
     }

@@ -12,7 +12,7 @@ pub mod plan;
 pub mod process;
 pub mod resources;
 pub mod setup;
-pub mod stops;
+
 pub mod stopwatch;
 pub mod stored_data;
 pub mod time_bound;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,8 @@ use slotsim_types::{Config, Nanos, NodeId, SECOND, Slot};
 use crate::layout::{Durability, Layout, iter_nodes, read_json, sync_path, write_checked_json, write_json};
 use crate::membership::{Acceptance, Membership, list_initial_hosts};
 use crate::resources::CpuTime;
-use crate::stops::StopHistory;
 use crate::volatile_views::EncodedProof;
+use slotsim_results::FailureKind;
 
 /// The most slots that a run continues past its `extra_slots` while nodes still save blocks or recover.
 const MAX_SETTLING_SLOTS: u64 = 30;
@@ -45,7 +45,7 @@ pub struct Plan {
     pub restart: Option<Restart>,
     /// The start of slot 0. It is chosen once every node listens, and has a file of its own.
     #[serde(skip)]
-    pub genesis_unix_nanos: Option<i64>,
+    pub genesis_monotonic_time: Option<i64>,
     #[serde(default = "get_unrecorded_clock")]
     pub clock: ClockMode,
     /// The protocol clock, in the processes of a host. The coordinator of several hosts has a mirror of their clocks.
@@ -107,7 +107,7 @@ impl Plan {
         let path = layout.get_plan_path();
         let plan: Plan = read_json(&path)?.with_context(|| format!("{} does not exist", path.display()))?;
         // A power loss may leave the clock file empty, and `resume` on one machine does not need it.
-        Ok(Plan { genesis_unix_nanos: read_json(&layout.get_clock_path(plan.attempt)).unwrap_or(None), ..plan })
+        Ok(Plan { genesis_monotonic_time: read_json(&layout.get_clock_path(plan.attempt)).unwrap_or(None), ..plan })
     }
 
     /// Starts the slot clock, which reads `start_time` now.
@@ -115,14 +115,14 @@ impl Plan {
     /// The new file is published before it is synced. A sync can take seconds on a busy disk, and slots would pass
     /// meanwhile with no node running.
     pub fn start_clock(&mut self, layout: &Layout, start_time: Nanos) -> Result<()> {
-        self.genesis_unix_nanos = Some(get_unix_nanos() - start_time);
+        self.genesis_monotonic_time = Some(slotsim_clock::get_monotonic_time() - start_time);
         let path = layout.get_clock_path(self.attempt);
-        write_json(&path, &self.genesis_unix_nanos, Durability::Unsynced)?;
+        write_json(&path, &self.genesis_monotonic_time, Durability::Unsynced)?;
         sync_path(&path)
     }
 
     pub fn write_clock(&self, layout: &Layout) -> Result<()> {
-        write_json(&layout.get_clock_path(self.attempt), &self.genesis_unix_nanos, Durability::Synced)
+        write_json(&layout.get_clock_path(self.attempt), &self.genesis_monotonic_time, Durability::Synced)
     }
 
     pub fn write(&self, layout: &Layout) -> Result<()> {
@@ -145,26 +145,29 @@ impl Plan {
         let (own, other) = (&self.membership, &source.membership);
         // The coordinator of a failed start may never have learned of this host's epoch.
         let has_start_failed =
-            source.attempt == self.attempt && source.is_released && self.genesis_unix_nanos.is_none();
+            source.attempt == self.attempt && source.is_released && self.genesis_monotonic_time.is_none();
         // With a higher attempt, the run was resumed without this host.
         if source.attempt > self.attempt || has_start_failed {
             self.release_hosts();
         } else if source.get_version() > self.get_version()
             && (other.epoch > own.epoch || other.proposal_id == own.proposal_id)
         {
-            *self =
-                Plan { genesis_unix_nanos: self.genesis_unix_nanos, clock_table: self.clock_table.take(), ..source };
+            *self = Plan {
+                genesis_monotonic_time: self.genesis_monotonic_time,
+                clock_table: self.clock_table.take(),
+                ..source
+            };
         }
     }
 
     /// Returns whether the slot clock has started in this attempt or an earlier one.
     pub fn has_started(&self) -> bool {
-        self.genesis_unix_nanos.is_some() || self.interrupted_at.is_some() || self.restart.is_some()
+        self.genesis_monotonic_time.is_some() || self.interrupted_at.is_some() || self.restart.is_some()
     }
 
     /// Returns the restart of this attempt until its slot clock starts.
     pub fn get_pending_restart(&self) -> Option<&Restart> {
-        self.restart.as_ref().filter(|_| self.genesis_unix_nanos.is_none())
+        self.restart.as_ref().filter(|_| self.genesis_monotonic_time.is_none())
     }
 
     /// Returns whether the coordinator may still refuse the data of restarted hosts. They write no file until then.
@@ -173,7 +176,7 @@ impl Plan {
     }
 
     pub fn begin_attempt(&mut self) {
-        (self.attempt, self.genesis_unix_nanos) = (self.attempt + 1, None);
+        (self.attempt, self.genesis_monotonic_time) = (self.attempt + 1, None);
         (self.is_stop_requested, self.is_interrupted, self.is_released) = (false, false, false);
     }
 
@@ -257,16 +260,12 @@ impl Plan {
 
     /// Returns the time on the slot clock; `None` until the start time is chosen and the protocol clock is open.
     pub fn get_time(&self) -> Option<Nanos> {
-        self.genesis_unix_nanos.and_then(|genesis| match &self.clock_table {
+        self.genesis_monotonic_time.and_then(|genesis| match &self.clock_table {
             // The watermark is the greater only at the agent's barrier.
             Some(table) => Some(table.get_time().max(table.get_watermark())),
-            None => (self.clock == ClockMode::Wall).then(|| get_unix_nanos() - genesis),
+            None => (self.clock == ClockMode::Wall).then(|| slotsim_clock::get_monotonic_time() - genesis),
         })
     }
-}
-
-pub fn get_unix_nanos() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_nanos() as i64)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -277,6 +276,13 @@ pub enum HostPhase {
     Running,
     Stopping,
     Stopped,
+}
+
+/// An unplanned failure on the wall clock that ended no process. The host keeps it, because no coordinator may be running.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Disturbance {
+    pub time: Nanos,
+    pub kind: FailureKind,
 }
 
 /// The end of a node process that no fault explains.
@@ -335,10 +341,7 @@ pub struct HostState {
     pub outdated_nodes: Vec<NodeId>,
     /// On the wall clock: the nodes that are stopped without a `pause` fault.
     pub stopped_nodes: Vec<NodeId>,
-    /// On the wall clock: the start and the end of the latest stop of the agent itself, as by Ctrl-Z.
-    pub suspension: Option<(Nanos, Nanos)>,
-    /// Every stop of either kind so far.
-    pub stops: StopHistory,
+    pub first_disturbance: Option<Disturbance>,
     /// The longest delay between the scheduled time of a crash or pause and its signal.
     pub max_signal_delay: Nanos,
     pub max_validator_memory_bytes: u64,
@@ -362,8 +365,7 @@ impl HostState {
 
     /// Forgets what held only while the host's process ran.
     pub fn into_totals(self) -> HostState {
-        let (phase, process_id, acceptance, wait_cause, stop_cause, silent_peers, stopped_nodes, suspension) =
-            Default::default();
+        let (phase, process_id, acceptance, wait_cause, stop_cause, silent_peers, stopped_nodes) = Default::default();
         HostState {
             phase,
             process_id,
@@ -372,7 +374,7 @@ impl HostState {
             stop_cause,
             silent_peers,
             stopped_nodes,
-            suspension,
+
             inherited_time_bound: None,
             outdated_nodes: Vec::new(),
             ..self
@@ -409,9 +411,9 @@ mod tests {
 
     #[test]
     fn release_with_a_lower_epoch_ends_only_a_host_whose_clock_has_not_started() {
-        for (genesis_unix_nanos, expected) in [(None, true), (Some(1), false)] {
+        for (genesis_monotonic_time, expected) in [(None, true), (Some(1), false)] {
             let membership = Membership { epoch: 2, ..Membership::default() };
-            let mut plan = Plan { membership, genesis_unix_nanos, ..Plan::default() };
+            let mut plan = Plan { membership, genesis_monotonic_time, ..Plan::default() };
             plan.adopt_plan(Plan { is_released: true, ..Plan::default() });
             assert_eq!(plan.is_stop_requested, expected);
         }

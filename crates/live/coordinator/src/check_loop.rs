@@ -68,11 +68,7 @@ impl CheckLoop<'_> {
                 Some(table) if cluster_client.is_none() => table.get_watermark() >= slot_end,
                 Some(_) => check.has_entries_until(slot_end),
                 None => {
-                    let may_wait = stop_time == Nanos::MAX
-                        && plan.get_time() < Some(slot_end.saturating_add(plan.host_timeout.as_nanos() as Nanos));
-                    plan.get_time() >= Some(slot_end + wall_lag)
-                        && check.has_entries_until(slot_end + MIN_CHECK_LAG)
-                        && !(may_wait && check.is_report_overdue())
+                    plan.get_time() >= Some(slot_end + wall_lag) && check.has_entries_until(slot_end + MIN_CHECK_LAG)
                 }
             };
             let is_clock_stopped = stop_time < Nanos::MAX && cluster_client.is_none() && plan.clock != ClockMode::Wall;

@@ -8,9 +8,7 @@ use slotsim_agent::audit::{LocalStores, StoreAudit, Stores};
 use slotsim_agent::tail::{EventSource, LogTail};
 use slotsim_backend::RealBackend;
 use slotsim_control::layout::{Layout, iter_nodes};
-use slotsim_control::plan::HostState;
-use slotsim_control::stops::{StopCursor, lacks_stops};
-use slotsim_node::{Genesis, LogEntry, LogItem};
+use slotsim_node::Genesis;
 use slotsim_results::{
     DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, Findings, Measurement, Progress, Recorder,
     RecorderOptions, RunDirectory, Summary, is_disrupted,
@@ -54,10 +52,6 @@ pub struct StreamingCheck {
     recorder: Recorder,
     collector: EventCollector,
     tail: Box<dyn EventSource + Send>,
-    /// The directory with the host's reports; `None` on several hosts, whose stops are in `tail`.
-    local_layout: Option<Layout>,
-    cluster_client: Option<Arc<ClusterClient>>,
-    stop_cursor: StopCursor,
     audit: StoreAudit,
     probe: Option<RetrievalProbe>,
 }
@@ -84,9 +78,6 @@ impl StreamingCheck {
         };
         Ok(StreamingCheck {
             tail,
-            local_layout: cluster_client.is_none().then_some(layout),
-            cluster_client: cluster_client.cloned(),
-            stop_cursor: StopCursor::default(),
             audit: StoreAudit::new(&config, stores),
             collector: recorder.create_collector(),
             probe: None,
@@ -97,6 +88,10 @@ impl StreamingCheck {
             options,
             recorder,
         })
+    }
+
+    pub fn enable_wall_clock_rules(&mut self) {
+        self.recorder.enable_wall_clock_rules();
     }
 
     /// Returns the first slot that is not checked.
@@ -135,29 +130,11 @@ impl StreamingCheck {
         self.tail.has_entries_until(time)
     }
 
-    /// On the wall clock: returns whether the check of the open slot could make a row final that an unreported stop must mark.
-    pub fn is_report_overdue(&self) -> bool {
-        let needed_time = self.config.get_slot_start(self.get_open_slot() - 1);
-        match &self.local_layout {
-            Some(layout) => HostState::read(layout, 0).is_ok_and(|state| lacks_stops(&state, needed_time)),
-            None => self.cluster_client.iter().any(|client| {
-                let lacks_report = |index| lacks_stops(&client.get_contact(index).report.state, needed_time);
-                (0..client.get_host_count()).any(|index| !client.is_lost(index) && lacks_report(index))
-            }),
-        }
-    }
-
     /// Checks the open slot, which must have ended.
     pub fn check_open_slot(&mut self) -> Result<()> {
         let slot = self.get_open_slot();
         let slot_end = self.config.get_slot_start(slot + 1);
         self.tail.feed_until(slot_end, &mut self.collector)?;
-        if let Some(layout) = &self.local_layout {
-            // A power loss can leave a report empty.
-            let state = HostState::read(layout, 0).unwrap_or_default();
-            let times = self.stop_cursor.take_times(self.config.get_slot_start(slot)..slot_end, state.time);
-            state.stops.record_failures(0, times, &mut self.collector);
-        }
         self.audit.count_step();
         self.sample_retrievals(slot);
         self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
@@ -181,15 +158,9 @@ impl StreamingCheck {
     }
 
     /// Reads the logs of stopped nodes to their end, and returns the latest time that they cover. The slot that
-    /// contains that time stays open. Each checked slot also gets its `failures`, which an earlier coordinator has observed.
-    pub fn drain_logs(&mut self, failures: &[LogEntry]) -> Result<Nanos> {
+    /// contains that time stays open.
+    pub fn drain_logs(&mut self) -> Result<Nanos> {
         while self.tail.feed_until(self.config.get_slot_start(self.get_open_slot() + 1), &mut self.collector)? {
-            let slot = self.get_open_slot();
-            for entry in failures.iter().filter(|entry| self.config.get_slot_at(entry.time) == slot) {
-                if let LogItem::Measurement(failure) = entry.item.clone() {
-                    self.collector.record_measurement(entry.time, failure);
-                }
-            }
             self.check_open_slot()?;
         }
         Ok(self.tail.get_latest_time().max(self.recorder.get_watermark()).max(0))
@@ -236,44 +207,14 @@ mod tests {
     use std::net::TcpListener;
 
     use slotsim_channel::ServiceKey;
-    use slotsim_results::{FailureKind, RunState};
+    use slotsim_results::RunState;
     use slotsim_types::NodeId;
 
     use super::*;
     use slotsim_control::bundle::ClusterSettings;
-    use slotsim_control::layout::{Durability, write_checked_json};
+
     use slotsim_control::plan::Plan;
     use slotsim_control::setup::{create_genesis, parse_scenario};
-
-    #[test]
-    fn stop_between_two_reports_is_recorded_on_one_machine() {
-        assert_stop_is_recorded(0);
-    }
-
-    #[test]
-    fn stop_is_recorded_if_its_report_follows_the_check_of_its_slot() {
-        assert_stop_is_recorded(3);
-    }
-
-    /// Writes the report of a stop in slot 2 just before the check of `report_slot`.
-    fn assert_stop_is_recorded(report_slot: u64) {
-        let (root, text) = (tempfile::tempdir().unwrap(), "slots = 3\nvalidators.count = 4\nbuilders.count = 1");
-        let directory = RunDirectory::create(Some(root.path()), "test", crate::ENGINE_NAME, text).unwrap();
-        let (scenario, layout) = (parse_scenario(text).unwrap(), Layout::new(directory.get_path()).unwrap());
-        let (genesis, _) = create_genesis(&scenario, Vec::new()).unwrap();
-        let (mut state, start) = (HostState::default(), genesis.config.get_slot_start(Slot(2)));
-        state.stops.add_stop(start..=start + 1, [NodeId(4)].into(), genesis.config.timing.slot_duration);
-        let path = layout.get_host_state_path(0);
-        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-        let options = create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
-        let mut check = StreamingCheck::open(&directory, Recorder::create(&directory, options).unwrap(), None).unwrap();
-        (0..report_slot).for_each(|_| check.check_open_slot().unwrap());
-        write_checked_json(&path, &HostState { time: start + 1, ..state }, Durability::Unsynced).unwrap();
-        (report_slot..4).for_each(|_| check.check_open_slot().unwrap());
-        let failures = check.finish(EngineReport::default()).unwrap().unplanned_failures;
-        let failures = Vec::from_iter(failures.into_iter().map(|failure| (failure.kind, failure.slot, failure.nodes)));
-        assert_eq!(failures, [(FailureKind::NodeStopped, 2, vec![4])]);
-    }
 
     #[test]
     fn check_that_has_abandoned_a_read_of_a_host_still_writes_incomplete_results() {

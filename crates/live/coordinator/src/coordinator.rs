@@ -27,7 +27,7 @@ use crate::hosts::{Hosts, LocalHost};
 use crate::injection::{SharedPlan, serve_fault_changes};
 use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_plan};
 use crate::supervision::{
-    DiskProbe, ExitTimer, ProtocolSupervisor, Reaction, RejoinCheck, Supervisor, WallSupervisor, run_with_timeout,
+    DiskProbe, ExitTimer, ProtocolSupervisor, Reaction, RejoinCheck, Supervisor, WallMonitor, run_with_timeout,
 };
 use crate::{DEFAULT_HOST_TIMEOUT, Notification, RunOptions, StartError};
 
@@ -118,7 +118,9 @@ impl Coordinator<'_> {
     /// Runs `plan` to its end. Without a `launcher`, the user starts the hosts that the plan names.
     pub fn run_plan(mut self, mut plan: Plan, launcher: Option<&Launcher>) -> Result<Summary> {
         raise_soft_limits()?;
-        if plan.clock != ClockMode::Wall {
+        if plan.clock == ClockMode::Wall {
+            self.check.enable_wall_clock_rules();
+        } else {
             let table = Arc::new(ClockTable::create().context("cannot create the clock")?);
             plan.clock_table_path = self.cluster_client.is_none().then(|| table.get_path());
             plan.clock_table = Some(table);
@@ -185,7 +187,7 @@ impl Coordinator<'_> {
     /// Returns true once the run has ended, and false if it was interrupted.
     fn run_hosts(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
         let has_started =
-            shared_plan.get_copy().genesis_unix_nanos.is_some() || self.start_clock(shared_plan, hosts)?;
+            shared_plan.get_copy().genesis_monotonic_time.is_some() || self.start_clock(shared_plan, hosts)?;
         if !has_started && self.cluster_client.is_some() {
             return Ok(false);
         }
@@ -203,7 +205,7 @@ impl Coordinator<'_> {
         })?;
         self.wait_for_stop(hosts, shared_plan.get_copy().host_timeout)?;
         if has_ended || self.cluster_client.is_none() {
-            self.check.drain_logs(&[])?;
+            self.check.drain_logs()?;
         }
         Ok(has_ended)
     }
@@ -219,7 +221,7 @@ impl Coordinator<'_> {
         };
         match serve_plan(cluster_client.clone(), shared_plan.clone()) {
             // A run may be resumed on another machine than the one that started it.
-            Err(error) if shared_plan.get_copy().genesis_unix_nanos.is_some() => {
+            Err(error) if shared_plan.get_copy().genesis_monotonic_time.is_some() => {
                 let message = format!("{error:#}; a host that starts again needs another one to be running");
                 (self.options.on_notification)(Notification::Warning(message))
             }
@@ -292,7 +294,7 @@ impl Coordinator<'_> {
         let exit_timer = start_exit_timer(self.layout.get_root(), plan.host_timeout);
         let mut supervisor: Box<dyn Supervisor> = match plan.clock {
             ClockMode::Wall => {
-                Box::new(WallSupervisor::open(&self.layout, config.clone(), &plan, self.check.get_open_slot())?)
+                Box::new(WallMonitor::new(config.clone(), plan.get_host_count(), self.check.get_open_slot()))
             }
             _ => Box::new(ProtocolSupervisor::new(
                 config.clone(),

@@ -129,8 +129,8 @@ pub fn serve_fault_changes(
     config: Arc<Config>,
     faults: SharedFaultSchedule,
 ) -> Result<RequestServer> {
-    let (offered_plan, Plan { clock_table, genesis_unix_nanos, membership, .. }) = (plan.clone(), plan.get_copy());
-    let inherited_epoch = clock_table.and(genesis_unix_nanos).map(|_| membership.epoch);
+    let (offered_plan, Plan { clock_table, genesis_monotonic_time, membership, .. }) = (plan.clone(), plan.get_copy());
+    let inherited_epoch = clock_table.and(genesis_monotonic_time).map(|_| membership.epoch);
     let get_command_index = move || offered_plan.get_copy().fault_commands.len();
     serve_requests(&plan.layout.get_control_directory(), get_command_index, move |change: FaultChange| {
         let Plan { clock, clock_table, fault_commands, .. } = plan.get_copy();

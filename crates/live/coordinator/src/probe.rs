@@ -505,7 +505,7 @@ mod tests {
         let table = Arc::new(ClockTable::create().unwrap());
         table.raise_time(12_000 * MILLISECOND);
         let hosts = vec!["127.0.0.1".into(); 2];
-        let plan = Plan { genesis_unix_nanos: Some(0), clock_table: Some(table), hosts, ..Plan::default() };
+        let plan = Plan { genesis_monotonic_time: Some(0), clock_table: Some(table), hosts, ..Plan::default() };
         let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length: 1 };
         client.request_payload(&plan, NodeId(0), address, payload)
     }

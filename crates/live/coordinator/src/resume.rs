@@ -15,7 +15,7 @@ use slotsim_control::foreign_stores::{SavedRows, read_stored_blocks};
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_control::plan::{HostState, Plan, Restart};
 use slotsim_control::setup::{parse_scenario, reserve_loopback_ports};
-use slotsim_control::stored_data::{HostData, iter_log_entries};
+use slotsim_control::stored_data::HostData;
 use slotsim_control::volatile_views::restore_views;
 use slotsim_node::{Genesis, PortReservation, Secrets};
 use slotsim_preflight::check_coordinator_disk;
@@ -237,8 +237,7 @@ impl InterruptedRun<'_, '_> {
         // Even if nothing shows that the nodes started, a power loss may have erased the evidence, so this is a restart.
         self.plan.begin_attempt();
         let state = HostState::read(&self.layout, 0)?;
-        let failures = Vec::from_iter(iter_log_entries(&self.layout.get_failure_log_path()));
-        let time = check.drain_logs(&failures)?.max(state.time);
+        let time = check.drain_logs()?.max(state.time);
         self.plan.set_interruption_time(time.max(data.end_time));
         let wall_time_lost = HostState::measure_age(&self.layout, 0);
         for node in iter_nodes(&config) {
@@ -268,20 +267,22 @@ impl InterruptedRun<'_, '_> {
                 changes.update_plan(&mut self.plan);
                 self.plan.write_clock(&self.layout)?;
             } else if running_plan.attempt == self.plan.attempt
-                && running_plan.genesis_unix_nanos.is_some_and(|time| Some(time) != self.plan.genesis_unix_nanos)
+                && running_plan
+                    .genesis_monotonic_time
+                    .is_some_and(|time| Some(time) != self.plan.genesis_monotonic_time)
             {
                 // The clock file is absent or corrupt, or was written by a machine with another system time.
-                self.plan.genesis_unix_nanos = running_plan.genesis_unix_nanos;
+                self.plan.genesis_monotonic_time = running_plan.genesis_monotonic_time;
                 self.plan.write_clock(&self.layout)?;
             }
             // Before the start time is chosen, the hosts of the previous launcher may not all have started.
-            let is_launch_pending = self.plan.genesis_unix_nanos.is_none() && matches!(launcher, Ok(Some(_)));
+            let is_launch_pending = self.plan.genesis_monotonic_time.is_none() && matches!(launcher, Ok(Some(_)));
             if !(self.plan.is_interrupted || self.plan.is_released || is_launch_pending) {
                 if changes.has_host_options() {
                     self.warn("the run's hosts are still running, so the options that start them are ignored");
                 }
                 let (faults, recorder) = self.read_evidence()?;
-                if self.plan.clock == ClockMode::Wall && self.plan.genesis_unix_nanos.is_some() {
+                if self.plan.clock == ClockMode::Wall && self.plan.genesis_monotonic_time.is_some() {
                     take_over_hosts(&bundle.cluster, &mut self.plan)?;
                 }
                 let cluster_client = ClusterClient::new(

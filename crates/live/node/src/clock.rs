@@ -1,18 +1,21 @@
 //! True time, measured from genesis. A node's own clock adds its modelled error to it.
 
-use crate::sys;
 use slotsim_clock::{ClockTable, get_boot_time, get_monotonic_time};
 use slotsim_types::{Config, Nanos, Slot};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-/// The start of slot 0 on the host's clock. It is shared, so that a correction reaches every thread.
-static GENESIS_UNIX_TIME: AtomicI64 = AtomicI64::new(0);
+/// The start of slot 0 on the host's monotonic clock. It is shared, so that a correction reaches every thread.
+/// Until the start it is in the far future, so that no earlier reading raises [`MAX_WALL_TIME`].
+static GENESIS_MONOTONIC_TIME: AtomicI64 = AtomicI64::new(Nanos::MAX / 2);
+
+/// The highest reading of the wall clock, which a correction must not take back.
+static MAX_WALL_TIME: AtomicI64 = AtomicI64::new(Nanos::MIN);
 
 /// The source of true time.
 #[derive(Clone, Debug)]
 pub enum Clock {
-    /// The system clock. An input's timestamp is at least the time at which it really became available.
+    /// The monotonic clock. An input's timestamp is at least the time at which it really became available.
     Wall,
     /// The protocol clock. Every timestamp is the model's, and the clock waits until the input has been handled.
     Protocol(Arc<ClockTable>),
@@ -21,7 +24,10 @@ pub enum Clock {
 impl Clock {
     pub fn get_time(&self) -> Nanos {
         match self {
-            Clock::Wall => convert_from_unix(sys::get_unix_time()),
+            Clock::Wall => {
+                let time = convert_from_monotonic(get_monotonic_time());
+                MAX_WALL_TIME.fetch_max(time, Ordering::Relaxed).max(time)
+            }
             Clock::Protocol(table) => table.get_time(),
         }
     }
@@ -52,16 +58,16 @@ impl Clock {
 }
 
 /// Starts or corrects the wall clock.
-pub fn set_genesis(genesis_unix_time: Nanos) {
-    GENESIS_UNIX_TIME.store(genesis_unix_time, Ordering::Relaxed);
+pub fn set_genesis(genesis_monotonic_time: Nanos) {
+    GENESIS_MONOTONIC_TIME.store(genesis_monotonic_time, Ordering::Relaxed);
 }
 
-pub fn convert_from_unix(unix_time: Nanos) -> Nanos {
-    unix_time - GENESIS_UNIX_TIME.load(Ordering::Relaxed)
+pub fn convert_from_monotonic(monotonic_time: Nanos) -> Nanos {
+    monotonic_time - GENESIS_MONOTONIC_TIME.load(Ordering::Relaxed)
 }
 
-pub fn convert_to_unix(time: Nanos) -> Nanos {
-    time.saturating_add(GENESIS_UNIX_TIME.load(Ordering::Relaxed))
+pub fn convert_to_monotonic(time: Nanos) -> Nanos {
+    time.saturating_add(GENESIS_MONOTONIC_TIME.load(Ordering::Relaxed))
 }
 
 #[cfg(test)]
@@ -73,6 +79,17 @@ mod tests {
     use super::*;
 
     const HOUR: Nanos = 3600 * SECOND;
+
+    /// A step of the system clock leaves `CLOCK_MONOTONIC` unchanged, so no handler runs at a time that a correction takes back.
+    #[test]
+    fn wall_clock_follows_the_monotonic_clock_and_never_decreases() {
+        let started_at = get_monotonic_time();
+        set_genesis(started_at - HOUR);
+        let time = Clock::Wall.get_time();
+        assert!((HOUR..=HOUR + get_monotonic_time() - started_at).contains(&time), "{time}");
+        set_genesis(started_at);
+        assert_eq!(Clock::Wall.get_time(), time);
+    }
 
     /// A time namespace puts `CLOCK_BOOTTIME` a day ahead of `CLOCK_MONOTONIC`, as a suspension of that length does.
     #[test]

@@ -33,7 +33,7 @@ pub struct NodeArguments {
     /// The decoded genesis file that `slotsim host` has written, to use instead of --genesis
     #[arg(long, hide = true)]
     pub genesis_cache: Option<PathBuf>,
-    /// The host's protocol clock, to use instead of the system clock
+    /// The host's protocol clock, to use instead of the wall clock
     #[arg(long, hide = true)]
     pub clock_table: Option<PathBuf>,
     /// The file with the last slot that the checker has audited. Expired shards of later slots are kept
@@ -86,10 +86,10 @@ impl NodeArguments {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Starts the protocol. `is_restart` is false only for the first start of a run, which precedes slot 1. A node
-    /// on the protocol clock does not use `genesis_unix_nanos`.
-    Start { genesis_unix_nanos: i64, is_restart: bool },
+    /// on the protocol clock does not use `genesis_monotonic_time`.
+    Start { genesis_monotonic_time: i64, is_restart: bool },
     /// Moves the start of slot 0, after the host's clock has drifted from the other hosts' clocks.
-    CorrectClock { genesis_unix_nanos: i64 },
+    CorrectClock { genesis_monotonic_time: i64 },
     /// Lists every change to the scenario's fault schedule so far, so each list extends the previous one. A restarted
     /// node needs it again, before `Start`.
     SetFaults { commands: Vec<FaultCommand> },

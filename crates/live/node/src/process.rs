@@ -108,7 +108,7 @@ impl Process {
     pub fn apply_command(&mut self, command: Command) -> Result<()> {
         match command {
             Command::Start { .. } => bail!("received a second Start command"),
-            Command::CorrectClock { genesis_unix_nanos } => clock::set_genesis(genesis_unix_nanos),
+            Command::CorrectClock { genesis_monotonic_time } => clock::set_genesis(genesis_monotonic_time),
             Command::SetFaults { commands } => self.environment.apply_fault_commands(&commands)?,
         }
         Ok(())

@@ -68,8 +68,8 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
 /// Returns whether this is a restart, or `None` if standard input ends first.
 fn wait_for_start(process: &mut Process, event_loop: &mut dyn EventLoop) -> Result<Option<bool>> {
     while let Some(command) = event_loop.read_command()? {
-        if let Command::Start { genesis_unix_nanos, is_restart } = command {
-            clock::set_genesis(genesis_unix_nanos);
+        if let Command::Start { genesis_monotonic_time, is_restart } = command {
+            clock::set_genesis(genesis_monotonic_time);
             return Ok(Some(is_restart));
         }
         process.apply_command(command)?;

@@ -4,10 +4,7 @@ use nix::sys::socket::{
     ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, recvmmsg, recvmsg, sendmmsg, setsockopt,
     sockopt,
 };
-use nix::{
-    cmsg_space,
-    sys::time::{TimeSpec, TimeValLike},
-};
+use nix::{cmsg_space, sys::time::TimeSpec};
 use rustix::event::{EventfdFlags, PollFd, eventfd, poll};
 use rustix::io::Errno;
 use rustix::time::{
@@ -25,9 +22,11 @@ use std::time::SystemTime;
 /// The most datagrams that one call receives.
 pub const RECEIVE_BATCH_SIZE: usize = 16;
 
-/// Returns `CLOCK_REALTIME`, the clock of kernel receive timestamps and the one that hosts have in common.
-pub fn get_unix_time() -> Nanos {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_nanos() as Nanos)
+/// Converts a kernel timestamp, which is on `CLOCK_REALTIME`, by its age. The result is never in the future.
+fn convert_to_monotonic(timestamp: TimeSpec) -> Nanos {
+    let now = get_monotonic_time();
+    let age = (SystemTime::UNIX_EPOCH + timestamp.into()).elapsed().unwrap_or_default();
+    now - age.as_nanos() as Nanos
 }
 
 /// Makes the allocator keep freed memory, so that the chunks of each slot reuse the pages of earlier slots without
@@ -79,12 +78,9 @@ pub fn use_idle_scheduling() {
 }
 
 static RESUME_TIME: AtomicI64 = AtomicI64::new(0);
-static MONOTONIC_RESUME_TIME: AtomicI64 = AtomicI64::new(0);
 
 extern "C" fn record_resume_time(_signal: libc::c_int) {
-    let unix_time = get_unix_time();
-    MONOTONIC_RESUME_TIME.store(get_monotonic_time(), Ordering::Relaxed);
-    RESUME_TIME.store(unix_time, Ordering::Release);
+    RESUME_TIME.store(get_monotonic_time(), Ordering::Relaxed);
 }
 
 /// Installs the `SIGCONT` handler that [`get_resume_time`] relies on.
@@ -93,13 +89,9 @@ pub fn watch_resumption() {
     unsafe { libc::signal(libc::SIGCONT, record_resume_time as *const () as libc::sighandler_t) };
 }
 
-/// Returns the Unix time at which the process last continued after `SIGSTOP`, or 0. A later step back of the system
-/// clock moves the result back by the same amount.
+/// Returns the monotonic time at which the process last continued after `SIGSTOP`, or 0.
 pub fn get_resume_time() -> Nanos {
-    let unix_time = RESUME_TIME.load(Ordering::Acquire);
-    // Both monotonic reads lie between the two reads of the system clock, so without a step the result is `unix_time`.
-    let elapsed = get_monotonic_time() - MONOTONIC_RESUME_TIME.load(Ordering::Relaxed);
-    unix_time.min(get_unix_time() - elapsed)
+    RESUME_TIME.load(Ordering::Relaxed)
 }
 
 /// Waits until a descriptor is ready, or returns at once unless `should_block`. A signal ends the wait. Returns whether
@@ -116,12 +108,12 @@ pub struct WakeTimer(OwnedFd);
 
 impl WakeTimer {
     pub fn new() -> io::Result<WakeTimer> {
-        Ok(WakeTimer(timerfd_create(TimerfdClockId::Realtime, TimerfdFlags::CLOEXEC)?))
+        Ok(WakeTimer(timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?))
     }
 
-    /// Makes the descriptor unreadable until `unix_time`, and readable from then on.
-    pub fn set_expiry(&self, unix_time: Nanos) -> io::Result<()> {
-        let it_value = Timespec { tv_sec: unix_time / SECOND, tv_nsec: unix_time % SECOND };
+    /// Makes the descriptor unreadable until `monotonic_time`, and readable from then on.
+    pub fn set_expiry(&self, monotonic_time: Nanos) -> io::Result<()> {
+        let it_value = Timespec { tv_sec: monotonic_time / SECOND, tv_nsec: monotonic_time % SECOND };
         timerfd_settime(
             &self.0,
             TimerfdTimerFlags::ABSTIME,
@@ -170,8 +162,8 @@ pub fn enable_receive_timestamps(socket: &impl AsFd) -> io::Result<()> {
 /// Returns the timestamp that the kernel attached to `message`, or else the current time.
 fn get_receipt_time(message: &RecvMsg<()>) -> Nanos {
     match message.cmsgs().ok().and_then(|mut controls| controls.next()) {
-        Some(ControlMessageOwned::ScmTimestampns(time)) => time.num_nanoseconds(),
-        _ => get_unix_time(),
+        Some(ControlMessageOwned::ScmTimestampns(time)) => convert_to_monotonic(time),
+        _ => get_monotonic_time(),
     }
 }
 
@@ -213,7 +205,7 @@ pub fn receive_stream(socket: &impl AsRawFd, buffers: [&mut [u8]; 2]) -> io::Res
     Ok((message.bytes, get_receipt_time(&message)))
 }
 
-/// Returns when a TCP socket last received data in order, as a Unix time that is exact to one kernel tick.
+/// Returns when a TCP socket last received data in order, as a monotonic time that is exact to one kernel tick.
 pub fn get_in_order_receipt_time(socket: &impl AsRawFd) -> io::Result<Nanos> {
     // SAFETY: `tcp_info` consists of integers, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
@@ -222,7 +214,7 @@ pub fn get_in_order_receipt_time(socket: &impl AsRawFd) -> io::Result<Nanos> {
     nix::Error::result(unsafe {
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut length)
     })?;
-    Ok(get_unix_time() - Nanos::from(info.tcpi_last_data_recv) * MILLISECOND)
+    Ok(get_monotonic_time() - Nanos::from(info.tcpi_last_data_recv) * MILLISECOND)
 }
 
 #[cfg(test)]
@@ -245,7 +237,7 @@ mod tests {
         loop {
             socket.send_to(&[1], socket.local_addr().unwrap()).unwrap();
             sender.write_all(&[1]).unwrap();
-            let read_time = get_unix_time();
+            let read_time = get_monotonic_time();
             let mut receipt_times = [Nanos::MAX, receive_stream(&receiver, [&mut [], &mut [0]]).unwrap().1];
             let _ = receive_datagrams(&socket, &mut [0; RECEIVE_BATCH_SIZE], |_, time| receipt_times[0] = time);
             if receipt_times.iter().all(|time| (read_time - SECOND..read_time).contains(time)) {
@@ -253,16 +245,5 @@ mod tests {
             }
             assert!(Instant::now() < deadline, "{receipt_times:?} are not shortly before {read_time}");
         }
-    }
-
-    #[test]
-    fn resume_time_follows_a_step_back_of_the_system_clock() {
-        record_resume_time(libc::SIGCONT);
-        let recorded_time = RESUME_TIME.load(Ordering::Relaxed);
-        assert_eq!(get_resume_time(), recorded_time);
-        // After a step of -15 s, the recorded time is 15 s ahead of the system clock.
-        RESUME_TIME.fetch_add(15 * SECOND, Ordering::Relaxed);
-        let resume_time = get_resume_time();
-        assert!((recorded_time..=get_unix_time()).contains(&resume_time), "resume_time did not follow the step");
     }
 }

@@ -10,7 +10,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::net::{Ipv4Addr, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use std::{env, fs, process, sync::Arc};
 
 /// Holds the command line of a node, one argument a line.
@@ -46,7 +46,7 @@ fn run_node_process() {
 struct Cluster {
     children: Vec<Child>,
     directory: tempfile::TempDir,
-    genesis_unix_nanos: i64,
+    genesis_monotonic_time: i64,
     _ports: PortReservation,
 }
 
@@ -60,7 +60,7 @@ impl Cluster {
         let genesis =
             Genesis { config, scenario: scenario.to_toml(), public_keys, addresses: ports.get_addresses().into() };
         let directory = tempfile::tempdir().unwrap();
-        let cluster = Cluster { children: Vec::new(), directory, genesis_unix_nanos: 0, _ports: ports };
+        let cluster = Cluster { children: Vec::new(), directory, genesis_monotonic_time: 0, _ports: ports };
         genesis.write_file(&cluster.get_arguments(0).genesis).unwrap();
         let transport_key = TransportKey::generate().unwrap();
         for (signing_keys, id) in secret_keys.into_iter().zip(0..) {
@@ -81,7 +81,7 @@ impl Cluster {
             let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
             assert!(lines.any(|line| line.unwrap().contains(READY_PREFIX)));
         }
-        self.genesis_unix_nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64;
+        self.genesis_monotonic_time = slotsim_clock::get_monotonic_time();
         (0..node_count as usize).for_each(|index| self.send_start(index, false));
     }
 
@@ -115,7 +115,7 @@ impl Cluster {
     }
 
     fn send_start(&mut self, index: usize, is_restart: bool) {
-        let command = Command::Start { genesis_unix_nanos: self.genesis_unix_nanos, is_restart };
+        let command = Command::Start { genesis_monotonic_time: self.genesis_monotonic_time, is_restart };
         command.write_to(self.children[index].stdin.as_mut().unwrap()).unwrap();
     }
 

@@ -65,7 +65,7 @@ impl<'a> HostDirectory<'a> {
         let has_more_faults =
             stored_plan.as_ref().is_some_and(|it| it.fault_commands.len() > plan.fault_commands.len());
         ensure!(
-            !has_more_faults || plan.genesis_unix_nanos.is_some(),
+            !has_more_faults || plan.genesis_monotonic_time.is_some(),
             "the run directory predates a `slotsim fault` command; copy {} into it, and resume again",
             Layout::new(&root)?.get_plan_path().display()
         );

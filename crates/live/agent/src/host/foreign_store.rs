@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use slotsim_control::foreign_stores::{StoredBlock, is_store_foreign, read_reference_blocks};
 use slotsim_control::layout::{get_role_and_index, sync_path};
-use slotsim_control::plan::{Plan, get_unix_nanos};
+use slotsim_control::plan::Plan;
 use slotsim_node::is_store_replaced;
 use slotsim_types::{NodeId, Slot};
 
@@ -32,7 +32,7 @@ pub fn rename_foreign_store(context: &JobContext, plan: &Plan, node: NodeId) -> 
     }
     if is_store_foreign(&references, read_block) {
         let (source, (role, index)) = (arguments.data_directory, get_role_and_index(config, node));
-        let target = source.with_extension(format!("foreign-{}", get_unix_nanos()));
+        let target = source.with_extension(format!("foreign-{}", slotsim_clock::get_monotonic_time()));
         let cause = format!("the store of {role} {index} is from another continuation of this run");
         fs::rename(&source, &target).with_context(|| format!("{cause}; cannot rename {}", source.display()))?;
         sync_path(&layout.get_node_directory(config, node))?;

@@ -80,6 +80,8 @@ pub struct JobContext {
     pub ready_pipe: PipeWriter,
     /// `None` on the wall clock.
     pub clock: Option<ProtocolClock>,
+    /// `None` on the protocol clock, and on one machine.
+    pub heartbeat_mesh: Option<Arc<slotsim_channel::Mesh>>,
 }
 
 impl JobContext {

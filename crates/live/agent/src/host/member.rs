@@ -28,7 +28,6 @@ use super::interruption::{record_log_ends, record_outages};
 use super::rejoin::{check_rejoin, list_age_checked_nodes, list_intact_nodes};
 use crate::data_service::DataService;
 use crate::exclusion::{EXCLUSION_POLL_INTERVAL, poll_exclusion};
-use crate::link_cuts::truncate_stored_cuts;
 use crate::messages::HostReport;
 use crate::observed_stores::{ObservedStores, request_observed_stores};
 use crate::plan_client::{PlanClient, report_failure};
@@ -186,9 +185,7 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         directory.unpack_bundle(&layout, plan)?;
         directory.add_process_id(&layout, process_id)?;
         write_json(&layout.get_root().join(slotsim_preflight::FILE_NAME), &preflight, Durability::Unsynced)?;
-        if plan.clock_table.is_none() {
-            truncate_stored_cuts(&layout)?;
-        }
+
         // This truncates the event logs that a power loss has torn, so the service reads them only afterwards.
         stored_data.iter().try_for_each(|data| record_log_ends(&layout, config, data))
     };
@@ -197,7 +194,7 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         write_start_files(&plan)?;
     }
     let nodes = stored_data.iter().flat_map(|data| &data.nodes);
-    let observed_stores = match plan.clock == ClockMode::Wall && plan.genesis_unix_nanos.is_some() {
+    let observed_stores = match plan.clock == ClockMode::Wall && plan.genesis_monotonic_time.is_some() {
         true => request_observed_stores(cluster, host_index),
         false => ObservedStores::default(),
     };
@@ -232,7 +229,11 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, directory: &HostDirectory, 
         host_index,
         shared_plan.clone(),
         report.clone(),
-        host.context.clock.as_ref().and_then(|clock| Some(clock.mesh.as_ref()?.0.clone())),
+        host.context
+            .clock
+            .as_ref()
+            .and_then(|clock| Some(clock.mesh.as_ref()?.0.clone()))
+            .or(host.context.heartbeat_mesh.clone()),
     )
     .context("if this machine was not in --hosts, pass the current machines as --hosts")?;
     if plan.clock_table.is_some() {

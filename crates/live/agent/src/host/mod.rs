@@ -22,13 +22,15 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use nix::libc::SI_KERNEL;
+
 use nix::unistd::{Pid, getppid};
 use parking_lot::Mutex;
-use signal_hook::consts::{SIGCHLD, SIGCONT, SIGINT, SIGTERM};
-use signal_hook::iterator::{SignalsInfo, exfiltrator::WithRawSiginfo};
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 use slotsim_channel::generate_random_bytes;
+use slotsim_channel::{Mesh, Peer};
 use slotsim_control::bundle::Bundle;
+use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::{HostState, Plan};
 use slotsim_control::setup::parse_scenario;
@@ -45,6 +47,8 @@ pub use self::member::run_cluster_host;
 use self::reporter::Reporter;
 pub use self::reporter::{Endpoint, reset_endpoints, write_endpoints};
 use crate::messages::HostReport;
+
+const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
 
 /// Runs the nodes of the one-machine run in `directory` until the run ends. The parent process is its coordinator.
 pub fn run_local_host(directory: &Path) -> Result<()> {
@@ -94,7 +98,18 @@ impl Host {
             ProtocolClock::start((&config, &scenario, plan), (index, state.process_id), cluster, event_sender.clone())
                 .context("cannot create the clock")?;
         plan.clock_table = clock.as_ref().map(|clock| clock.table.clone());
-        let context = JobContext { layout, config, host_index: index, bundle, genesis_cache_path, ready_pipe, clock };
+        let heartbeat_mesh =
+            cluster.filter(|_| clock.is_none()).map(|cluster| start_heartbeat_mesh(cluster, index)).transpose()?;
+        let context = JobContext {
+            heartbeat_mesh,
+            layout,
+            config,
+            host_index: index,
+            bundle,
+            genesis_cache_path,
+            ready_pipe,
+            clock,
+        };
         Ok(Host { lock, state, scenario, genesis, context, event_sender, events })
     }
 
@@ -121,22 +136,18 @@ impl Host {
 }
 
 fn forward_signals(events: Sender<AgentEvent>) -> Result<()> {
-    let mut signals = SignalsInfo::<WithRawSiginfo>::new([SIGCHLD, SIGCONT, SIGINT, SIGTERM])
-        .context("cannot install signal handlers")?;
-    thread::spawn(move || {
-        let mut signal_events = signals.forever().filter_map(|info| convert_signal(info.si_signo, info.si_code));
-        signal_events.try_for_each(|event| events.send(event))
-    });
+    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM]).context("cannot install signal handlers")?;
+    let convert_signal = |signal| if signal == SIGCHLD { AgentEvent::ChildChanged } else { AgentEvent::StopRequested };
+    thread::spawn(move || signals.forever().try_for_each(|signal| events.send(convert_signal(signal))));
     Ok(())
 }
 
-fn convert_signal(signal: i32, code: i32) -> Option<AgentEvent> {
-    match signal {
-        SIGCHLD => Some(AgentEvent::ChildChanged),
-        // When a terminal closes, the kernel sends SIGCONT to its foreground processes although they are running.
-        SIGCONT => (code != SI_KERNEL).then_some(AgentEvent::Continued),
-        _ => Some(AgentEvent::StopRequested),
-    }
+/// Exchanges heartbeats with every other host. The mesh carries no frame, so any process of a host can continue its session.
+fn start_heartbeat_mesh(cluster: &ClusterSettings, host_index: usize) -> Result<Arc<Mesh>> {
+    let mesh = Mesh::start_with_heartbeats(cluster.key, host_index, 0, HEARTBEAT_INTERVAL, |_, _| {})?;
+    let create_peer = |(index, &address)| (index != host_index).then_some(Peer { address, process_id: 0 });
+    mesh.set_peers(&Vec::from_iter(cluster.host_addresses.iter().enumerate().map(create_peer)));
+    Ok(mesh)
 }
 
 /// Returns the pipe to which nodes write their ready lines.
@@ -148,16 +159,4 @@ fn forward_ready_lines(events: Sender<AgentEvent>) -> Result<io::PipeWriter> {
         ids.try_for_each(|id| events.send(AgentEvent::Listening(NodeId(id))))
     });
     Ok(writer)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn sigcont_of_a_closed_terminal_ends_no_suspension() {
-        assert!(convert_signal(SIGCONT, SI_KERNEL).is_none());
-        assert!(matches!(convert_signal(SIGCONT, nix::libc::SI_USER), Some(AgentEvent::Continued)));
-        assert!(matches!(convert_signal(SIGINT, SI_KERNEL), Some(AgentEvent::StopRequested)));
-    }
 }

@@ -67,7 +67,7 @@ pub struct RunningNode {
     pub has_timed_out: bool,
     is_paused: bool,
     /// The start of slot 0 that the process was last given.
-    genesis_unix_nanos: Option<i64>,
+    genesis_monotonic_time: Option<i64>,
     fault_command_count: usize,
 }
 
@@ -179,7 +179,7 @@ impl HostedNode {
     pub fn is_settled(&self) -> bool {
         match &self.state {
             NodeState::Running(running) => {
-                running.is_listening && !running.is_killed && running.genesis_unix_nanos.is_some()
+                running.is_listening && !running.is_killed && running.genesis_monotonic_time.is_some()
             }
             _ => self.is_idle() && (self.faults.is_crashed || self.restart_blocker.is_some()),
         }
@@ -255,15 +255,15 @@ impl HostedNode {
             running.fault_command_count = plan.fault_commands.len();
             running.send_command(&Command::SetFaults { commands: plan.fault_commands.clone() });
         }
-        if let Some(genesis_unix_nanos) = plan.genesis_unix_nanos {
-            match running.genesis_unix_nanos.replace(genesis_unix_nanos) {
-                None => running.send_command(&Command::Start { genesis_unix_nanos, is_restart: self.has_run }),
-                Some(known) if known == genesis_unix_nanos => {}
-                Some(_) => running.send_command(&Command::CorrectClock { genesis_unix_nanos }),
+        if let Some(genesis_monotonic_time) = plan.genesis_monotonic_time {
+            match running.genesis_monotonic_time.replace(genesis_monotonic_time) {
+                None => running.send_command(&Command::Start { genesis_monotonic_time, is_restart: self.has_run }),
+                Some(known) if known == genesis_monotonic_time => {}
+                Some(_) => running.send_command(&Command::CorrectClock { genesis_monotonic_time }),
             }
             self.has_run = true;
         }
-        if self.faults.is_paused && running.genesis_unix_nanos.is_some() && running.is_listening {
+        if self.faults.is_paused && running.genesis_monotonic_time.is_some() && running.is_listening {
             // A client's request gets a grant even at the barrier. A stopped process would keep that grant and its core.
             if let CommandChannel::Switch(switch, _) = &running.process.commands
                 && matches!(self.attachment, Attachment::Attached | Attachment::Pausing)
@@ -287,7 +287,7 @@ impl RunningNode {
             is_killed: false,
             has_timed_out: false,
             is_paused: false,
-            genesis_unix_nanos: None,
+            genesis_monotonic_time: None,
             fault_command_count: 0,
         }
     }
@@ -430,7 +430,7 @@ mod tests {
         node.state = NodeState::Running(RunningNode::new(process, true));
         // Returns whether the process is stopped, and whether the clock may go on.
         let update_node = |node: &mut HostedNode| {
-            node.update_process(&Plan { genesis_unix_nanos: Some(0), ..Plan::default() });
+            node.update_process(&Plan { genesis_monotonic_time: Some(0), ..Plan::default() });
             node.update_attachment(&switch);
             (matches!(&node.state, NodeState::Running(running) if running.is_paused), node.can_pass_barrier())
         };

@@ -26,7 +26,7 @@ pub fn check_rejoin(
     host_index: usize,
     was_refused: bool,
 ) -> Result<Bitmap> {
-    if plan.genesis_unix_nanos.is_none() {
+    if plan.genesis_monotonic_time.is_none() {
         return Ok(Bitmap::default());
     }
     let foreign_validators = list_foreign_validators(bundle, directory, plan, host_index)?;
@@ -107,7 +107,7 @@ pub fn list_age_checked_nodes(
         }
         None if plan.clock == ClockMode::Wall => return observed_stores.list_current_nodes(data, stored_state),
         // The coordinator checks the age before the host's first epoch.
-        None => plan.genesis_unix_nanos.is_some(),
+        None => plan.genesis_monotonic_time.is_some(),
     };
     data.nodes.iter().filter(|_| is_checked).map(|data| data.node).collect()
 }

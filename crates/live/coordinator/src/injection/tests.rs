@@ -42,7 +42,7 @@ impl FaultServer {
             SharedPlan::create(Layout::new(directory.path()).unwrap(), plan, Some(cluster_client.clone())).unwrap();
         let _server = serve_fault_changes(plan.clone(), config, faults).unwrap();
         let server = FaultServer { directory, plan, cluster_client, adopted_plans, _server };
-        server.change_plan(|plan| plan.genesis_unix_nanos = Some(0));
+        server.change_plan(|plan| plan.genesis_monotonic_time = Some(0));
         server
     }
 
@@ -65,7 +65,7 @@ impl FaultServer {
 fn fault_after_a_resume_beside_running_hosts_waits_for_their_time() {
     let create_start = |time| Some(EpochStart { time, wall_time_lost: 0 });
     let membership = Membership { epoch: 1, start: create_start(0), ..Membership::default() };
-    let server = FaultServer::start(Plan { genesis_unix_nanos: Some(0), membership, ..Plan::default() });
+    let server = FaultServer::start(Plan { genesis_monotonic_time: Some(0), membership, ..Plan::default() });
     assert_eq!(server.add_fault("pause", "validators=0"), "the cluster is starting or stopping");
     server.change_plan(|plan| (plan.membership.epoch, plan.membership.start) = (2, create_start(12 * SECOND)));
     assert_eq!(server.add_fault("pause", "validators=0"), "accepted; the schedule changes during slot 10");

@@ -118,7 +118,7 @@ impl ClusterHosts {
         let has_started = |index| self.cluster_client.get_contact(index).report.state.phase >= HostPhase::Running;
         let running_plan =
             (0..self.hosts.len()).any(has_started).then(|| find_running_plan(&self.cluster_client.cluster));
-        if running_plan.flatten().is_some_and(|plan| plan.attempt >= attempt && plan.genesis_unix_nanos.is_some()) {
+        if running_plan.flatten().is_some_and(|plan| plan.attempt >= attempt && plan.genesis_monotonic_time.is_some()) {
             bail!(
                 "the hosts answer again and are still running the run; the next `slotsim resume` continues beside them"
             );
@@ -184,7 +184,7 @@ impl ClusterHosts {
         // Once the protocol clock runs, the supervisor says for what it waits.
         let plan = self.cluster_client.get_plan();
         let (&first_index, other_indices) =
-            indices.split_first().filter(|_| plan.clock_table.is_none() || plan.genesis_unix_nanos.is_none())?;
+            indices.split_first().filter(|_| plan.clock_table.is_none() || plan.genesis_monotonic_time.is_none())?;
         let text = match reachability {
             Reachability::Lost => "is lost; its nodes count as down until it answers".into(),
             Reachability::Silent => {

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use slotsim_agent::flush_history::{FlushHistories, FlushHistory};
-use slotsim_agent::link_cuts::LinkCuts;
 use slotsim_agent::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
 use slotsim_agent::observed_stores::{ObservedStores, StoreObservation};
 use slotsim_agent::tail::{EventSource, record_entry};
@@ -16,7 +15,6 @@ use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_clock::ClockMode;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::{HostPhase, Plan};
-use slotsim_control::stops::{StopCursor, StopHistory};
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
@@ -37,17 +35,10 @@ struct HostBuffer {
     queues: BTreeMap<NodeId, VecDeque<LogEntry>>,
     /// Every entry before this time has been gathered, unless the host lost it or wrote it late.
     end_time: Nanos,
-    /// On the wall clock: the cuts of its links before this time have been gathered.
-    links_end_time: Nanos,
-    link_cuts: LinkCuts,
     needed_time: Nanos,
     has_later_entries: bool,
     is_loss_recorded: bool,
     flush_history: FlushHistory,
-    stops: StopHistory,
-    /// The time of the report that `stops` is from.
-    report_time: Nanos,
-    stop_cursor: StopCursor,
 }
 
 impl HostBuffer {
@@ -155,8 +146,6 @@ pub struct RemoteEvents {
     buffers: Vec<Arc<Mutex<HostBuffer>>>,
     latest_time: Nanos,
     config: Config,
-    slot_duration: Nanos,
-    link_cuts: LinkCuts,
 }
 
 impl RemoteEvents {
@@ -186,15 +175,10 @@ impl RemoteEvents {
             let buffer = Arc::new(Mutex::new(HostBuffer {
                 queues: queues.collect(),
                 end_time: cursor.time,
-                links_end_time: Nanos::MAX,
-                link_cuts: LinkCuts::default(),
                 needed_time: watermark,
                 has_later_entries: true,
                 is_loss_recorded: false,
                 flush_history: flush_history.unwrap_or_default(),
-                stops: StopHistory::default(),
-                report_time: 0,
-                stop_cursor: StopCursor::default(),
             }));
             let (cluster_client, shared_buffer) = (cluster_client.clone(), buffer.clone());
             thread::spawn(move || gather_events(&cluster_client, host_index, &shared_buffer, cursor));
@@ -207,34 +191,7 @@ impl RemoteEvents {
             buffers,
             latest_time: Nanos::MIN,
             config: config.clone(),
-            slot_duration: config.timing.slot_duration,
-            link_cuts: LinkCuts::default(),
         })
-    }
-
-    /// Records the nodes that were stopped in the slot that ends at `slot_end`.
-    fn record_stops(&self, slot_end: Nanos, collector: &mut EventCollector) {
-        for (buffer, index) in self.buffers.iter().zip(0..) {
-            let HostBuffer { stops, report_time, stop_cursor, .. } = &mut *buffer.lock();
-            let times = stop_cursor.take_times(slot_end - self.slot_duration..slot_end, *report_time);
-            stops.record_failures(index, times, collector);
-        }
-    }
-
-    /// Records a failure of the hosts that were cut off from others in the slot that ends at `slot_end`.
-    fn record_link_cuts(&mut self, slot_end: Nanos, collector: &mut EventCollector) {
-        let slot_start = slot_end - self.slot_duration;
-        self.buffers.iter().for_each(|buffer| self.link_cuts.add_cuts(std::mem::take(&mut buffer.lock().link_cuts)));
-        self.link_cuts.remove_before(slot_start);
-        for (index, kind) in self.link_cuts.list_failures(slot_start..slot_end) {
-            let host = Some(index as u32);
-            for node in self.buffers[index].lock().queues.keys().copied().map(Some) {
-                collector.record_measurement(
-                    slot_start,
-                    Measurement::UnplannedFailure { kind, node, host, wall_time_lost: 0 },
-                );
-            }
-        }
     }
 }
 
@@ -298,12 +255,6 @@ fn gather_events(
                 }
                 (buffer.end_time, buffer.has_later_entries) = (batch.end_time, batch.has_later_entries);
                 buffer.is_loss_recorded = false;
-                buffer.stops.clone_from(&batch.report.0.state.stops);
-                buffer.report_time = batch.report.0.state.time;
-                if let Some(links) = batch.links {
-                    buffer.links_end_time = links.end_time;
-                    buffer.link_cuts.add_cuts(links.cuts);
-                }
                 // On the protocol clock the host answers when a slot has ended.
                 is_behind =
                     batch.end_time > cursor.time.max(0) + if plan.clock_table.is_some() { 0 } else { 2 * SECOND };
@@ -330,7 +281,7 @@ impl EventSource for RemoteEvents {
         for (index, buffer) in self.buffers.iter().enumerate() {
             let mut buffer = buffer.lock();
             buffer.needed_time = time;
-            is_complete &= buffer.end_time.min(buffer.links_end_time) >= time || self.cluster_client.is_lost(index);
+            is_complete &= buffer.end_time >= time || self.cluster_client.is_lost(index);
         }
         is_complete
     }
@@ -346,8 +297,6 @@ impl EventSource for RemoteEvents {
             self.has_entries_until(watermark) && !self.cluster_client.is_unreachable(),
             "the check was waiting for a host that does not answer"
         );
-        self.record_link_cuts(watermark, collector);
-        self.record_stops(watermark, collector);
         let mut has_later_entries = false;
         // The entries of a node's lost host precede those of its new one.
         let mut buffers: Vec<_> = self.buffers.iter().enumerate().collect();
@@ -401,15 +350,10 @@ mod tests {
         HostBuffer {
             queues: [(NodeId(0), VecDeque::new())].into(),
             end_time: 10 * SECOND,
-            links_end_time: Nanos::MAX,
-            link_cuts: LinkCuts::default(),
             needed_time: 0,
             has_later_entries: true,
             is_loss_recorded: false,
             flush_history: FlushHistory::default(),
-            stops: StopHistory::default(),
-            report_time: 0,
-            stop_cursor: StopCursor::default(),
         }
     }
 
@@ -422,7 +366,7 @@ mod tests {
         }
         let table = Arc::new(ClockTable::create().unwrap());
         table.raise_time(clock_slot * SECOND);
-        let plan = Plan { genesis_unix_nanos: Some(0), clock_table: Some(table), ..Plan::default() };
+        let plan = Plan { genesis_monotonic_time: Some(0), clock_table: Some(table), ..Plan::default() };
         buffer.select_loss_measurement(&plan, SECOND)(NodeId(0))
     }
 
@@ -472,7 +416,7 @@ mod tests {
             let table = Arc::new(ClockTable::create().unwrap());
             table.raise_time(get_start(9));
             let mut plan = match moved_at {
-                Some(_) => Plan { genesis_unix_nanos: Some(0), clock_table: Some(table), ..Plan::default() },
+                Some(_) => Plan { genesis_monotonic_time: Some(0), clock_table: Some(table), ..Plan::default() },
                 None => Plan { clock: ClockMode::Wall, ..Plan::default() },
             };
             plan.membership.lost_hosts.extend(moved_at.map(|time| (1, time)));

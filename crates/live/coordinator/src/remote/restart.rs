@@ -17,7 +17,7 @@ use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::consistency::{EvidenceEnd, OldCopy, StoppedHost, find_old_copy};
 use slotsim_control::foreign_stores::SavedRows;
 use slotsim_control::layout::Layout;
-use slotsim_control::plan::{Plan, Restart, get_unix_nanos};
+use slotsim_control::plan::{Plan, Restart};
 use slotsim_types::{Config, Nanos};
 
 use super::cluster_client::ClusterClient;
@@ -33,19 +33,19 @@ fn request_plans(cluster: &ClusterSettings, request: &Request) -> Vec<Result<Pla
 /// Returns a host's plan, with the start of slot 0 on this machine's clock. The response tells that only to within the
 /// duration of the request, so `stored_genesis` is kept if it is in that range.
 fn request_plan(mut client: Client, request: &Request, stored_genesis: Option<i64>) -> Result<Plan> {
-    let sent_at = get_unix_nanos();
+    let sent_at = slotsim_clock::get_monotonic_time();
     let response: PlanResponse = client.send_request(request)?;
-    let clock_offsets = [sent_at, get_unix_nanos()].map(|time| time - response.unix_nanos);
-    let genesis_unix_nanos = response.genesis_unix_nanos.map(|time| {
+    let clock_offsets = [sent_at, slotsim_clock::get_monotonic_time()].map(|time| time - response.monotonic_time);
+    let genesis_monotonic_time = response.genesis_monotonic_time.map(|time| {
         let [earliest, latest] = clock_offsets.map(|offset| time + offset);
         stored_genesis.filter(|stored| (earliest..=latest).contains(stored)).unwrap_or(latest)
     });
-    Ok(Plan { genesis_unix_nanos, ..response.plan.0 })
+    Ok(Plan { genesis_monotonic_time, ..response.plan.0 })
 }
 
 /// Like [`find_running_plan`], but keeps the start of slot 0 of `stored_plan` if the hosts confirm it.
 pub fn find_resumable_plan(cluster: &ClusterSettings, stored_plan: &Plan) -> Option<Plan> {
-    let plans = call_hosts(cluster, |client| request_plan(client, &Request::Plan, stored_plan.genesis_unix_nanos));
+    let plans = call_hosts(cluster, |client| request_plan(client, &Request::Plan, stored_plan.genesis_monotonic_time));
     plans.into_iter().flatten().max_by_key(Plan::get_precedence)
 }
 
@@ -183,13 +183,14 @@ mod tests {
         let address = listener.local_addr().unwrap();
         // The host's clock is an hour ahead, so slot 0 began at time 0 on this one.
         serve_requests(listener, key, None, |_: Request| {
-            let (plan, unix_nanos) = (Json(Plan::default()), get_unix_nanos() + HOUR);
-            Ok(borsh::to_vec(&PlanResponse { plan, genesis_unix_nanos: Some(HOUR), unix_nanos })?)
+            let (plan, monotonic_time) = (Json(Plan::default()), slotsim_clock::get_monotonic_time() + HOUR);
+            Ok(borsh::to_vec(&PlanResponse { plan, genesis_monotonic_time: Some(HOUR), monotonic_time })?)
         });
         let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address] };
         for (stored, expected) in [(Some(0), 0..1), (Some(HOUR), 0..HOUR), (Some(-HOUR), 0..HOUR), (None, 0..HOUR)] {
-            let plan = find_resumable_plan(&cluster, &Plan { genesis_unix_nanos: stored, ..Plan::default() }).unwrap();
-            assert!(expected.contains(&plan.genesis_unix_nanos.unwrap()), "{stored:?}: {plan:?}");
+            let plan =
+                find_resumable_plan(&cluster, &Plan { genesis_monotonic_time: stored, ..Plan::default() }).unwrap();
+            assert!(expected.contains(&plan.genesis_monotonic_time.unwrap()), "{stored:?}: {plan:?}");
         }
     }
 }

@@ -114,7 +114,7 @@ mod tests {
         let table = Arc::new(ClockTable::create().unwrap());
         table.raise_time(60 * SECOND);
         let hosts = vec![String::new(); 4];
-        let plan = Plan { hosts, genesis_unix_nanos: Some(0), clock_table: Some(table), ..Plan::default() };
+        let plan = Plan { hosts, genesis_monotonic_time: Some(0), clock_table: Some(table), ..Plan::default() };
         for (inherited_time_bound, expected) in
             [(Some(30 * SECOND), vec![1, 5]), (Some(60 * SECOND), vec![]), (None, vec![])]
         {

@@ -3,7 +3,7 @@
 mod disk_probe;
 mod exit_timer;
 mod failover_check;
-mod failure_log;
+
 mod health;
 mod protocol_clock;
 mod rejoin_check;
@@ -20,7 +20,7 @@ pub use self::exit_timer::{ExitTimer, run_with_timeout};
 pub use self::protocol_clock::ProtocolSupervisor;
 pub use self::rejoin_check::RejoinCheck;
 pub use self::shard_audit::AuditedStores;
-pub use self::wall_clock::WallSupervisor;
+pub use self::wall_clock::WallMonitor;
 use crate::Notification;
 use crate::hosts::Hosts;
 use crate::injection::SharedPlan;

@@ -373,23 +373,3 @@ fn client_inputs_keep_their_order_if_the_input_time_decreases() {
         assert_eq!(Vec::from_iter(items), [(200, false), (200, true), (300, false)]);
     });
 }
-
-/// An open bug: see `journal/bugs/clocks/wall-corrected-step-freezes-nodes.md`.
-#[test]
-#[should_panic(expected = "the message is delayed by the step")]
-fn corrected_forward_step_delays_no_message() {
-    const STEP: Nanos = 30 * SECOND;
-    let arrival_time = std::sync::OnceLock::new();
-    run_validator(tempfile::tempdir().unwrap().path(), 0, Vec::new(), |driver| {
-        let id = PayloadId { slot: Slot(1), length: 1, commitment: Digest::default() };
-        let run_handler = |driver: &mut Driver, time| {
-            let outputs = vec![Output::Send { to: NodeId(1), message: Message::ShardRequest(id) }];
-            driver.node = Box::new(ScriptedNode { outputs, ..Default::default() });
-            driver.handle_input(time, TimedInput { input: Input::Flushed, host_delay: 0 }).unwrap();
-            driver.release_effects().unwrap()[0].stamp.arrival
-        };
-        assert!(run_handler(driver, STEP) > STEP);
-        arrival_time.set(run_handler(driver, 0)).unwrap();
-    });
-    assert!(*arrival_time.get().unwrap() < SECOND, "the message is delayed by the step");
-}

@@ -28,7 +28,7 @@ pub struct WallLoop {
     transport: Transport,
     control: ControlPipe,
     timer: WakeTimer,
-    /// A Unix time.
+    /// A monotonic time.
     timer_expiry: Nanos,
     /// When the next datagram counts are due.
     count_time: Option<Nanos>,
@@ -122,7 +122,7 @@ impl WallLoop {
         let send_time = self.transport.get_pacing_delay().map_or(Nanos::MAX, |delay| now + delay);
         let wake_time = driver.queue.get_wake_time().min(send_time).min(self.count_time.unwrap_or(Nanos::MAX));
         let should_block = wake_time > now && !self.control.has_buffered_command();
-        let expiry = clock::convert_to_unix(wake_time);
+        let expiry = clock::convert_to_monotonic(wake_time);
         if should_block && expiry != self.timer_expiry {
             self.timer.set_expiry(expiry)?;
             self.timer_expiry = expiry;
@@ -140,7 +140,7 @@ impl WallLoop {
             driver.clock.get_time(),
             &mut self.received,
         )?;
-        driver.resume_time = clock::convert_from_unix(sys::get_resume_time());
+        driver.resume_time = clock::convert_from_monotonic(sys::get_resume_time());
         self.queue_received_messages(driver);
         Ok(readiness)
     }
@@ -148,8 +148,11 @@ impl WallLoop {
     fn queue_received_messages(&mut self, driver: &mut Driver) {
         for received in self.received.drain(..) {
             let held_size = received.get_held_size(&driver.process.config);
-            let is_held =
-                driver.queue_arrival(received.envelope, clock::convert_from_unix(received.unix_time), held_size);
+            let is_held = driver.queue_arrival(
+                received.envelope,
+                clock::convert_from_monotonic(received.monotonic_time),
+                held_size,
+            );
             self.transport.has_host_drop |= !is_held;
         }
     }

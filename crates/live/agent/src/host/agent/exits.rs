@@ -70,7 +70,7 @@ impl Agent {
         // Only a restart repairs a corrupt chain.
         let stays_down = context.clock.is_none() && status.code() != Some(CORRUPT_CHAIN_EXIT_STATUS.into());
         node.restart_blocker = stays_down.then_some(RestartBlocker::UnexpectedExit);
-        if self.plan.genesis_unix_nanos.is_none() && !is_stopping {
+        if self.plan.genesis_monotonic_time.is_none() && !is_stopping {
             // The node has not taken part yet, so its exit changes no slot.
             (node.outage, node.restart_blocker, self.state.phase) = (None, None, HostPhase::Starting);
             self.startup_deadline = self.stopwatch.read_time() + STARTUP_TIMEOUT;

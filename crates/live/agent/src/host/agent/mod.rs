@@ -1,12 +1,11 @@
 //! The host agent's event loop. It repeatedly brings each node's process into the state that the faults require.
 
-mod clock_steps;
 mod disk_faults;
 mod epochs;
 mod exits;
 mod readiness;
 mod reports;
-mod suspensions;
+mod wall_clock;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -32,8 +31,6 @@ use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction};
 use slotsim_store::DiskFault;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
-use self::clock_steps::ClockStepDetector;
-use self::suspensions::SuspensionDetector;
 use super::foreign_store::rename_foreign_store;
 use super::jobs::{JobContext, NodeProcess, Outage};
 use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
@@ -55,8 +52,7 @@ pub enum AgentEvent {
     /// These nodes were ready, each in the start with this `start_count`.
     ReadinessPolled(Vec<(NodeId, u64)>),
     ChildChanged,
-    /// This process has received SIGCONT.
-    Continued,
+
     BarrierReached,
     StopRequested,
     Failed(anyhow::Error),
@@ -99,9 +95,6 @@ pub struct Agent {
     cpu_measurement: Option<CpuMeasurement>,
     started_at: Instant,
     reported_at: Instant,
-    suspension_detector: SuspensionDetector,
-    step_detector: ClockStepDetector,
-    stops_updated_at: Option<Nanos>,
     is_report_due: bool,
     is_polling_readiness: bool,
     stop_requested_at: Option<Instant>,
@@ -137,7 +130,7 @@ impl Agent {
             missed_restarts: BTreeMap::new(),
             wall_clock_reading: None,
             api_addresses: Vec::new(),
-            is_late: plan.genesis_unix_nanos.is_some(),
+            is_late: plan.genesis_monotonic_time.is_some(),
             epoch_number: None,
             watchdog: Watchdog::default(),
             disk_write_count: Arc::default(),
@@ -149,9 +142,6 @@ impl Agent {
             cpu_measurement: None,
             started_at: Instant::now(),
             reported_at: Instant::now(),
-            suspension_detector: SuspensionDetector::default(),
-            step_detector: ClockStepDetector::default(),
-            stops_updated_at: None,
             is_report_due: true,
             is_polling_readiness: false,
             stop_requested_at: None,
@@ -243,7 +233,7 @@ impl Agent {
                 self.watch_nodes(clock);
             }
             self.record_wall_clock();
-            self.detect_suspension();
+            self.check_heartbeats();
             self.send_report()?;
 
             let time_to_action = self.timeline.get_next_time().zip(self.plan.get_time()).map(|(at, now)| at - now);
@@ -269,16 +259,16 @@ impl Agent {
         // The nodes outlive a failure of the file system, so the agent keeps its plan if the file is unreadable.
         let Ok(metadata) = fs::metadata(self.context.layout.get_plan_path()) else { return Ok(()) };
         let identity = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
-        if identity == self.plan_identity && self.plan.genesis_unix_nanos.is_some() {
+        if identity == self.plan_identity && self.plan.genesis_monotonic_time.is_some() {
             return Ok(());
         }
         let Ok(plan) = Plan::read(&self.context.layout) else { return Ok(()) };
         // Only several hosts correct the start of slot 0. On one machine another value is from a corrupt clock file.
-        let genesis_unix_nanos = match self.plan.genesis_unix_nanos {
+        let genesis_monotonic_time = match self.plan.genesis_monotonic_time {
             Some(time) if plan.hosts.is_empty() => Some(time),
-            known_time => plan.genesis_unix_nanos.or(known_time),
+            known_time => plan.genesis_monotonic_time.or(known_time),
         };
-        let plan = Plan { genesis_unix_nanos, clock_table: self.plan.clock_table.clone(), ..plan };
+        let plan = Plan { genesis_monotonic_time, clock_table: self.plan.clock_table.clone(), ..plan };
         self.timeline.update_schedule(&self.scenario, &plan)?;
         if let Some(bundle) = &self.context.bundle {
             let addresses = plan.membership.list_api_addresses(&bundle.genesis.addresses);
@@ -361,7 +351,7 @@ impl Agent {
                     }
                     let api_address = self.api_addresses.get(id.as_usize()).copied();
                     // Before the clock starts, `resume` has compared the stores.
-                    let plan = (is_lost && self.plan.genesis_unix_nanos.is_some()).then(|| self.plan.clone());
+                    let plan = (is_lost && self.plan.genesis_monotonic_time.is_some()).then(|| self.plan.clone());
                     self.pool.spawn_fifo(move || {
                         let result = plan.map_or(Ok(()), |plan| rename_foreign_store(&context, &plan, id));
                         let _ = events
@@ -398,7 +388,6 @@ impl Agent {
             AgentEvent::ClockMeasured(figures) => self.state.clock = Some(figures?),
             AgentEvent::ReadinessPolled(starts) => self.record_ready_nodes(&starts),
             AgentEvent::ChildChanged | AgentEvent::BarrierReached => {}
-            AgentEvent::Continued => self.suspension_detector.has_continued = true,
             AgentEvent::StopRequested => self.begin_stop()?,
             AgentEvent::Failed(error) => return Err(error),
         }
@@ -419,7 +408,7 @@ impl Agent {
                     (HostPhase::Listening, self.started_at.elapsed().as_secs_f64());
             }
         }
-        if self.state.phase == HostPhase::Listening && self.plan.genesis_unix_nanos.is_some() {
+        if self.state.phase == HostPhase::Listening && self.plan.genesis_monotonic_time.is_some() {
             self.state.phase = HostPhase::Running;
         }
         if self.stop_requested_at.is_some() && self.nodes.values().all(HostedNode::is_idle) {

@@ -54,39 +54,9 @@ impl Agent {
         }
     }
 
-    pub(super) fn detect_suspension(&mut self) {
-        let (earlier, now, later) = (get_monotonic_time(), self.get_running_time(), get_monotonic_time());
-        let (now, slot_duration) =
-            (now.filter(|_| self.context.clock.is_none()), self.context.config.timing.slot_duration);
-        let step = self.step_detector.record_reading(now, earlier..=later, slot_duration);
-        if let Some((start, end)) = self.suspension_detector.record_iteration(now).or(step) {
-            (self.state.suspension, self.is_report_due) = (Some((start, end)), true);
-            self.state.stops.add_stop(start..=end, self.nodes.keys().copied().collect(), slot_duration);
-        }
-    }
-
-    /// Finds the nodes that are stopped from outside on the wall clock. Those of the previous call, and those that have
-    /// continued since then, count as stopped from that call until now.
-    pub(super) fn update_stopped_nodes(&mut self) {
-        let Some(now) = self.get_running_time().filter(|_| self.context.clock.is_none()) else { return };
-        let nodes = self.nodes.values().filter(|node| node.is_stopped_from_outside());
-        let mut previous_nodes = std::mem::replace(&mut self.state.stopped_nodes, nodes.map(|node| node.id).collect());
-        self.is_report_due |= previous_nodes != self.state.stopped_nodes;
-        let previous_time = self.stops_updated_at.replace(now);
-        // Before the first call the node had not started.
-        for node in self.nodes.values().filter(|node| node.take_outside_continuation() && previous_time.is_some()) {
-            previous_nodes.push(node.id);
-            self.is_report_due = true;
-        }
-        let previous_time = previous_time.unwrap_or(now);
-        for (start, nodes) in [(previous_time, &previous_nodes), (now, &self.state.stopped_nodes)] {
-            let slot_duration = self.context.config.timing.slot_duration;
-            self.state.stops.add_stop(start..=now, nodes.iter().copied().collect(), slot_duration);
-        }
-    }
-
     pub(super) fn send_report(&mut self) -> Result<()> {
         if self.reported_at.elapsed() >= REPORT_INTERVAL {
+            self.update_stopped_nodes();
             self.reported_at = Instant::now();
             self.measure_cpu_time()?;
             self.find_lost_stores();
@@ -96,10 +66,7 @@ impl Agent {
         }
         (self.is_report_due, self.state.report_count) = (false, self.state.report_count + 1);
         self.state.time = self.get_running_time().unwrap_or(self.state.time);
-        match self.context.clock.clone() {
-            Some(clock) => self.update_clock_state(&clock),
-            None => self.update_stopped_nodes(),
-        }
+        self.context.clock.clone().iter().for_each(|clock| self.update_clock_state(clock));
         let pids = self.nodes.values().map(|node| (node.id, node.get_pid().filter(|_| node.is_listening()))).collect();
         self.report_sender.send(Report { state: self.state.clone(), pids }).ok().context("the reporter thread ended")
     }

@@ -149,7 +149,7 @@ impl Inbound {
             let body_remainder = self.body.len() - self.body_offset;
             let overflow = &mut self.next_prefix[self.next_prefix_length..];
             let capacity = body_remainder + overflow.len();
-            let (byte_count, mut unix_time) =
+            let (byte_count, mut monotonic_time) =
                 match sys::receive_stream(&self.stream, [&mut self.body[self.body_offset..], overflow]) {
                     Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
@@ -161,13 +161,13 @@ impl Inbound {
                 self.body_offset = 0;
                 // A packet keeps its timestamp while it waits for the retransmission of an earlier one.
                 if self.can_reorder {
-                    unix_time = unix_time.max(sys::get_in_order_receipt_time(&self.stream)?);
+                    monotonic_time = monotonic_time.max(sys::get_in_order_receipt_time(&self.stream)?);
                 }
                 let body = Bytes::from(mem::take(&mut self.body));
                 let envelope = codec.decode_frame(&prefix, &body, |range| body.slice(range));
                 received.push(Received {
                     envelope: envelope.ok_or(io::ErrorKind::InvalidData)?,
-                    unix_time,
+                    monotonic_time,
                     frame_length: PREFIX_BYTES + body.len(),
                 });
                 self.active_at = now;

@@ -102,8 +102,7 @@ impl DatagramSockets {
     /// Sends queued frames until the send buffer is full or the burst is used up.
     pub fn send_queued_frames(&mut self, now: Nanos) {
         let burst_end = now + PACING_BURST_COUNT * self.pacing_interval;
-        // The upper bound matters after the clock has stepped back.
-        self.paced_time = self.paced_time.clamp(now, burst_end + SEND_BATCH_SIZE as Nanos * self.pacing_interval);
+        self.paced_time = self.paced_time.max(now);
         self.is_throttled = false;
         while let Some(queue) = self.send_queues.iter_mut().find(|queue| !queue.is_empty()) {
             self.is_throttled = self.paced_time > burst_end;
@@ -133,7 +132,7 @@ impl DatagramSockets {
     ) {
         for _ in 0..MAX_RECEIVE_BATCHES {
             let socket = &self.sockets[socket_index];
-            let result = sys::receive_datagrams(socket, &mut self.receive_buffer, |datagram, unix_time| {
+            let result = sys::receive_datagrams(socket, &mut self.receive_buffer, |datagram, monotonic_time| {
                 let envelope = codec.decode_datagram(datagram);
                 match &envelope {
                     Some(envelope) => loss_detector.count_received_datagram(envelope.from, envelope.stamp.arrival),
@@ -141,7 +140,7 @@ impl DatagramSockets {
                 }
                 received.extend(envelope.map(|envelope| Received {
                     envelope,
-                    unix_time,
+                    monotonic_time,
                     frame_length: datagram.len(),
                 }));
             });

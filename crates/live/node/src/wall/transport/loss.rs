@@ -180,13 +180,6 @@ mod tests {
         }
     }
 
-    /// Open: journal/bugs/marked-slots/marks-lost-datagram-before-restart-unmarked.md
-    #[test]
-    #[should_panic(expected = "the count ended with its sender")]
-    fn loss_is_found_if_its_sender_ends_right_after_it() {
-        assert!(is_loss_found(840 * MILLISECOND, 950 * MILLISECOND), "the count ended with its sender");
-    }
-
     #[test]
     fn only_a_datagram_that_a_running_recipient_lacks_on_a_modelled_link_is_a_loss() {
         let transport = Config::new_uniform(2, 1).transport;

@@ -29,7 +29,7 @@ const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 #[derive(Debug)]
 pub struct Received {
     pub envelope: Envelope,
-    pub unix_time: Nanos,
+    pub monotonic_time: Nanos,
     pub frame_length: usize,
 }
 

@@ -77,9 +77,10 @@ impl Pair {
     }
 
     fn send_message(&mut self, message: Message) -> bool {
-        let is_queued =
-            self.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, sys::get_unix_time());
-        self.sender.send_queued_messages(sys::get_unix_time());
+        let is_queued = self
+            .sender
+            .queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, slotsim_clock::get_monotonic_time());
+        self.sender.send_queued_messages(slotsim_clock::get_monotonic_time());
         is_queued
     }
 
@@ -121,7 +122,7 @@ fn poll_transport(transport: &mut Transport, received: &mut Vec<Received>) {
     let mut descriptors = Vec::new();
     transport.append_descriptors(&mut descriptors, true);
     let readiness = sys::poll_descriptors(&mut descriptors, false).unwrap();
-    transport.receive_messages(&readiness, true, sys::get_unix_time(), received).unwrap();
+    transport.receive_messages(&readiness, true, slotsim_clock::get_monotonic_time(), received).unwrap();
 }
 
 #[test]
@@ -209,9 +210,9 @@ fn receipt_time_is_that_of_the_kernel_not_of_the_read() {
         pair.expect_only_valid_traffic();
         assert!(pair.send_message(create_block()) && pair.send_message(create_chunk(0)));
         std::thread::sleep(Duration::from_millis(20));
-        let read_time = sys::get_unix_time();
+        let read_time = slotsim_clock::get_monotonic_time();
         pair.poll_until(|pair| pair.received.len() == 2);
-        pair.received.drain(..).all(|received| received.unix_time < read_time)
+        pair.received.drain(..).all(|received| received.monotonic_time < read_time)
     });
 }
 
@@ -220,9 +221,12 @@ fn refuses_peer_without_the_key() {
     let mut pair = Pair::new();
     let mut foreign = bind_transport(&pair.ports, NodeId(2), FOREIGN_KEY);
     for message in [create_block(), create_chunk(7)] {
-        assert!(foreign.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, sys::get_unix_time()));
+        assert!(
+            foreign
+                .queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, slotsim_clock::get_monotonic_time())
+        );
     }
-    foreign.send_queued_messages(sys::get_unix_time());
+    foreign.send_queued_messages(slotsim_clock::get_monotonic_time());
     pair.expect_only_valid_traffic();
     pair.poll_until(|pair| pair.recipient.streams.get_inbound_count() == 1);
     assert!(pair.received.is_empty());
@@ -261,7 +265,7 @@ fn refuses_old_handshake() {
 fn ignores_garbage_truncated_and_oversized_frames() {
     let mut pair = Pair::new();
     let codec = Codec::new(&create_config(), SENDER, KEY);
-    let handshake = join_parts(codec.encode_handshake(RECIPIENT, sys::get_unix_time()));
+    let handshake = join_parts(codec.encode_handshake(RECIPIENT, slotsim_clock::get_monotonic_time()));
     let chunk = join_parts(codec.encode_frame(RECIPIENT, STAMP, create_chunk(5)));
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     for body in
@@ -283,7 +287,7 @@ fn reassembles_frames_that_arrive_in_pieces() {
     let mut pair = Pair::new();
     let codec = Codec::new(&create_config(), SENDER, KEY);
     let messages = [create_block(), Message::Shard(create_fragment(1, 700)), create_block()];
-    let mut bytes = join_parts(codec.encode_handshake(RECIPIENT, sys::get_unix_time()));
+    let mut bytes = join_parts(codec.encode_handshake(RECIPIENT, slotsim_clock::get_monotonic_time()));
     bytes.extend(messages.iter().flat_map(|message| join_parts(codec.encode_frame(RECIPIENT, STAMP, message.clone()))));
     for piece_length in [1, 47, 48, 49, 1000] {
         let mut stream = TcpStream::connect(pair.get_recipient_address()).unwrap();
@@ -303,7 +307,7 @@ fn bounds_and_expires_silent_connections() {
     let _silent: Vec<_> = (0..MAX_UNAUTHENTICATED_COUNT + 40).map(connect).collect();
     pair.expect_only_valid_traffic();
     assert!((2..=MAX_UNAUTHENTICATED_COUNT + 1).contains(&pair.recipient.streams.get_inbound_count()));
-    pair.recipient.expire_connections(sys::get_unix_time() + STALL_TIMEOUT, &mut pair.received);
+    pair.recipient.expire_connections(slotsim_clock::get_monotonic_time() + STALL_TIMEOUT, &mut pair.received);
     assert_eq!(pair.recipient.streams.get_inbound_count(), 1);
     pair.expect_only_valid_traffic();
 }
@@ -312,7 +316,7 @@ fn bounds_and_expires_silent_connections() {
 fn reads_a_frame_that_is_written_to_an_evicted_connection() {
     let mut pair = Pair::new();
     let codec = Codec::new(&create_config(), SENDER, KEY);
-    let handshake = join_parts(codec.encode_handshake(RECIPIENT, sys::get_unix_time()));
+    let handshake = join_parts(codec.encode_handshake(RECIPIENT, slotsim_clock::get_monotonic_time()));
     let mut streams = Vec::new();
     for count in 1..=MAX_CONNECTION_COUNT + 1 {
         streams.push(TcpStream::connect(pair.get_recipient_address()).unwrap());
@@ -337,8 +341,11 @@ fn drops_for_a_stalled_peer_and_reconnects_to_a_restarted_one() {
     drop(recipient);
     for _ in 0..3 {
         poll_transport(&mut sender, &mut Vec::new());
-        sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message: chunk.clone() }, sys::get_unix_time());
-        sender.send_queued_messages(sys::get_unix_time());
+        sender.queue_message(
+            Outgoing { to: RECIPIENT, stamp: STAMP, message: chunk.clone() },
+            slotsim_clock::get_monotonic_time(),
+        );
+        sender.send_queued_messages(slotsim_clock::get_monotonic_time());
     }
     let mut pair = Pair { recipient: bind_transport(&ports, RECIPIENT, KEY), ports, sender, received };
     pair.poll_until(|pair| {
@@ -353,9 +360,12 @@ fn chunk_overtakes_queued_repair_shards() {
     let mut pair = Pair::new();
     let shard = Message::Repair(RepairMessage::Shard(create_fragment(1, 700_000)));
     for message in std::iter::repeat_n(shard, 16).chain([create_chunk(0)]) {
-        assert!(pair.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, sys::get_unix_time()));
+        assert!(
+            pair.sender
+                .queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, slotsim_clock::get_monotonic_time())
+        );
     }
-    pair.sender.send_queued_messages(sys::get_unix_time());
+    pair.sender.send_queued_messages(slotsim_clock::get_monotonic_time());
     pair.poll_until(|pair| pair.received.len() == 17);
     assert_eq!(pair.received[0].envelope.message, create_chunk(0));
 }
@@ -387,7 +397,7 @@ fn frame_is_received_no_earlier_than_the_retransmission_of_its_first_packet() {
     let (head, tail) = bytes.split_at(bytes.len() - TAIL_BYTES);
     sender.write_all(head).and_then(|()| sender.write_all(tail)).unwrap();
     std::thread::sleep(Duration::from_millis(50));
-    let min_time = sys::get_unix_time();
+    let min_time = slotsim_clock::get_monotonic_time();
     // The receipt time is exact to one kernel tick of at most 10 ms.
     std::thread::sleep(Duration::from_millis(100));
     socket.detach_filter().unwrap();
@@ -398,5 +408,9 @@ fn frame_is_received_no_earlier_than_the_retransmission_of_its_first_packet() {
         sys::poll_descriptors(&mut [rustix::event::PollFd::new(&socket, rustix::event::PollFlags::IN)], true).unwrap();
         inbound.read_frames(&recipient_codec, 0, &mut received).unwrap();
     }
-    assert!(received[0].unix_time >= min_time, "the receipt is {} ns too early", min_time - received[0].unix_time);
+    assert!(
+        received[0].monotonic_time >= min_time,
+        "the receipt is {} ns too early",
+        min_time - received[0].monotonic_time
+    );
 }
