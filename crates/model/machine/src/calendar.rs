@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 /// A cache over a fault schedule. It holds no state of the run: after a fault command, or to continue from saved machines,
 /// an engine creates a new one. The [`EventKind::Fault`] events of the old one do no harm.
+#[derive(Clone)]
 pub struct FaultCalendar {
     schedule: Arc<FaultSchedule>,
     cursor: NodeActionCursor,

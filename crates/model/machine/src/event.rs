@@ -1,9 +1,11 @@
 //! What can happen to a machine, and the order of simultaneous events.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Input, Nanos, NodeId, Priority};
 
 /// Something that will happen to one node. It is laid out as the handler takes it, in two cache lines, because
 /// repacking a message on the way costs more than most handlers.
+#[derive(Saveable)]
 #[repr(C, align(64))]
 pub struct PendingEvent {
     /// [`NO_INPUT`] if `kind` needs none. A message's `received_at` is set on delivery.
@@ -17,7 +19,7 @@ const _: () = assert!(size_of::<PendingEvent>() <= 128, "PendingEvent exceeds 12
 pub const NO_INPUT: Input = Input::Flushed;
 
 /// An event with an `incarnation` is discarded if the node has stopped since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum EventKind {
     /// The last bit of a message reaches the node's downlink.
     Arrival { wire_size: u32, priority: Priority },

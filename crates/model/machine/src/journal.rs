@@ -1,9 +1,11 @@
 //! The writes of one disk that are not durable yet, and the timing of its flushes.
 
 use slotsim_backend::FlushTimer;
+use slotsim_state::Saveable;
 use slotsim_types::{ChainSegment, INITIAL_BUFFER_CAPACITY, Nanos, Slot, Write, prefetch_queue};
 use std::collections::VecDeque;
 
+#[derive(Saveable)]
 pub struct Journal {
     unsynced_writes: VecDeque<Write>,
     /// The number of writes that have left `unsynced_writes`.

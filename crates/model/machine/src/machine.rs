@@ -4,6 +4,7 @@ use crate::event::{EventClass, EventKind, ScheduledEvent};
 use crate::{journal::Journal, model::Model};
 use slotsim_link::{Downlink, FairQueue, SocketQueues, Uplink};
 use slotsim_scenario::FaultSchedule;
+use slotsim_state::Saveable;
 use slotsim_types::{
     BlockRef, Config, Input, MAX_HELD_BYTES, MAX_HELD_INPUT_COUNT, Message, Nanos, Node, NodeId, PayloadId,
     derive_random, mix_bits,
@@ -14,6 +15,7 @@ const EVENT_COUNTER_STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// What every event of a node uses, in three cache lines, so that all machines together occupy few memory pages.
 /// `C` is [`crate::Storage::Contents`].
+#[derive(Saveable)]
 #[repr(C, align(64))]
 pub struct Machine<C> {
     /// `None` while the node is down.
@@ -21,6 +23,7 @@ pub struct Machine<C> {
     /// When the node's core has finished all work so far.
     pub(crate) busy_until: Nanos,
     /// A cached lower bound on the time of the next crash.
+    #[saveable(cache)]
     pub(crate) min_crash_time: Nanos,
     /// The node's clock minus the true time.
     pub(crate) clock_offset: Nanos,
@@ -41,13 +44,14 @@ pub struct Machine<C> {
     pub(crate) cold: Box<ColdState>,
 }
 
+#[derive(Saveable)]
 pub struct Disk<C> {
     pub journal: Journal,
     pub contents: C,
 }
 
 /// The part of a machine that only faults, proving, repair, retrievals, large messages and `whole` gossip use.
-#[derive(Default)]
+#[derive(Default, Saveable)]
 pub(crate) struct ColdState {
     /// The part of `clock_offset` that no fault causes.
     pub clock_skew: Nanos,
@@ -72,7 +76,7 @@ impl ColdState {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Saveable)]
 pub(crate) struct ProverJob {
     pub block: BlockRef,
     pub cpu_time: Nanos,
@@ -181,7 +185,8 @@ impl<C> Machine<C> {
         class.get_order(mix_bits(self.event_counter))
     }
 
-    pub(crate) fn update_trace_offset(&mut self) {
+    /// Tells the node's wrappers the clock offset. It must follow loading.
+    pub fn update_trace_offset(&mut self) {
         self.process.iter_mut().for_each(|process| process.set_trace_offset(self.clock_offset));
     }
 }

@@ -11,6 +11,7 @@ pub struct Model {
     pub backend: Arc<dyn Backend>,
     pub topology: Arc<Topology>,
     pub slot_count: u64,
+    pub(crate) initial_slot_count: u64,
     pub(crate) fsync_duration: Nanos,
     pub(crate) read_duration: Nanos,
     ticks_per_work_nanosecond: f64,
@@ -22,6 +23,7 @@ impl Model {
         Model {
             topology: scenario.get_topology().clone(),
             slot_count: scenario.get_slot_count(),
+            initial_slot_count: scenario.get_initial_slot_count(),
             fsync_duration: scale_duration(FSYNC_DURATION, work_time_factor),
             read_duration: scale_duration(READ_DURATION, work_time_factor),
             ticks_per_work_nanosecond: work_time_factor / config.timing.get_tick() as f64,

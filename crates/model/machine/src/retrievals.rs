@@ -27,7 +27,7 @@ pub fn iter_retrieval_events(config: &Config, slot: Slot) -> impl Iterator<Item 
 }
 
 pub(crate) fn count_retrievals(model: &Model, faults: &FaultSchedule, slot: Slot) -> u64 {
-    let interval = (model.slot_count / REQUESTS_PER_RUN).clamp(MIN_INTERVAL_SLOTS, MAX_INTERVAL_SLOTS);
+    let interval = (model.initial_slot_count / REQUESTS_PER_RUN).clamp(MIN_INTERVAL_SLOTS, MAX_INTERVAL_SLOTS);
     match is_disrupted(faults, slot) {
         true => DISRUPTED_RETRIEVAL_COUNT,
         false => u64::from(slot.0.is_multiple_of(interval) && slot.0 <= model.slot_count),

@@ -147,7 +147,7 @@ pub enum Message {
 }
 
 /// The queue of a link that a message uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub enum Priority {
     /// Small messages, which overtake bulk data.
     Control,

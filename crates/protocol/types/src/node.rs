@@ -62,9 +62,25 @@ pub trait Node: Send {
 
 #[derive(Saveable)]
 pub struct SavedNode {
+    pub id: NodeId,
     pub honest_state: Section,
     /// `None` if the node has no wrapper that injects faults.
     pub fault_state: Option<Section>,
+}
+
+/// Creates a node with the engine's wrappers. Loading a node takes it from the environment.
+pub type NodeConstructor = std::sync::Arc<dyn Fn(NodeId) -> Box<dyn Node> + Send + Sync>;
+
+impl Saveable for Box<dyn Node> {
+    fn save_state(&self, saver: &mut Saver) {
+        self.save_node(saver).save_state(saver);
+    }
+
+    fn load_state(loader: &mut Loader) -> LoadResult<Self> {
+        let saved: SavedNode = loader.load_value()?;
+        let mut node = loader.get_environment_value::<NodeConstructor>()?(saved.id);
+        node.restore_node(loader, &saved).map(|()| node)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

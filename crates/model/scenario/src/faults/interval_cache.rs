@@ -5,7 +5,7 @@ use slotsim_types::Nanos;
 use std::ops::Range;
 
 /// Keeps the result of one query of a schedule until a fault starts or ends. Replace it when the schedule changes.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct IntervalCache<T> {
     times: Range<Nanos>,
     value: T,

@@ -2,8 +2,8 @@
 
 use super::fault::{Effect, Target};
 use super::slot_cache::Occurrence;
-use super::{DiskMode, FaultSchedule};
-use slotsim_state::Saveable;
+use super::{DiskMode, FaultSchedule, SharedFaultSchedule};
+use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{Nanos, NodeId};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -95,6 +95,7 @@ struct NodeCondition {
 
 /// Yields the node actions of a schedule, ordered by time and then by node. Simultaneous actions on one node must be
 /// applied in this order. It resolves no slot beyond the time that it is asked for.
+#[derive(Clone)]
 pub struct NodeActionCursor {
     schedule: Arc<FaultSchedule>,
     /// Every action up to this time has been yielded or is in `pending_actions`.
@@ -172,6 +173,21 @@ impl NodeActionCursor {
             self.pending_actions.extend(actions.map(|action| TimedNodeAction { time, node, action }));
         }
         (self.time, self.active_occurrences) = (time, occurrences);
+    }
+}
+
+/// Loading derives the conditions from the environment's schedule, whose faults may have other indices after a fork.
+impl Saveable for NodeActionCursor {
+    fn save_state(&self, saver: &mut Saver) {
+        let NodeActionCursor { time, pending_actions, schedule: _, active_occurrences: _, conditions: _ } = self;
+        saver.save_value(time);
+        saver.save_value(pending_actions);
+    }
+
+    fn load_state(loader: &mut Loader) -> LoadResult<Self> {
+        let mut cursor = NodeActionCursor::new(loader.get_environment_value::<SharedFaultSchedule>()?.load().clone());
+        cursor.take_actions(loader.load_value()?).for_each(drop);
+        Ok(NodeActionCursor { pending_actions: loader.load_value()?, ..cursor })
     }
 }
 

@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 #[derive(Saveable)]
 pub struct Builder {
+    id: NodeId,
     follower: Follower,
     executor: executor::Executor,
     mempool: mempool::Mempool,
@@ -35,6 +36,7 @@ pub struct Builder {
 impl Builder {
     pub fn new(protocol: &Arc<Protocol>, node: NodeId) -> Builder {
         Builder {
+            id: node,
             follower: Follower::new(protocol, node),
             executor: executor::Executor::default(),
             mempool: mempool::Mempool::default(),
@@ -186,7 +188,7 @@ impl Node for Builder {
     }
 
     fn save_node(&self, saver: &mut Saver) -> SavedNode {
-        SavedNode { honest_state: saver.create_section(self), fault_state: None }
+        SavedNode { id: self.id, honest_state: saver.create_section(self), fault_state: None }
     }
 
     fn restore_node(&mut self, loader: &mut Loader, saved: &SavedNode) -> LoadResult<()> {

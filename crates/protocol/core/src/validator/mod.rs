@@ -27,6 +27,7 @@ use std::sync::Arc;
 
 #[derive(Saveable)]
 pub struct Validator {
+    id: NodeId,
     follower: Follower,
     voter: voter::Voter,
     relay: relay::Relay,
@@ -40,6 +41,7 @@ pub struct Validator {
 impl Validator {
     pub fn new(protocol: &Arc<Protocol>, node: NodeId) -> Validator {
         Validator {
+            id: node,
             follower: Follower::new(protocol, node),
             voter: voter::Voter::default(),
             relay: relay::Relay::new(),
@@ -312,7 +314,7 @@ impl Node for Validator {
     }
 
     fn save_node(&self, saver: &mut Saver) -> SavedNode {
-        SavedNode { honest_state: saver.create_section(self), fault_state: None }
+        SavedNode { id: self.id, honest_state: saver.create_section(self), fault_state: None }
     }
 
     fn restore_node(&mut self, loader: &mut Loader, saved: &SavedNode) -> LoadResult<()> {
