@@ -1,0 +1,10 @@
+//! Compares the results of seeded runs with values that follow from the manual and from probability theory.
+
+mod delays;
+mod economics;
+mod faults;
+mod intervals;
+mod noops;
+mod scenarios;
+mod statistics;
+mod workload;
