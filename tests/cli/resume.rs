@@ -11,10 +11,10 @@ use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
 use serde_json::Value;
 use slotsim_node::{EventLogReader, EventLogWriter, LogEntry, LogItem};
-use slotsim_results::{FailureKind, Measurement};
+use slotsim_results::{FailureKind, Measurement, PromiseStatus};
 use slotsim_types::NodeId;
 
-use crate::cluster::{Process, Workspace, assert_output, get_text, lock_machine, reserve_cores, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, lock_machine, reserve_cores, wait_until};
 use crate::compatibility::extract_run;
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, interrupt_run};
@@ -108,16 +108,20 @@ fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_i
 }
 
 #[test]
-#[should_panic(expected = "a timely view of the proof were lost")]
-fn validity_is_decided_after_a_power_loss_in_a_version_that_synced_no_view() {
+fn validity_is_incomplete_after_a_power_loss_in_a_version_that_synced_no_view() {
     let (_lock, workspace) = (lock_machine(), extract_run("0.3.0", "live-interrupted"));
     let logs = fs::read_dir(workspace.get_path("out/nodes")).unwrap().map(|it| it.unwrap().path().join("events.log"));
     for path in logs.chain([workspace.get_path("out/evidence.bin")]) {
         let bytes = fs::read(&path).unwrap();
         fs::write(path, &bytes[..bytes.len() / 3]).unwrap();
     }
-    let text = get_text(&workspace.execute("resume out"));
-    assert!(text.contains("validity      holds"), "{text}");
+    for command in ["resume out", "check out"] {
+        assert_output(&workspace.execute(command), 3, "a timely view of the proof were lost");
+    }
+    for (name, promise) in workspace.open_run().read_summary().unwrap().promises.iter() {
+        let expected = if name == "validity" { PromiseStatus::Incomplete } else { PromiseStatus::Holds };
+        assert_eq!(promise.status, expected, "{name}");
+    }
 }
 
 #[test]

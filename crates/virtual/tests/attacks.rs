@@ -97,38 +97,47 @@ fn fault_of_one_builder_labels_its_slots_also_if_the_proposers_clock_is_ahead() 
     assert_eq!(outcome.summary.slots.fault_free.slot_count, 0);
 }
 
-fn assert_split_view_through_mesh(profile: &str) {
-    for gossip in ["whole", "announced"] {
-        let outcome = run_scenario(&format!(
-            "slots = 6\nvalidators.count = 100\npayload.size = '100kB'\nprover.proof_wire_size = '300kB'\n\
-             network = {{ gossip = '{gossip}', profile = '{profile}' }}\n\
-             faults = [{{ kind = 'split-view', slots = '3,6', recipients = 20 }}]"
-        ));
-        assert_eq!([2, 5].map(|index| outcome.rows[index].timely_count), [20, 20], "the attack missed under {gossip}");
-    }
+fn format_mesh_scenario(gossip: &str, profile: &str) -> String {
+    format!(
+        "slots = 6\nvalidators.count = 100\npayload.size = '100kB'\nprover.proof_wire_size = '300kB'\n\
+         network.gossip = '{gossip}'\nnetwork.profile = '{profile}'\n\
+         faults = [{{ kind = 'split-view', slots = '3,6', recipients = 20 }}]"
+    )
 }
 
 #[test]
 fn split_view_does_not_leak_through_a_mesh() {
-    assert_split_view_through_mesh("global");
+    for gossip in ["whole", "announced"] {
+        let outcome = run_scenario(&format_mesh_scenario(gossip, "global"));
+        assert_eq!([2, 5].map(|index| outcome.rows[index].timely_count), [20, 20], "the attack missed under {gossip}");
+    }
 }
 
-/// Open: journal/bugs/scenarios-and-faults/results-split-view-leaks-through-mesh.md
-#[test]
-#[should_panic(expected = "the attack missed")]
-fn split_view_does_not_leak_through_a_mesh_that_is_faster_than_the_clock_skew() {
-    assert_split_view_through_mesh("lan");
+/// Asserts that more than `recipient_count` validators are timely in `slots`, that the summary reports it, and that the
+/// split is exact without clock skew and jitter.
+fn assert_split_view_leaks(text: &str, slots: &[u64], recipient_count: u32) {
+    let outcome = run_scenario(text);
+    let control = run_scenario(&format!("{text}\ntiming.clock_skew = '0s'\nnetwork.jitter = '0%'"));
+    for index in slots.iter().map(|&slot| slot as usize - 1) {
+        assert!(outcome.rows[index].timely_count > recipient_count, "{:?}", outcome.rows[index]);
+        assert_eq!(control.rows[index].timely_count, recipient_count);
+    }
+    let expected_ranges: Vec<_> = slots.iter().map(|&slot| (slot, slot)).collect();
+    assert_eq!(outcome.summary.attacks[&FaultKind::SplitView].missed_slots.ranges, expected_ranges);
 }
 
-/// Open: journal/bugs/scenarios-and-faults/results-split-view-leaks-through-mesh.md
 #[test]
-#[should_panic(expected = "the attack missed")]
-fn split_view_does_not_leak_to_a_near_mesh_peer_whose_clock_is_behind() {
-    let outcome = run_scenario(
-        "seed = 9\nslots = 2\nvalidators.count = 100\nbuilders.count = 3\npayload.size = '20kB'\n\
-         network.gossip = 'announced'\nprover.proof_wire_size = '20kB'\nfaults = [{ kind = 'split-view', slots = '2' }]",
-    );
-    assert_eq!(outcome.rows[1].timely_count, 50, "the attack missed");
+fn split_view_leaks_through_a_mesh_that_is_faster_than_the_clock_skew() {
+    for gossip in ["whole", "announced"] {
+        assert_split_view_leaks(&format_mesh_scenario(gossip, "lan"), &[3, 6], 20);
+    }
+}
+
+#[test]
+fn split_view_leaks_to_a_near_mesh_peer_whose_clock_is_behind() {
+    let text = "seed = 9\nslots = 2\nvalidators.count = 100\nbuilders.count = 3\npayload.size = '20kB'\n\
+         network.gossip = 'announced'\nprover.proof_wire_size = '20kB'\nfaults = [{ kind = 'split-view', slots = '2' }]";
+    assert_split_view_leaks(text, &[2], 50);
 }
 
 #[test]

@@ -2,14 +2,14 @@
 
 use slotsim_results::{RowOutcome, SlotRow};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_virtual::{RunOptions, run_in_memory};
+use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
 /// A10 applies from 32 unsaved blocks.
 const MAX_UNSAVED_BLOCK_COUNT: usize = 50;
 
-fn run_scenario(text: &str) -> Vec<SlotRow> {
+fn run_scenario(text: &str) -> RunOutcome {
     let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
-    run_in_memory(&scenario, RunOptions { thread_count: Some(1), ..RunOptions::default() }).unwrap().rows
+    run_in_memory(&scenario, RunOptions { thread_count: Some(1), ..RunOptions::default() }).unwrap()
 }
 
 #[test]
@@ -25,7 +25,7 @@ fn unsaved_blocks_stay_bounded_during_rolling_restarts() {
         "slots = 300\nextra_slots = 16\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '20kB'
          faults = [{restarts} {{ kind = 'delay', amount = '125ms' }}]"
     );
-    let rows = run_scenario(&text);
+    let rows = run_scenario(&text).rows;
     let save_slots: Vec<_> = rows.iter().filter(|row| row.block_id.is_some()).map(|row| row.saved_in_slot).collect();
     let block_count = save_slots.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap();
     assert!(block_count <= MAX_UNSAVED_BLOCK_COUNT, "{block_count} blocks were saved together");
@@ -43,25 +43,26 @@ fn builders_that_restart_during_a_stall_bid_again_within_six_slots() {
                  {{ kind = 'crash', builders = 'all', slots = {restart_slot}, offset = '50%', duration = '5%' }},
              ]\n{retention}"
         );
-        let rows = run_scenario(&text);
+        let rows = run_scenario(&text).rows;
         let empty_count = rows[restart_slot..].iter().take_while(|row| row.outcome == RowOutcome::Empty).count();
         assert!(empty_count <= 6, "{empty_count} slots are empty after slot {restart_slot}");
     }
 }
 
-/// A10. See journal/bugs/protocol/hidden-certificates-grow-memory.md.
+/// A10 does not bound this stall. It adds about one unsaved block every six slots.
 #[test]
-#[should_panic(expected = "blocks were saved together")]
-fn unsaved_blocks_stay_bounded_while_every_prevote_certificate_is_delayed() {
-    let rows = run_with_delayed_certificates();
-    let save_slots: Vec<_> =
-        rows.iter().filter(|row| row.outcome != RowOutcome::Empty).map(|row| row.saved_in_slot).collect();
-    let block_count = save_slots.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap();
-    assert!(block_count <= MAX_UNSAVED_BLOCK_COUNT, "{block_count} blocks were saved together");
+fn unsaved_blocks_accumulate_while_every_prevote_certificate_is_delayed() {
+    let RunOutcome { summary, rows, .. } = run_with_delayed_certificates();
+    assert_eq!(summary.get_exit_status(), 0, "{summary}");
+    let blocks: Vec<_> = rows[2..400].iter().filter(|row| row.outcome != RowOutcome::Empty).collect();
+    assert!((400 / 7..=400 / 5).contains(&blocks.len()), "the stall has {} blocks", blocks.len());
+    for row in blocks {
+        assert!(matches!(row.saved_in_slot, Some(401..=405)), "{row:?}");
+    }
 }
 
 /// Up to slot 400, each proposer's messages take four slots longer, from just before it forms its prevote certificate.
-fn run_with_delayed_certificates() -> Vec<SlotRow> {
+fn run_with_delayed_certificates() -> RunOutcome {
     let format_scenario = |faults: &str| {
         format!(
             "slots = 420\nvalidators.count = 40\nbuilders.count = 2\npayload.size = '20kB'\nprover.cost = '2%'
@@ -75,7 +76,7 @@ fn run_with_delayed_certificates() -> Vec<SlotRow> {
              offset = '150ms', duration = '4700ms' }},"
         )
     };
-    let delays: String = run_scenario(&format_scenario(""))[2..400].iter().map(format_delay).collect();
+    let delays: String = run_scenario(&format_scenario("")).rows[2..400].iter().map(format_delay).collect();
     run_scenario(&format_scenario(&delays))
 }
 
@@ -92,7 +93,7 @@ fn block_is_saved_within_five_slots_after_a_stall_in_which_builders_restarted() 
                  {{ kind = 'crash', builders = 'all', slots = 30, offset = '50%', duration = '5%' }},
              ]"
         );
-        let rows = run_scenario(&text);
+        let rows = run_scenario(&text).rows;
         let first_block = rows[last_fault_slot..].iter().find(|row| row.outcome == RowOutcome::Proven);
         let saved_in_slot = first_block.and_then(|row| row.saved_in_slot);
         assert!(

@@ -14,3 +14,5 @@ have delayed the builder's proof. With 28 validators, builders on `home` links, 
 On the default links, duplicate bytes rose 3.7 times. A node cannot tell a slow root from a slow network without the offer.
 
 **Test.** `slow_root_of_a_stripe_makes_no_honest_block_a_noop` is expected to fail.
+
+**Later.** A root that is down [has the same effect](../../decisions/limits-and-findings.md#refuted), inside the assumption of progress.

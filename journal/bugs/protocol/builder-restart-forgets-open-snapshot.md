@@ -23,3 +23,5 @@ interval late. With 7 validators, one builder and K = 16, a restart of all nodes
 if each builder restarts in turn and downloads the current state from another. The open snapshots of earlier intervals are not restored either. Deletion then waits for the next certificate, and no
 data is lost. `retention::restarted_builder_serves_a_snapshot_whose_downloads_are_late` shows the first case and is expected to fail. Always storing the latest snapshot would add up to K payloads to
 every replay, during which slots are empty. Storing the open snapshots beside the state would change the store's format. Neither was built.
+
+**Later.** What stayed open here is [a confirmed limit or finding](../../decisions/limits-and-findings.md), and a passing test asserts it.

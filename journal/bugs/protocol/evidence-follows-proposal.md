@@ -13,3 +13,5 @@ We reverted the change, because it adds a broadcast under every rule that has ev
 
 Seed 190107041 has the same faults of validators and the cause `evidence-late`, with a withheld payload under `sampling`. It was not traced further.
 `withheld_payload_costs_no_slot_beside_false_observers_and_a_slow_validator` is expected to fail.
+
+**Later.** What stayed open here is [a confirmed limit or finding](../../decisions/limits-and-findings.md), and a passing test asserts it.

@@ -25,3 +25,5 @@ An adversary that lengthens its delay would still make memory grow. A full fix n
 **Lost vote certificates.** An adversary that drops exactly the vote certificates has the same effect, by reasoning. It must tell messages apart by kind, which no built-in fault does, so no test shows it.
 
 **Test.** `unsaved_blocks_stay_bounded_while_every_prevote_certificate_is_delayed` is expected to fail.
+
+**Later.** What stayed open here is [a confirmed limit or finding](../../decisions/limits-and-findings.md), and a passing test asserts it.

@@ -14,3 +14,5 @@ The chain did not halt, and every row is true.
 `view-merge` loses no such slot.
 
 **Test.** `omitted_proofs_empty_no_six_slots_of_honest_proposers_under_a_weaker_rule` is expected to fail.
+
+**Later.** What stayed open here is [a confirmed limit or finding](../../decisions/limits-and-findings.md), and a passing test asserts it.

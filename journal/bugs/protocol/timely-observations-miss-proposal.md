@@ -21,3 +21,5 @@ Seed 110164455 is the same kind under `committee`: in its shrunk case, `timely` 
 
 **Attempt.** We set the first A4 timeout to a third of the prevote deadline instead of a quarter. Seeds 320000624 and 110164455 passed, as did 6,000 seeds and the tests of fuzz, gossip, faults and virtual.
 We did not keep it, because two hops of a third each would leave no time for processing. Rule A4 and the manual's figures also depend on the quarter.
+
+**Later.** What stayed open here is [a confirmed limit or finding](../../decisions/limits-and-findings.md), and a passing test asserts it.

@@ -23,3 +23,5 @@ No fix is possible in the builder, because the recipients are honest and forward
 are expected to fail. The finder's script passes.
 
 **Cost.** None.
+
+**Later.** What stayed open here is [a confirmed limit or finding](../../decisions/limits-and-findings.md), and a passing test asserts it.

@@ -21,3 +21,5 @@ second, so `incomplete` is the only true verdict.
 kept all five promises.
 
 **Cost.** On the wall clock, up to 8 validators each start one thread and one sync a slot.
+
+**Later.** What stayed open here is [a confirmed limit or finding](../../decisions/limits-and-findings.md), and a passing test asserts it.

@@ -7,34 +7,6 @@ fn slow_root_of_a_stripe_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("slow-root-delays-stripe.toml")).unwrap();
 }
 
-/// See journal/bugs/protocol/omit-proof-empties-every-second-slot.md.
-#[test]
-#[should_panic(expected = "Stall { slot: 128")]
-fn omitted_proofs_empty_no_six_slots_of_honest_proposers_under_a_weaker_rule() {
-    slotsim_fuzz::check_case(include_str!("omit-proof-empties-every-second-slot.toml")).unwrap();
-}
-
-/// See journal/bugs/protocol/evidence-follows-proposal.md.
-#[test]
-#[should_panic(expected = "Stall { slot: 16")]
-fn withheld_proof_costs_no_slot_beside_false_observers_and_a_slow_validator() {
-    slotsim_fuzz::check_case(include_str!("evidence-follows-proposal.toml")).unwrap();
-}
-
-/// See journal/bugs/protocol/timely-observations-miss-proposal.md.
-#[test]
-#[should_panic(expected = "LostSlot { slot: 18")]
-fn timely_evidence_after_the_wait_makes_no_honest_block_a_noop() {
-    slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait.toml")).unwrap();
-}
-
-/// See journal/bugs/protocol/timely-observations-miss-proposal.md.
-#[test]
-#[should_panic(expected = "LostSlot { slot: 13")]
-fn committee_evidence_after_the_wait_makes_no_honest_block_a_noop() {
-    slotsim_fuzz::check_case(include_str!("timely-evidence-follows-wait-committee.toml")).unwrap();
-}
-
 /// See journal/bugs/verdicts/slow-clock-view-outlasts-offset.md.
 #[test]
 #[should_panic(expected = "slot: 10, message: \"late proof accepted")]
@@ -53,13 +25,6 @@ fn crash_after_an_equivocating_vote_is_no_rollback() {
 #[should_panic(expected = "Stall { slot: 7")]
 fn withheld_payload_costs_no_slot_with_three_validators_and_forty_builders() {
     slotsim_fuzz::check_case(include_str!("pushed-shard-misses-prevote.toml")).unwrap();
-}
-
-/// See journal/bugs/protocol/evidence-follows-proposal.md.
-#[test]
-#[should_panic(expected = "Stall { slot: 12")]
-fn withheld_payload_costs_no_slot_beside_false_observers_and_a_slow_validator() {
-    slotsim_fuzz::check_case(include_str!("evidence-follows-proposal-sampling.toml")).unwrap();
 }
 
 /// See journal/bugs/protocol/crashes-delay-proof.md.

@@ -4,7 +4,8 @@ use crate::support::*;
 use slotsim_backend::RealBackend;
 use slotsim_core::testing::{Cluster, Disk};
 use slotsim_types::{
-    Attestation, BlsSignature, Config, Input, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId, Slot, SnapshotCertificate,
+    Attestation, BlsSignature, Config, Input, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId, Outcome, Slot,
+    SnapshotCertificate,
 };
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
@@ -257,10 +258,8 @@ fn state_stored_during_downloads_restores_the_open_snapshot() {
     assert_certification_survives_restarts(Config { custody_retention_slots: Some(42), ..create_config(7, 1) }, 63);
 }
 
-/// Expected failure: see `journal/bugs/protocol/builder-restart-forgets-open-snapshot.md`.
 #[test]
-#[should_panic(expected = "the snapshot of slot 60 has no certificate")]
-fn restarted_builder_serves_a_snapshot_whose_downloads_are_late() {
+fn snapshot_that_no_restarted_builder_serves_delays_deletion_by_one_interval() {
     // K is 30, the download window is one slot, and the builder with the latest stored state has that of slot 64.
     let mut cluster = create_configured_cluster(Config { custody_retention_slots: Some(60), ..create_config(4, 4) });
     cluster.run_until_slot(59);
@@ -271,8 +270,20 @@ fn restarted_builder_serves_a_snapshot_whose_downloads_are_late() {
         cluster.restart_node(builder);
     }
     drop_messages(&mut cluster, |_, _, _, _| false);
-    cluster.run_until_slot(89);
-    assert_eq!(get_certified_slot(&cluster, 0), 60, "the snapshot of slot 60 has no certificate");
+    // In slot 94, the payloads up to slot 31 have expired.
+    for (slot, certified_slot, oldest_shard_slot) in [(89, 30, 27), (94, 30, 30), (100, 90, 38)] {
+        cluster.run_until_slot(slot);
+        for validator in 0..4 {
+            assert_eq!(get_certified_slot(&cluster, validator), certified_slot, "slot {slot}");
+            let shards = &cluster.hosts[validator as usize].disk.shards;
+            assert_eq!(shards.first_key_value().unwrap().0.slot, Slot(oldest_shard_slot), "slot {slot}");
+            for record in &cluster.get_records(NodeId(validator))[oldest_shard_slot as usize..] {
+                assert!(record.outcome != Outcome::Proven || shards.keys().any(|payload| payload.slot == record.slot));
+            }
+        }
+    }
+    replace_builder_disks(&mut cluster);
+    assert_chain_continues(&mut cluster);
 }
 
 #[test]

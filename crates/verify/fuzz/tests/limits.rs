@@ -1,0 +1,66 @@
+//! Fuzz cases that lose a slot where the manual promises no progress. See journal/decisions/limits-and-findings.md.
+
+use slotsim_fuzz::{check_completeness, find_contradiction};
+use slotsim_results::{LossCause, PromiseStatus, Reason, RowOutcome, SlotRow};
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
+
+/// Runs `case`, and asserts the five promises.
+fn run_case(case: &toml::Table) -> Vec<SlotRow> {
+    let rule_names = slotsim_core::voting::list_rule_names();
+    let scenario = Scenario::parse("case", &case.to_string(), &Overrides::default(), &rule_names).unwrap();
+    let options = RunOptions { thread_count: Some(1), ..RunOptions::default() };
+    let RunOutcome { summary, rows, .. } = run_in_memory(&scenario, options).unwrap();
+    assert!(summary.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Holds), "{summary}");
+    check_completeness(&summary).unwrap();
+    assert_eq!(find_contradiction(&summary, &rows), None);
+    rows
+}
+
+/// Returns the row of `slot` in a case whose false observers (fault 0) and slow validator (fault 2) leave Q - 1 honest
+/// validators inside the delay bound. It asserts that the slot is not lost if either fault is off.
+fn run_without_honest_quorum(text: &str, slot: usize) -> SlotRow {
+    let case: toml::Table = text.parse().unwrap();
+    for fault_index in [0, 2] {
+        let mut control = case.clone();
+        control["faults"][fault_index].as_table_mut().unwrap().insert("probability".into(), "0%".into());
+        let row = &run_case(&control)[slot - 1];
+        let is_withheld = row.outcome == RowOutcome::Noop && row.fault.contains("withhold-payload");
+        assert!(row.outcome == RowOutcome::Proven || is_withheld, "without fault {fault_index}: {row:?}");
+    }
+    run_case(&case).swap_remove(slot - 1)
+}
+
+#[test]
+fn withheld_proof_empties_the_next_slot_without_an_honest_quorum_inside_the_bound() {
+    let row = run_without_honest_quorum(include_str!("evidence-follows-proposal.toml"), 16);
+    assert_eq!((row.outcome, row.loss_cause), (RowOutcome::Empty, Some(LossCause::EvidenceLate)));
+}
+
+#[test]
+fn withheld_payload_empties_the_next_slot_without_an_honest_quorum_inside_the_bound() {
+    let row = run_without_honest_quorum(include_str!("evidence-follows-proposal-sampling.toml"), 12);
+    assert_eq!((row.outcome, row.loss_cause), (RowOutcome::Empty, Some(LossCause::EvidenceLate)));
+}
+
+#[test]
+fn honest_block_becomes_a_noop_without_an_honest_quorum_inside_the_bound() {
+    for (text, slot) in [
+        (include_str!("timely-evidence-follows-wait.toml"), 18),
+        (include_str!("timely-evidence-follows-wait-committee.toml"), 13),
+    ] {
+        let row = run_without_honest_quorum(text, slot);
+        assert_eq!((row.outcome, row.reason), (RowOutcome::Noop, Reason::SplitView), "slot {slot}");
+    }
+}
+
+#[test]
+fn highest_bidder_that_omits_proofs_empties_every_second_slot_under_the_published_rule() {
+    let mut case: toml::Table = include_str!("omit-proof-empties-every-second-slot.toml").parse().unwrap();
+    for (rule, expected_slots) in [("view-merge", vec![]), ("view-merge-unsigned", (120..=140).step_by(2).collect())] {
+        case["protocol"].as_table_mut().unwrap().insert("voting_rule".into(), rule.into());
+        let rows: Vec<_> = run_case(&case).into_iter().filter(|row| row.outcome != RowOutcome::Proven).collect();
+        assert_eq!(rows.iter().map(|row| row.slot).collect::<Vec<_>>(), expected_slots, "{rule}");
+        assert!(rows.iter().all(|row| row.loss_cause == Some(LossCause::NoEvidence)), "{rows:?}");
+    }
+}
