@@ -9,7 +9,7 @@ use crate::input::Input;
 use crate::log::Log;
 use crate::message::{Body, Message, SealedHost};
 use crate::output::Output;
-use crate::quorum::Survey;
+use crate::quorum::{Answer, Survey};
 use crate::replica::{RETRY_TICKS, Replica};
 use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
 use crate::validation::{Assessment, Verdict};
@@ -44,6 +44,8 @@ pub(crate) enum Phase {
 /// Why an attempt ends without a generation.
 pub(crate) enum Abort {
     Refused(Cause),
+    /// The members were chosen from a log that has grown since.
+    StaleStatus,
     /// The next attempt must stop every node.
     StopAllNodes,
 }
@@ -90,7 +92,7 @@ impl Attempt {
                 Phase::Sealing => {
                     Body::Seal { members: self.members.clone(), must_stop_nodes: self.stopping_hosts.contains(&host) }
                 }
-                Phase::Fetching(_) => Body::Fetch { start: self.log.get_committed_length() },
+                Phase::Fetching(_) => Body::FetchSealed { start: self.log.get_committed_length() },
                 _ => Body::Install { log: Box::new(replica.log.create_summary()), suffix: replica.log.copy_suffix() },
             };
             replica.send_message(Address::Host(host), request);
@@ -171,7 +173,12 @@ impl Attempt {
 
     fn adopt_latest_log(&mut self, replica: &mut Replica, settings: &CoordinatorSettings) -> Result<(), Abort> {
         let (own_log, own_suffix) = (replica.log.create_summary(), replica.log.copy_suffix());
-        let hosts = self.sealed_hosts.iter().map(|(&index, host)| (index, self.members[&index], &host.log));
+        let hosts = self.sealed_hosts.iter().map(|(&index, host)| Answer {
+            host: index,
+            process: self.members[&index],
+            log: &host.log,
+            has_started: host.has_started,
+        });
         let survey = Survey::new(replica.process, &own_log, hosts);
         let (source, longest_log) = survey.get_longest_log();
         if self.log.get_committed_length() < longest_log.committed_length {
@@ -194,12 +201,17 @@ impl Attempt {
         let mut state = replica.state.clone();
         let mut pending_inputs = state.apply_prefix(self.log.get_entries());
         if let Some(previous) = state.get_generation() {
-            if replica.state.get_generation().is_some() && previous.coordinator != replica.process {
+            if replica.has_had_generation() && previous.coordinator != replica.process {
                 return Err(Abort::Refused(Cause::Replaced));
             }
-            let was_left_out = |index| previous.members.get(index) != self.members.get(index);
-            if self.sealed_hosts.iter().any(|(index, host)| host.is_running && was_left_out(index)) {
-                return Err(Abort::StopAllNodes);
+            let runs_outside =
+                |host: &_| self.sealed_hosts[host].is_running && previous.members.get(host) != self.members.get(host);
+            let outside_hosts = BTreeSet::from_iter(self.members.keys().copied().filter(runs_outside));
+            let has_excluded_host = self.members.keys().any(|host| previous.excluded_hosts.contains(host));
+            if has_excluded_host || (replica.settings.is_wall_clock && !outside_hosts.is_empty()) {
+                return Err(Abort::StaleStatus);
+            } else if !outside_hosts.is_empty() {
+                return Err(Abort::Refused(Cause::OtherTimeline(outside_hosts)));
             }
         }
         let records = &replica.recorded_versions;

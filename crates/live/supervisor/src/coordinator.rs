@@ -10,7 +10,7 @@ use crate::input::Input;
 use crate::log::LogSummary;
 use crate::message::{Body, HostStatus, Message};
 use crate::output::Output;
-use crate::quorum::Survey;
+use crate::quorum::{Answer, Survey};
 use crate::replica::Replica;
 use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
 
@@ -94,8 +94,9 @@ impl Coordinator {
         }
         self.update_lost_hosts(replica);
         let statuses = Vec::from_iter(self.iter_statuses(replica).map(|(_, status)| status));
-        let is_outbid = statuses.iter().any(|status| status.generation > replica.generation);
-        if is_outbid && has_had_generation(replica) {
+        let mut preempted = statuses.iter().filter(|status| status.generation > replica.generation).peekable();
+        let is_preempted = preempted.peek().is_some();
+        if replica.has_had_generation() && preempted.any(|status| status.log.has_generation(status.generation)) {
             return Err(Cause::Replaced);
         }
         if let Some(attempt) = &self.attempt {
@@ -106,7 +107,10 @@ impl Coordinator {
             let has_lost_member = attempt.members.keys().any(|host| self.lost_hosts.contains(host));
             let has_new_process =
                 self.iter_candidates(replica).any(|(host, process)| attempt.members.get(&host) != Some(&process));
-            if is_outbid {
+            if is_preempted && replica.has_had_generation() {
+                // The newer coordinator goes first. If it is refused or lost, this one continues.
+                self.next_attempt_at = replica.tick + BACKOFF_TICKS + convert_to_ticks(self.settings.failover_timeout);
+            } else if is_preempted {
                 self.next_attempt_at = replica.tick + BACKOFF_TICKS;
             } else if !(has_new_process || (has_lost_member && !may_keep_lost_hosts) || is_requested) {
                 return Ok(());
@@ -178,6 +182,7 @@ impl Coordinator {
         };
         (self.attempt, self.next_attempt_at) = (None, replica.tick + BACKOFF_TICKS);
         match abort {
+            Abort::StaleStatus => Ok(()),
             Abort::StopAllNodes => self.begin_attempt(replica, true),
             Abort::Refused(cause) => self.handle_refusal(replica, cause),
         }
@@ -185,7 +190,7 @@ impl Coordinator {
 
     /// A `resume` that has heard every host fails at once. A running run gives the user time to restart a host.
     fn handle_refusal(&mut self, replica: &mut Replica, cause: Cause) -> Result<(), Cause> {
-        if cause == Cause::Replaced || (!has_had_generation(replica) && self.lost_hosts.is_empty()) {
+        if cause == Cause::Replaced || (!replica.has_had_generation() && self.lost_hosts.is_empty()) {
             return Err(cause);
         }
         self.report_wait(replica, cause);
@@ -202,7 +207,7 @@ impl Coordinator {
     fn check_timeout(&mut self, replica: &mut Replica) -> Result<(), Cause> {
         let is_unstarted = |host| !self.statuses.contains_key(host);
         if self.settings.is_start_manual
-            && !has_had_generation(replica)
+            && !replica.has_had_generation()
             && self.remaining_hosts.iter().any(is_unstarted)
         {
             self.progress_at = replica.tick;
@@ -241,11 +246,10 @@ impl Coordinator {
         own_log: &'a LogSummary,
         hosts: impl Iterator<Item = HostIndex>,
     ) -> Survey<'a> {
-        let get_log = |host| (host, self.statuses[&host].process, &self.statuses[&host].log);
+        let get_log = |host| {
+            let &HostStatus { process, ref log, has_started, .. } = &self.statuses[&host];
+            Answer { host, process, log, has_started }
+        };
         Survey::new(replica.process, own_log, hosts.map(get_log))
     }
-}
-
-fn has_had_generation(replica: &Replica) -> bool {
-    replica.state.get_generation().is_some()
 }

@@ -16,6 +16,8 @@ use crate::store::StoreVersions;
 pub(crate) struct Host {
     /// The sender of the latest seal.
     coordinator: Option<Address>,
+    /// A running node may flush again after the inventory, so later records would make its store look old.
+    versions_at_seal: StoreVersions,
     /// The answer to that seal, once the driver has fenced the nodes.
     sealed: Option<Arc<SealedHost>>,
     /// The end of the coordinator's log, while the entries before it are fetched.
@@ -33,10 +35,11 @@ impl Host {
             Input::Fenced { generation, inventory } if generation == replica.generation && self.sealed.is_none() => {
                 self.sealed = Some(Arc::new(SealedHost {
                     log: replica.log.create_summary(),
+                    has_started: replica.has_had_generation(),
                     suffix: replica.log.copy_suffix(),
                     is_running: self.is_running,
                     inventory,
-                    recorded_versions: replica.recorded_versions.clone(),
+                    recorded_versions: std::mem::take(&mut self.versions_at_seal),
                 }));
                 self.answer_seal(replica);
             }
@@ -61,6 +64,7 @@ impl Host {
                     process: replica.process,
                     generation: replica.generation,
                     log: replica.log.create_summary(),
+                    has_started: replica.has_had_generation(),
                     silent_peers: self.silent_peers.clone(),
                     needs_recovery: self.needs_recovery,
                 };
@@ -73,9 +77,13 @@ impl Host {
                 self.is_running = (self.is_running || replica.is_started()) && !must_stop_nodes;
                 (self.coordinator, self.sealed, self.pending_suffix) = (Some(from), None, None);
                 self.needs_recovery = false;
+                self.versions_at_seal.clone_from(&replica.recorded_versions);
                 replica.seal_log(generation);
                 let members = Arc::unwrap_or_clone(members);
                 replica.outputs.push(Output::Fence { generation, members, must_stop_nodes });
+            }
+            Body::FetchSealed { start } if is_current && !self.needs_recovery => {
+                replica.send_committed_batch(from, start)
             }
             Body::Install { .. } if is_current && replica.has_session() => replica.send_message(from, Body::Installed),
             Body::Install { log, suffix } if is_current && !self.needs_recovery => {
@@ -100,10 +108,7 @@ impl Host {
 
     fn begin_installation(&mut self, replica: &mut Replica, coordinator: Address, log: &LogSummary, suffix: Span) {
         if log.conflicts_with(&replica.log.create_summary()) {
-            // The driver cannot take back what it has applied.
-            if replica.state.applied_length > 0 {
-                return replica.outputs.push(Output::Exit);
-            }
+            assert_eq!(replica.state.applied_length, 0, "the coordinator has admitted a process of another timeline");
             replica.log.clear_entries();
         }
         self.pending_suffix = Some(suffix);

@@ -32,6 +32,10 @@ pub(crate) enum Body {
         must_stop_nodes: bool,
     },
     Sealed(Arc<SealedHost>),
+    /// Like `Fetch`, which a sealed host ignores because its log may be of another timeline.
+    FetchSealed {
+        start: usize,
+    },
     /// The coordinator's log, which ends with the new generation. The host fetches the committed part.
     Install {
         log: Box<LogSummary>,
@@ -57,6 +61,8 @@ pub(crate) struct HostStatus {
     pub process: ProcessId,
     pub generation: GenerationId,
     pub log: LogSummary,
+    /// Whether any generation has started with this process.
+    pub has_started: bool,
     pub silent_peers: BTreeSet<HostIndex>,
     pub needs_recovery: bool,
 }
@@ -65,6 +71,8 @@ pub(crate) struct HostStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SealedHost {
     pub log: LogSummary,
+    /// Whether any generation has started with this process.
+    pub has_started: bool,
     pub suffix: Span,
     /// Whether its nodes have started and were not stopped since.
     pub is_running: bool,

@@ -8,26 +8,34 @@ use crate::entry::{Address, Generation};
 use crate::log::LogSummary;
 use crate::settings::{HostIndex, ProcessId, Settings};
 
+pub(crate) struct Answer<'a> {
+    pub host: HostIndex,
+    pub process: ProcessId,
+    pub log: &'a LogSummary,
+    pub has_started: bool,
+}
+
 /// The logs of the coordinator and of the hosts that answer it.
 pub(crate) struct Survey<'a> {
     processes: BTreeMap<HostIndex, ProcessId>,
     coordinator: ProcessId,
     /// The logs that agree with all that the coordinator has seen committed. Its own is first.
     logs: Vec<(Address, &'a LogSummary)>,
+    /// The hosts that have another log, and have acted on it.
+    started_foreign_hosts: BTreeSet<HostIndex>,
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(
-        coordinator: ProcessId,
-        own_log: &'a LogSummary,
-        hosts: impl Iterator<Item = (HostIndex, ProcessId, &'a LogSummary)>,
-    ) -> Survey<'a> {
+    pub fn new(coordinator: ProcessId, own_log: &'a LogSummary, hosts: impl Iterator<Item = Answer<'a>>) -> Survey<'a> {
         let logs = vec![(Address::Coordinator(coordinator), own_log)];
-        let mut survey = Survey { processes: BTreeMap::new(), coordinator, logs };
-        for (host, process, log) in hosts {
+        let mut survey =
+            Survey { processes: BTreeMap::new(), coordinator, logs, started_foreign_hosts: BTreeSet::new() };
+        for Answer { host, process, log, has_started } in hosts {
             survey.processes.insert(host, process);
             if !log.conflicts_with(own_log) {
                 survey.logs.push((Address::Host(host), log));
+            } else if has_started {
+                survey.started_foreign_hosts.insert(host);
             }
         }
         survey
@@ -95,11 +103,11 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// Fails if the hosts have two continuations of the coordinator's log.
+    /// Fails if the hosts have two continuations of the coordinator's log, or one runs in another timeline.
     fn check_single_timeline(&self) -> Result<(), Cause> {
         let (_, longest_log) = self.get_longest_log();
         let conflicts = self.logs.iter().filter(|(_, log)| log.conflicts_with(longest_log));
-        let hosts = BTreeSet::from_iter(conflicts.filter_map(|(address, _)| address.get_host()));
+        let hosts = &self.started_foreign_hosts | &conflicts.filter_map(|(address, _)| address.get_host()).collect();
         if hosts.is_empty() { Ok(()) } else { Err(Cause::OtherTimeline(hosts)) }
     }
 

@@ -70,6 +70,12 @@ impl Replica {
         self.outputs.push(Output::Send { to, message });
     }
 
+    pub fn send_committed_batch(&mut self, to: Address, start: usize) {
+        if let Some(batch) = self.log.copy_committed_batch(start) {
+            self.send_message(to, Body::Committed(batch));
+        }
+    }
+
     /// Stops voting and learning in every generation before `generation`.
     pub fn seal_log(&mut self, generation: GenerationId) {
         self.generation = generation;
@@ -92,6 +98,10 @@ impl Replica {
 
     pub fn has_session(&self) -> bool {
         self.session.is_some()
+    }
+
+    pub fn has_had_generation(&self) -> bool {
+        self.state.get_generation().is_some()
     }
 
     /// Returns whether `self.generation` has started.
@@ -129,14 +139,11 @@ impl Replica {
         if generation != self.generation {
             return;
         }
-        if let Body::Fetch { start } = body
-            && let Some(batch) = self.log.copy_committed_batch(start)
-        {
-            return self.send_message(from, Body::Committed(batch));
-        }
+
         let Some(session) = &mut self.session else { return };
         let sender = session.voters.iter().position(|&voter| voter == from);
         match (body, sender, &mut session.consensus) {
+            (Body::Fetch { start }, ..) => self.send_committed_batch(from, start),
             (Body::Propose(entry), _, Some(_)) => self.send_proposal(entry),
             (Body::Paxos(message), Some(sender), Some(consensus)) => {
                 consensus.handle_message(sender, *message, &mut self.log);

@@ -1,0 +1,55 @@
+//! A seeded simulation of the supervisors of one run under overlapping failures.
+//!
+//! `SEEDS=0..1000000` selects the histories. With a single one, such as `SEEDS=7..8`, it prints a trace.
+
+mod checker;
+mod driver;
+mod failures;
+mod history;
+mod machine;
+mod nodes;
+mod scenarios;
+mod world;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use rayon::prelude::*;
+
+use crate::history::{Outcome, run_history};
+
+static SEEDS: LazyLock<Range<u64>> = LazyLock::new(|| {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..2000".into());
+    let (start, end) = seeds.split_once("..").expect("SEEDS is START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+});
+
+fn is_traced() -> bool {
+    SEEDS.end - SEEDS.start == 1
+}
+
+#[test]
+fn random_histories_keep_every_property() {
+    let run_seed = |seed| {
+        let (outcome, world) = std::panic::catch_unwind(|| run_history(seed)).map_err(|_| seed)?;
+        let restarts = || world.checker.lineage.generations.iter().map(|(_, restart)| restart);
+        Ok(BTreeMap::from([
+            (format!("{outcome:?}"), 1),
+            ("generations".into(), restarts().count()),
+            ("generations with losses".into(), restarts().filter(|it| !it.losses.is_empty()).count()),
+            ("generations with moves".into(), restarts().filter(|it| !it.moves.is_empty()).count()),
+            ("inputs".into(), world.checker.inputs.len()),
+            ("records".into(), world.checker.published_count),
+        ]))
+    };
+    let add_counts = |mut totals: BTreeMap<String, usize>, counts: BTreeMap<_, _>| {
+        counts.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
+        Ok(totals)
+    };
+    let result = SEEDS.clone().into_par_iter().map(run_seed).try_reduce(BTreeMap::new, add_counts);
+    let totals = result.unwrap_or_else(|seed: u64| panic!("repeat the failed history with SEEDS={seed}..{}", seed + 1));
+    println!("{totals:#?}");
+    let running_count = totals.get(&format!("{:?}", Outcome::Running)).copied().unwrap_or(0);
+    assert!(is_traced() || 2 * running_count > SEEDS.clone().count(), "most histories must recover");
+}

@@ -1,0 +1,90 @@
+//! A model of the validators that is as weak as quorum intersection allows. The Q validators that know least sign each
+//! record, and the Byzantine ones claim to know none. A record thus changes as soon as too many have lost data.
+
+use slotsim_supervisor::Input;
+use slotsim_types::NodeId;
+
+use crate::machine::{Machine, Process};
+use crate::world::World;
+
+pub fn run_slot(world: &mut World) {
+    let Some((hosts, time)) = begin_slot(world) else { return };
+    let validator_count = world.settings.validator_count;
+    let mut signers = Vec::new();
+    for &host in &hosts {
+        let machine = &world.machines[host];
+        for &node in machine.process.as_ref().unwrap().running_nodes.range(..NodeId(validator_count)) {
+            let is_honest = !world.checker.byzantine_validators.contains(&node);
+            let height = if is_honest { machine.disk.stores[&node].height } else { 0 };
+            signers.push((height, world.rng.u8(..), node, host));
+        }
+    }
+    signers.sort_unstable();
+    let Some(signers) = signers.get(..(2 * validator_count as usize).div_ceil(3)) else { return };
+    let height = signers.last().unwrap().0 + 1;
+    for &(_, _, node, host) in signers {
+        let machine = &mut world.machines[host];
+        let store = machine.disk.stores.get_mut(&node).unwrap();
+        store.report.version.position.1 += 1;
+        (store.height, store.report.is_unrepaired, store.report.reached_time) = (height, false, Some(time));
+        machine.process.as_mut().unwrap().unready_nodes.remove(&node);
+        world.checker.latest_stores.insert(node, *store);
+        world.checker.flushed_heights.insert(node, height);
+    }
+    world.checker.check_publication(height, time);
+    for host in hosts {
+        if world.draw_event(1.0 - 2.0 * world.loss_probability) {
+            let input = create_version_report(&world.machines[host]);
+            world.machines[host].process.as_mut().unwrap().inputs.push_back(input);
+        }
+    }
+}
+
+pub fn create_version_report(machine: &Machine) -> Input {
+    let nodes = machine.process.iter().flat_map(|process| &process.running_nodes);
+    Input::StoreVersions(nodes.map(|node| (*node, machine.disk.stores[node].report.version)).collect())
+}
+
+/// Returns the hosts whose nodes run a slot together with those of a random host, and the time of that slot.
+fn begin_slot(world: &mut World) -> Option<(Vec<usize>, i64)> {
+    let first = world.rng.usize(..world.host_count);
+    let get_process = |host: usize| -> Option<&Process> {
+        let is_reachable = !world.is_cut(first, host) && !world.is_cut(host, first);
+        world.machines[host]
+            .process
+            .as_ref()
+            .filter(|_| is_reachable && world.step >= world.machines[host].stalled_until)
+    };
+    let generation = get_process(first)?.generation.clone()?;
+    let is_member = |process: &Process| process.is_active && process.generation.as_ref() == Some(&generation);
+    let are_members_active = world
+        .checker
+        .lineage
+        .node_hosts
+        .iter()
+        .chain(generation.members.keys())
+        .all(|&host| get_process(host).is_some_and(is_member));
+    // The wall clock waits only for its start, and its nodes do not know the generation of their peers.
+    let is_free_running = world.settings.is_wall_clock && world.checker.published_count > 0;
+    let (hosts, time): (Vec<_>, _) = if is_free_running {
+        let hosts = (0..world.host_count).filter(|&host| get_process(host).is_some_and(|it| it.generation.is_some()));
+        (hosts.collect(), world.checker.published_time? + 1)
+    } else {
+        are_members_active.then_some((generation.members.keys().copied().collect(), get_process(first)?.time))?
+    };
+    let mut is_within_bounds = true;
+    for &host in &hosts {
+        let process = world.machines[host].process.as_mut()?;
+        process.inputs.push_back(Input::RequestBound(time + 1));
+        is_within_bounds &= process.knowledge.bound >= Some(time);
+    }
+    if !is_free_running && !is_within_bounds {
+        return None;
+    }
+    for Machine { disk, process, .. } in &mut world.machines {
+        if let Some(process) = process.as_mut().filter(|process| is_member(process)) {
+            (process.time, disk.evidence_time) = (time + 1, Some(time));
+        }
+    }
+    Some((hosts, time))
+}

@@ -1,0 +1,217 @@
+//! Histories with one required outcome. The checker's properties hold in them too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use slotsim_supervisor::{Cause, LossCause, Restart};
+use slotsim_types::NodeId;
+
+use crate::driver::run_ticks;
+use crate::failures::{create_foreign_disks, replace_store};
+use crate::history::{Outcome, submit_input, wait_for_outcome};
+use crate::machine::Disk;
+use crate::nodes::run_slot;
+use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, World};
+
+/// Each of the four hosts has three of the twelve validators, and W is 4.
+const COORDINATOR: usize = 4;
+
+fn start_run(is_wall_clock: bool) -> World {
+    let mut world = World::new(1, 4, 12, is_wall_clock);
+    assert_running(&mut world);
+    world
+}
+
+fn start_runs_on_both_clocks() -> [World; 2] {
+    [false, true].map(start_run)
+}
+
+/// Returns the last restart.
+#[track_caller]
+fn assert_running(world: &mut World) -> Arc<Restart> {
+    assert_eq!(wait_for_outcome(world), Outcome::Running, "{:?}", world.cause);
+    world.checker.lineage.generations.last().unwrap().1.clone()
+}
+
+/// Returns the cause with which the coordinator stops.
+#[track_caller]
+fn assert_refused(world: &mut World) -> Cause {
+    let generation_count = world.checker.lineage.generations.len();
+    assert_eq!(wait_for_outcome(world), Outcome::Refused);
+    assert_eq!(world.checker.lineage.generations.len(), generation_count);
+    world.cause.clone().unwrap()
+}
+
+fn restart_machines(world: &mut World, indices: impl IntoIterator<Item = usize>) {
+    indices.into_iter().for_each(|index| world.start_process(index));
+}
+
+fn restart_from_copies(world: &mut World, indices: impl IntoIterator<Item = usize>, disks: &[Disk]) {
+    for index in indices {
+        world.restore_disk(index, &disks[index]);
+        world.start_process(index);
+    }
+}
+
+fn list_losses(nodes: &[u32], cause: LossCause) -> BTreeMap<NodeId, LossCause> {
+    nodes.iter().map(|&node| (NodeId(node), cause)).collect()
+}
+
+#[test]
+fn quorum_of_copies_that_lack_one_flush_is_refused_until_the_originals_return() {
+    for is_coordinator_restored in [false, true] {
+        for mut world in start_runs_on_both_clocks() {
+            world.slot_probability = 0.0;
+            run_ticks(&mut world, 3);
+            let (copies, published_count) = (world.copy_disks(), world.checker.published_count);
+            run_slot(&mut world);
+            run_ticks(&mut world, 3);
+            assert_eq!(world.checker.published_count, published_count + 1);
+            let originals = world.copy_disks();
+            restart_from_copies(&mut world, (0..3).chain(is_coordinator_restored.then_some(COORDINATOR)), &copies);
+            assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { limit: 3, .. }));
+            restart_from_copies(&mut world, [0, 1, 2, COORDINATOR], &originals);
+            assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
+        }
+    }
+}
+
+#[test]
+fn restarted_coordinator_counts_an_outdated_directory_together_with_absent_stores() {
+    for mut world in start_runs_on_both_clocks() {
+        let copies = world.copy_disks();
+        assert_running(&mut world);
+        restart_from_copies(&mut world, [1], &copies);
+        world.machines[2].disk.stores.remove(&NodeId(2));
+        restart_machines(&mut world, [2, COORDINATOR]);
+        let losses = [(1, list_losses(&[1, 5, 9], LossCause::Outdated)), (2, list_losses(&[2], LossCause::Absent))];
+        assert_eq!(assert_refused(&mut world), Cause::TooManyLosses { count: 4, limit: 3, losses: losses.into() });
+    }
+}
+
+#[test]
+fn original_directory_is_outdated_once_its_host_has_run_from_a_copy() {
+    for mut world in start_runs_on_both_clocks() {
+        let copies = world.copy_disks();
+        run_ticks(&mut world, 50);
+        let originals = world.copy_disks();
+        for disks in [copies, originals] {
+            restart_from_copies(&mut world, [1], &disks);
+            assert_eq!(assert_running(&mut world).losses, list_losses(&[1, 5, 9], LossCause::Outdated));
+        }
+    }
+}
+
+#[test]
+fn quorum_of_foreign_stores_is_refused_and_no_file_changes() {
+    for mut world in start_runs_on_both_clocks() {
+        let backup = world.copy_disks();
+        let foreign_disks = create_foreign_disks(&mut world, &backup);
+        (0..3).for_each(|host| world.machines[host].disk.stores = foreign_disks[host].stores.clone());
+        restart_machines(&mut world, 0..=COORDINATOR);
+        let Cause::TooManyLosses { count: 9, losses, .. } = assert_refused(&mut world) else { panic!() };
+        assert_eq!(losses[&1], list_losses(&[1, 5, 9], LossCause::Foreign));
+        assert!(world.copy_disks().iter().zip(&backup).all(|(disk, expected)| disk.writes == expected.writes));
+    }
+}
+
+#[test]
+fn hosts_that_start_together_count_each_others_losses() {
+    for mut world in start_runs_on_both_clocks() {
+        (0..4).for_each(|host| _ = world.machines[host].disk.stores.pop_first());
+        restart_machines(&mut world, 0..4);
+        assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { count: 4, .. }));
+    }
+}
+
+#[test]
+fn foreign_store_is_lost_at_resume_and_during_a_run_whatever_its_records() {
+    for is_resumed in [false, true] {
+        for mut world in start_runs_on_both_clocks() {
+            let (backup, node) = (world.copy_disks(), NodeId(1));
+            let mut store = create_foreign_disks(&mut world, &backup)[1].stores[&node];
+            store.height = backup[1].stores[&node].height;
+            world.machines.iter_mut().filter(|_| is_resumed).for_each(|machine| machine.process = None);
+            replace_store(&mut world, 1, node, Some(store));
+            restart_machines(&mut world, is_resumed.then_some(COORDINATOR));
+            assert_eq!(assert_running(&mut world).losses, list_losses(&[1], LossCause::Foreign));
+        }
+    }
+}
+
+#[test]
+fn lost_store_is_admitted_beside_complete_copies_of_killed_hosts() {
+    for mut world in start_runs_on_both_clocks() {
+        world.machines[3].disk.stores.remove(&NodeId(3));
+        let copies = world.copy_disks();
+        restart_from_copies(&mut world, 0..=COORDINATOR, &copies);
+        assert_eq!(assert_running(&mut world).losses, list_losses(&[3], LossCause::Absent));
+    }
+}
+
+#[test]
+fn wall_clock_stops_all_nodes_once_returning_validators_reach_a_third() {
+    let mut world = start_run(true);
+    world.slot_probability = 0.0;
+    for (host, expected_hosts) in [(1, BTreeSet::from([1])), (2, (0..4).collect())] {
+        world.start_process(host);
+        run_ticks(&mut world, 10);
+        assert_eq!(world.checker.lineage.generations.last().unwrap().1.restarted_hosts, expected_hosts);
+    }
+    assert_running(&mut world);
+    world.start_process(3);
+    assert_eq!(assert_running(&mut world).restarted_hosts, [3].into());
+}
+
+#[test]
+fn nodes_of_a_host_that_one_peer_does_not_hear_move_and_the_host_exits() {
+    let mut world = start_run(false);
+    world.cut_until[1][2] = u64::MAX;
+    run_ticks(&mut world, 3 * FAILOVER_TICKS);
+    assert!(world.machines[1].process.is_none());
+    assert_eq!(assert_running(&mut world).losses, list_losses(&[1, 5, 9], LossCause::HostSilent));
+}
+
+#[test]
+fn stopped_run_needs_every_host_until_it_is_declared_lost() {
+    let mut world = start_run(false);
+    world.machines[1].process = None;
+    restart_machines(&mut world, [0, 2, 3, COORDINATOR]);
+    run_ticks(&mut world, HOST_TIMEOUT_TICKS + 2);
+    assert_eq!(
+        (&world.cause, world.machines[COORDINATOR].process.is_none()),
+        (&Some(Cause::NoMajority([1].into())), true)
+    );
+    world.start_process_with_lost_hosts(COORDINATOR, [1].into());
+    run_ticks(&mut world, 2 * FAILOVER_TICKS);
+    assert_eq!(assert_running(&mut world).losses, list_losses(&[1, 5, 9], LossCause::HostSilent));
+}
+
+#[test]
+fn inputs_are_committed_without_the_coordinator_and_the_first_leader() {
+    let mut world = start_run(true);
+    let input_count = world.checker.inputs.len();
+    [0, COORDINATOR].into_iter().for_each(|index| world.machines[index].process = None);
+    submit_input(&mut world, 2);
+    run_ticks(&mut world, 60);
+    assert_eq!(world.checker.inputs.len(), input_count + 1);
+}
+
+#[test]
+fn second_coordinator_replaces_the_first_unless_it_is_of_another_timeline() {
+    for mut world in start_runs_on_both_clocks() {
+        let backup = world.copy_disks();
+        let foreign_disks = create_foreign_disks(&mut world, &backup);
+        assert_running(&mut world);
+        for (disks, expected_coordinator, expected_attempt_count) in
+            [(foreign_disks, COORDINATOR, 1), (backup, COORDINATOR + 1, 2)]
+        {
+            world.restore_disk(COORDINATOR + 1, &disks[COORDINATOR]);
+            world.start_process(COORDINATOR + 1);
+            assert_running(&mut world);
+            let coordinators = (COORDINATOR..COORDINATOR + 2).filter(|&it| world.machines[it].process.is_some());
+            assert_eq!(Vec::from_iter(coordinators), [expected_coordinator]);
+            assert_eq!(world.checker.attempts.len(), expected_attempt_count);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The machines of one run and the network between them. The hosts come first, and then two machines for coordinators.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use fastrand::Rng;
+use slotsim_supervisor::{Cause, CoordinatorSettings, Input, Settings, Supervisor, TICK_INTERVAL};
+
+use crate::checker::Checker;
+use crate::machine::{Disk, Machine, Process};
+
+pub const STEPS_PER_TICK: u64 = 4;
+pub const FAILOVER_TICKS: u64 = 15;
+pub const HOST_TIMEOUT_TICKS: u64 = 80;
+const LEASE_TICKS: u64 = 4;
+
+pub struct World {
+    pub rng: Rng,
+    pub step: u64,
+    pub settings: Settings,
+    pub host_count: usize,
+    pub machines: Vec<Machine>,
+    /// By sender and recipient: the step at which the cut ends.
+    pub cut_until: Vec<Vec<u64>>,
+    /// The probability that a message is lost, and that it is duplicated. Twice as many are delayed.
+    pub loss_probability: f32,
+    /// The probability that the nodes run a slot in a tick.
+    pub slot_probability: f32,
+    pub checker: Checker,
+    /// The cause of the latest `Stop` or `Wait`, until a generation starts.
+    pub cause: Option<Cause>,
+    /// For each coming step: the machine, the process that alone may get the input, and the input.
+    deliveries: VecDeque<Vec<(usize, Option<u64>, Input)>>,
+}
+
+impl World {
+    /// Starts a new run with one builder.
+    pub fn new(seed: u64, host_count: usize, validator_count: u32, is_wall_clock: bool) -> World {
+        let node_hosts = (0..=validator_count as usize).map(|node| node % host_count).collect();
+        let settings = Settings { validator_count, hosts: (0..host_count).collect(), node_hosts, is_wall_clock };
+        World::with_settings(seed, settings)
+    }
+
+    pub fn with_settings(seed: u64, settings: Settings) -> World {
+        let host_count = settings.hosts.len();
+        let mut world = World {
+            rng: Rng::with_seed(seed),
+            step: 0,
+            checker: Checker::new(settings.clone(), LEASE_TICKS * STEPS_PER_TICK),
+            settings,
+            host_count,
+            machines: (0..host_count + 2).map(|_| Machine::default()).collect(),
+            cut_until: vec![vec![0; host_count + 2]; host_count + 2],
+            loss_probability: 0.0,
+            slot_probability: 0.5,
+            cause: None,
+            deliveries: VecDeque::new(),
+        };
+        (0..=host_count).for_each(|index| world.start_process(index));
+        world
+    }
+
+    pub fn start_process(&mut self, index: usize) {
+        self.start_process_with_lost_hosts(index, BTreeSet::new());
+    }
+
+    /// Replaces any process of the machine.
+    pub fn start_process_with_lost_hosts(&mut self, index: usize, declared_lost_hosts: BTreeSet<usize>) {
+        let (id, machine, settings) = (self.rng.u64(..), &mut self.machines[index], self.settings.clone());
+        let supervisor = if index < self.host_count {
+            Supervisor::create_host(settings, index, id, machine.disk.read_state())
+        } else {
+            self.checker.declared_lost_hosts.insert(id, declared_lost_hosts.clone());
+            let coordinator_settings = CoordinatorSettings {
+                failover_timeout: TICK_INTERVAL * FAILOVER_TICKS as u32,
+                host_timeout: TICK_INTERVAL * HOST_TIMEOUT_TICKS as u32,
+                is_start_manual: false,
+                lease_duration: TICK_INTERVAL * LEASE_TICKS as u32,
+                declared_lost_hosts,
+                reached_time: machine.disk.evidence_time,
+            };
+            Supervisor::create_coordinator(settings, coordinator_settings, id, machine.disk.read_state())
+        };
+        (machine.process, machine.restart_at) = (Some(Process::new(id, supervisor)), None);
+    }
+
+    /// Kills the machine's process, and gives it a copy of `disk`.
+    pub fn restore_disk(&mut self, index: usize, disk: &Disk) {
+        let machine = &mut self.machines[index];
+        (machine.process, machine.disk) = (None, Disk { is_restored: true, ..disk.clone() });
+        machine.disk.sync_files();
+    }
+
+    pub fn copy_disks(&self) -> Vec<Disk> {
+        self.machines.iter().map(|machine| machine.disk.clone()).collect()
+    }
+
+    pub fn is_cut(&self, sender: usize, recipient: usize) -> bool {
+        self.step < self.cut_until[sender][recipient]
+    }
+
+    pub fn draw_event(&mut self, probability: f32) -> bool {
+        self.rng.f32() < probability
+    }
+
+    pub fn schedule_input(&mut self, index: usize, process: Option<u64>, input: Input) {
+        let max_delay = if self.draw_event(2.0 * self.loss_probability) { 1 << self.rng.u32(..8) } else { 0 };
+        let delay = self.rng.usize(..=max_delay);
+        self.deliveries.resize_with(self.deliveries.len().max(delay + 1), Vec::new);
+        self.deliveries[delay].push((index, process, input));
+    }
+
+    /// Begins the next step, and queues its inputs at their processes.
+    pub fn deliver_inputs(&mut self) {
+        self.step += 1;
+        let mut deliveries = self.deliveries.pop_front().unwrap_or_default();
+        for (index, recipient, input) in deliveries.drain(..) {
+            let process = self.machines[index].process.as_mut();
+            if let Some(process) = process.filter(|process| recipient.is_none_or(|id| id == process.id)) {
+                process.inputs.push_back(input);
+            }
+        }
+        self.deliveries.push_back(deliveries);
+    }
+}
