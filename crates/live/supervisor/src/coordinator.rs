@@ -28,6 +28,8 @@ pub(crate) struct Coordinator {
     lost_hosts: BTreeSet<HostIndex>,
     /// It stays while its generation runs.
     attempt: Option<Attempt>,
+    /// They answer, but `attempt` leaves them out. Their peers stop reporting the broken links then, which is no return.
+    cut_off_processes: BTreeSet<ProcessId>,
     next_attempt_at: u64,
     /// When the current recovery began, or passed its validation.
     progress_at: u64,
@@ -43,6 +45,7 @@ impl Coordinator {
             remaining_hosts: replica.settings.hosts.clone(),
             lost_hosts: BTreeSet::new(),
             attempt: None,
+            cut_off_processes: BTreeSet::new(),
             next_attempt_at: 0,
             progress_at: 0,
             wait_cause: None,
@@ -105,8 +108,9 @@ impl Coordinator {
             // Nothing moves on the wall clock, so a generation without a lost host would gain nothing.
             let may_keep_lost_hosts = self.is_running(replica) && replica.settings.is_wall_clock;
             let has_lost_member = attempt.members.keys().any(|host| self.lost_hosts.contains(host));
-            let has_new_process =
-                self.iter_candidates(replica).any(|(host, process)| attempt.members.get(&host) != Some(&process));
+            let has_new_process = self.iter_candidates(replica).any(|(host, process)| {
+                attempt.members.get(&host) != Some(&process) && !self.cut_off_processes.contains(&process)
+            });
             if is_preempted && replica.has_had_generation() {
                 // The newer coordinator goes first. If it is refused or lost, this one continues.
                 self.next_attempt_at = replica.tick + BACKOFF_TICKS + convert_to_ticks(self.settings.failover_timeout);
@@ -162,6 +166,8 @@ impl Coordinator {
         let number = sealed_numbers.fold(survey.get_highest_number().max(replica.generation.number), u64::max) + 1;
         // Multiplying by an odd number keeps the id as random as that of the process.
         let generation = GenerationId { number, id: replica.process.wrapping_mul(2 * number + 1) };
+        let cut_off_hosts = self.iter_statuses(replica).filter(|(host, _)| !members.contains_key(host));
+        self.cut_off_processes = cut_off_hosts.map(|(_, status)| status.process).collect();
         self.attempt = Some(Attempt::begin(replica, generation, members, stopping_hosts));
         Ok(())
     }

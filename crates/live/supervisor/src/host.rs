@@ -44,7 +44,8 @@ impl Host {
                 self.answer_seal(replica);
             }
             Input::StoreVersions(versions) => publish_versions(replica, versions),
-            Input::SilentPeers(peers) => self.silent_peers = peers,
+            // A wall clock does not wait for a link.
+            Input::SilentPeers(peers) if !replica.settings.is_wall_clock => self.silent_peers = peers,
             Input::RequestRecovery => self.needs_recovery |= replica.is_started(),
             Input::DirectoryChanged(stored) => {
                 (replica.log, replica.recorded_versions) = (stored.log, stored.recorded_versions);

@@ -1,5 +1,7 @@
 //! One random history: a phase of overlapping failures, and then a phase without any, in which every wait must end.
 
+use std::collections::BTreeSet;
+
 use fastrand::Rng;
 use slotsim_supervisor::{Cause, Input};
 use slotsim_types::NodeId;
@@ -73,7 +75,35 @@ pub fn run_history(seed: u64) -> (Outcome, World) {
         let is_explained = may_lack_data && !matches!(world.cause, Some(Cause::SilentHosts(_) | Cause::Replaced));
         assert!(is_explained, "resume has failed without a reason: {:?}", world.cause);
     }
+    if outcome == Outcome::Running && rng.u8(..3) == 0 && lose_host(&mut world) {
+        outcome = wait_for_outcome(&mut world);
+        assert_ne!(outcome, Outcome::Refused, "a failover has failed: {:?}", world.cause);
+    }
     (outcome, world)
+}
+
+/// Makes one host fail for good, if the run must survive that.
+fn lose_host(world: &mut World) -> bool {
+    let node_hosts = &world.checker.lineage.node_hosts;
+    let (hosts, host) = (BTreeSet::from_iter(node_hosts.clone()), *world.rng.choice(node_hosts).unwrap());
+    let is_faulty = |&node: &NodeId| {
+        let node_host = node_hosts[node.as_usize()];
+        node_host == host
+            || world.checker.byzantine_validators.contains(&node)
+            || world.machines[node_host].disk.stores[&node].report.is_unrepaired
+    };
+    let validator_count = world.settings.validator_count;
+    let faulty_count = (0..validator_count).map(NodeId).filter(is_faulty).count();
+    if world.settings.is_wall_clock || hosts.len() < 3 || 3 * faulty_count >= validator_count as usize {
+        return false;
+    }
+    match world.rng.u8(..4) {
+        0 => world.machines[host].stalled_until = u64::MAX,
+        1 => world.machines[host].disk_full_until = u64::MAX,
+        2 => hosts.iter().filter(|&&peer| peer != host).for_each(|&peer| world.cut_until[host][peer] = u64::MAX),
+        _ => world.cut_until[world.host_count..].iter_mut().for_each(|ends| ends[host] = u64::MAX),
+    }
+    true
 }
 
 pub fn submit_input(world: &mut World, index: usize) {
@@ -85,7 +115,7 @@ pub fn submit_input(world: &mut World, index: usize) {
 }
 
 fn end_failures(world: &mut World) {
-    (world.loss_probability, world.slot_probability) = (0.0, 1.0);
+    world.loss_probability = 0.0;
     world.cut_until.iter_mut().for_each(|ends| ends.fill(0));
     for machine in &mut world.machines {
         (machine.stalled_until, machine.disk_full_until, machine.restart_at) = (0, 0, None);
@@ -95,6 +125,7 @@ fn end_failures(world: &mut World) {
 /// Starts every host that is needed, and runs until no coordinator is left, or until one generation has published new
 /// records and committed every input of its processes.
 pub fn wait_for_outcome(world: &mut World) -> Outcome {
+    world.slot_probability = 1.0;
     let mut goal = None;
     for _ in 0..MAX_WAIT_TICKS {
         let mut hosts = world.cause.as_ref().map(Cause::list_hosts).unwrap_or_default();

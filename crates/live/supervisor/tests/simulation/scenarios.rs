@@ -215,3 +215,13 @@ fn second_coordinator_replaces_the_first_unless_it_is_of_another_timeline() {
         }
     }
 }
+
+#[test]
+fn stores_that_are_later_than_every_log_are_refused() {
+    let mut world = start_run(false);
+    let mut copies = world.copy_disks();
+    assert_running(&mut world);
+    copies[2].stores = world.machines[2].disk.stores.clone();
+    restart_from_copies(&mut world, 0..=COORDINATOR, &copies);
+    assert_eq!(assert_refused(&mut world), Cause::OutdatedLog([2].into()));
+}
