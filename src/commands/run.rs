@@ -44,6 +44,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let overrides = Overrides { assignments, slots, seed };
     let files = FileCache::default();
     let scenario = Scenario::load_with_cache(&name, &overrides, &slotsim_core::voting::list_rule_names(), &files)?;
+    scenario.get_settings().data_files.iter().for_each(|file| eprintln!("{}", file.description));
     if let Some(directory) = &output {
         refuse_inputs_in_directory(directory, &files.list_paths())?;
     }

@@ -63,6 +63,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         seed_count: seeds.get(),
         voting_rules: &slotsim_core::voting::list_rule_names(),
     })?;
+    grid.describe_data_files().iter().for_each(|description| eprintln!("{description}"));
     let path = output.unwrap_or_else(|| grid.get_default_path());
     let thread_count = match engine {
         Engine::Virtual => threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),

@@ -73,6 +73,11 @@ impl Search {
         Ok(Search { space, goal, direction, seed_count })
     }
 
+    /// Describes what was read from each data file.
+    pub fn describe_data_files(&self) -> impl Iterator<Item = &String> {
+        self.space.data_file_descriptions.iter()
+    }
+
     /// Writes the files into `output_directory`, which is empty, and returns the result as text and the exit status.
     pub fn execute(&self, output_directory: &Path, options: ExecutionOptions) -> Result<(String, u8)> {
         let metric = self.goal.get_metric();

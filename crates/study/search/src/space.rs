@@ -23,6 +23,8 @@ pub struct Space {
     pub slot_count: u64,
     /// The faults that `--slots` drops or shortens at any value.
     pub dropped_faults: BTreeSet<String>,
+    /// What was read from each data file at any value.
+    pub data_file_descriptions: BTreeSet<String>,
     /// `--slots`
     requested_slot_count: Option<u64>,
     files: FileCache,
@@ -40,6 +42,7 @@ impl Space {
             first_seed: settings.seed,
             slot_count: overrides.slots.unwrap_or_else(|| choose_slot_count(settings)),
             dropped_faults: BTreeSet::new(),
+            data_file_descriptions: BTreeSet::new(),
             requested_slot_count: overrides.slots,
             files,
         };
@@ -58,6 +61,9 @@ impl Space {
             for value in dimension.values.iter().step_by(if is_range { dimension.values.len() - 1 } else { 1 }) {
                 let varied = space.load_scenario(&value.assignments, 0)?;
                 space.dropped_faults.extend(varied.get_settings().dropped_faults.clone());
+                space
+                    .data_file_descriptions
+                    .extend(varied.get_settings().data_files.iter().map(|file| file.description.clone()));
                 if get_cut_inputs(varied.get_settings()) != get_cut_inputs(settings) {
                     space.slot_count = settings.slots;
                 }

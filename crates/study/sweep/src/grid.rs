@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::{FileCache, Overrides, Scenario, Settings};
 use slotsim_types::Digest;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 /// The version of `sweep.json` and of the tables.
@@ -201,6 +202,11 @@ impl Grid {
 
     pub(crate) fn get_point_settings(&self, point_index: usize) -> &Settings {
         &self.point_settings[point_index]
+    }
+
+    /// Describes what was read from each data file of any point.
+    pub fn describe_data_files(&self) -> BTreeSet<&str> {
+        self.point_settings.iter().flat_map(|settings| &settings.data_files).map(|file| &*file.description).collect()
     }
 
     pub fn get_manifest(&self) -> &Manifest {

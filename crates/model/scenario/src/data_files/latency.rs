@@ -1,5 +1,6 @@
 //! `network.latency_file`: round-trip times in milliseconds, as a matrix or as a list of pairs.
 
+use super::description::{describe_ignored_columns, describe_values};
 use super::labels::{is_statistic_name, strip_numbers};
 use super::numbers::NumberFormat;
 use super::table::{Row, Table, normalize_name, refuse_ambiguous_labels};
@@ -23,6 +24,12 @@ const MISSING_VALUES: [&str; 9] = ["", "-", "\u{2013}", "\u{2014}", "na", "n/a",
 /// These name kinds of blocks in a workload, but no region.
 const EXTREME_LABELS: [&str; 6] = ["best", "worst", "fastest", "slowest", "lowest", "highest"];
 
+/// Words that name another quantity than a round-trip time in milliseconds, in lowercase.
+const OTHER_UNITS: [&str; 10] =
+    ["sec", "secs", "seconds", "µs", "μs", "usec", "microseconds", "nsec", "nanoseconds", "km"];
+/// These are units only in a matrix's corner or in brackets, because `US` also names a country.
+const SHORT_UNITS: [&str; 3] = ["s", "us", "ns"];
+
 /// The measurements of a file. Region names ignore case.
 #[derive(Default)]
 struct Measurements {
@@ -32,21 +39,29 @@ struct Measurements {
     times: HashMap<(usize, usize), Vec<Nanos>>,
     /// The first line in which each pair has a time of zero.
     zero_lines: HashMap<(usize, usize), usize>,
+    row_count: usize,
+    used_columns: Vec<usize>,
 }
 
-/// Sets `network.round_trip_times` from the CSV in `text`, and `network.regions` unless it is set.
-pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> DataResult<()> {
+/// Sets `network.round_trip_times` from the CSV in `text`, and `network.regions` unless it is set. Returns a
+/// description of the file.
+pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> DataResult<String> {
     let is_matrix_header = |row: &Row, next_row: Option<&Row>| {
         let label = next_row.map(|next_row| next_row.get_cell(0)).filter(|label| !label.is_empty());
-        // A symmetric matrix without names also repeats a cell of its first row, but has a number in its corner.
-        row.get_cell(0).parse::<f64>().is_err()
+        // A symmetric matrix without names also repeats a cell of its first row, but has only numbers there.
+        (row.iter_cells().any(|cell| !is_missing(cell) && cell.parse::<f64>().is_err()) || is_missing(row.get_cell(0)))
             && label.is_some_and(|label| row.find_columns(label).any(|column| column > 0))
     };
-    // The corner of a matrix may say `source`.
-    let mut measurements = if let Some(table) = Table::find_with_columns(text, &PAIR_COLUMNS[1..]) {
-        read_pairs(&table, network.regions.is_some())?
-    } else if let Some(table) = Table::find(text, is_matrix_header) {
-        read_matrix(&table, network.regions.is_some())?
+    let matrix_table = Table::find(text, is_matrix_header);
+    // The corner of a matrix, or the title of a pivot table, may have the name of a column of pairs.
+    let pair_table = Table::find_with_columns(text, &PAIR_COLUMNS[1..]).filter(|Table { header, .. }| {
+        let is_title = header.iter_cells().filter(|cell| !cell.is_empty()).count() < PAIR_COLUMNS.len();
+        matrix_table.as_ref().is_none_or(|matrix| !is_title && matrix.header.line != header.line)
+    });
+    let (mut measurements, table) = if let Some(table) = pair_table {
+        (read_pairs(&table, network.regions.is_some())?, table)
+    } else if let Some(table) = matrix_table {
+        (read_matrix(&table, network.regions.is_some())?, table)
     } else {
         let message = "expected the columns `source`, `destination` and `round_trip_ms`, or a matrix with the same \
                        region names in its first row and its first column";
@@ -64,7 +79,40 @@ pub(super) fn apply_latencies(text: &str, network: &mut NetworkSettings) -> Data
     clear_zero_triangle(&mut matrix);
     let names: Vec<&str> = regions.iter().map(|region| region.name.as_str()).collect();
     resolve_matrix(&matrix, &names, false).map_err(|error| DataError::new(None, error.message))?;
+    let times = matrix.iter().flatten().filter_map(|entry| Some(entry.0?.0 as f64 / MILLISECOND as f64));
+    let description = format!(
+        "{} rows, with {} regions of which {} are used: {}{}{}",
+        measurements.row_count,
+        measurements.regions.len(),
+        names.len(),
+        names.join(", ").escape_debug(),
+        describe_values("round trip", "ms", times.collect()),
+        describe_ignored_columns(&table.header, &measurements.used_columns)
+    );
     (network.regions, network.round_trip_times) = (Some(regions), Some(matrix));
+    Ok(description)
+}
+
+/// Returns an error if the corner of a matrix, or a title above it, names another unit than milliseconds.
+fn refuse_other_units(table: &Table) -> DataResult<()> {
+    let titles = table.iter_title_rows().map(|row| (row.line, Vec::from_iter(row.iter_cells()).join(" ")));
+    for (line, text) in [(table.header.line, table.header.get_cell(0).to_owned())].into_iter().chain(titles) {
+        let lowercase_text = text.to_lowercase();
+        let has_word =
+            |word: &str| lowercase_text.split(|character: char| !character.is_alphabetic()).any(|other| other == word);
+        if ["ms", "msec", "milliseconds"].into_iter().any(has_word) {
+            break;
+        }
+        let has_short_unit = |unit: &str| {
+            [format!("({unit})"), format!("[{unit}]")].iter().any(|pattern| text.contains(pattern))
+                || (line == table.header.line && has_word(unit) && text.ends_with(unit))
+        };
+        if OTHER_UNITS.into_iter().any(has_word) || SHORT_UNITS.into_iter().any(has_short_unit) {
+            let message =
+                format!("`{}` names another unit; convert the times to milliseconds, and write `ms`", text.trim());
+            return Err(DataError::new(line, message));
+        }
+    }
     Ok(())
 }
 
@@ -88,12 +136,14 @@ fn read_pairs(table: &Table, are_regions_listed: bool) -> DataResult<Measurement
     let [source_column, destination_column, time_column] = PAIR_COLUMNS.map(|name| table.require_column(name));
     let (source_column, destination_column, time_column) = (source_column?, destination_column?, time_column?);
     let mut rows = table.read_data_rows(MAX_ROW_COUNT)?;
+    let used_columns = vec![source_column, destination_column, time_column];
+    table.refuse_row_names(&rows, &used_columns)?;
     rows.retain(|row| !row.is_aggregate_label(source_column) && !row.is_aggregate_label(destination_column));
     if !are_regions_listed {
         refuse_ambiguous_labels(&rows, [source_column, destination_column])?;
     }
     let format = NumberFormat::detect(table, &rows, &[time_column])?;
-    let mut measurements = Measurements::default();
+    let mut measurements = Measurements { row_count: rows.len(), used_columns, ..Measurements::default() };
     for row in &rows {
         let pair = (measurements.add_region(row, source_column)?, measurements.add_region(row, destination_column)?);
         measurements.add_time(pair, row.line, read_time(table, format, row, time_column)?);
@@ -108,14 +158,23 @@ fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measuremen
     let header = &table.header;
     let column_count = header.iter_cells().count();
     let rows = table.read_data_rows(MAX_ROW_COUNT / column_count)?;
+    table.refuse_row_names(&rows, &[])?;
+    refuse_other_units(table)?;
     if !are_regions_listed {
         refuse_ambiguous_labels(&rows, [0])?;
     }
-    let has_times = |&column: &usize| rows.iter().any(|row| row.get_cell(column).contains(char::is_numeric));
+    // Text in a region's column is an error, which shows a list of pairs whose first row was taken for a header.
+    let row_names: HashSet<_> = rows.iter().map(|row| fold_name(&read_name(row, 0))).collect();
+    let has_times = |&column: &usize| {
+        let is_region = row_names.contains(&fold_name(&read_name(header, column)));
+        let is_time = |cell: &str| cell.contains(char::is_numeric) || (is_region && !is_missing(cell));
+        rows.iter().any(|row| is_time(row.get_cell(column)))
+    };
     let columns: Vec<usize> =
         (1..column_count).filter(has_times).filter(|&column| !header.is_aggregate_label(column)).collect();
     let format = NumberFormat::detect(table, &rows, &columns)?;
-    let mut measurements = Measurements::default();
+    let used_columns = [&[0], &columns[..]].concat();
+    let mut measurements = Measurements { row_count: rows.len(), used_columns, ..Measurements::default() };
     for row in &rows {
         for &column in &columns {
             let pair = (measurements.add_region(row, 0)?, measurements.add_region(header, column)?);
@@ -153,9 +212,13 @@ fn read_matrix(table: &Table, are_regions_listed: bool) -> DataResult<Measuremen
     Ok(measurements)
 }
 
+fn is_missing(cell: &str) -> bool {
+    MISSING_VALUES.iter().any(|spelling| spelling.eq_ignore_ascii_case(cell))
+}
+
 /// Returns `None` for a missing measurement.
 fn read_time(table: &Table, format: NumberFormat, row: &Row, column: usize) -> DataResult<Option<Nanos>> {
-    if MISSING_VALUES.iter().any(|spelling| spelling.eq_ignore_ascii_case(row.get_cell(column))) {
+    if is_missing(row.get_cell(column)) {
         return Ok(None);
     }
     let max_milliseconds = (LATENCY_RANGE.end().0 / MILLISECOND) as f64;

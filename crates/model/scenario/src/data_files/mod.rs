@@ -1,6 +1,8 @@
 //! Reads the CSV files that a scenario names, and replaces each name by the file's data. A resolved scenario therefore
 //! needs no other file, on any host (journal/decisions/data-files.md).
 
+mod description;
+mod footer;
 mod labels;
 mod latency;
 mod numbers;
@@ -24,6 +26,8 @@ pub struct DataFile {
     /// The file name of the copy.
     pub name: &'static str,
     pub bytes: Arc<[u8]>,
+    /// Lines for the user: the path, the row count, the columns that were used and ignored, and their figures.
+    pub description: String,
 }
 
 /// Why a data file was refused.
@@ -54,10 +58,12 @@ impl Settings {
 /// Replaces `workload.file` and `network.latency_file`, which are relative to `directory`, by their data.
 pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path, files: &FileCache) -> SettingResult {
     if let Some(source) = settings.workload.file.take() {
-        let parse_text = |text: &str| parse_workload_rows(text, settings.payload.max_size);
-        let (bytes, rows) = read_data_file(files, "workload.file", &directory.join(&source), parse_text)?;
+        let parse_text = |text: &str| workload::read_workload_file(text, settings.payload.max_size);
+        let (bytes, (rows, description)) =
+            read_data_file(files, "workload.file", &directory.join(&source), parse_text)?;
+        let description = format!("{source}: {description}");
         settings.workload.table = Some(WorkloadTable { source, csv: workload::format_rows(&rows).into() });
-        settings.data_files.push(DataFile { name: "workload.csv", bytes });
+        settings.data_files.push(DataFile { name: "workload.csv", bytes, description });
     }
     if let Some(source) = settings.network.latency_file.take() {
         const KEY: &str = "network.latency_file";
@@ -65,8 +71,9 @@ pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path, files:
             return Err(SettingError::new(KEY, "set either `latency_file` or `round_trip_times`, not both"));
         }
         let parse_text = |text: &str| latency::apply_latencies(text, &mut settings.network);
-        let (bytes, ()) = read_data_file(files, KEY, &directory.join(source), parse_text)?;
-        settings.data_files.push(DataFile { name: "latency.csv", bytes });
+        let (bytes, description) = read_data_file(files, KEY, &directory.join(&source), parse_text)?;
+        let description = format!("{source}: {description}");
+        settings.data_files.push(DataFile { name: "latency.csv", bytes, description });
     }
     Ok(())
 }

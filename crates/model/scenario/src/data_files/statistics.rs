@@ -1,6 +1,7 @@
 //! Detects the rows of a workload that a spreadsheet computed from other rows. A label such as `M3 Max` may also name
 //! a machine, so the numbers decide unless the label is only a statistic's name.
 
+use super::footer::{MAX_FOOTER_ROW_COUNT, MIN_BODY_ROW_COUNT};
 use super::labels::{is_statistic_name, strip_numbers};
 use super::table::{Row, create_aggregate_error, normalize_name, starts_with_digit};
 use super::{DataResult, WorkloadRow};
@@ -10,11 +11,6 @@ use std::ops::Range;
 
 /// A spreadsheet saves numbers as it displays them, so a sum or a mean may be off by this fraction, or by 0.5.
 const ROUNDING_TOLERANCE: f64 = 0.001;
-
-/// A footer that only its numbers identify is searched in this many last rows.
-const MAX_FOOTER_ROW_COUNT: usize = 10;
-/// The sum or mean of fewer rows often equals the next row by chance.
-const MIN_BODY_ROW_COUNT: usize = 3;
 
 /// The statistic that a label suggests.
 #[derive(Clone, Copy)]

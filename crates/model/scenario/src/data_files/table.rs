@@ -230,6 +230,28 @@ impl Table {
         }
     }
 
+    /// Returns an error if all `rows` have one cell more than the header, because the first may be a row name without a
+    /// header cell, as R writes it. That is excluded if it would leave one of `required_columns` empty.
+    pub fn refuse_row_names(&self, rows: &[Row], required_columns: &[usize]) -> DataResult<()> {
+        let column_count = self.header.cells.len();
+        if self.header.get_cell(0).is_empty()
+            || required_columns.contains(&(column_count - 1))
+            || rows.iter().any(|row| row.cells.len() <= column_count)
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "the header has {column_count} cells, and every row has more; add a header cell for the row names, or remove \
+             the delimiter at the end of each row"
+        );
+        Err(DataError::new(self.header.line, message))
+    }
+
+    /// Iterates over the rows above the header.
+    pub fn iter_title_rows(&self) -> impl Iterator<Item = Row> {
+        read_all_rows(&self.text, self.delimiter, Trim::All).take_while(|row| row.line < self.header.line)
+    }
+
     /// Returns an error if a line of a quoted cell resembles a data row or, above the header, repeats the header.
     fn refuse_quoted_rows(&self) -> DataResult<()> {
         let header_name = normalize_name(self.header.cells.as_slice());

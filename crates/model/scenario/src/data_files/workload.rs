@@ -1,8 +1,10 @@
 //! `workload.file`: a row for each block.
 
+use super::description::{describe_ignored_columns, describe_values};
+use super::footer::{refuse_irregular_labels, refuse_totals};
 use super::numbers::NumberFormat;
 use super::statistics::refuse_statistic_rows;
-use super::table::{Row, Table, refuse_ambiguous_labels, starts_with_digit};
+use super::table::{Row, Table, normalize_name, refuse_ambiguous_labels, starts_with_digit};
 use super::{DataError, DataResult};
 use crate::economics::MAX_BLOCK_VALUE;
 use crate::units::Size;
@@ -29,15 +31,61 @@ pub(crate) struct WorkloadRow {
     pub block_value: Option<f64>,
 }
 
-/// Returns at least one row.
+struct ParsedWorkload {
+    header: Row,
+    /// The indices of the time, the size and, if there is one, the value.
+    columns: Vec<usize>,
+    rows: Vec<Row>,
+    blocks: Vec<WorkloadRow>,
+}
+
+/// Returns the rows of a scenario's `workload.table`, which has no footer. There is at least one.
 pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataResult<Vec<WorkloadRow>> {
+    Ok(parse_workload(text, max_payload_size)?.blocks)
+}
+
+/// Returns the rows of a user's file, and their description.
+pub(super) fn read_workload_file(text: &str, max_payload_size: Size) -> DataResult<(Vec<WorkloadRow>, String)> {
+    let ParsedWorkload { header, columns, rows, blocks } = parse_workload(text, max_payload_size)?;
+    if !columns.contains(&0) {
+        refuse_irregular_labels(&rows, 0)?;
+    }
+    refuse_totals(&rows, &Vec::from_iter(blocks.iter().map(|block| [block.proving_ms, block.payload_bytes.into()])))?;
+    let mut description = format!("{} rows", blocks.len());
+    let values = [
+        ("ms", blocks.iter().map(|block| block.proving_ms).collect()),
+        ("bytes", blocks.iter().map(|block| block.payload_bytes.into()).collect()),
+        ("gwei", blocks.iter().filter_map(|block| block.block_value).collect()),
+    ];
+    for (&column, (unit, values)) in columns.iter().zip(values) {
+        description += &describe_values(header.get_cell(column), unit, values);
+    }
+    Ok((blocks, description + &describe_ignored_columns(&header, &columns)))
+}
+
+/// Returns an error if the only column of block values names another unit than gwei.
+fn find_value_column(table: &Table) -> DataResult<Option<usize>> {
+    let header = &table.header;
+    let column = table.find_column(VALUE_COLUMN)?.or(table.find_column("block_value_gwei")?);
+    let other_name = match column {
+        // `find_column` ignores symbols.
+        Some(column) => Some(header.get_cell(column)).filter(|name| name.contains(['$', '€', '£', '¥', '%'])),
+        None => header.iter_cells().find(|name| normalize_name(name).contains(&normalize_name(VALUE_COLUMN))),
+    };
+    let Some(name) = other_name else { return Ok(column) };
+    let remedy = format!("convert it to gwei and name it `{VALUE_COLUMN}`, or delete it");
+    Err(DataError::new(header.line, format!("the column `{name}` may have block values in another unit; {remedy}")))
+}
+
+fn parse_workload(text: &str, max_payload_size: Size) -> DataResult<ParsedWorkload> {
     let table = Table::find_with_columns(text, &[PROVING_COLUMN, PAYLOAD_COLUMN]).ok_or_else(|| {
         DataError::new(None, format!("no header row has the columns `{PROVING_COLUMN}` and `{PAYLOAD_COLUMN}`"))
     })?;
     let (proving_column, payload_column) =
         (table.require_column(PROVING_COLUMN)?, table.require_column(PAYLOAD_COLUMN)?);
-    let value_column = table.find_column(VALUE_COLUMN)?.or(table.find_column("block_value_gwei")?);
+    let value_column = find_value_column(&table)?;
     let rows = read_block_rows(&table)?;
+    table.refuse_row_names(&rows, &[proving_column, payload_column])?;
     let columns: Vec<usize> = [proving_column, payload_column].into_iter().chain(value_column).collect();
     let may_label_aggregates = |&column: &usize| !is_rating_column(&rows, column, columns.contains(&0));
     let label_columns: Vec<usize> = (0..table.header.iter_cells().count()).filter(may_label_aggregates).collect();
@@ -65,7 +113,7 @@ pub(crate) fn parse_workload_rows(text: &str, max_payload_size: Size) -> DataRes
         let message = format!("{VALUE_COLUMN} appears to be in ETH; expected gwei, of which 1 ETH has 1000000000");
         return Err(DataError::new(None, message));
     }
-    Ok(blocks)
+    Ok(ParsedWorkload { header: table.header, columns, rows, blocks })
 }
 
 /// Returns the data rows. They include those with a label such as `average` if it may name a kind of block: if the

@@ -590,9 +590,7 @@ fn region_with_the_name_of_a_statistic_is_refused_unless_regions_are_listed() {
     assert_eq!(load_network(LATENCY, ",P4,P5\nP4,4,90\nP5,90,4")[..2], ["P4=1", "P5=1"]);
 }
 
-/// Open: journal/bugs/data-files/results-footers-read-as-data.md
 #[test]
-#[should_panic(expected = "the footer is a block")]
 fn footer_with_an_unknown_label_and_outdated_numbers_is_no_block() {
     if let Ok(scenario) = load_with_file(WORKLOAD, create_labelled_file(["a", "b", "c", "d"], "Keskiarvo,650,33"), &[])
     {
@@ -610,4 +608,76 @@ fn frequent_category_with_the_name_of_a_statistic_is_data() {
         assert_sizes(&create_file(labels), &Vec::from_iter(10..22));
     }
     assert_refused(WORKLOAD, create_file(["run", "run", "p95"]), "line 4: `p95`");
+}
+
+#[test]
+fn last_row_whose_label_has_another_form_is_refused() {
+    for labels in
+        [["9", "10", "11", "12"], ["b-9", "b-10", "b-11", "b-12"], ["3fa9", "ab12", "c0de", "0042"], ["sp1"; 4]]
+    {
+        assert_sizes(&create_labelled_file(labels, ""), &[10, 70, 20, 50]);
+        assert_refused(WORKLOAD, create_labelled_file(labels, "Suurin,333,33\nPienin,9,9"), "line 6: `Suurin`");
+        assert_refused(WORKLOAD, create_labelled_file(labels, ",333,33"), "line 6: a row without a label");
+    }
+    assert_sizes(&create_labelled_file(["sp1"; 4], "risc0,5,1\nrisc0,6,2"), &[10, 70, 20, 50, 1, 2]);
+}
+
+#[test]
+fn totals_are_refused_with_a_number_for_a_label_and_without_labels() {
+    for footer in ["4,2700,150", "10,2700,150", "2.5,675,38", "5,2700,37\n6,900,70"] {
+        assert_refused(WORKLOAD, create_labelled_file(["1", "2", "3", "4"], footer), "line 6: the row has the sums");
+    }
+    let contents = "proving_ms,payload_bytes\n500,10\n900,70\n600,20\n2000,100\n";
+    assert_refused(WORKLOAD, contents, "line 5: the row has the sums");
+    let stored_scenario = parse_scenario(&format!("workload.table = {{ source = 'a.csv', csv = {contents:?} }}"));
+    assert_eq!(list_blocks(&stored_scenario, 4)[3].1, 100);
+}
+
+#[test]
+fn row_names_without_a_header_cell_are_refused() {
+    let expected = "add a header cell for the row names";
+    assert_refused(WORKLOAD, "count,proving_ms,payload_bytes,error\n1,180,96,10,\n2,142,51,20,", expected);
+    assert_refused(LATENCY, "a,b,c\nb,20,,\nc,30,40,", expected);
+    assert_refused(LATENCY, "site,source,destination,round_trip_ms,error\n1,x,7,8,90,", expected);
+    assert_sizes("block,proving_ms,payload_bytes\n1,96,10,\n2,51,20,", &[10, 20]);
+}
+
+#[test]
+fn header_with_another_unit_is_refused() {
+    for name in ["Block value (ETH)", "block_value_wei", "block_value ($)"] {
+        assert_refused(WORKLOAD, format!("proving_ms,payload_bytes,{name}\n5,10,3100"), "in another unit");
+    }
+    for corner in ["RTT (s)", "rtt_us", "RTT [µs]", "seconds", "Round trips in seconds\n", "# RTT (ns)\nfrom"] {
+        assert_refused(LATENCY, format!("{corner},a,b\na,1,93\nb,94,2"), "line 1: `");
+    }
+}
+
+#[test]
+fn label_in_the_corner_does_not_change_a_matrix() {
+    let load_network = |corner: &str| {
+        describe_network(&load_with_file(LATENCY, format!("{corner},a,b\na,1,93\nb,94,2"), &[]).unwrap())
+    };
+    let corners = "RTT (ms)|Round trip (ms)|round_trip_ms|destination|2025|Median|from/to|US|-|#|\
+                   round_trip_ms,destination\nsource|Regions (US)\nname|One ping every 10 seconds\nms";
+    for corner in corners.split('|') {
+        assert_eq!(load_network(corner), load_network(""), "{corner}");
+    }
+    assert_refused(LATENCY, "from,to,round_trip_ms\na,b,5\nb,a,5", "the column `source` is missing");
+    assert_refused(LATENCY, "from,to,rtt\na,b,5\nb,a,5", "`a` is not a number");
+}
+
+#[test]
+fn description_has_the_columns_and_their_figures() {
+    let describe_file =
+        |text, contents| load_with_file(text, contents, &[]).unwrap().get_settings().data_files[0].description.clone();
+    assert_eq!(
+        describe_file(WORKLOAD, "block,Proving (ms),payload_bytes,note\n1,500,10\n2,900.5,70\n3,600,20"),
+        "data.csv: 3 rows\n  Proving (ms): median 600 ms, maximum 900.5 ms\n  \
+         payload_bytes: median 20 bytes, maximum 70 bytes\n  ignored columns: block, note"
+    );
+    assert_eq!(
+        describe_file(LATENCY, ",a,b,note\na,1,93.5,slow\nb,,2"),
+        "data.csv: 2 rows, with 2 regions of which 2 are used: a, b\n  round trip: median 2 ms, maximum 93.5 ms\n  \
+         ignored columns: note"
+    );
 }
