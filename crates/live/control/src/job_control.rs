@@ -22,12 +22,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 static SUSPENSION_LOCK: RwLock<()> = RwLock::new(());
 
-/// Ignores SIGHUP, and makes SIGTSTP stop this process and its `slotsim` descendants until it receives SIGCONT.
+/// Ignores SIGHUP and the warnings of batch systems, SIGUSR1 and SIGUSR2. Makes SIGTSTP stop this process and its `slotsim`
+/// descendants until it receives SIGCONT.
 ///
 /// A blocked signal and an ignored SIGCHLD survive `exec`, so it resets both. Call it before any thread starts.
 pub fn install_job_control() -> io::Result<()> {
-    // SAFETY: ignoring a signal installs no handler.
-    unsafe { signal::signal(Signal::SIGHUP, SigHandler::SigIgn) }?;
+    for signal in [Signal::SIGHUP, Signal::SIGUSR1, Signal::SIGUSR2] {
+        // SAFETY: ignoring a signal installs no handler.
+        unsafe { signal::signal(signal, SigHandler::SigIgn) }?;
+    }
     // SAFETY: the default disposition installs no handler.
     unsafe { signal::signal(Signal::SIGCHLD, SigHandler::SigDfl) }?;
     SigSet::empty().thread_set_mask()?;

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::statfs::{FsType, TMPFS_MAGIC, statfs};
 use nix::sys::statvfs::statvfs;
 use nix::unistd::{Pid, Uid};
 use procfs::sys::{fs as kernel_files, kernel};
@@ -36,6 +37,8 @@ use crate::cgroup::{CgroupQuotas, RemainingQuota};
 use crate::duration::SlotWork;
 
 pub const FILE_NAME: &str = "preflight.json";
+
+const RAMFS_MAGIC: FsType = FsType(0x8584_58f6);
 
 /// A message shows up to this many decimals to distinguish what is needed from what is available.
 const MAX_DECIMAL_COUNT: usize = 12;
@@ -117,6 +120,8 @@ pub struct Preflight {
     /// The mean proving time divided by the slot length. More cores do not shorten it.
     #[serde(skip)]
     slot_work: SlotWork,
+    #[serde(skip)]
+    are_files_in_memory: bool,
 }
 
 impl Preflight {
@@ -135,6 +140,8 @@ impl Preflight {
             workload.stored_bytes = measure_disk_bytes(layout.get_nodes_directory()) as f64;
         }
         workload.directory = directory.into();
+        workload.are_files_in_memory =
+            [TMPFS_MAGIC, RAMFS_MAGIC].contains(&read_file_system(directory, statfs)?.filesystem_type());
         let limits = [
             (Limit::Cores, get_allowed_core_count()?),
             (Limit::MemoryBytes, get_available_memory_bytes()),
@@ -172,7 +179,7 @@ impl Preflight {
                 requirements[index].fitting_options = list_fitting_options(scenario, &workload, &requirements, index);
             }
         }
-        Ok(Preflight { requirements, slot_work: estimate.slot_work })
+        Ok(Preflight { requirements, slot_work: estimate.slot_work, are_files_in_memory: workload.are_files_in_memory })
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
@@ -193,7 +200,12 @@ impl Preflight {
             .filter(|requirement| !(is_overload_allowed && requirement.limit == Limit::Cores))
             .map(|requirement| format!("\n  {requirement}"))
             .collect();
-        ensure!(unmet.is_empty(), "the run does not fit on this host (--engine virtual needs far less):{unmet}");
+        let note = if self.are_files_in_memory {
+            "\n  the directory is on tmpfs or ramfs, so its files count as memory"
+        } else {
+            ""
+        };
+        ensure!(unmet.is_empty(), "the run does not fit on this host (--engine virtual needs far less):{unmet}{note}");
         Ok(())
     }
 }
@@ -240,11 +252,17 @@ fn check_path_encoding(directory: &Path) -> Result<()> {
     Ok(())
 }
 
-fn get_available_disk_bytes(directory: &Path) -> Result<u64> {
+/// Calls `read_statistics` for the file system of `directory`, which need not exist.
+fn read_file_system<T>(directory: &Path, read_statistics: fn(&Path) -> nix::Result<T>) -> Result<T> {
     let path = std::path::absolute(directory)?;
     let existing_path = path.ancestors().find(|path| path.exists()).unwrap_or(&path);
-    let statistics = statvfs(existing_path).with_context(|| format!("cannot access {}", existing_path.display()))?;
-    Ok(statistics.blocks_available() * statistics.fragment_size())
+    read_statistics(existing_path).with_context(|| format!("cannot access {}", existing_path.display()))
+}
+
+fn get_available_disk_bytes(directory: &Path) -> Result<u64> {
+    let statistics = read_file_system(directory, statvfs)?;
+    // A file system without a known size reports a total of 0.
+    Ok(if statistics.blocks() == 0 { u64::MAX } else { statistics.blocks_available() * statistics.fragment_size() })
 }
 
 fn get_available_thread_count() -> Result<u64> {

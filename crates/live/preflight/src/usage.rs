@@ -45,6 +45,8 @@ pub struct HostWorkload {
     /// The disk space that the host's nodes already use.
     pub stored_bytes: f64,
     pub directory: PathBuf,
+    /// Whether `directory` is on a file system whose pages the kernel cannot reclaim.
+    pub are_files_in_memory: bool,
     pool_thread_count: f64,
 }
 
@@ -86,6 +88,7 @@ impl HostWorkload {
             first_slot,
             stored_bytes: 0.0,
             directory: PathBuf::new(),
+            are_files_in_memory: false,
             pool_thread_count,
         })
     }
@@ -140,14 +143,15 @@ impl HostWorkload {
         };
         let supervisor_thread_count = SUPERVISOR_THREAD_COUNT + worker_count as f64;
         let memory = MemoryEstimate::new(scenario, &config);
+        let disk_bytes =
+            estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes + result_bytes + traced_entry_bytes;
+        let file_memory_bytes = if self.are_files_in_memory { disk_bytes } else { 0.0 };
         UsageEstimate {
             cores,
-            memory_bytes: memory.get_total_bytes(validator_count, builder_count),
+            memory_bytes: memory.get_total_bytes(validator_count, builder_count) + file_memory_bytes,
             address_space_bytes: memory
                 .get_address_space_bytes(node_count, supervisor_thread_count + pool_thread_count),
-            disk_bytes: estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
-                + result_bytes
-                + traced_entry_bytes,
+            disk_bytes,
             descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
             descriptor_count: node_count * descriptors_per_node + MAX_MEMORY_FILE_COUNT as f64 + SPARE_DESCRIPTOR_COUNT,
             thread_count: node_count * threads_per_node + supervisor_thread_count + 2.0 * pool_thread_count,

@@ -37,14 +37,14 @@ pub fn check_disk_space(path: &Path, run_count: usize, byte_count: u64) -> Resul
     let statistics =
         rustix::fs::statvfs(existing_path).with_context(|| format!("cannot access {}", existing_path.display()))?;
     let (path, remedy) = (path.display(), "lower --seeds, --slots or the number of values, or change --output");
+    // A file system without a known limit on bytes or files reports a total of 0.
     let available_bytes = statistics.f_bavail * statistics.f_frsize;
     ensure!(
-        byte_count <= available_bytes,
+        statistics.f_blocks == 0 || byte_count <= available_bytes,
         "{run_count} runs need about {} of disk, and {path} has {}; {remedy}",
         format_bytes(byte_count),
         format_bytes(available_bytes)
     );
-    // A file system without a limit on files reports a total of 0.
     let (file_count, available_file_count) = (run_count as u64 * FILES_PER_RUN, statistics.f_favail);
     ensure!(
         statistics.f_files == 0 || file_count <= available_file_count,
