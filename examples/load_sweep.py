@@ -41,8 +41,8 @@ def load_slots(directory: Path, columns: list[str]) -> pd.DataFrame:
     """Returns `columns` of every slot of every run, with the varied keys and seed."""
     runs = load_runs(directory)[[*read_varied_keys(directory), "seed", "run"]]
     tables = [
-        pd.read_parquet(path / "slots.parquet", columns=columns).assign(run=path.name)
-        for path in (directory / "runs" / name for name in runs["run"])
+        pd.read_parquet(directory / "runs" / Path(run).name / "slots.parquet", columns=columns).assign(run=run)
+        for run in runs["run"]
     ]
     return runs.merge(pd.concat(tables), on="run", suffixes=("", "_of_slot"))
 

@@ -72,6 +72,12 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
             1
         }
     };
+    if let Some(archive_path) = slotsim_sweep::archive_earlier_sweep(&path, grid.get_manifest())? {
+        eprintln!(
+            "warning: another build began this sweep, so every run starts again. The earlier results are unchanged in {}",
+            archive_path.display()
+        );
+    }
     let directory = SweepDirectory::prepare(&path, grid.get_manifest())?;
     let select_array_share = |task: ArrayTask| task.select_share(directory.read_array_layout()?);
     let (array_layout, array_share) = array_task.map(select_array_share).transpose()?.unzip();

@@ -64,8 +64,18 @@ fn another_build_of_the_same_version_reuses_no_run() {
 
     run_shell(r#"echo >> "$1""#);
     assert_output(&execute_with(&copy, &workspace, command, &[]), 0, "0 already finished");
-    assert_output(&execute_with(&copy, &workspace, &share_command, &[]), 2, "holds a different sweep: the build");
-    assert!(!workspace.get_path("out/runs/point-001-seed-1").exists());
+    let earlier_rows = std::fs::read(workspace.get_path("out/runs/point-000-seed-1/slots.csv")).unwrap();
+    let output = execute_with(&copy, &workspace, &share_command, &[]);
+    assert_output(&output, 0, "The earlier results are unchanged in out/earlier-results-1");
+    assert_output(&output, 0, "Unfinished runs: 1");
+    assert_eq!(
+        std::fs::read(workspace.get_path("out/earlier-results-1/runs/point-000-seed-1/slots.csv")).unwrap(),
+        earlier_rows
+    );
+    assert_output(&workspace.execute("report out/earlier-results-1"), 0, "report.html");
+    let whole_command = format!("{command} --output out");
+    assert_output(&execute_with(&copy, &workspace, &whole_command, &[]), 0, "1 already finished");
+    assert_output(&workspace.execute(&whole_command), 2, "holds a different sweep: the build");
 }
 
 #[test]

@@ -50,8 +50,12 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     rule.committee_size = check_range("protocol.committee_size", committee_size, 1..=validator_count)?;
     let threshold = protocol.committee_threshold.unwrap_or(committee_size / 2 + 1);
     rule.committee_threshold = check_range("protocol.committee_threshold", threshold, 1..=committee_size)?;
-    let parameters = slotsim_spec::voting::find_rule(&rule.name).map(|rule| rule.list_parameters()).unwrap_or_default();
-    config.voting_rule.parameters = resolve_rule_parameters(&config, parameters, &protocol.rule_parameters)?;
+    let list_parameters =
+        |name| slotsim_spec::voting::find_rule(name).map(|rule| rule.list_parameters()).unwrap_or_default();
+    let all_parameters = Vec::from_iter(voting_rules.iter().copied().map(list_parameters));
+    let parameters = list_parameters(&rule.name);
+    config.voting_rule.parameters =
+        resolve_rule_parameters(&config, parameters, &all_parameters, &protocol.rule_parameters)?;
 
     config.proposer_selection = match protocol.proposer_selection {
         None | Some(ProposerSelectionName::Scheduled) => ProposerSelection::Scheduled,

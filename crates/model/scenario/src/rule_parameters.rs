@@ -6,12 +6,21 @@ use slotsim_spec::voting::{Parameter, Unit};
 use slotsim_types::Config;
 use std::collections::BTreeMap;
 
+/// A value that only another rule declares, in `all_parameters`, is ignored, so that a sweep can compare the rules.
 pub(crate) fn resolve_rule_parameters(
     config: &Config,
     parameters: &[Parameter],
+    all_parameters: &[&[Parameter]],
     values: &BTreeMap<String, SlotTime>,
 ) -> SettingResult<BTreeMap<String, i64>> {
-    values.iter().map(|(name, &value)| Ok((name.clone(), resolve_value(config, parameters, name, value)?))).collect()
+    let declares = |parameters: &[Parameter], name: &str| parameters.iter().any(|parameter| parameter.name == name);
+    let is_foreign =
+        |name: &str| !declares(parameters, name) && all_parameters.iter().any(|other| declares(other, name));
+    values
+        .iter()
+        .filter(|(name, _)| !is_foreign(name))
+        .map(|(name, &value)| Ok((name.clone(), resolve_value(config, parameters, name, value)?)))
+        .collect()
 }
 
 fn resolve_value(config: &Config, parameters: &[Parameter], name: &str, value: SlotTime) -> SettingResult<i64> {
@@ -53,6 +62,15 @@ mod tests {
         assert_eq!(resolve_text(PARAMETERS, "deadline", "25%"), Ok(300_000_000));
         assert_eq!(resolve_text(PARAMETERS, "deadline", "1s"), Ok(1_000_000_000));
         assert_eq!(resolve_text(PARAMETERS, "threshold", "25%"), Ok(2));
+    }
+
+    #[test]
+    fn ignores_only_the_parameters_of_other_rules() {
+        let resolve_name = |name: &str| {
+            let values = [(name.into(), SlotTime::from_percent(5))].into();
+            resolve_rule_parameters(&Config::new_uniform(10, 1), &[], &[&[], PARAMETERS], &values).ok()
+        };
+        assert_eq!([resolve_name("deadline"), resolve_name("dedline")], [Some(BTreeMap::new()), None]);
     }
 
     #[test]

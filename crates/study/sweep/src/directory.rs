@@ -11,7 +11,7 @@ use std::{
 
 pub const MANIFEST_FILE: &str = "sweep.json";
 const ARRAY_FILE: &str = "array.json";
-const RUNS_DIRECTORY: &str = "runs";
+pub(crate) const RUNS_DIRECTORY: &str = "runs";
 const LOCKS_DIRECTORY: &str = "locks";
 
 pub struct SweepDirectory {
@@ -93,16 +93,16 @@ impl SweepDirectory {
         let path = self.get_run_path(run);
         let Some(directory) = ignore_removal(RunDirectory::open(&path))? else { return Ok(None) };
         let Some(manifest) = ignore_removal(directory.read_manifest())? else { return Ok(None) };
-        let is_finished = manifest.state == RunState::Complete && manifest.resume_build_ids.is_empty();
+        let is_complete = manifest.state == RunState::Complete;
+        // A virtual run takes the id of the build that resumes it.
+        let is_own_build = manifest.build_id == self.manifest.build_id && manifest.resume_build_ids.is_empty();
         // The scenario of an unfinished run is not read, because another process may be writing it.
         ensure!(
-            manifest.engine == self.manifest.engine
-                && manifest.build_id == self.manifest.build_id
-                && (!is_finished || self.has_scenario_of(&directory, run)?),
-            "{} holds a run with another scenario, seed, engine or build than this sweep's; move it elsewhere",
+            manifest.engine == self.manifest.engine && (!is_complete || self.has_scenario_of(&directory, run)?),
+            "{} holds a run with another scenario, seed or engine than this sweep's; move it elsewhere",
             path.display()
         );
-        Ok(is_finished.then_some(directory))
+        Ok((is_complete && is_own_build).then_some(directory))
     }
 
     fn has_scenario_of(&self, directory: &RunDirectory, run: Run) -> Result<bool, Error> {
@@ -172,7 +172,7 @@ fn ignore_removal<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
 }
 
 /// The scenario's name may differ, since the same file has many paths.
-fn describe_difference(stored: &Manifest, requested: &Manifest) -> Option<String> {
+pub(crate) fn describe_difference(stored: &Manifest, requested: &Manifest) -> Option<String> {
     let describe_fields = |manifest: &Manifest| {
         let axes = manifest.axes.iter().map(|axis| format!("{}={}", axis.key, axis.labels.join(",")));
         [

@@ -23,6 +23,7 @@ mod results;
 mod share;
 mod tables;
 mod text;
+mod upgrade;
 
 pub use array::{ArrayLayout, ArrayTask};
 pub use difference::{Difference, RatePair};
@@ -38,3 +39,4 @@ pub use results::{PointResult, RunResult, SweepResults, Violation, combine_exit_
 pub use share::Share;
 pub use tables::{write_missing_tables, write_tables};
 pub use text::{align_columns, describe_exit_status, format_difference, format_results, format_violations};
+pub use upgrade::archive_earlier_sweep;

@@ -1,5 +1,6 @@
 //! Writes the tables `runs`, `means` and `differences`, each as CSV and Parquet.
 
+use crate::directory::RUNS_DIRECTORY;
 use crate::{Axis, AxisType, Estimate, METRICS, PointResult, SweepDirectory, SweepResults, Unit};
 use anyhow::{Context, Result};
 use slotsim_results::{ColumnType, Promises, convert_csv_to_parquet, escape_formula, replace_file};
@@ -91,7 +92,7 @@ fn write_selected_tables(
             let mut cells = vec![run.seed.to_string(), run.exit_status.to_string()];
             cells.extend(run.promises.iter().map(|(_, status)| format!("{status:?}").to_lowercase()));
             cells.extend(run.values.iter().copied().map(format_number));
-            cells.extend([run.name.clone(), serialize_text(run.digest)?]);
+            cells.extend([format!("{RUNS_DIRECTORY}/{}", run.name), serialize_text(run.digest)?]);
             run_rows.push((point, cells));
         }
         for (metric, &estimate) in METRICS.iter().zip(&point.estimates) {

@@ -159,8 +159,8 @@ fn refuses_a_different_grid_and_a_foreign_directory() {
         let message = open_directory(grid).err().unwrap().to_string();
         assert!(message.contains(expected), "{message}");
     }
-    fs::write(output.path().join("sweep.json"), r#"{"format_version": 5}"#).unwrap();
-    assert!(format!("{:#}", SweepDirectory::open(output.path()).err().unwrap()).contains("format version 5"));
+    fs::write(output.path().join("sweep.json"), r#"{"format_version": 99}"#).unwrap();
+    assert!(format!("{:#}", SweepDirectory::open(output.path()).err().unwrap()).contains("format version 99"));
 }
 
 #[test]
@@ -169,9 +169,13 @@ fn repeats_a_run_that_another_build_resumed() {
     execute_sweep(&grid, output.path(), VirtualRunner::default());
     let path = output.path().join("runs/point-001-seed-5/manifest.json");
     let mut manifest: slotsim_results::Manifest = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    manifest.resume_build_ids.push(Default::default());
-    fs::write(path, serde_json::to_vec(&manifest).unwrap()).unwrap();
-    assert_eq!(execute_sweep(&grid, output.path(), VirtualRunner::default()), ["point-001-seed-5"]);
+    for (build_id, resume_build_ids) in
+        [(manifest.build_id, vec![Default::default()]), (Some(Default::default()), vec![])]
+    {
+        (manifest.build_id, manifest.resume_build_ids) = (build_id, resume_build_ids);
+        fs::write(&path, serde_json::to_vec(&manifest).unwrap()).unwrap();
+        assert_eq!(execute_sweep(&grid, output.path(), VirtualRunner::default()), ["point-001-seed-5"]);
+    }
 }
 
 #[test]
@@ -271,7 +275,9 @@ fn differences_pair_each_point_with_the_first_value_of_each_key() {
     );
     // Only seed 6 has both runs.
     let (runs, metric) = (write_and_read_table(output.path(), "runs.csv"), "kilobytes_per_node_slot");
-    let read_value = |name: &str| runs.iter().find(|row| row["run"] == name).unwrap()[metric].parse::<f64>().unwrap();
+    let read_value = |name: &str| {
+        runs.iter().find(|row| row["run"] == format!("runs/{name}")).unwrap()[metric].parse::<f64>().unwrap()
+    };
     let row = differences.iter().find(|row| row["metric"] == metric && row["builders.count"] == "4").unwrap();
     assert_eq!(row["mean"].parse(), Ok(read_value("point-002-seed-6") - read_value("point-000-seed-6")));
 }
