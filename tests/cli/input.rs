@@ -16,6 +16,8 @@ fn refuses_invalid_input() {
     for (arguments, expected_text) in [
         ("run quikstart", "did you mean `quickstart`"),
         ("run small.toml --set timing.slot=12", "timing.slot"),
+        ("sweep small.toml --vary timing.slot=5s,12s", "--set timing.speedup=1"),
+        ("search small.toml --minimize timing.slot=5s..12s --subject-to noop_percent<5", "--set timing.speedup=1"),
         ("run small.toml --threads 0", "--threads"),
         ("run small.toml --engine virtual --hosts localhost", "--hosts needs --engine live"),
         ("check missing", "missing"),

@@ -5,7 +5,7 @@ use crate::units::{Duration, Size, SlotTime};
 use schemars::JsonSchema;
 use serde::de::{self, IntoDeserializer, value::MapAccessDeserializer};
 use serde::{Deserialize, Deserializer, Serialize};
-use slotsim_types::{Nanos, derive_random, mix_bits};
+use slotsim_types::{derive_random, mix_bits};
 use std::{f64::consts::TAU, fmt, marker::PhantomData, ops::RangeInclusive};
 
 /// The number of draws from which the median of a mixture is estimated.
@@ -76,25 +76,25 @@ pub(crate) fn convert_to_lognormal(random_bits: u64, sigma: f64) -> f64 {
 }
 
 impl Distribution<SlotTime> {
-    pub(crate) fn to_durations(&self, slot_duration: Nanos) -> Distribution<Duration> {
+    pub(crate) fn to_durations(&self, resolve_time: &impl Fn(SlotTime) -> Duration) -> Distribution<Duration> {
         let random = match self {
-            Distribution::Fixed(time) => return Distribution::Fixed(time.to_duration(slot_duration)),
+            Distribution::Fixed(time) => return Distribution::Fixed(resolve_time(*time)),
             Distribution::Random(random) => random,
         };
         Distribution::Random(match random {
             RandomDistribution::Uniform(bounds) => {
-                RandomDistribution::Uniform(bounds.iter().map(|time| time.to_duration(slot_duration)).collect())
+                RandomDistribution::Uniform(bounds.iter().map(|time| resolve_time(*time)).collect())
             }
             &RandomDistribution::Lognormal { median, sigma } => {
-                RandomDistribution::Lognormal { median: median.to_duration(slot_duration), sigma }
+                RandomDistribution::Lognormal { median: resolve_time(median), sigma }
             }
             &RandomDistribution::Pareto { minimum, shape } => {
-                RandomDistribution::Pareto { minimum: minimum.to_duration(slot_duration), shape }
+                RandomDistribution::Pareto { minimum: resolve_time(minimum), shape }
             }
             RandomDistribution::Mixture(components) => {
                 let convert_component = |component: &MixtureComponent<SlotTime>| MixtureComponent {
                     weight: component.weight,
-                    value: component.value.to_durations(slot_duration),
+                    value: component.value.to_durations(resolve_time),
                 };
                 RandomDistribution::Mixture(components.iter().map(convert_component).collect())
             }

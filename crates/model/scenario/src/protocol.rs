@@ -87,7 +87,8 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     config.proof_wire_bytes =
         check_range("prover.proof_wire_size", settings.prover.proof_wire_size, Size(0)..=MAX_PROOF_SIZE)?.0 as u32;
     let slot = config.timing.slot_duration;
-    let verification_time = settings.prover.verification_time.map_or(Duration(0), |time| time.to_duration(slot));
+    let verification_time =
+        settings.prover.verification_time.map_or(Duration(0), |time| settings.resolve_physical_time(time));
     config.proof_verification_time =
         check_range("prover.verification_time", verification_time, Duration(0)..=Duration(slot))?.0;
     Ok(config)

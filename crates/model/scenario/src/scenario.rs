@@ -64,7 +64,7 @@ impl Scenario {
         let mut config = protocol::resolve_config(&settings, voting_rules)?;
         check_range("virtual.work_time_factor", settings.get_work_time_factor(), 0.0..=1000.0)?;
         let slot_duration = config.timing.slot_duration;
-        let clock_skew = settings.timing.clock_skew.to_duration(slot_duration);
+        let clock_skew = settings.resolve_physical_time(settings.timing.clock_skew);
         let max_clock_skew = check_range("timing.clock_skew", clock_skew, Duration(0)..=Duration(slot_duration / 2))?.0;
         let distributions = Arc::new(resolve_workload(&settings)?);
         settings.builders.win_shares = Some(get_win_shares(&settings));

@@ -1,15 +1,16 @@
 //! The keys of a scenario file and their defaults. The doc comments become the descriptions in the JSON Schema.
 
-use crate::units::{Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT, Share, Size, SlotTime};
+use crate::error::{ScenarioError, SettingError};
+use crate::units::{Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT, Share, Size, SlotTime, Speedup};
 use crate::{DataFile, Distribution, FaultSettings, IndexRanges, NodeSelection, RandomDistribution};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
-use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND};
+use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND, Nanos};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The version of the scenario format that this program writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 /// Declares a table in which every key is optional, with each default beside its field.
 macro_rules! define_table {
@@ -105,8 +106,11 @@ define_table! {
 
 define_table! {
     TimingSettings {
-        /// The slot length. Every default time follows it: a 1.2s run is a 12s run divided by ten.
+        /// The slot length.
         slot: Duration = Duration(1200 * MILLISECOND),
+        /// How much faster than the real world the network and the nodes are. Default: `auto`, which is 12s divided by
+        /// the slot, so that a 1.2s run is a 12s run divided by ten.
+        speedup: Option<Speedup> = None,
         /// Validators prevote until this long into the slot.
         prevote_deadline: SlotTime = SlotTime::from_percent(25),
         /// Validators vote until this long into the slot, and then freeze their view.
@@ -182,8 +186,8 @@ define_table! {
 define_table! {
     /// Measured blocks, which replace `payload.size` and `prover.cost`.
     WorkloadSettings {
-        /// A CSV file, relative to the scenario file, with a row for each slot. Its columns are `proving_ms` in a 12s
-        /// slot, `payload_bytes`, and optionally `block_value` in gwei.
+        /// A CSV file, relative to the scenario file, with a row for each slot. Its columns are `proving_ms` in the real
+        /// world, `payload_bytes`, and optionally `block_value` in gwei.
         file: Option<String> = None,
         order: RowOrder = RowOrder::Sequence,
         /// A resolved scenario has this in place of `file`. Setting `file` replaces it.
@@ -212,7 +216,7 @@ define_table! {
     NetworkSettings {
         /// Supplies `regions`, `round_trip_times` and `classes` where they are not given.
         profile: ProfileName = ProfileName::Global,
-        /// Real-world latency is divided, and bandwidth multiplied, by this. Default: 12s divided by the slot, or 1
+        /// Real-world latency is divided, and bandwidth multiplied, by this. Default: `timing.speedup`, or 1
         /// under the transport `host`.
         time_scale: Option<f64> = None,
         gossip: GossipName = GossipName::Segmented,
@@ -282,7 +286,7 @@ define_table! {
         /// meant for small runs.
         real_backend: bool = false,
         /// Multiplies the modelled time of signatures, hashing, coding and fsync, but not of proving. 0 makes them free.
-        /// Default: the slot divided by 12s.
+        /// Default: 1 divided by `timing.speedup`.
         work_time_factor: Option<f64> = None,
     }
 }
@@ -467,17 +471,50 @@ impl Settings {
         self.network.congestion_control.unwrap_or(CongestionControlName::Reno)
     }
 
-    /// Returns `network.time_scale`, or its default for the slot length.
+    /// Returns the value of `timing.speedup`.
+    pub fn get_speedup(&self) -> f64 {
+        match self.timing.speedup {
+            Some(Speedup::Factor(factor)) => factor,
+            None | Some(Speedup::Auto) => REAL_WORLD_SLOT.0 as f64 / self.timing.slot.0 as f64,
+        }
+    }
+
+    /// Fails unless `timing.speedup` is set, if a study compares these settings with `other` ones of another slot length.
+    pub fn require_speedup(&self, other: &Settings) -> Result<(), ScenarioError> {
+        let message = "it must be set when `timing.slot` varies; add `--set timing.speedup=1` to keep the network and \
+                       the nodes at their real-world speed, or `--set timing.speedup=auto` to scale them with the slot";
+        match self.timing.slot != other.timing.slot && self.timing.speedup.and(other.timing.speedup).is_none() {
+            true => Err(SettingError::new("timing.speedup", message).locate_at("scenario", None)),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the protocol time that stands for [`REAL_WORLD_SLOT`].
+    pub(crate) fn get_scaled_real_world_slot(&self) -> Duration {
+        Duration((REAL_WORLD_SLOT.0 as f64 / self.get_speedup()).round() as Nanos)
+    }
+
+    /// Resolves a time that hardware decides. Unlike in a deadline, a ratio such as `3s/12s` follows the speedup there.
+    pub(crate) fn resolve_physical_time(&self, time: SlotTime) -> Duration {
+        match time {
+            SlotTime::Ratio { .. } => time.to_duration(self.get_scaled_real_world_slot().0),
+            _ => time.to_duration(self.timing.slot.0),
+        }
+    }
+
+    /// Returns `network.time_scale`, or its default.
     pub fn get_network_time_scale(&self) -> f64 {
         self.network.time_scale.unwrap_or(match self.get_transport() {
             TransportName::Host => 1.0,
-            _ => REAL_WORLD_SLOT.0 as f64 / self.timing.slot.0 as f64,
+            _ => self.get_speedup(),
         })
     }
 
-    /// Returns `virtual.work_time_factor`, or its default for the slot length.
+    /// Returns `virtual.work_time_factor`, or its default.
     pub fn get_work_time_factor(&self) -> f64 {
-        self.virtual_engine.work_time_factor.unwrap_or(self.timing.slot.0 as f64 / REAL_WORLD_SLOT.0 as f64)
+        self.virtual_engine
+            .work_time_factor
+            .unwrap_or(self.get_scaled_real_world_slot().0 as f64 / REAL_WORLD_SLOT.0 as f64)
     }
 }
 

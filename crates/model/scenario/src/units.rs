@@ -95,6 +95,36 @@ pub enum Proportion {
     Number(f64),
 }
 
+/// How much faster than the real world the network and the nodes are.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Speedup {
+    /// A real-world slot divided by the slot.
+    Auto,
+    Factor(f64),
+}
+
+impl FromStr for Speedup {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Speedup, String> {
+        match text.parse() {
+            Ok(factor @ 0.01..=10_000.0) => Ok(Speedup::Factor(factor)),
+            _ if text == "auto" => Ok(Speedup::Auto),
+            _ => Err(format!("`{text}` is no speedup; expected \"auto\" or a number from 0.01 to 10000")),
+        }
+    }
+}
+
+impl fmt::Display for Speedup {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Speedup::Auto => formatter.write_str("auto"),
+            Speedup::Factor(factor) => write!(formatter, "{factor}"),
+        }
+    }
+}
+
+impl_text_value!(Speedup, ["string", "number"], "\"auto\" or a number such as 10");
 impl_text_value!(MatrixEntry, "string", "a duration such as \"90ms\", or \"\" for that of the opposite direction");
 impl_text_value!(Proportion, ["string", "number"], "a share such as \"25%\" or 0.25, or a node count");
 impl_text_value!(Duration, "string", "a duration such as \"900ms\" or \"1.2s\"");

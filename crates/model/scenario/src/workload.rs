@@ -311,7 +311,7 @@ pub(crate) fn resolve_workload(settings: &Settings) -> SettingResult<SlotDistrib
         sizes.insert(&entry.slots, size.map_err(|error| error.prefix_key(format!("payload.overrides.{index}")))?);
     }
     let resolve_cost = |key: &str, cost: &Distribution<SlotTime>| {
-        let cost = cost.to_durations(settings.timing.slot.0);
+        let cost = cost.to_durations(&|time| settings.resolve_physical_time(time));
         cost.validate(key, &COST_RANGE).map(|()| cost.create_sampler())
     };
     let mut costs = SamplerMap::new(resolve_cost("prover.cost", &settings.prover.cost)?);
@@ -321,7 +321,7 @@ pub(crate) fn resolve_workload(settings: &Settings) -> SettingResult<SlotDistrib
     }
     let rows = settings.workload.table.as_ref().map(|table| parse_workload_rows(&table.csv, settings.payload.max_size));
     let rows = rows.transpose().map_err(|error| SettingError::new("workload.table.csv", error))?.unwrap_or_default();
-    let cost_scale = (MILLISECOND * settings.timing.slot.0) as f64 / REAL_WORLD_SLOT.0 as f64;
+    let cost_scale = (MILLISECOND * settings.get_scaled_real_world_slot().0) as f64 / REAL_WORLD_SLOT.0 as f64;
     let median_cost = match rows.is_empty() {
         true => costs.samplers[0].compute_median(),
         false => cost_scale * find_median(rows.iter().map(|row| row.proving_ms).collect()),

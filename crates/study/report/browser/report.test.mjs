@@ -141,7 +141,7 @@ test("a sweep's report plots the means of its table against the chosen key", asy
 
 test("12 s terms scale each point's varied protocol times, and no other value", async () => {
   const costs = 'prover.cost=100ms,3s/12s,{uniform=["0.1s","200 ms"]}';
-  const command = "sweep quickstart --seeds 1 --vary timing.clock_skew=10ms,7ms --vary timing.slot=1.2s,2.4s";
+  const command = "sweep quickstart --seeds 1 --vary timing.clock_skew=10ms,7ms --vary timing.slot=1.2s,2.4s --set timing.speedup=auto";
   runSlotsim(0, `${command} --output terms --vary`, costs);
   await inspectPage(getReportUrl("terms"), async (page) => {
     const figure = page.locator("#noop_percent > svg");

@@ -11,7 +11,7 @@ async function downloadRows(page, figureId) {
 
 test("in 12 s terms a difference between slot lengths is that of the scaled runs", async () => {
   writeScenario("plain.toml", "slots = 10");
-  runSlotsim(0, "sweep plain.toml --vary timing.slot=1.2s,2.4s,12s --seeds 2 --output lengths");
+  runSlotsim(0, "sweep plain.toml --vary timing.slot=1.2s,2.4s,12s --set timing.speedup=auto --seeds 2 --output lengths");
   await inspectPage(`${getReportUrl("lengths")}#terms=12s&compare=timing.slot`, async (page) => {
     const runs = await downloadRows(page, "runs");
     const rows = [...(await downloadRows(page, "differences-0")), ...(await downloadRows(page, "proof_p99_ms"))];

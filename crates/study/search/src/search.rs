@@ -102,6 +102,9 @@ impl Search {
             Goal::Limit(constraint) => self.search_limit(evaluator, constraint)?,
             Goal::Extreme { candidate_count, .. } => self.search_extreme(evaluator, metric, candidate_count)?,
         };
+        let first_point = vec![0; space.dimensions.len()];
+        let scenario = space.create_scenario(point.as_ref().unwrap_or(&first_point), space.slot_count, 0)?;
+        let speedup = scenario.get_settings().get_speedup();
         let document = json!({
             "format_version": FORMAT_VERSION,
             "program_version": env!("CARGO_PKG_VERSION"),
@@ -113,6 +116,7 @@ impl Search {
             "metric": metric.name,
             "first_seed": space.first_seed,
             "slots_per_run": space.slot_count,
+            "speedup": speedup,
             "run_count": evaluator.run_count,
             "slot_count": evaluator.slot_count,
             "violating_run_count": evaluator.violations.len(),
@@ -123,10 +127,11 @@ impl Search {
         text += &text::format_incomplete_runs(space, &evaluator.incomplete_points, point.as_ref());
         text.extend(space.dropped_faults.iter().map(|fault| format!("\nNot injected: --slots dropped {fault}\n")));
         text += &format!("\nruns      {}, with {} slots in all\n", evaluator.run_count, evaluator.slot_count);
+        text += &format!("speedup   {}\n", slotsim_sweep::describe_speedups([speedup]));
         text += &format!("results   {}, {TRIALS_FILE}\n", output_directory.join(RESULT_FILE).display());
-        if let Some(point) = &point {
+        if point.is_some() {
             let path = output_directory.join(SCENARIO_FILE);
-            replace_file(&path, space.create_scenario(point, space.slot_count, 0)?.to_toml().as_bytes())?;
+            replace_file(&path, scenario.to_toml().as_bytes())?;
             text += &format!("scenario  {}\n", path.display());
         }
         let exit_status = match point {

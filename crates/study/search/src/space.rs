@@ -57,9 +57,11 @@ impl Space {
             if let Some(key) = space.dimensions.iter().find_map(|earlier| earlier.find_overriding_key(&dimension)) {
                 bail!("`{key}` is varied twice");
             }
+            let first = space.load_scenario(&dimension.values[0].assignments, 0)?;
             // Of a range, only the ends are validated.
             for value in dimension.values.iter().step_by(if is_range { dimension.values.len() - 1 } else { 1 }) {
                 let varied = space.load_scenario(&value.assignments, 0)?;
+                varied.get_settings().require_speedup(first.get_settings())?;
                 space.dropped_faults.extend(varied.get_settings().dropped_faults.clone());
                 space
                     .data_file_descriptions

@@ -173,6 +173,7 @@ impl Grid {
             manifest.scenario_digest =
                 Digest::compute("slotsim/sweep", &(manifest.scenario_digest, scenario.to_toml()));
             let mut settings = scenario.get_settings().clone();
+            point_settings.first().map_or(Ok(()), |first| settings.require_speedup(first))?;
             point_settings.last().inspect(|previous| settings.share_data_files(previous));
             point_settings.push(settings);
         }

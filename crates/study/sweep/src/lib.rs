@@ -38,5 +38,7 @@ pub use quantity::{AxisType, Unit};
 pub use results::{PointResult, RunResult, SweepResults, Violation, combine_exit_statuses};
 pub use share::Share;
 pub use tables::{write_missing_tables, write_tables};
-pub use text::{align_columns, describe_exit_status, format_difference, format_results, format_violations};
+pub use text::{
+    align_columns, describe_exit_status, describe_speedups, format_difference, format_results, format_violations,
+};
 pub use upgrade::archive_earlier_sweep;

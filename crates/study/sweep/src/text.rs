@@ -41,6 +41,14 @@ pub fn format_results(manifest: &Manifest, results: &SweepResults) -> String {
     text + &format_dropped_faults(manifest, results)
 }
 
+/// Describes the range of the values of `timing.speedup` in some runs.
+pub fn describe_speedups(speedups: impl IntoIterator<Item = f64>) -> String {
+    let rounded = speedups.into_iter().map(|speedup| (speedup * 1000.0).round() / 1000.0);
+    let (low, high) = rounded.fold((f64::INFINITY, 0.0), |(low, high), value| (value.min(low), value.max(high)));
+    let range = if low < high { format!("{low} to {high}") } else { high.to_string() };
+    format!("the network and the nodes are {range} times as fast as in the real world")
+}
+
 /// Returns a line for each distinct list of faults that `--slots` dropped, with the points that lack them.
 fn format_dropped_faults(manifest: &Manifest, results: &SweepResults) -> String {
     let mut points_by_faults: BTreeMap<String, Vec<String>> = BTreeMap::new();

@@ -448,7 +448,7 @@ fn sweep_without_a_build_id_leaves_out_a_run_that_a_later_build_resumed() {
 
 #[test]
 fn later_key_adds_to_a_table_that_a_variant_has_emptied() {
-    let grid = create_grid(&["timing=defaults(timing={})", "timing.slot=2s,3s"], &[], 1).unwrap();
+    let grid = create_grid(&["timing=defaults(timing={speedup='auto'})", "timing.slot=2s,3s"], &[], 1).unwrap();
     assert_eq!(grid.get_manifest().get_point_count(), 2);
 }
 

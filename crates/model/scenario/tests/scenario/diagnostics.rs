@@ -75,7 +75,7 @@ fn values_out_of_range_name_line_and_value() {
     assert_error("validators.count = 0", &[], &["validators.count: 0 is out of range"]);
     assert_error("network.time_scale = nan", &[], &["NaN is out of range"]);
     assert_error("network.round_trip_times = [['1ms']]", &[], &["found 1 entries", "7"]);
-    assert_error("format_version = 5", &[], &["version 5 is not supported"]);
+    assert_error("format_version = 99", &[], &["version 99 is not supported"]);
 }
 
 #[test]

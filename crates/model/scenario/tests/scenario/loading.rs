@@ -222,6 +222,18 @@ fn defaults_follow_the_slot_also_in_a_recorded_scenario() {
 }
 
 #[test]
+fn speedup_decides_the_speed_of_the_network_and_the_nodes_and_no_deadline() {
+    let text = "prover.cost.lognormal = { median = '1.72s/12s', sigma = 0 }\ntiming.observation_deadline = '9s/12s'";
+    for (speedup, expected) in [("1", (1.0, 1.0, 1720, 20)), ("10", (10.0, 0.1, 172, 2)), ("auto", (2.0, 0.5, 860, 10))]
+    {
+        let scenario = try_parse_scenario(text, &["timing.slot=6s", &format!("timing.speedup={speedup}")]).unwrap();
+        assert_eq!(get_scaled_values(&parse_scenario(&scenario.to_toml())), expected);
+        assert_eq!(create_config(&scenario).timing.observation_deadline, 4500 * MILLISECOND);
+    }
+    assert!(try_parse_scenario("timing.speedup = 0", &[]).unwrap_err().to_string().contains("no speedup"));
+}
+
+#[test]
 fn explicit_keys_do_not_follow_the_slot() {
     // Version 0.2.0 recorded these four keys in every run directory.
     let text = "timing.clock_skew = '2ms'\nprover.cost = { lognormal = { median = '172ms', sigma = 0.0 } }
