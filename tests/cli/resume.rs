@@ -101,7 +101,7 @@ fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_i
     fs::write(workspace.get_path("out/evidence.bin"), [0; 12]).unwrap();
     // A summary is written after a sync, so with one the zeros are damage.
     fs::write(workspace.get_path("out/summary.json"), "{}").unwrap();
-    assert_output(&workspace.execute("resume out"), 2, "not an evidence file");
+    assert_output(&workspace.execute("resume out"), 2, "not a recording");
     fs::remove_file(workspace.get_path("out/summary.json")).unwrap();
     workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));

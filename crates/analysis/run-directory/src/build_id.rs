@@ -1,6 +1,6 @@
 //! Identifies the running program by its content, since a version number does not change with an edited rule.
 
-use crate::{Result, error::WithPath};
+use crate::error::{Result, WithPath};
 use slotsim_types::Digest;
 use std::{fs::File, path::Path, sync::OnceLock};
 

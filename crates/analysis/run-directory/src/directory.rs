@@ -1,7 +1,13 @@
 //! The run directory and its manifest.
 
-use crate::{Error, Result, SlotRow, Summary, error::WithPath, get_build_id, recording_file::RecordingReader};
+use crate::{
+    build_id::get_build_id,
+    error::{Error, Result, WithPath},
+    recording_file::RecordingReader,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use slotsim_checker::AuditCheckpoint;
+use slotsim_metrics::{SlotRow, Summary};
 use slotsim_types::{Config, Digest};
 use std::{
     fs,
@@ -125,7 +131,7 @@ impl RunDirectory {
     }
 
     /// Returns the last slot that the checker of an unfinished run has executed, and the encoded state after it.
-    pub fn read_audited_state(&self) -> Result<Option<crate::auditor::Checkpoint>> {
+    pub fn read_audited_state(&self) -> Result<Option<AuditCheckpoint>> {
         let path = self.get_path().join(CHECKPOINT_FILE);
         path.exists().then(|| borsh::from_slice(&std::fs::read(&path).with_path(&path)?).with_path(&path)).transpose()
     }

@@ -1,18 +1,21 @@
 //! The files that a recorder writes as the run goes.
 
 use crate::{
-    CHECKPOINT_FILE, MANIFEST_FILE, NODES_CSV_FILE, RECORDING_FILE, Result, RunDirectory, RunState, SLOTS_CSV_FILE,
-    SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
-    auditor::Checkpoint,
-    convert_csv_to_parquet,
-    error::WithPath,
-    get_build_id,
-    node_table::NodeTable,
-    recheck::seal::{SealedFile, create_final_seal, create_seal},
-    recording::Entry,
+    build_id::get_build_id,
+    directory::{
+        CHECKPOINT_FILE, MANIFEST_FILE, RECORDING_FILE, RunDirectory, RunState, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE,
+        SUMMARY_FILE, TRACE_FILE,
+    },
+    error::{Result, WithPath},
+    node_table::{NODES_CSV_FILE, NodeTable},
+    recheck::seal::{create_final_seal, create_seal},
     recording_file::RecordingWriter,
+    table::convert_csv_to_parquet,
     trace::TraceWriter,
 };
+use slotsim_checker::AuditCheckpoint;
+use slotsim_metrics::{SlotRow, Summary};
+use slotsim_recording::{Entry, SealedFile};
 use std::{fs::File, path::PathBuf};
 
 pub(crate) struct RunFiles {
@@ -34,7 +37,7 @@ impl RunFiles {
     ) -> Result<RunFiles> {
         if !directory.read_manifest()?.is_from_build(get_build_id()?) {
             // The manifest gains this build. No file matches this seal, so a kill before the next one leaves the manifest
-            // unverified instead of different from the evidence.
+            // unverified instead of different from the recording.
             recording.append(&Entry::Seal([(MANIFEST_FILE.into(), SealedFile::Digest(Default::default()))].into()))?;
             recording.sync()?;
         }
@@ -77,7 +80,7 @@ impl RunFiles {
         self.recording.sync()
     }
 
-    pub fn write_checkpoint(&mut self, checkpoint: &Checkpoint) -> Result<()> {
+    pub fn write_checkpoint(&mut self, checkpoint: &AuditCheckpoint) -> Result<()> {
         self.recording.sync()?;
         let bytes = borsh::to_vec(checkpoint).with_path(&self.directory.get_path().join(CHECKPOINT_FILE))?;
         self.directory.replace_file(CHECKPOINT_FILE, &bytes)

@@ -1,67 +1,56 @@
-//! The streaming checker of the five promises, and the files of a run directory.
+//! Records and checks a run, and keeps the files of its run directory.
 //!
 //! ```text
-//! events, measurements -> collector -> frame --+-> checker -> rows, Summary
-//!                 disks -> Audit -> auditor ---+-> evidence.bin -> check_run -> checker
+//! events, measurements -> collector -> batch --+-> checker, metrics -> rows, Summary
+//!                 disks -> Audit -> auditor ---+-> evidence.bin -> check_run -> checker, metrics
 //! ```
 //!
-//! A *frame* holds everything that happened during one slot, in a form that does not depend on how the nodes'
-//! events interleave. [`Recorder`] documents what an engine calls.
+//! [`Recorder`] documents what an engine calls. This crate re-exports the types of `slotsim-recording`, `slotsim-checker` and
+//! `slotsim-metrics` that its interface uses.
 
 #![forbid(unsafe_code)]
 
-mod arrivals;
-mod attacks;
-mod auditor;
 mod build_id;
-mod checker;
-mod clocks;
-mod collector;
-mod custody_auditor;
 mod directory;
-mod economics;
 mod error;
-mod failure;
 mod files;
-mod histogram;
-mod input;
 mod node_table;
-mod open_frame;
+mod options;
 mod recheck;
 mod recorder;
-mod recording;
 mod recording_file;
-mod row;
 mod save_times;
-mod schedule;
 mod size_estimate;
-mod statistics;
-mod summary;
-mod summary_text;
 mod table;
 mod trace;
 mod traced_node;
-mod verdict;
 
-pub use attacks::AttackResult;
 pub use build_id::get_build_id;
-pub use checker::{Findings, Progress};
-pub use collector::EventCollector;
 pub use directory::*;
 pub use error::{Error, Result};
-pub use failure::{FailureKind, UnplannedFailure};
-pub use input::*;
 pub use node_table::NODES_CSV_FILE;
-pub use recheck::{REPLACEMENT_DIRECTORY, check_run, count_final_rows, replay_recording};
-pub use recorder::{Recorder, RecorderOptions};
-pub use row::*;
-pub use save_times::{FrameReader, SaveTimes, read_save_times};
-pub use schedule::{DISRUPTED_RETRIEVAL_COUNT, is_disrupted};
+pub use options::RecorderOptions;
+pub use recheck::{
+    CheckSources, REPLACEMENT_DIRECTORY, check_run,
+    replay::{count_final_rows, replay_recording},
+};
+pub use recorder::Recorder;
+pub use save_times::{BatchReader, SaveTimes, read_save_times};
 pub use size_estimate::{estimate_remaining_bytes, estimate_result_bytes, estimate_trace_bytes};
+pub use slotsim_checker::{
+    Audit, AuditCheckpoint, DiskTime, ExcessCause, Finding, ModelExcess, PromiseResult, PromiseStatus, Promises,
+    RecoveryTimes, SlotSet, ViolationKind, find_chain_end,
+};
+pub use slotsim_metrics::{
+    AttackResult, BuilderResult, ColumnType, DelayBound, DelayExcess, EXIT_INCOMPLETE, FaultFreeSlots, Findings,
+    Histograms, LossCause, LostSlots, MissingArrivals, Outcomes, Progress, Reason, RowOutcome, RunLength, SlotRow,
+    SlotStatistics, Stall, StallCause, Summary, Traffic, UnplannedFailure, is_model_column,
+};
+pub use slotsim_recording::{
+    DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, FailureKind, Measurement, Percentiles, RetrievalResult,
+    compute_percentiles, is_disrupted,
+};
 pub use slotsim_scenario::TraceFilter;
-pub use statistics::compute_percentiles;
-pub use summary::*;
 pub use table::{convert_csv_to_parquet, escape_formula};
 pub use trace::MAX_TRACE_BYTES;
 pub use traced_node::add_message_tracing;
-pub use verdict::*;

@@ -1,15 +1,16 @@
 //! `nodes.csv`: one row a node. `docs/guides/inspecting.md` describes the columns.
 
 use crate::{
-    RecorderOptions, Result, RowOutcome, RunDirectory, SlotRow, Summary,
-    error::WithPath,
-    histogram::{BinScale, to_milliseconds},
-    open_frame::OpenFrame,
-    recording::{Action, Frame, SampleKind},
+    directory::RunDirectory,
+    error::{Result, WithPath},
+    options::RecorderOptions,
     table::escape_formula,
 };
 use serde::Serialize;
+use slotsim_metrics::{RowOutcome, SlotRow, Summary};
+use slotsim_recording::{Action, BinScale, OpenBatch, SampleKind, SlotBatch, to_milliseconds};
 use slotsim_scenario::FaultKind;
+use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId, Slot, StatementKind, View};
 use std::collections::BTreeSet;
 
@@ -17,10 +18,10 @@ pub const NODES_CSV_FILE: &str = "nodes.csv";
 
 const ARRIVAL_KINDS: [SampleKind; 3] = [SampleKind::BlockArrival, SampleKind::PayloadArrival, SampleKind::ProofArrival];
 
-#[derive(Clone, Default, Serialize)]
+#[derive(Clone, Default, Serialize, Saveable)]
 struct NodeRow {
     node: u32,
-    role: &'static str,
+    role: String,
     index: u32,
     region: String,
     class: String,
@@ -51,7 +52,7 @@ struct NodeRow {
     is_disk_loss_counted: bool,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Saveable)]
 struct TimeSum {
     /// In nanoseconds. One time can be near `Nanos::MAX`.
     total: i128,
@@ -60,7 +61,9 @@ struct TimeSum {
 
 /// Sums what each node did. Counts come from the recording and the rows, which a resumed run supplies again. Arrival
 /// times and traffic by node are too large for the recording, so they start at `first_measured_slot`.
+#[derive(Saveable)]
 pub(crate) struct NodeTable {
+    #[saveable(environment)]
     options: RecorderOptions,
     rows: Vec<NodeRow>,
     fault_kinds: Vec<BTreeSet<FaultKind>>,
@@ -80,15 +83,15 @@ impl NodeTable {
         }
     }
 
-    pub fn add_measurements(&mut self, frame: &OpenFrame) {
-        self.first_measured_slot.get_or_insert(frame.slot);
-        for &(node, byte_count, message_count) in &frame.node_traffic {
+    pub fn add_measurements(&mut self, batch: &OpenBatch) {
+        self.first_measured_slot.get_or_insert(batch.slot);
+        for &(node, byte_count, message_count) in &batch.node_traffic {
             self.rows[node.as_usize()].sent_bytes += byte_count;
             self.rows[node.as_usize()].sent_messages += message_count;
         }
         let scale = BinScale::new(self.options.config.timing.slot_duration);
         // Later arrivals belong to a catch-up.
-        for (key, arrivals) in frame.arrivals.iter().filter(|(key, _)| frame.slot <= key.slot + 1) {
+        for (key, arrivals) in batch.arrivals.iter().filter(|(key, _)| batch.slot <= key.slot + 1) {
             let Some(kind_index) = ARRIVAL_KINDS.iter().position(|&kind| kind == key.kind) else { continue };
             for arrival in arrivals {
                 let sum = &mut self.arrival_times[arrival.validator.as_usize()][kind_index];
@@ -97,11 +100,11 @@ impl NodeTable {
         }
     }
 
-    pub fn add_frame(&mut self, frame: &Frame) {
-        for history in &frame.histories {
+    pub fn add_batch(&mut self, batch: &SlotBatch) {
+        for history in &batch.histories {
             for node in history.nodes.iter() {
                 let row = &mut self.rows[node.as_usize()];
-                history.action_indices.iter().for_each(|&index| row.add_action(&frame.actions[index as usize]));
+                history.action_indices.iter().for_each(|&index| row.add_action(&batch.actions[index as usize]));
             }
         }
     }
@@ -136,7 +139,7 @@ impl NodeTable {
                 .map(|sum| sum.total.checked_div(sum.count).map(|mean| to_milliseconds(mean as Nanos)));
             let row = NodeRow {
                 node: node.0,
-                role: if builder_index.is_some() { "builder" } else { "validator" },
+                role: if builder_index.is_some() { "builder" } else { "validator" }.into(),
                 index: builder_index.unwrap_or(node.0),
                 region: escape_formula(topology.get_region_name(node)).into(),
                 class: escape_formula(topology.get_class_name(node)).into(),

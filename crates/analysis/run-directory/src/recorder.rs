@@ -1,46 +1,33 @@
-//! Drives the checker during a run: seals frames, audits disks and writes the results.
+//! Drives the checker during a run: seals batches, audits disks and writes the results.
 
 use crate::{
-    Audit, CHECKPOINT_FILE, DiskTime, EngineReport, Error, EventCollector, Findings, Progress, RECORDING_FILE, Result,
-    RunDirectory, SCENARIO_FILE, SlotRow, Summary, TraceFilter,
-    attacks::list_attack_targets,
-    auditor::{Auditor, read_certified_blocks},
-    checker::Checker,
-    custody_auditor::{CustodyAuditor, find_early_repairs, list_decidable_losses},
-    economics::list_slot_economics,
-    error::WithPath,
+    directory::{CHECKPOINT_FILE, FORMAT_VERSION, RECORDING_FILE, RunDirectory, SCENARIO_FILE},
+    error::{Error, Result, WithPath},
     files::RunFiles,
     node_table::NodeTable,
+    options::RecorderOptions,
     recheck::seal::create_seal,
-    recording::{Entry, FrameFailures, RetrievalAudit, ShardWrites, SlotConditions},
     recording_file::{Header, RecordingReader, RecordingWriter},
-    schedule::ScheduleReader,
 };
-use slotsim_scenario::{Scenario, ScenarioWorkload, SharedFaultSchedule};
-use slotsim_types::{Backend, Bitmap, Config, Nanos, NodeId, Slot};
+use slotsim_checker::{
+    Audit, Auditor, CustodyAuditor, DiskTime, find_early_repairs, list_decidable_losses, read_certified_blocks,
+};
+use slotsim_metrics::{Analysis, Findings, Progress, SlotRow, Summary};
+use slotsim_recording::{
+    BatchFailures, EngineReport, Entry, EventCollector, RetrievalAudit, ScheduleReader, ShardWrites, SlotConditions,
+    list_attack_targets, list_slot_economics,
+};
+use slotsim_scenario::ScenarioWorkload;
+use slotsim_types::{Bitmap, Nanos, NodeId, Slot};
 use std::{
     ops::Range,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
-/// The disks that are tried in one frame when the first cannot supply the committed blocks.
+/// The disks that are tried in one batch when the first cannot supply the committed blocks.
 const MAX_CHAIN_SOURCE_COUNT: usize = 8;
 const HOLDINGS_BATCH_LENGTH: usize = 1024;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
-
-#[derive(Clone)]
-pub struct RecorderOptions {
-    pub scenario: Scenario,
-    pub config: Arc<Config>,
-    /// Needs no secret keys.
-    pub backend: Arc<dyn Backend>,
-    /// The scenario's `slots`: the number of rows.
-    pub slot_count: u64,
-    /// Supplies the `fault` column and the Byzantine validators. A slot is looked up once it has ended.
-    pub faults: SharedFaultSchedule,
-    pub trace: Option<TraceFilter>,
-}
 
 /// Checks a run as it goes, and writes its results.
 ///
@@ -48,9 +35,9 @@ pub struct RecorderOptions {
 /// [`Recorder::finish`].
 pub struct Recorder {
     options: RecorderOptions,
-    /// The inputs of the frames that are not sealed.
+    /// The inputs of the batches that are not sealed.
     pending: EventCollector,
-    checker: Checker,
+    analysis: Analysis,
     auditor: Auditor,
     custody_auditor: CustodyAuditor,
     schedule: ScheduleReader,
@@ -75,10 +62,10 @@ impl Recorder {
     pub fn new_in_memory(options: RecorderOptions) -> Recorder {
         Recorder {
             pending: EventCollector::new(options.config.clone(), None, Slot::GENESIS),
-            checker: Checker::new(options.config.clone(), options.backend.clone(), options.slot_count),
+            analysis: Analysis::new(options.config.clone(), options.backend.clone(), options.slot_count),
             auditor: Auditor::new(options.backend.clone()),
             custody_auditor: CustodyAuditor::default(),
-            schedule: ScheduleReader::new(&options),
+            schedule: ScheduleReader::new(&options.scenario, &options.config, &options.faults),
             workload: options.scenario.create_workload(&options.faults),
             files: None,
             unopened_files: None,
@@ -115,9 +102,9 @@ impl Recorder {
         while let Some(entry) =
             reader.read_entry()?.filter(|entry| !matches!(entry, Entry::Holdings(_) | Entry::End(_)))
         {
-            recorder.checker.apply_entry(&entry);
-            if let Entry::Frame(frame) = &entry {
-                nodes.add_frame(frame);
+            recorder.analysis.apply_entry(&entry);
+            if let Entry::Batch(batch) = &entry {
+                nodes.add_batch(batch);
             }
             length = reader.offset;
         }
@@ -126,10 +113,14 @@ impl Recorder {
         }
         // The state of a checkpoint that cannot be read is computed again.
         if let Ok(Some(checkpoint)) = directory.read_audited_state() {
-            recorder.auditor.restore_checkpoint(&recorder.checker, checkpoint);
+            recorder.auditor.restore_checkpoint(&recorder.analysis.checker, checkpoint);
         }
-        recorder.custody_auditor = CustodyAuditor::resume(&recorder.checker);
-        recorder.pending = EventCollector::new(recorder.options.config.clone(), None, recorder.checker.next_frame_slot);
+        recorder.custody_auditor = CustodyAuditor::resume(&recorder.analysis.checker);
+        recorder.pending = EventCollector::new(
+            recorder.options.config.clone(),
+            None,
+            recorder.analysis.checker.run.timeline.next_batch_slot,
+        );
         let unopened_files = Some(UnopenedFiles { directory: directory.clone(), recording_length: length, nodes });
         Ok(Recorder { unopened_files, ..recorder })
     }
@@ -140,12 +131,12 @@ impl Recorder {
             let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;
             let mut files = RunFiles::open(&directory, recording, nodes, self.options.trace.is_some())?;
             files.trace.iter_mut().try_for_each(|trace| trace.truncate_events(self.get_watermark()))?;
-            self.files.insert(files).write_rows(self.checker.rows.drain(..))?;
+            self.files.insert(files).write_rows(self.analysis.rows.drain(..))?;
         }
         Ok(())
     }
 
-    /// Applies the wall clock's rules from the next frame on: an unplanned failure other than a stall invalidates the timing
+    /// Applies the wall clock's rules from the next batch on: an unplanned failure other than a stall invalidates the timing
     /// of the whole run, and marks no slot.
     pub fn enable_wall_clock_rules(&mut self) {
         self.is_wall_clock = true;
@@ -173,14 +164,14 @@ impl Recorder {
     }
 
     pub fn get_progress(&self) -> Progress {
-        self.checker.get_progress()
+        self.analysis.get_progress()
     }
 
     pub fn get_findings(&self) -> Findings {
-        let slot = self.checker.next_frame_slot;
+        let slot = self.analysis.checker.run.timeline.next_batch_slot;
         let open_slot_faults =
-            self.options.faults.load().get_slot_label(slot, self.checker.find_proposed_builder(slot));
-        Findings { open_slot_faults, ..self.checker.get_findings() }
+            self.options.faults.load().get_slot_label(slot, self.analysis.find_proposed_builder(slot));
+        Findings { open_slot_faults, ..self.analysis.get_findings() }
     }
 
     /// Empties `collectors`, and checks every slot that ended by `watermark`.
@@ -196,10 +187,10 @@ impl Recorder {
         self.open_files()?;
         collectors.into_iter().for_each(|collector| self.pending.merge_from(collector));
         while self.pending.get_first_open_slot() < self.options.config.get_slot_at(watermark) {
-            self.check_next_frame(audit)?;
+            self.check_next_batch(audit)?;
         }
         if let Some(files) = &mut self.files {
-            files.write_rows(self.checker.rows.drain(..))?;
+            files.write_rows(self.analysis.rows.drain(..))?;
             // A resumed audit executes the payloads after its checkpoint again, so their shards must outlast their expiry.
             let (audited_slot, config) = (self.auditor.audited_slot, &self.options.config);
             let interval = config.custody_retention_slots.map(|_| config.get_snapshot_interval());
@@ -239,14 +230,15 @@ impl Recorder {
         if has_ended {
             collectors.into_iter().for_each(|collector| self.pending.merge_from(collector));
             while self.pending.has_inputs() {
-                self.check_next_frame(audit)?;
+                self.check_next_batch(audit)?;
             }
-            let payloads: Vec<_> = self.checker.iter_retained_payloads().collect();
+            let payloads: Vec<_> = self.analysis.checker.run.iter_retained_payloads().collect();
             for batch in payloads.chunks(HOLDINGS_BATCH_LENGTH) {
                 audit.take_unread_nodes();
                 let holdings = batch.iter().map(|&payload| (payload.slot, audit.get_shard_holders(payload)));
                 let holdings: Vec<_> = holdings.collect();
-                let losses = holdings.iter().filter(|(_, holders)| holders.len() < self.checker.witness_threshold);
+                let losses =
+                    holdings.iter().filter(|(_, holders)| holders.len() < self.analysis.checker.run.witness_threshold);
                 self.add_unread_disks(losses.map(|&(slot, _)| slot).collect(), audit)?;
                 self.add_audit_entry(Entry::Holdings(holdings), audit)?;
             }
@@ -254,14 +246,14 @@ impl Recorder {
                 // The validators of a host that has returned stay unobserved while the chain is halted, so only the
                 // reads of this audit tell which disks it lacks.
                 audit.take_unread_nodes();
-                let state = self.auditor.audit_state(&self.checker, audit);
-                let mut unread = self.checker.list_unobserved_validators();
+                let state = self.auditor.audit_state(&self.analysis.checker, audit);
+                let mut unread = self.analysis.checker.run.timeline.list_unobserved_validators();
                 if let Some(unread_nodes) = audit.take_unread_nodes() {
                     unread = unread.iter().filter(|&validator| unread_nodes.contains(validator)).collect();
                 }
                 let is_undecided = state.base_slot.is_none()
                     && !unread.is_empty()
-                    && Auditor::may_unread_disks_recover_state(&self.checker, audit, &unread);
+                    && Auditor::may_unread_disks_recover_state(&self.analysis.checker, audit, &unread);
                 let entry = if is_undecided { Entry::UnreadState(unread) } else { Entry::State(state) };
                 self.add_audit_entry(entry, audit)?;
             }
@@ -270,73 +262,73 @@ impl Recorder {
         }
         self.add_entry(Entry::End(serde_json::to_string(&report).with_path(RECORDING_FILE.as_ref())?))?;
         let node_hosts = report.node_hosts.clone();
-        let summary = self.checker.finish(report);
+        let summary = self.analysis.finish(report, FORMAT_VERSION);
         if let Some(mut files) = self.files {
-            files.write_rows(self.checker.rows.drain(..))?;
+            files.write_rows(self.analysis.rows.drain(..))?;
             files.finish(&summary, &node_hosts, has_ended)?;
         }
-        Ok((summary, self.checker.rows))
+        Ok((summary, self.analysis.rows))
     }
 
-    fn check_next_frame(&mut self, audit: &mut dyn Audit) -> Result<()> {
-        if self.is_wall_clock && !self.checker.is_wall_clock() {
+    fn check_next_batch(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        if self.is_wall_clock && !self.analysis.is_wall_clock() {
             self.add_entry(Entry::WallClock)?;
         }
-        let mut open_frame = self.pending.take_first_frame();
-        open_frame.correct_late_arrivals(|key| self.checker.get_viewers_without_payload(key));
+        let mut open_batch = self.pending.take_first_batch();
+        open_batch.correct_late_arrivals(|key| self.analysis.get_viewers_without_payload(key));
         if let Some(files) = &mut self.files {
-            files.nodes.add_measurements(&open_frame);
-            files.trace.iter_mut().try_for_each(|trace| trace.write_events(std::mem::take(&mut open_frame.traced)))?;
+            files.nodes.add_measurements(&open_batch);
+            files.trace.iter_mut().try_for_each(|trace| trace.write_events(std::mem::take(&mut open_batch.traced)))?;
         }
-        let timely_views = std::mem::take(&mut open_frame.timely_views);
-        let mut failed_retrievals = std::mem::take(&mut open_frame.failed_retrievals);
+        let timely_views = std::mem::take(&mut open_batch.timely_views);
+        let mut failed_retrievals = std::mem::take(&mut open_batch.failed_retrievals);
         failed_retrievals.sort();
-        let holders_at_failure = std::mem::take(&mut open_frame.holders_at_failure);
-        self.custody_auditor.add_repairs(open_frame.slot, std::mem::take(&mut open_frame.repairs));
-        if let Some(custody) = find_early_repairs(&self.checker, &open_frame) {
+        let holders_at_failure = std::mem::take(&mut open_batch.holders_at_failure);
+        self.custody_auditor.add_repairs(open_batch.slot, std::mem::take(&mut open_batch.repairs));
+        if let Some(custody) = find_early_repairs(&self.analysis.checker, &open_batch) {
             self.add_entry(Entry::Custody(custody))?;
         }
-        let reports = open_frame.take_failure_reports();
+        let reports = open_batch.take_failure_reports();
         if let DiskTime::Ahead(time) = audit.get_disk_time() {
-            let writers = std::mem::take(&mut open_frame.shard_writers);
+            let writers = std::mem::take(&mut open_batch.shard_writers);
             self.custody_auditor.shard_writers = Some(writers.clone());
-            self.custody_auditor.complete_validators = std::mem::take(&mut open_frame.complete_validators);
+            self.custody_auditor.complete_validators = std::mem::take(&mut open_batch.complete_validators);
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
         }
         let has_clock_offsets = self.options.faults.load().has_fault(slotsim_scenario::FaultKind::ClockOffset);
         if has_clock_offsets {
-            let checker = &self.checker;
-            open_frame
-                .count_early_views(|key| checker.get_viewers_without_payload(key), |key| checker.get_receivers(key));
+            let analysis = &self.analysis;
+            open_batch
+                .count_early_views(|key| analysis.get_viewers_without_payload(key), |key| analysis.get_receivers(key));
         }
-        let arrival_reports = if has_clock_offsets { open_frame.arrivals.clone() } else { Vec::new() };
-        let (mut frame, arrivals) =
-            open_frame.seal(self.checker.list_start_slots(), |key| self.checker.get_receivers(key));
-        frame.faults = self.schedule.describe_faults(&frame, self.checker.find_proposed_builder(frame.slot));
-        let proposals = self.checker.iter_proposals(frame.slot).chain(frame.iter_proposals());
-        let block_faults = self.schedule.list_block_faults(&frame, proposals);
+        let arrival_reports = if has_clock_offsets { open_batch.arrivals.clone() } else { Vec::new() };
+        let (mut batch, arrivals) = open_batch
+            .seal(self.analysis.checker.run.timeline.list_start_slots(), |key| self.analysis.get_receivers(key));
+        batch.faults = self.schedule.describe_faults(&batch, self.analysis.find_proposed_builder(batch.slot));
+        let proposals = self.analysis.iter_proposals(batch.slot).chain(batch.iter_proposals());
+        let block_faults = self.schedule.list_block_faults(&batch, proposals);
         if !block_faults.is_empty() {
             self.add_entry(Entry::BlockFaults(block_faults))?;
         }
-        let attack_targets = list_attack_targets(&self.options.config, &self.options.faults.load(), &frame);
+        let attack_targets = list_attack_targets(&self.options.config, &self.options.faults.load(), &batch);
         if !attack_targets.is_empty() {
             self.add_entry(Entry::AttackTargets(attack_targets))?;
         }
-        let conditions = self.schedule.describe_conditions(&frame, &timely_views);
-        self.checker.remove_early_byzantine_saves(&mut frame, &conditions);
+        let conditions = self.schedule.describe_conditions(&batch, &timely_views);
+        self.analysis.checker.run.remove_early_byzantine_saves(&mut batch, &conditions);
         if conditions != SlotConditions::default() {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;
         }
-        let fsync_end_slots = self.schedule.list_fsync_end_slots(frame.slot);
+        let fsync_end_slots = self.schedule.list_fsync_end_slots(batch.slot);
         if !fsync_end_slots.is_empty() {
             self.add_entry(Entry::FsyncEndSlots(fsync_end_slots))?;
         }
-        let paused_nodes = self.schedule.list_fully_paused_nodes(frame.slot);
+        let paused_nodes = self.schedule.list_fully_paused_nodes(batch.slot);
         if !paused_nodes.is_empty() {
             self.add_entry(Entry::FullyPausedNodes(paused_nodes))?;
         }
-        for economics in list_slot_economics(&self.options.config, &self.workload, &frame) {
+        for economics in list_slot_economics(&self.options.config, &self.workload, &batch) {
             self.add_entry(Entry::Economics(economics))?;
         }
         let offset_arrivals =
@@ -344,53 +336,53 @@ impl Recorder {
         if !offset_arrivals.is_empty() {
             self.add_entry(Entry::OffsetArrivals(offset_arrivals))?;
         }
-        let candidate_offsets = self.schedule.clocks.list_candidate_offsets(&self.options.config, &frame);
+        let candidate_offsets = self.schedule.clocks.list_candidate_offsets(&self.options.config, &batch);
         if !candidate_offsets.is_empty() {
             self.add_entry(Entry::CandidateOffsets(candidate_offsets))?;
         }
         if has_clock_offsets {
-            self.add_entry(Entry::FastClocks(self.schedule.clocks.list_fast_clocks(&self.options.config, frame.slot)))?;
-            let offsets = self.schedule.clocks.list_max_offsets(&self.options.config, frame.slot);
+            self.add_entry(Entry::FastClocks(self.schedule.clocks.list_fast_clocks(&self.options.config, batch.slot)))?;
+            let offsets = self.schedule.clocks.list_max_offsets(&self.options.config, batch.slot);
             if !offsets.is_empty() {
-                let sparse = Entry::SparseMaxClockOffsets(crate::clocks::flatten_offsets(&offsets));
+                let sparse = Entry::SparseMaxClockOffsets(slotsim_recording::flatten_offsets(&offsets));
                 let dense = Entry::MaxClockOffsets(offsets);
                 self.add_entry(std::cmp::min_by_key(sparse, dense, |entry| borsh::object_length(entry).ok()))?;
             }
         }
         self.add_entry(Entry::Arrivals(arrivals))?;
-        let has_failures = !reports.is_empty() || self.checker.needs_crashed_nodes();
+        let has_failures = !reports.is_empty() || self.analysis.needs_crashed_nodes();
         if has_failures {
-            self.add_entry(Entry::Failures(FrameFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
+            self.add_entry(Entry::Failures(BatchFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
         }
-        if (has_failures || self.checker.has_ended_failure())
-            && let Some(sides) = self.schedule.list_quorum_sides(frame.slot)
+        if (has_failures || self.analysis.needs_quorum_sides())
+            && let Some(sides) = self.schedule.list_quorum_sides(batch.slot)
         {
             self.add_entry(Entry::QuorumSides(sides))?;
         }
-        let saved_slot = self.checker.saved_slot;
-        self.add_audit_entry(Entry::Frame(Box::new(frame)), audit)?;
+        let saved_slot = self.analysis.checker.run.chain.saved_slot;
+        self.add_audit_entry(Entry::Batch(Box::new(batch)), audit)?;
         self.audit_chain(audit)?;
-        while let Some(payload) = self.auditor.audit_next_payload(&self.checker, audit) {
+        while let Some(payload) = self.auditor.audit_next_payload(&self.analysis.checker, audit) {
             // After a `resume`, the payloads since the checkpoint are only executed again: their recorded audits stand.
             // An old copy of the run directory lacks audits of shards that have since been deleted, which stay missing.
             let is_released = |audit: &mut dyn Audit| {
-                !(payload.is_rebuilt && self.checker.tolerates_any_third(&payload.holders))
+                !(payload.is_rebuilt && self.analysis.checker.run.tolerates_any_third(&payload.holders))
                     && payload.slot <= audit.get_released_slot()
             };
-            if payload.slot > self.checker.audited_slot && !is_released(audit) {
+            if payload.slot > self.analysis.checker.availability.audited_slot && !is_released(audit) {
                 self.custody_auditor.add_payload(&payload);
                 self.add_audit_entry(Entry::Payload(payload), audit)?;
             }
-            self.auditor.restore_state(&self.checker, audit);
+            self.auditor.restore_state(&self.analysis.checker, audit);
         }
         audit.check_access().with_path(RECORDING_FILE.as_ref())?;
         audit.take_unread_nodes();
-        if let Some(custody) = self.custody_auditor.audit_frame(&self.checker, saved_slot, audit) {
-            self.add_unread_disks(list_decidable_losses(&self.checker, &custody, audit), audit)?;
+        if let Some(custody) = self.custody_auditor.audit_batch(&self.analysis.checker, saved_slot, audit) {
+            self.add_unread_disks(list_decidable_losses(&self.analysis.checker, &custody, audit), audit)?;
             self.add_audit_entry(Entry::Custody(custody), audit)?;
         }
         for (node, slot, requested_at, failed_at) in failed_retrievals {
-            let Some(payload) = self.checker.chain.get_proven_payload(slot) else { continue };
+            let Some(payload) = self.analysis.checker.run.chain.get_proven_payload(slot) else { continue };
             let holders = holders_at_failure.get(&(slot, failed_at)).cloned();
             let holders = holders.unwrap_or_else(|| audit.get_shard_holders(payload));
             let retrieval = self.audit_retrieval(node, slot, requested_at..failed_at + 1, holders);
@@ -412,18 +404,19 @@ impl Recorder {
 
     /// Extends the verified chain to the reported slots, from the disks of nodes that reported them.
     fn audit_chain(&mut self, audit: &mut dyn Audit) -> Result<()> {
-        let mut sources: Vec<(NodeId, Slot)> = self.checker.iter_chain_sources().collect();
-        let first_index = self.checker.next_frame_slot.0 as usize * MAX_CHAIN_SOURCE_COUNT % sources.len().max(1);
+        let mut sources: Vec<(NodeId, Slot)> = self.analysis.checker.run.iter_chain_sources().collect();
+        let first_index = self.analysis.checker.run.timeline.next_batch_slot.0 as usize * MAX_CHAIN_SOURCE_COUNT
+            % sources.len().max(1);
         sources.rotate_left(first_index);
         // One node alone may hold the highest vote certificate.
         sources.sort_by_key(|&(_, saved_slot)| std::cmp::Reverse(saved_slot));
         for (node, _) in sources.into_iter().take(MAX_CHAIN_SOURCE_COUNT) {
-            while self.checker.chain.get_last_slot() < self.checker.saved_slot {
-                let tip_slot = self.checker.chain.tip.slot;
+            while self.analysis.checker.run.chain.get_last_slot() < self.analysis.checker.run.chain.saved_slot {
+                let tip_slot = self.analysis.checker.run.chain.tip.slot;
                 if let Some(entry) = read_certified_blocks(audit, node, tip_slot) {
                     self.add_entry(entry)?;
                 }
-                if self.checker.chain.tip.slot == tip_slot {
+                if self.analysis.checker.run.chain.tip.slot == tip_slot {
                     break;
                 }
             }
@@ -444,9 +437,9 @@ impl Recorder {
     }
 
     fn add_entry(&mut self, entry: Entry) -> Result<()> {
-        self.checker.apply_entry(&entry);
-        if let (Entry::Frame(frame), Some(files)) = (&entry, &mut self.files) {
-            files.nodes.add_frame(frame);
+        self.analysis.apply_entry(&entry);
+        if let (Entry::Batch(batch), Some(files)) = (&entry, &mut self.files) {
+            files.nodes.add_batch(batch);
         }
         self.files.as_mut().map_or(Ok(()), |files| files.recording.append(&entry))
     }

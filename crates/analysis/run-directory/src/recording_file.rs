@@ -1,7 +1,8 @@
 //! `evidence.bin`: a magic number and version, then a header and entries, each compressed and checksummed.
 
-use crate::{Error, Result, error::WithPath, recording::Entry};
+use crate::error::{Error, Result, WithPath};
 use serde::{Deserialize, Serialize};
+use slotsim_recording::Entry;
 use slotsim_types::Config;
 use std::{
     fs::File,
@@ -89,7 +90,7 @@ impl RecordingReader {
         let mut file = BufReader::new(File::open(path).with_path(path)?);
         let (magic, found): ([u8; 8], u32) = borsh::BorshDeserialize::deserialize_reader(&mut file).with_path(path)?;
         if magic != MAGIC {
-            return Err("not an evidence file").with_path(path);
+            return Err("not a recording").with_path(path);
         }
         if !(1..=RECORDING_VERSION).contains(&found) {
             return Err(Error::UnsupportedVersion { path: path.to_owned(), found, expected: RECORDING_VERSION });
@@ -118,19 +119,19 @@ impl RecordingReader {
         self.read_item()?.map(|bytes| borsh::from_slice(&bytes).with_path(&self.path)).transpose()
     }
 
-    /// Fails if the item at which reading has ended was durable, which a seal or two frames after it show. A power loss can
+    /// Fails if the item at which reading has ended was durable, which a seal or two batches after it show. A power loss can
     /// tear only what follows the last sync.
     pub fn check_torn_tail(&mut self) -> Result<()> {
         self.seek(self.offset)?;
         let bytes = self.read_at_most(u64::MAX)?;
-        let (mut remainder, mut frame_count) = (&bytes[..], 0);
+        let (mut remainder, mut batch_count) = (&bytes[..], 0);
         while !remainder.is_empty() {
             let Some((entry, rest)) = split_entry(remainder) else {
                 remainder = &remainder[1..];
                 continue;
             };
-            (remainder, frame_count) = (rest, frame_count + usize::from(matches!(entry, Entry::Frame(_))));
-            if frame_count == 2 || matches!(entry, Entry::Seal(_)) {
+            (remainder, batch_count) = (rest, batch_count + usize::from(matches!(entry, Entry::Batch(_))));
+            if batch_count == 2 || matches!(entry, Entry::Seal(_)) {
                 let offset = self.offset;
                 let message = format!(
                     "the entry at byte {offset} is corrupt, and intact ones follow; restore the file, or truncate it to \

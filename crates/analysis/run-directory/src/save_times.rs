@@ -1,18 +1,18 @@
 //! Reads from the recording what the rows lack: every node's time to save, and the slots that have no row yet.
 
 use crate::{
-    Percentiles, RECORDING_FILE, Result, RunDirectory, compute_percentiles,
-    histogram::{BinScale, Histogram, to_milliseconds},
-    recording::{Entry, SampleKind},
+    directory::{RECORDING_FILE, RunDirectory},
+    error::Result,
     recording_file::RecordingReader,
 };
+use slotsim_recording::{BinScale, Entry, Histogram, Percentiles, SampleKind, compute_percentiles, to_milliseconds};
 use slotsim_types::Nanos;
 use std::collections::BTreeMap;
 
-/// Follows the frames of a run, which may be in progress.
+/// Follows the batches of a run, which may be in progress.
 #[derive(Default)]
-pub struct FrameReader {
-    /// The offset in the recording that follows the last frame read.
+pub struct BatchReader {
+    /// The offset in the recording that follows the last batch read.
     offset: Option<u64>,
     slot_duration: Nanos,
     save_times: BTreeMap<u64, Histogram>,
@@ -27,22 +27,22 @@ pub struct SaveTimes {
     pub next_slot_count: u64,
 }
 
-impl FrameReader {
-    /// Reads the frames that were appended since the last call.
-    pub fn read_frames(&mut self, directory: &RunDirectory) -> Result<()> {
+impl BatchReader {
+    /// Reads the batches that were appended since the last call.
+    pub fn read_batches(&mut self, directory: &RunDirectory) -> Result<()> {
         let (mut reader, header) = RecordingReader::open(&directory.get_path().join(RECORDING_FILE))?;
         self.slot_duration = header.config.timing.slot_duration;
         self.offset.map_or(Ok(()), |offset| reader.seek(offset))?;
         while let Some(entry) = reader.read_entry()? {
-            let Entry::Frame(frame) = entry else { continue };
-            // `resume` removes entries that follow the last frame, and never a frame.
+            let Entry::Batch(batch) = entry else { continue };
+            // `resume` removes entries that follow the last batch, and never a batch.
             self.offset = Some(reader.offset);
-            for (&(slot, kind), histogram) in &frame.samples {
+            for (&(slot, kind), histogram) in &batch.samples {
                 if kind == SampleKind::Saved && slot.0 <= header.slot_count {
                     self.save_times.entry(slot.0).or_default().merge(histogram);
                 }
             }
-            self.fault_labels.push(frame.faults.label);
+            self.fault_labels.push(batch.faults.label);
         }
         Ok(())
     }
@@ -74,11 +74,11 @@ impl FrameReader {
 ///
 /// The histograms add up to `histograms.time_to_save_ms` of `summary.json`.
 pub fn read_save_times(directory: &RunDirectory) -> Result<BTreeMap<u64, Vec<(f64, u32)>>> {
-    let mut frame_reader = FrameReader::default();
-    frame_reader.read_frames(directory)?;
-    Ok(frame_reader
+    let mut batch_reader = BatchReader::default();
+    batch_reader.read_batches(directory)?;
+    Ok(batch_reader
         .save_times
         .iter()
-        .map(|(&slot, histogram)| (slot, frame_reader.iter_bins(histogram).collect()))
+        .map(|(&slot, histogram)| (slot, batch_reader.iter_bins(histogram).collect()))
         .collect())
 }

@@ -1,6 +1,6 @@
 //! Predicts the size of the result files, for the preflight of a run or a sweep.
 
-use crate::{MAX_TRACE_BYTES, TRACE_FILE};
+use crate::{directory::TRACE_FILE, trace::MAX_TRACE_BYTES};
 use slotsim_scenario::{FaultKind, Scenario};
 use slotsim_types::Slot;
 use std::path::Path;

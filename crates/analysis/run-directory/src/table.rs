@@ -1,6 +1,6 @@
 //! Text in CSV tables, and their conversion to Parquet.
 
-use crate::{ColumnType, Result, error::WithPath};
+use crate::error::{Result, WithPath};
 use csv::StringRecord;
 use parquet::{
     basic::{Compression, LogicalType, Repetition, Type as PhysicalType},
@@ -11,6 +11,7 @@ use parquet::{
     },
     schema::types::Type,
 };
+use slotsim_metrics::ColumnType;
 use std::{borrow::Cow, fs::File, path::Path, sync::Arc};
 
 const ROW_GROUP_LENGTH: usize = 16_384;

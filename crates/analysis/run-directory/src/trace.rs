@@ -1,7 +1,8 @@
 //! `trace.jsonl`: the selected events, one JSON object a line.
 
-use crate::{Result, error::WithPath, histogram::to_milliseconds};
+use crate::error::{Result, WithPath};
 use serde_json::{Value, json};
+use slotsim_recording::to_milliseconds;
 use slotsim_types::{BlockRef, Event, MessageSummary, Nanos, NodeId, Statement, StatementKind};
 use std::{
     fs::File,

@@ -67,7 +67,7 @@ test("every reason and every loss cause has an explanation", () => {
     ["LossCause", "LOSS_CAUSES", 14],
   ]) {
     const source = new RegExp(`pub enum ${type} \\{(.*?)\\n\\}`, "s").exec(
-      readSource("../../../analysis/run-directory/src/row.rs"),
+      readSource("../../../analysis/metrics/src/reason.rs"),
     )[1];
     const entries = JSON.parse(readSource("../page/reasons.json"))[table];
     const variants = source.match(/(?<=^ {4})\w+(?=,)/gm);

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::{Value, json};
 use slotsim_results::{
-    Findings, FrameReader, LIVE_ENGINE_NAME, Manifest, RECORDING_FILE, RowOutcome, RunDirectory, SCENARIO_FILE,
+    BatchReader, Findings, LIVE_ENGINE_NAME, Manifest, RECORDING_FILE, RowOutcome, RunDirectory, SCENARIO_FILE,
     SLOTS_CSV_FILE, SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
 };
 use slotsim_scenario::{Overrides, Scenario};
@@ -76,13 +76,13 @@ struct Parameters {
 
 impl RunData {
     pub fn read(directory: &RunDirectory) -> Result<RunData> {
-        RunData::read_update(directory, &mut FrameReader::default(), None)
+        RunData::read_update(directory, &mut BatchReader::default(), None)
     }
 
-    /// `frame_reader` keeps the frames of earlier calls. `progress` is `None` unless the run is in progress in this process.
+    /// `batch_reader` keeps the frames of earlier calls. `progress` is `None` unless the run is in progress in this process.
     pub fn read_update(
         directory: &RunDirectory,
-        frame_reader: &mut FrameReader,
+        batch_reader: &mut BatchReader,
         progress: Option<LiveProgress>,
     ) -> Result<RunData> {
         let path = directory.get_path();
@@ -113,19 +113,19 @@ impl RunData {
             None => (Verdict::NotStarted, Vec::new()),
         };
         if has_table && path.join(RECORDING_FILE).exists() {
-            frame_reader.read_frames(directory)?;
+            batch_reader.read_batches(directory)?;
         }
         // A resumed run has saved slots before its checker first reports.
         if let Verdict::Live(progress) = &mut verdict
             && progress.saved_slot == Slot::GENESIS
         {
-            progress.saved_slot = Slot(frame_reader.get_last_saved_slot());
+            progress.saved_slot = Slot(batch_reader.get_last_saved_slot());
         }
-        let fault_labels = frame_reader.get_fault_labels();
+        let fault_labels = batch_reader.get_fault_labels();
         let pending_faults = fault_labels.iter().take(MAX_ROW_COUNT.min(scenario.get_slot_count() as usize) + 1);
         let mut columns = transpose_rows(&rows[..rows.len().min(MAX_ROW_COUNT)])?;
         if !fault_labels.is_empty() {
-            replace_save_times(&mut columns, &rows, frame_reader);
+            replace_save_times(&mut columns, &rows, batch_reader);
         }
         let convert_to_milliseconds = |time: Nanos| time as f64 / MILLISECOND as f64;
         Ok(RunData {
@@ -171,9 +171,9 @@ fn replay_recording(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)>
 }
 
 /// The recording also has the saves for which a row did not wait; up to version 0.3.0, all after three slots.
-fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, rows: &[SlotRow], frame_reader: &FrameReader) {
+fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, rows: &[SlotRow], batch_reader: &BatchReader) {
     let get_save_times =
-        |row: &SlotRow| frame_reader.get_save_times(row.slot).filter(|_| row.outcome != RowOutcome::Unsaved);
+        |row: &SlotRow| batch_reader.get_save_times(row.slot).filter(|_| row.outcome != RowOutcome::Unsaved);
     let save_times: Vec<_> = rows.iter().take(MAX_ROW_COUNT).map(get_save_times).collect();
     let mut set_column = |name, get_value: fn(SaveTimes) -> Value| {
         columns.insert(name, save_times.iter().map(|times| times.map_or(Value::Null, get_value)).collect());

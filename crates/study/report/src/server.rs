@@ -20,7 +20,7 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::get,
 };
-use slotsim_results::{Findings, FrameReader, RunDirectory};
+use slotsim_results::{BatchReader, Findings, RunDirectory};
 use slotsim_types::Slot;
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
@@ -52,7 +52,7 @@ struct ServerState {
 
 #[derive(Default)]
 struct Cache {
-    frame_reader: FrameReader,
+    batch_reader: BatchReader,
     data: Option<CachedData>,
 }
 
@@ -124,7 +124,7 @@ impl ServerState {
             return Ok(data.encoded.clone());
         }
         let progress = lock_mutex(&self.progress).clone();
-        let data = RunData::read_update(&self.directory, &mut cache.frame_reader, progress)?;
+        let data = RunData::read_update(&self.directory, &mut cache.batch_reader, progress)?;
         let encoded = Bytes::from(page::encode_data(&data)?);
         let expires_at = requested_at + requested_at.elapsed() * CACHE_LIFETIME_FACTOR;
         cache.data = Some(CachedData { encoded: encoded.clone(), expires_at, served_at: Instant::now() });

@@ -3,15 +3,17 @@
 //! It covers contents, not layout: reformatting a document or changing a table's line ends changes nothing. It detects
 //! mistakes, and is no signature: whoever rewrites the recording can rewrite the seal.
 
-use super::{FileCheck, difference::find_difference};
 use crate::{
-    MANIFEST_FILE, NODES_CSV_FILE, Result, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, TRACE_FILE,
-    error::WithPath,
+    directory::{MANIFEST_FILE, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, TRACE_FILE},
+    error::{Result, WithPath},
+    node_table::NODES_CSV_FILE,
+    recheck::difference::find_difference,
+    recheck::file_check::FileCheck,
 };
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::Value;
+use slotsim_recording::{Seal, SealedFile};
 use slotsim_types::{Digest, Slot};
-use std::{collections::BTreeMap, fs, io};
+use std::{fs, io};
 
 /// Where several hosts that share the run's file system keep their stores, each in a subdirectory.
 const HOST_DATA_DIRECTORY: &str = "host-data";
@@ -19,50 +21,37 @@ const HOST_DATA_DIRECTORY: &str = "host-data";
 /// The prefixes of the files of a store that no audit reads in full.
 const STORE_FILE_PREFIXES: [&str; 3] = ["identity", "log-", "snapshot"];
 
-/// By path in the run directory. A later seal adds to the earlier ones.
-pub type Seal = BTreeMap<String, SealedFile>;
-
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum SealedFile {
-    /// The whole document as JSON, so that a change can be named.
-    Document(String),
-    Digest(Digest),
-    Directory,
+pub fn seal_toml(text: &str) -> Result<SealedFile, toml::de::Error> {
+    Ok(SealedFile::Document(toml::from_str::<Value>(text)?.to_string()))
 }
 
-impl SealedFile {
-    pub fn from_toml(text: &str) -> Result<SealedFile, toml::de::Error> {
-        Ok(SealedFile::Document(toml::from_str::<Value>(text)?.to_string()))
+fn read_sealed_file(directory: &RunDirectory, name: &str) -> Result<SealedFile> {
+    let path = directory.get_path().join(name);
+    if path.is_dir() {
+        return Ok(SealedFile::Directory);
     }
-
-    fn read(directory: &RunDirectory, name: &str) -> Result<SealedFile> {
-        let path = directory.get_path().join(name);
-        if path.is_dir() {
-            return Ok(SealedFile::Directory);
+    let bytes = fs::read(&path).with_path(&path)?;
+    Ok(match name {
+        SCENARIO_FILE => seal_toml(&String::from_utf8_lossy(&bytes)).with_path(&path)?,
+        MANIFEST_FILE | SUMMARY_FILE => {
+            let mut document: serde_json::Map<String, Value> = serde_json::from_slice(&bytes).with_path(&path)?;
+            // The manifest's state changes after the seal.
+            document.remove("state");
+            SealedFile::Document(Value::from(document).to_string())
         }
-        let bytes = fs::read(&path).with_path(&path)?;
-        Ok(match name {
-            SCENARIO_FILE => SealedFile::from_toml(&String::from_utf8_lossy(&bytes)).with_path(&path)?,
-            MANIFEST_FILE | SUMMARY_FILE => {
-                let mut document: serde_json::Map<String, Value> = serde_json::from_slice(&bytes).with_path(&path)?;
-                // The manifest's state changes after the seal.
-                document.remove("state");
-                SealedFile::Document(Value::from(document).to_string())
-            }
-            SLOTS_CSV_FILE | NODES_CSV_FILE => {
-                let mut records = csv::ReaderBuilder::new().has_headers(false).from_reader(&bytes[..]).into_records();
-                let digest = records.try_fold(Digest::default(), |digest, record| {
-                    record.map(|cells| Digest::compute("slotsim/seal", &(digest, cells.iter().collect::<Vec<_>>())))
-                });
-                SealedFile::Digest(digest.with_path(&path)?)
-            }
-            _ => SealedFile::Digest(Digest::compute("slotsim/seal", &bytes)),
-        })
-    }
+        SLOTS_CSV_FILE | NODES_CSV_FILE => {
+            let mut records = csv::ReaderBuilder::new().has_headers(false).from_reader(&bytes[..]).into_records();
+            let digest = records.try_fold(Digest::default(), |digest, record| {
+                record.map(|cells| Digest::compute("slotsim/seal", &(digest, cells.iter().collect::<Vec<_>>())))
+            });
+            SealedFile::Digest(digest.with_path(&path)?)
+        }
+        _ => SealedFile::Digest(Digest::compute("slotsim/seal", &bytes)),
+    })
 }
 
 pub fn create_seal<'a>(directory: &RunDirectory, names: impl IntoIterator<Item = &'a str>) -> Result<Seal> {
-    names.into_iter().map(|name| Ok((name.to_owned(), SealedFile::read(directory, name)?))).collect()
+    names.into_iter().map(|name| Ok((name.to_owned(), read_sealed_file(directory, name)?))).collect()
 }
 
 /// Seals the files that a run has written by its end. `slots.parquet` is compared with `slots.csv` instead.
@@ -96,13 +85,13 @@ fn list_entries(directory: &RunDirectory, parent: &str, prefixes: &[&str]) -> Re
 }
 
 pub fn is_intact(directory: &RunDirectory, seal: &Seal, name: &str) -> bool {
-    SealedFile::read(directory, name).ok().as_ref() == seal.get(name)
+    read_sealed_file(directory, name).ok().as_ref() == seal.get(name)
 }
 
 impl FileCheck<'_> {
     pub(super) fn verify_seal(&mut self, seal: &Seal) {
         for (name, expected) in seal {
-            match (SealedFile::read(self.directory, name), expected) {
+            match (read_sealed_file(self.directory, name), expected) {
                 (Err(error), _) => self.add_missing_file(error),
                 (Ok(SealedFile::Document(found)), SealedFile::Document(expected)) => {
                     let [found, expected] =

@@ -1,8 +1,14 @@
 //! Compares `slots.csv` with the rows that the recording gives, and `slots.parquet` with `slots.csv`.
 
-use super::{FileCheck, difference::find_difference};
-use crate::{Result, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SlotRow, error::WithPath};
+use crate::{
+    directory::{SLOTS_CSV_FILE, SLOTS_PARQUET_FILE},
+    error::{Result, WithPath},
+    recheck::difference::find_difference,
+    recheck::file_check::FileCheck,
+};
 use parquet::{file::reader::SerializedFileReader, record::Field};
+use slotsim_checker::ViolationKind;
+use slotsim_metrics::SlotRow;
 use slotsim_types::Slot;
 
 /// The columns that follow from the committed blocks alone.
@@ -31,7 +37,7 @@ impl FileCheck<'_> {
         }
         let (found_count, expected_count) = (rows.len(), expected_rows.len());
         if found_count > expected_count || (has_ended && found_count < expected_count) {
-            let message = format!("{SLOTS_CSV_FILE} has {found_count} rows and the evidence has {expected_count}");
+            let message = format!("{SLOTS_CSV_FILE} has {found_count} rows and the recording has {expected_count}");
             self.findings.add_missing_data(Slot(found_count.min(expected_count) as u64 + 1), message);
         }
     }
@@ -63,7 +69,7 @@ impl FileCheck<'_> {
             };
             if let Some(index) = (0..columns.len()).find(|&index| !is_equal(index)) {
                 let message = format!("{SLOTS_PARQUET_FILE} differs from {SLOTS_CSV_FILE} in {}", &columns[index]);
-                self.findings.add_violation(slot, message);
+                self.findings.add_violation(ViolationKind::ChangedFile, slot, message);
             }
         }
         rows.next().map_or(Ok(()), |_| Err(format!("it has more rows than {SLOTS_CSV_FILE}"))).with_path(&path)

@@ -3,14 +3,15 @@
 //! What this version derives as they did is compared with the recording. The other columns are tied to the summary by its
 //! digest, and the totals of those columns to the recorded rows.
 
-use super::{
-    FileCheck,
-    difference::{find_difference, remove_later_fields},
-};
 use crate::{
-    PromiseStatus, Result, RunDirectory, SCENARIO_FILE, SUMMARY_FILE, SlotRow, SlotStatistics, Summary, error::WithPath,
+    directory::{RunDirectory, SCENARIO_FILE, SUMMARY_FILE},
+    error::{Result, WithPath},
+    recheck::difference::{find_difference, remove_later_fields},
+    recheck::file_check::FileCheck,
 };
 use serde_json::{Value, json};
+use slotsim_checker::PromiseStatus;
+use slotsim_metrics::{SlotRow, SlotStatistics, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Config, Digest, Slot};
 

@@ -10,7 +10,7 @@ use slotsim_state::Saveable;
 /// The keys that every kind accepts.
 const COMMON_KEYS: [&str; 5] = ["kind", "slots", "every", "until", "probability"];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Saveable)]
 #[derive(Serialize, Deserialize, JsonSchema, strum::Display, strum::IntoStaticStr, strum::VariantArray)]
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]

@@ -1,0 +1,178 @@
+//! Judges clients' retrievals. Wrong bytes are always a violation, and so is a failure of a node that could reach W
+//! holders of the payload's shards. Overloaded links are named as a cause, and excuse nothing.
+//!
+//! A refusal is no violation, because other clients can cause it. Refusals without answers leave the promise incomplete.
+
+use crate::{run_history::RunHistory, timeline::node::NodeState, verdict::PromiseResult, violation::ViolationKind};
+use slotsim_recording::{CounterKind, RetrievalAudit, RetrievalResult, ShardWrites, SlotBatch};
+use slotsim_state::Saveable;
+use slotsim_types::{NodeId, Slot};
+
+/// Under message loss, the answers to one round of requests must reach W at this many standard deviations below their mean.
+const ANSWER_DEVIATION_COUNT: f64 = 3.0;
+/// No retrieval takes longer.
+pub(crate) const MAX_RETRIEVAL_SLOTS: u64 = 16;
+/// Availability is incomplete if a run ends with this many refusals after the last returned payload.
+const MAX_REFUSAL_COUNT: u64 = 16;
+/// It is also incomplete if this many payloads were saved beside a live run's client, and none was returned to it.
+const MAX_UNRETURNED_PAYLOAD_COUNT: u64 = 64;
+
+#[derive(Default, Saveable)]
+pub(super) struct Retrievals {
+    /// The asked node and the payload's slot, for each failure of the latest batch whose audit is yet to come.
+    pending_failures: Vec<(NodeId, Slot)>,
+    /// The last slot with a fault that drops or holds messages.
+    disruption_slot: Option<Slot>,
+    /// The last slot in which the clock of version 0.3.0 ran without some nodes. Its recording does not name them.
+    forced_release_slot: Option<Slot>,
+    /// The last slot in which a client got a payload.
+    answer_slot: Option<Slot>,
+    /// The refusals after that slot.
+    refusal_count: u64,
+    /// The failed connections to running nodes after that slot.
+    connection_failure_count: u64,
+    /// The live check had no client during the latest batch, or was too far behind the nodes to request their payloads.
+    is_client_absent: bool,
+    /// The payloads that were saved while the client could request them.
+    requestable_payload_count: u64,
+}
+
+impl Retrievals {
+    pub fn check_retrievals(&mut self, run: &RunHistory, verdict: &mut PromiseResult, batch: &SlotBatch) {
+        if batch.faults.iter_kinds().any(|kind| matches!(kind, "partition" | "delay" | "loss" | "pause")) {
+            self.disruption_slot = Some(batch.slot);
+        }
+        if batch.counters.contains_key(&(batch.slot, CounterKind::ForcedReleases)) {
+            self.forced_release_slot = Some(batch.slot);
+        }
+        for &(node, slot, result) in
+            batch.retrievals.iter().filter(|(node, ..)| !run.timeline.byzantine.contains(*node))
+        {
+            let kind = if result == RetrievalResult::Refused { "refused_retrievals" } else { "client_retrievals" };
+            if result != RetrievalResult::Unreachable {
+                verdict.add_examined(kind, 1);
+            }
+            match result {
+                RetrievalResult::Correct => self.answer_slot = Some(batch.slot),
+                RetrievalResult::Refused => self.refusal_count += 1,
+                RetrievalResult::Unreachable => {
+                    let state = &run.timeline.nodes[node.as_usize()];
+                    let is_explained = state.was_down_since(batch.slot - 1) || state.was_cut_off_since(batch.slot - 1);
+                    self.connection_failure_count += u64::from(!is_explained);
+                }
+                RetrievalResult::Failed | RetrievalResult::TimedOut => self.pending_failures.push((node, slot)),
+                RetrievalResult::Wrong => {
+                    let message = format!("{} returned a wrong payload to a client", run.describe_node(node));
+                    verdict.add_violation(ViolationKind::WrongPayloadReturned, slot, message);
+                }
+            }
+        }
+        if self.answer_slot == Some(batch.slot) {
+            (self.refusal_count, self.connection_failure_count) = (0, 0);
+        }
+    }
+
+    /// Takes the client's reading of the clock from the `writes` of the next batch.
+    pub fn update_client_presence(&mut self, run: &RunHistory, writes: &ShardWrites) {
+        self.is_client_absent =
+            writes.clock_slot.is_none_or(|slot| slot > run.timeline.next_batch_slot + MAX_RETRIEVAL_SLOTS / 2);
+    }
+
+    /// Counts a saved payload, unless the retention is so short that it can expire during a request.
+    pub fn count_requestable_payload(&mut self, run: &RunHistory) {
+        let can_expire = run.config.custody_retention_slots.is_some_and(|count| count < MAX_RETRIEVAL_SLOTS);
+        self.requestable_payload_count += u64::from(!can_expire && !self.is_client_absent);
+    }
+
+    /// The audits of the disks do not show that a node returns a payload, so a live run also needs answers to its client.
+    pub fn check_client_answers(&mut self, verdict: &mut PromiseResult) {
+        let Retrievals { answer_slot, refusal_count, connection_failure_count, requestable_payload_count, .. } = *self;
+        let lacks_answers = match answer_slot {
+            Some(_) => refusal_count + connection_failure_count >= MAX_REFUSAL_COUNT,
+            None => refusal_count > 0 || requestable_payload_count >= MAX_UNRETURNED_PAYLOAD_COUNT,
+        };
+        if lacks_answers {
+            let message = format!(
+                "no node returned a payload to the run's client from this slot on: {refusal_count} requests were refused, \
+                 and {connection_failure_count} connections to running nodes failed"
+            );
+            verdict.add_missing_data(answer_slot.unwrap_or_default() + 1, message);
+        }
+    }
+
+    pub fn check_failed_retrieval(&mut self, run: &RunHistory, verdict: &mut PromiseResult, audit: &RetrievalAudit) {
+        let failures = &mut self.pending_failures;
+        let Some(index) = failures.iter().position(|&failure| failure == (audit.node, audit.slot)) else { return };
+        failures.remove(index);
+        let is_cut_off = |node: NodeId| run.timeline.nodes[node.as_usize()].was_cut_off_since(audit.first_slot);
+        let is_reachable = |&holder: &NodeId| {
+            holder == audit.node
+                || !(run.timeline.nodes[holder.as_usize()].was_byzantine_since(audit.first_slot)
+                    || run.timeline.nodes[holder.as_usize()].was_down_since(audit.first_slot)
+                    || is_cut_off(holder)
+                    || is_cut_off(audit.node))
+        };
+        let probabilities =
+            audit.holders.iter().filter(|(holder, _)| is_reachable(holder)).map(|&(_, probability)| probability);
+        let mean: f64 = probabilities.clone().sum();
+        let variance: f64 = probabilities.map(|probability| probability * (1.0 - probability)).sum();
+        let reachable_count = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
+        let circumstance = format!(
+            "although it could reach {reachable_count} holders and needed {}{}",
+            run.witness_threshold,
+            run.timeline.describe_overload(audit.first_slot)
+        );
+        let could_retrieve = reachable_count >= run.witness_threshold;
+        // A released node is paused in effect. It may be the asked one, or one that has no part in the failure.
+        let is_undecidable = self.forced_release_slot >= Some(audit.first_slot);
+        if could_retrieve && is_undecidable && self.is_retrievable(run, audit.slot) {
+            let name = run.describe_node(audit.node);
+            let message = format!("{name} failed to return the payload while the clock ran without some nodes");
+            return verdict.add_missing_data(audit.slot, message);
+        }
+        self.add_failure(run, verdict, audit.node, audit.slot, could_retrieve.then_some(&circumstance));
+    }
+
+    /// Judges the failures that have no audit, as in a recording before version 3. Their holders, duration and links are
+    /// unknown, so each is a violation only if even the least favourable ones leave W holders.
+    pub fn check_unaudited_retrievals(&mut self, run: &RunHistory, verdict: &mut PromiseResult) {
+        let first_slot = run.timeline.current_slot - MAX_RETRIEVAL_SLOTS;
+        for (node, slot) in std::mem::take(&mut self.pending_failures) {
+            let absent_count = run.timeline.count_validators(|_, state| {
+                state.was_down_since(first_slot) || state.has_lost_disk_since(slot) || state.was_byzantine_since(slot)
+            });
+            let could_answer = |state: &NodeState| !state.was_down_since(first_slot) && state.saved_slot >= slot;
+            let could_retrieve = run.timeline.nodes.get(node.as_usize()).is_some_and(could_answer)
+                && self.disruption_slot < Some(first_slot)
+                && run.quorum >= absent_count + run.witness_threshold;
+            let circumstance = format!("with at most a third down{}", run.timeline.describe_overload(first_slot));
+            self.add_failure(run, verdict, node, slot, could_retrieve.then_some(&circumstance));
+        }
+    }
+
+    fn is_retrievable(&self, run: &RunHistory, slot: Slot) -> bool {
+        run.chain.get_proven_payload(slot).is_some() && run.is_retained(slot)
+    }
+
+    /// `circumstance` is `None` if the node could not reach W holders.
+    fn add_failure(
+        &mut self,
+        run: &RunHistory,
+        verdict: &mut PromiseResult,
+        node: NodeId,
+        slot: Slot,
+        circumstance: Option<&str>,
+    ) {
+        match circumstance.filter(|_| self.is_retrievable(run, slot)) {
+            Some(circumstance) => {
+                let name = run.describe_node(node);
+                let message = format!(
+                    "{name} failed to return the payload in slot {}, {circumstance}",
+                    run.timeline.current_slot
+                );
+                verdict.add_violation(ViolationKind::RetrievalFailed, slot, message);
+            }
+            None => verdict.add_examined("excused_retrievals", 1),
+        }
+    }
+}

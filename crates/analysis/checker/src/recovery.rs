@@ -1,0 +1,164 @@
+//! Promise 5: every restarted honest node catches up to the same records.
+
+use crate::{
+    chain::RecordConflict, occasion::Occasion, run_history::RunHistory, timeline::node::NodeRole,
+    verdict::PromiseResult, violation::ViolationKind,
+};
+use serde::{Deserialize, Serialize};
+use slotsim_recording::{Action, Percentiles, StateAudit, compute_percentiles};
+use slotsim_state::Saveable;
+use slotsim_types::{Bitmap, NodeId, Slot};
+use std::collections::BTreeMap;
+
+/// Unless something hinders it, a validator signs this many slots after its restart (R1 to R3).
+pub const RECOVERY_SLOTS: u64 = 3;
+/// A node must have recovered once this many slots have been saved after its restart. With fewer, the run ended too
+/// early to tell.
+const RECOVERY_LIMIT_SLOTS: u64 = 5;
+
+const RECOVERED_STATES: &str = "recovered_states";
+
+/// Slots from a restart.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RecoveryTimes {
+    /// Until the node had reported every saved record and, if it is a builder, had the execution state.
+    pub caught_up: Option<Percentiles>,
+    /// Restarts that are not in `caught_up`, because the node restarted again or the run ended first.
+    #[serde(default)]
+    pub unfinished_count: u64,
+    /// Until the first slot in which the validator could sign again.
+    pub signing: Option<Percentiles>,
+    /// Each restart slot whose longest `signing` time exceeds that of an unhindered recovery, with that time.
+    #[serde(default)]
+    pub delayed_signing: Vec<(u64, u64)>,
+}
+
+/// How many restarts took each number of slots.
+#[derive(Default, Saveable)]
+struct RecoveryCounts {
+    caught_up: BTreeMap<u64, u64>,
+    signing: BTreeMap<u64, u64>,
+    /// [`RecoveryTimes::delayed_signing`], by restart slot.
+    delayed_signing: BTreeMap<u64, u64>,
+    /// Restarts after which the node restarted again before it had caught up.
+    interrupted_count: u64,
+}
+
+impl RecoveryCounts {
+    fn add_signing_time(&mut self, restart_slot: Slot, slot_count: u64) {
+        *self.signing.entry(slot_count).or_default() += 1;
+        if slot_count > RECOVERY_SLOTS {
+            let max_slot_count = self.delayed_signing.entry(restart_slot.0).or_default();
+            *max_slot_count = slot_count.max(*max_slot_count);
+        }
+    }
+}
+
+#[derive(Saveable)]
+pub struct RecoveryChecker {
+    pub result: PromiseResult,
+    counts: RecoveryCounts,
+}
+
+impl RecoveryChecker {
+    pub(crate) fn new() -> RecoveryChecker {
+        RecoveryChecker { result: PromiseResult::new("restarts"), counts: RecoveryCounts::default() }
+    }
+
+    pub fn get_recovery_times(&self, run: &RunHistory) -> RecoveryTimes {
+        let RecoveryCounts { caught_up, signing, delayed_signing, interrupted_count } = &self.counts;
+        let [caught_up, signing] = [caught_up, signing]
+            .map(|counts| compute_percentiles(counts.iter().map(|(&slots, &count)| (slots as f64, count))));
+        let pending_count = run.timeline.nodes.iter().filter(|state| state.is_catching_up).count() as u64;
+        let delayed_signing = Vec::from_iter(delayed_signing.clone());
+        RecoveryTimes { caught_up, unfinished_count: interrupted_count + pending_count, signing, delayed_signing }
+    }
+
+    /// Call before the timeline applies `action`.
+    #[inline]
+    pub(crate) fn check_action(&mut self, run: &RunHistory, node: NodeId, role: NodeRole, action: &Action) {
+        match *action {
+            Action::Started { is_restart: true, .. } => {
+                self.counts.interrupted_count += u64::from(run.timeline.nodes[node.as_usize()].is_catching_up);
+                self.result.add_examined("restarts", u64::from(role.is_honest));
+            }
+            Action::Recovered { first_slot } => {
+                let state = &run.timeline.nodes[node.as_usize()];
+                if let Some(restart_slot) = state.restart_slot.filter(|_| state.is_recovering) {
+                    self.counts.add_signing_time(restart_slot, (first_slot - restart_slot.0).0);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Counts a node that restarted in `restart_slot`, and has caught up during the current batch.
+    pub(crate) fn add_caught_up_node(&mut self, run: &RunHistory, restart_slot: Slot) {
+        *self.counts.caught_up.entry((run.timeline.current_slot - restart_slot.0).0).or_default() += 1;
+    }
+
+    pub(crate) fn check_record_conflict(&mut self, run: &RunHistory, conflict: &RecordConflict) {
+        if run.timeline.nodes[conflict.node.as_usize()].restart_slot.is_some() {
+            let message = format!("after a restart, {}", run.describe_conflict(conflict));
+            self.result.add_violation(ViolationKind::ConflictingRecord, conflict.found.slot, message);
+        }
+    }
+
+    /// Requires every restarted honest node that is up at the end to have reported every saved slot of the run, and to sign.
+    pub(crate) fn check_restarted_nodes(&mut self, run: &RunHistory) {
+        for (node, state) in run.timeline.iter_honest_nodes().filter(|(_, state)| !state.is_down) {
+            let Some(restart_slot) = state.restart_slot else { continue };
+            let name = run.describe_node(node);
+            if let Some(defect) = run.describe_missing_records(node) {
+                self.add_unrecovered_node(run, node, restart_slot, &defect);
+            } else if state.is_recovering {
+                self.add_unrecovered_node(run, node, restart_slot, &format!("{name} did not sign again"));
+            } else if state.is_catching_up && state.is_lagging {
+                // The time of a replay grows with the history, so no fixed limit makes this a violation.
+                let message = format!("{name} had not regained its execution state when the run ended");
+                self.result.add_missing_data(restart_slot, message);
+            } else {
+                self.result.add_examined("caught_up_nodes", 1);
+            }
+        }
+        self.result.add_examined("caught_up_nodes", 0);
+    }
+
+    fn add_unrecovered_node(&mut self, run: &RunHistory, node: NodeId, restart_slot: Slot, defect: &str) {
+        let timeline = &run.timeline;
+        let message =
+            format!("{defect} after its restart in slot {restart_slot}{}", timeline.describe_overload(restart_slot));
+        let impaired_slots =
+            [timeline.impaired_slot, timeline.queue_drop_slot, timeline.fsync_end_slots.get(&node).copied()];
+        let unimpaired_slot = impaired_slots.into_iter().flatten().fold(restart_slot, Slot::max);
+        if run.chain.saved_slot >= unimpaired_slot + RECOVERY_LIMIT_SLOTS {
+            self.result.add_violation(ViolationKind::NodeNotRecovered, restart_slot, message);
+        } else {
+            self.result.add_missing_data(restart_slot, message);
+        }
+    }
+
+    pub(crate) fn has_recovered_state(&self) -> bool {
+        self.result.examined.contains_key(RECOVERED_STATES)
+    }
+
+    pub(crate) fn add_unread_state(&mut self, run: &RunHistory, unread: &Bitmap) {
+        let message = format!("the disks of {} validators could not be read to recover the state", unread.len());
+        self.result.add_missing_data(run.chain.saved_slot, message);
+    }
+
+    /// Checks the attempt to recover the final state, which `occasion` dates.
+    pub(crate) fn check_state_audit(&mut self, run: &RunHistory, audit: &StateAudit, occasion: Occasion) {
+        match audit.base_slot {
+            Some(_) => self.result.add_examined(RECOVERED_STATES, 1),
+            // Only version 0.2.0 deletes shards without a snapshot. Its resumed run has none for the first slots.
+            None if !audit.has_snapshot
+                && run.timeline.count_validators(|_, state| state.has_lost_disk_since(Default::default())) == 0 => {}
+            None => self.result.add_violation(
+                ViolationKind::StateLost,
+                run.chain.saved_slot,
+                format!("state lost: no snapshot and later payloads on the validators' disks rebuilt it {occasion}"),
+            ),
+        }
+    }
+}

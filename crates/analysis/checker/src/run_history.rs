@@ -1,0 +1,114 @@
+//! The facts that all checkers and the metrics read.
+
+use crate::{
+    chain::{Chain, RecordConflict},
+    timeline::Timeline,
+};
+use slotsim_recording::{Action, SampleKind, SlotBatch, SlotConditions};
+use slotsim_state::Saveable;
+use slotsim_types::{Backend, Bitmap, Config, NodeId, PayloadId, Slot};
+use std::sync::Arc;
+
+#[derive(Saveable)]
+pub struct RunHistory {
+    #[saveable(environment)]
+    pub config: Arc<Config>,
+    #[saveable(environment)]
+    pub(crate) backend: Arc<dyn Backend>,
+    /// The scenario's `slots`. The checks also cover the slots that follow.
+    #[saveable(environment)]
+    pub slot_count: u64,
+    /// Q = ceil(2N/3).
+    pub quorum: usize,
+    /// W = ceil(N/3).
+    pub witness_threshold: usize,
+    pub timeline: Timeline,
+    pub chain: Chain,
+}
+
+impl RunHistory {
+    pub(crate) fn new(config: Arc<Config>, backend: Arc<dyn Backend>, slot_count: u64) -> RunHistory {
+        let validator_count = config.validator_count as usize;
+        RunHistory {
+            slot_count,
+            quorum: validator_count - validator_count / 3,
+            witness_threshold: validator_count.div_ceil(3),
+            timeline: Timeline::new(config.clone()),
+            chain: Chain::new(&config, backend.get_genesis_root()),
+            config,
+            backend,
+        }
+    }
+
+    /// Returns whether every honest node that is up has saved the run's last slot and has finished recovering.
+    pub fn is_settled(&self) -> bool {
+        let last_slot = Slot(self.slot_count);
+        let mut nodes = self.timeline.iter_honest_nodes().filter(|(_, state)| !state.is_down);
+        self.chain.saved_slot >= last_slot
+            && nodes.all(|(_, state)| {
+                state.saved_slot >= last_slot && !state.is_recovering && !(state.is_catching_up && state.is_lagging)
+            })
+    }
+
+    /// Returns whether validators must still hold their shards of `slot`. Disks may be a slot ahead of the reports.
+    pub fn is_retained(&self, slot: Slot) -> bool {
+        self.config.custody_retention_slots.is_none_or(|slot_count| slot + slot_count > self.chain.saved_slot + 1)
+    }
+
+    pub fn iter_retained_payloads(&self) -> impl Iterator<Item = PayloadId> {
+        let slots = (1..=self.chain.saved_slot.0).map(Slot).filter(|&slot| self.is_retained(slot));
+        slots.filter_map(|slot| self.chain.get_proven_payload(slot))
+    }
+
+    /// Returns whether W honest `holders` remain with any third of the validators down.
+    pub fn tolerates_any_third(&self, holders: &Bitmap) -> bool {
+        self.timeline.count_honest(holders) >= self.witness_threshold + self.config.validator_count as usize / 3
+    }
+
+    /// Returns the honest nodes that have reported a record which the verified chain does not reach yet, each with
+    /// its latest reported slot.
+    pub fn iter_chain_sources(&self) -> impl Iterator<Item = (NodeId, Slot)> {
+        let verified_slot = self.chain.get_last_slot();
+        self.timeline
+            .iter_honest_nodes()
+            .filter(move |(_, state)| state.saved_slot > verified_slot)
+            .map(|(node, state)| (node, state.saved_slot))
+    }
+
+    /// Removes from the next `batch` the times to save of the slots that no honest node has saved by its end, because
+    /// they would precede `saved_in_slot`.
+    pub fn remove_early_byzantine_saves(&self, batch: &mut SlotBatch, conditions: &SlotConditions) {
+        let byzantine = self.timeline.byzantine.list_for_next_batch(batch, conditions);
+        let saved_slot = (batch.histories.iter())
+            .filter(|history| history.nodes.count_common(&byzantine) < history.nodes.len())
+            .flat_map(|history| history.action_indices.iter().map(|&index| &batch.actions[index as usize]))
+            .filter(|action| matches!(action, Action::Saved(_)))
+            .fold(self.chain.saved_slot, |slot, action| slot.max(action.get_slot()));
+        batch.samples.retain(|&(slot, kind), _| kind != SampleKind::Saved || slot <= saved_slot);
+    }
+
+    /// Names a node as scenarios do.
+    pub(crate) fn describe_node(&self, node: NodeId) -> String {
+        match node.0.checked_sub(self.config.validator_count) {
+            Some(builder) => format!("builder {builder}"),
+            None => format!("validator {node}"),
+        }
+    }
+
+    /// Returns `None` if `node` has reported every saved slot of the run.
+    pub(crate) fn describe_missing_records(&self, node: NodeId) -> Option<String> {
+        let last_slot = self.chain.saved_slot.min(Slot(self.slot_count));
+        let saved_slot = self.timeline.nodes[node.as_usize()].saved_slot;
+        (saved_slot < last_slot)
+            .then(|| format!("{} reported records up to slot {saved_slot}, of {last_slot}", self.describe_node(node)))
+    }
+
+    /// Names both sides of `conflict`, and the fields in which they differ.
+    pub(crate) fn describe_conflict(&self, conflict: &RecordConflict) -> String {
+        let [found, expected] = [&conflict.found, &conflict.expected].map(|record| serde_json::json!(record));
+        let fields = found.as_object().into_iter().flatten().filter(|&(name, value)| *value != expected[name]);
+        let fields = Vec::from_iter(fields.map(|(name, value)| format!("{name} is {value}, not {}", expected[name])));
+        let source = conflict.source_node.map_or("the committed chain".to_owned(), |node| self.describe_node(node));
+        format!("{} differs from {source}: {}", self.describe_node(conflict.node), fields.join("; "))
+    }
+}

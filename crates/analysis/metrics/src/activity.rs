@@ -1,0 +1,403 @@
+//! What the nodes did for each slot whose row is not final.
+
+use crate::reason::LossCause;
+use slotsim_checker::{RunHistory, Timeline};
+use slotsim_recording::{
+    Action, ArrivalGroup, ArrivalKey, Arrivals, BinScale, CounterKind, Entry, FailureKind, Histogram, HostDelay,
+    Milestone, MilestoneKind, OffsetArrival, OffsetArrivals, SampleKind, SlotBatch, SlotEconomics, flatten_offsets,
+};
+use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
+use slotsim_types::{
+    Bitmap, BlockRef, Config, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, StatementKind, View,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default, Saveable)]
+pub(crate) struct SlotActivity {
+    pub fault_label: String,
+    /// `None` in a recording before version 4, whose blocks had their base value.
+    pub economics: Option<SlotEconomics>,
+    /// Of the unplanned failures that mark the slot.
+    pub failure_kinds: BTreeSet<FailureKind>,
+    /// The candidates for proposer that were down or recovering. The saved chain decides which one was the proposer.
+    pub absent_candidates: Vec<NodeId>,
+    /// The candidates that were down when the previous slot began, and so sent no heartbeat (S3).
+    pub silent_candidates: Vec<NodeId>,
+    pub paused_candidates: Vec<NodeId>,
+    /// A fault paused them during the whole slot, so they had no events.
+    pub fully_paused_nodes: Bitmap,
+    /// Delayed nodes that an unplanned failure stopped before they had saved the slot.
+    pub lost_save_nodes: Bitmap,
+    pub down_validator_count: u32,
+    /// Validators that were down, paused or recovering.
+    pub absent_validators: Bitmap,
+    /// Those of them that were only recovering from an unplanned failure. An undisturbed run may have their arrivals.
+    pub restarted_validators: Bitmap,
+    /// When a candidate for proposer had evidence of a view of the parent, and a bid for the outcome for which a view
+    /// stands. Both are in order of time.
+    pub evidence_times: Vec<(View, Nanos)>,
+    pub bid_times: Vec<(View, Nanos)>,
+    /// The injected clock offsets of the candidates when evidence formed.
+    pub candidate_offsets: BTreeMap<NodeId, Nanos>,
+    /// Validators whose clock an injected offset had put behind.
+    pub slow_clocks: Bitmap,
+    /// Validators whose clock an injected offset had put ahead, and the highest offset of each.
+    pub fast_clocks: Bitmap,
+    pub max_clock_offsets: Vec<(NodeId, Nanos)>,
+    pub host_delay: Option<HostDelay>,
+    /// When the proposer requested the previous slot's observations, if it did so after their deadline (O5).
+    pub observation_request_time: Option<Nanos>,
+    /// The slot during which an honest node first saved this one.
+    pub saved_in_slot: Option<Slot>,
+    /// More than one only if the proposer equivocated, or a Byzantine node named a block that does not exist.
+    pub blocks: Vec<BlockActivity>,
+    /// By kind and item, until `select_arrivals` adds those of one block to `samples`.
+    pub arrivals: BTreeMap<(SampleKind, Digest), ArrivalGroup>,
+    /// Each with its count. `select_arrivals` keeps those of one block.
+    offset_arrivals: Vec<(ArrivalKey, OffsetArrival, u32)>,
+    pub samples: [Histogram; SampleKind::COUNT],
+    pub counters: [u64; CounterKind::COUNT],
+}
+
+impl SlotActivity {
+    pub fn iter_signed_blocks(&self) -> impl Iterator<Item = &BlockActivity> {
+        self.blocks.iter().filter(|block| {
+            block.proposal.is_some()
+                || block.is_certified()
+                || !block.responders.is_empty()
+                || !block.viewers.is_empty()
+        })
+    }
+
+    /// Returns the block that the row describes: the saved one, or else the one with the most prevotes.
+    pub fn find_main_block(&self, saved_id: Option<Digest>) -> Option<&BlockActivity> {
+        match saved_id {
+            // A power loss can erase every event that shows its signature.
+            Some(id) => self.blocks.iter().find(|block| block.id == id),
+            None => self.iter_signed_blocks().max_by_key(|block| block.prevoters.len()),
+        }
+    }
+
+    /// Adds the arrivals of the main block, of its payload and of its proof to `samples`.
+    pub fn select_arrivals(&mut self, record: Option<&Record>) {
+        let Some(block) = self.find_main_block(record.and_then(|record| record.block_id)) else { return };
+        let items = [Some(block.id), record.and_then(|record| record.payload_commitment).or(block.commitment)];
+        for (&(kind, _), group) in self.arrivals.iter().filter(|((_, item), _)| items.contains(&Some(*item))) {
+            self.samples[kind as usize].merge(&group.times);
+        }
+        self.offset_arrivals.retain(|(key, ..)| items.contains(&Some(key.item)));
+    }
+
+    /// Returns the number of arrivals of `kind` at each time, without injected clock offsets. Call after [`Self::select_arrivals`].
+    pub fn count_arrivals_by_time(&self, kind: SampleKind, scale: BinScale) -> BTreeMap<Nanos, u64> {
+        let mut counts = BTreeMap::<Nanos, u64>::new();
+        for &(bin, count) in &self.samples[kind as usize].0 {
+            *counts.entry(scale.get_time(bin)).or_default() += u64::from(count);
+        }
+        for &(_, arrival, count) in self.offset_arrivals.iter().filter(|(key, ..)| key.kind == kind) {
+            let sample_count = counts.entry(scale.get_time(arrival.bin)).or_default();
+            let count = u64::from(count).min(*sample_count);
+            *sample_count -= count;
+            *counts.entry(arrival.time).or_default() += count;
+        }
+        counts
+    }
+
+    /// Counts the viewers of the main block that reported its payload on time apart from their views. A validator can have
+    /// dropped it since, or have frozen its view on a clock that was ahead. Call after [`Self::select_arrivals`].
+    pub fn include_reported_payloads(&mut self, config: &Config, saved_id: Option<Digest>) {
+        let first_late_bin = BinScale::new(config.timing.slot_duration).get_bin(config.timing.observation_deadline + 1);
+        let on_time_count = self.samples[SampleKind::PayloadArrival as usize].count_up_to(first_late_bin - 1) as usize;
+        if let Some(block) = self.blocks.iter_mut().find(|block| Some(block.id) == saved_id) {
+            let viewer_count = (on_time_count + block.viewers.len()).saturating_sub(config.validator_count as usize);
+            block.payload_on_time_count = block.payload_on_time_count.max(viewer_count);
+            block.early_view_count = self.counters[CounterKind::EarlyViews as usize] as usize;
+        }
+    }
+
+    /// Returns whether the slot has a signed block, and `validator` has reported no arrival of a proof.
+    pub fn is_proof_arrival_pending(&self, validator: NodeId) -> bool {
+        let mut proofs = self.arrivals.iter().filter(|(key, _)| key.0 == SampleKind::ProofArrival);
+        self.iter_signed_blocks().next().is_some() && !proofs.any(|(_, group)| group.validators.contains(validator))
+    }
+
+    pub fn get_samples(&self, kind: SampleKind) -> &Histogram {
+        &self.samples[kind as usize]
+    }
+
+    /// Iterates over the samples and the arrivals, each with the index of its kind.
+    pub fn iter_histograms(&self) -> impl Iterator<Item = (usize, &Histogram)> {
+        let arrivals = self.arrivals.iter().map(|(key, group)| (key.0 as usize, &group.times));
+        self.samples.iter().enumerate().chain(arrivals)
+    }
+
+    pub fn get_proposer(&self, run: &RunHistory, slot: Slot) -> NodeId {
+        let mut candidates = run.config.iter_proposer_candidates(slot);
+        (run.chain.find_proposer(&run.config, slot))
+            .or_else(|| candidates.find(|candidate| !self.silent_candidates.contains(candidate)))
+            .unwrap_or_else(|| run.config.get_scheduled_proposer(slot))
+    }
+
+    pub fn is_proposer_down(&self, run: &RunHistory, slot: Slot) -> bool {
+        self.absent_candidates.contains(&self.get_proposer(run, slot))
+    }
+
+    pub fn find_proposer_absence(&self, run: &RunHistory, slot: Slot) -> Option<LossCause> {
+        if self.is_proposer_down(run, slot) {
+            return Some(LossCause::ProposerDown);
+        }
+        self.paused_candidates.contains(&self.get_proposer(run, slot)).then_some(LossCause::ProposerPaused)
+    }
+
+    pub fn has_fault(&self, kinds: &[&str]) -> bool {
+        self.fault_label.split('+').any(|kind| kinds.contains(&kind))
+    }
+}
+
+#[derive(Default, Saveable)]
+pub(crate) struct BlockActivity {
+    pub id: Digest,
+    /// The builder, and the time of the proposal.
+    pub proposal: Option<(NodeId, Nanos)>,
+    /// It replaces the slot's label.
+    pub fault_label: Option<String>,
+    commitment: Option<Digest>,
+    /// Validators that prevoted or refused to. Only the first refusal of each counts.
+    responders: Bitmap,
+    pub prevoters: Bitmap,
+    pub voters: Bitmap,
+    /// Validators that froze any view.
+    pub viewers: Bitmap,
+    /// Those of them whose block arrived by the deadline, on their clocks.
+    pub receivers: Bitmap,
+    /// Validators that froze a `timely` view.
+    pub timely: Bitmap,
+    /// Validators that froze a view without having the payload by the deadline.
+    viewers_without_payload: Bitmap,
+    pub payload_on_time_count: usize,
+    /// See [`CounterKind::EarlyViews`].
+    pub early_view_count: usize,
+    pub proof_on_time_count: usize,
+    pub invalid_proof_count: usize,
+    pub refusals: Vec<(PrevoteRefusal, Bitmap)>,
+    milestones: Vec<(MilestoneKind, Nanos)>,
+}
+
+impl BlockActivity {
+    pub fn is_certified(&self) -> bool {
+        self.get_milestone_time(MilestoneKind::PrevoteCertificate).is_some() || !self.voters.is_empty()
+    }
+
+    /// Returns the validators whose refusal satisfies `is_listed`.
+    pub fn list_refusers(&self, is_listed: impl Fn(PrevoteRefusal) -> bool) -> Bitmap {
+        let refusals = self.refusals.iter().filter(|(refusal, _)| is_listed(*refusal));
+        refusals.flat_map(|(_, validators)| validators.iter()).collect()
+    }
+
+    /// Returns the validators that were able to sign, and applied the voting rules to the block by the prevote deadline.
+    pub fn list_deciders(&self) -> Bitmap {
+        let mut deciders = self
+            .list_refusers(|refusal| !matches!(refusal, PrevoteRefusal::DeadlinePassed | PrevoteRefusal::Recovering));
+        deciders.union_with(&self.prevoters);
+        deciders
+    }
+
+    /// Returns the earliest true time of a milestone.
+    pub fn get_milestone_time(&self, kind: MilestoneKind) -> Option<Nanos> {
+        self.milestones.iter().find(|(known, _)| *known == kind).map(|&(_, time)| time)
+    }
+}
+
+#[derive(Default, Saveable)]
+pub(crate) struct Activities {
+    pub slots: BTreeMap<Slot, SlotActivity>,
+    /// Every row up to this slot is final.
+    final_slot: Slot,
+    next_offset_arrivals: OffsetArrivals,
+}
+
+impl Activities {
+    /// Takes what `entry` says about single slots. It precedes the batch of `next_slot`.
+    pub fn apply_entry(&mut self, entry: &Entry, next_slot: Slot) {
+        match entry {
+            Entry::Economics(economics) => {
+                if let Some(activity) = self.get_activity(economics.slot) {
+                    activity.economics = Some(economics.clone());
+                }
+            }
+            Entry::BlockFaults(labels) => {
+                for (block, label) in labels {
+                    if let Some(block) = self.get_block_activity(*block) {
+                        block.fault_label = Some(label.clone());
+                    }
+                }
+            }
+            Entry::CandidateOffsets(offsets) => {
+                for &(slot, candidate, offset) in offsets {
+                    if let Some(activity) = self.get_activity(slot) {
+                        activity.candidate_offsets.entry(candidate).or_insert(offset);
+                    }
+                }
+            }
+            Entry::OffsetArrivals(arrivals) => self.next_offset_arrivals = arrivals.clone(),
+            Entry::MaxClockOffsets(offsets) => {
+                if let Some(activity) = self.get_activity(next_slot) {
+                    activity.max_clock_offsets = flatten_offsets(offsets);
+                }
+            }
+            Entry::SparseMaxClockOffsets(offsets) => {
+                if let Some(activity) = self.get_activity(next_slot) {
+                    activity.max_clock_offsets.clone_from(offsets);
+                }
+            }
+            Entry::FullyPausedNodes(nodes) => {
+                if let Some(activity) = self.get_activity(next_slot) {
+                    activity.fully_paused_nodes.clone_from(nodes);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Removes the activity of `slot`, whose row becomes final.
+    pub fn take_activity(&mut self, slot: Slot) -> SlotActivity {
+        self.final_slot = slot;
+        self.slots.remove(&slot).unwrap_or_default()
+    }
+
+    /// Returns `None` if the row of `slot` is final.
+    pub fn get_activity(&mut self, slot: Slot) -> Option<&mut SlotActivity> {
+        (slot > self.final_slot).then(|| self.slots.entry(slot).or_default())
+    }
+
+    fn get_block_activity(&mut self, block: BlockRef) -> Option<&mut BlockActivity> {
+        let blocks = &mut self.get_activity(block.slot)?.blocks;
+        let index = blocks.iter().position(|known| known.id == block.id).unwrap_or_else(|| {
+            blocks.push(BlockActivity { id: block.id, ..Default::default() });
+            blocks.len() - 1
+        });
+        Some(&mut blocks[index])
+    }
+
+    /// Adds the contents of `batch` to the slots that they concern. `reporters` is parallel to the batch's actions.
+    pub fn add_batch(&mut self, timeline: &Timeline, batch: &SlotBatch, reporters: &[Bitmap]) {
+        let slow_clocks = timeline.conditions.slow_clocks.clone();
+        let fast_clocks = timeline.fast_clocks.iter().flatten().flat_map(|(_, validators)| validators.iter()).collect();
+        if let Some(activity) = self.get_activity(batch.slot) {
+            (activity.slow_clocks, activity.fast_clocks) = (slow_clocks, fast_clocks);
+            activity.fault_label = batch.faults.label.clone();
+            activity.host_delay = batch.host_delay;
+        }
+        for (&(slot, kind), histogram) in &batch.samples {
+            if let Some(activity) = self.get_activity(slot) {
+                activity.samples[kind as usize].merge(histogram);
+            }
+        }
+        for (&(slot, kind), count) in &batch.counters {
+            if let Some(activity) = self.get_activity(slot) {
+                activity.counters[kind as usize] += count;
+            }
+        }
+        for milestone in &batch.milestones {
+            self.add_milestone(milestone);
+        }
+        for (action, nodes) in batch.actions.iter().zip(reporters) {
+            self.add_action(action, nodes);
+        }
+    }
+
+    pub fn add_arrivals(&mut self, arrivals: &Arrivals) {
+        for (&block, &commitment) in &arrivals.commitments {
+            if let Some(block) = self.get_block_activity(block) {
+                block.commitment = Some(commitment);
+            }
+        }
+        for (key, counts) in std::mem::take(&mut self.next_offset_arrivals) {
+            if let Some(activity) = self.get_activity(key.slot) {
+                activity.offset_arrivals.extend(counts.into_iter().map(|(arrival, count)| (key, arrival, count)));
+            }
+        }
+        for (key, group) in &arrivals.groups {
+            if let Some(activity) = self.get_activity(key.slot) {
+                let known = activity.arrivals.entry((key.kind, key.item)).or_default();
+                known.validators.union_with(&group.validators);
+                known.times.merge(&group.times);
+            }
+        }
+    }
+
+    /// Returns the validators that have received the item of `key`, unless its row is final.
+    pub fn get_receivers(&self, key: &ArrivalKey) -> Option<&Bitmap> {
+        Some(&self.slots.get(&key.slot)?.arrivals.get(&(key.kind, key.item))?.validators)
+    }
+
+    /// If `key` names a whole payload, returns the validators that have frozen a view without it.
+    pub fn get_viewers_without_payload(&self, key: &ArrivalKey) -> Option<&Bitmap> {
+        let block = self.slots.get(&key.slot)?.blocks.iter().find(|block| block.commitment == Some(key.item))?;
+        Some(&block.viewers_without_payload)
+    }
+
+    pub fn iter_proposals(&self, slot: Slot) -> impl Iterator<Item = (BlockRef, NodeId)> {
+        let blocks = self.slots.get(&slot).into_iter().flat_map(|activity| &activity.blocks);
+        blocks.filter_map(move |block| Some((BlockRef { slot, id: block.id }, block.proposal?.0)))
+    }
+
+    fn add_milestone(&mut self, &Milestone { time, block, kind }: &Milestone) -> Option<()> {
+        match kind {
+            MilestoneKind::EvidenceFormed { slot, view } => self.get_activity(slot)?.evidence_times.push((view, time)),
+            MilestoneKind::OmittedObservationsRequested => {
+                self.get_activity(block.slot + 1)?.observation_request_time = Some(time)
+            }
+            MilestoneKind::BidReceived { slot, view } => self.get_activity(slot)?.bid_times.push((view, time)),
+            MilestoneKind::Proposed { builder } => {
+                _ = self.get_block_activity(block)?.proposal.get_or_insert((builder, time))
+            }
+            _ => self.get_block_activity(block)?.milestones.push((kind, time)),
+        }
+        Some(())
+    }
+
+    fn add_action(&mut self, action: &Action, nodes: &Bitmap) -> Option<()> {
+        match action {
+            Action::Attested(statement) => {
+                let block = self.get_block_activity(statement.block)?;
+                match statement.kind {
+                    StatementKind::Prevote => {
+                        block.prevoters.union_with(nodes);
+                        block.responders.union_with(nodes);
+                    }
+                    StatementKind::Vote => block.voters.union_with(nodes),
+                    StatementKind::Observation(_) | StatementKind::UncertifiedView(_) => {}
+                }
+            }
+            Action::PrevoteWithheld { block, reason } => {
+                let block = self.get_block_activity(*block)?;
+                let refusers = nodes.subtract(&block.responders);
+                block.responders.union_with(nodes);
+                match block.refusals.iter_mut().find(|(known, _)| known == reason) {
+                    Some((_, known_refusers)) => known_refusers.union_with(&refusers),
+                    None => block.refusals.push((*reason, refusers)),
+                }
+            }
+            Action::ViewFrozen(report) => {
+                let block = self.get_block_activity(report.block)?;
+                block.viewers.union_with(nodes);
+                block.payload_on_time_count += nodes.len() * usize::from(report.is_payload_on_time);
+                block.proof_on_time_count += nodes.len() * usize::from(report.is_proof_on_time);
+                block.invalid_proof_count += nodes.len() * usize::from(report.has_invalid_proof);
+                if !report.is_payload_on_time {
+                    block.viewers_without_payload.union_with(nodes);
+                }
+                if report.is_block_on_time {
+                    block.receivers.union_with(nodes);
+                }
+                if report.view == View::Timely {
+                    block.timely.union_with(nodes);
+                }
+            }
+            _ => {}
+        }
+        Some(())
+    }
+}

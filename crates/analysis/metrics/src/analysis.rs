@@ -1,0 +1,320 @@
+//! Runs the checker on the entries of a recording, and derives the rows and the summary beside it.
+
+use crate::{
+    activity::{Activities, BlockActivity},
+    attacks::{AttackOutcome, AttackTally},
+    delays::Deliveries,
+    explanation::explain_outcome,
+    failure_log::FailureLog,
+    marks::state::{Marker, Marks},
+    pending_rows::PendingRows,
+    reason::Reason,
+    row::SlotRow,
+    slot_data::SlotData,
+    stalls::Stalls,
+    statistics::Statistics,
+    summary::{Findings, Progress, Summary},
+};
+use slotsim_checker::{Checker, OutcomeVerdict, RunHistory};
+use slotsim_recording::{
+    ArrivalKey, Arrivals, EngineReport, Entry, FailureKind, SampleKind, SlotBatch, compute_percentiles, to_milliseconds,
+};
+use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
+use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot};
+use std::sync::Arc;
+
+#[derive(Saveable)]
+pub struct Analysis {
+    pub checker: Checker,
+    activities: Activities,
+    next_arrivals: Arrivals,
+    attacks: AttackTally,
+    stalls: Stalls,
+    failure_log: FailureLog,
+    marks: Marks,
+    statistics: Statistics,
+    pending_rows: PendingRows,
+    /// Final rows that the caller has not taken yet.
+    pub rows: Vec<SlotRow>,
+}
+
+impl Analysis {
+    pub fn new(config: Arc<Config>, backend: Arc<dyn Backend>, slot_count: u64) -> Analysis {
+        Analysis {
+            activities: Activities::default(),
+            next_arrivals: Arrivals::default(),
+            attacks: AttackTally::default(),
+            stalls: Stalls::default(),
+            failure_log: FailureLog::default(),
+            marks: Marks::default(),
+            statistics: Statistics::new(&config, slot_count),
+            pending_rows: PendingRows::default(),
+            rows: Vec::new(),
+            checker: Checker::new(config, backend, slot_count),
+        }
+    }
+
+    pub fn apply_entry(&mut self, entry: &Entry) {
+        match entry {
+            Entry::Batch(batch) => return self.apply_batch(batch),
+            Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
+            Entry::AttackTargets(targets) => self.attacks.add_targets(targets),
+            Entry::WallClock => self.failure_log.is_wall_clock = true,
+            _ => {}
+        }
+        self.checker.apply_entry(entry);
+        self.activities.apply_entry(entry, self.checker.run.timeline.next_batch_slot);
+        self.marks.prepare_batch(entry);
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        let run = &self.checker.run;
+        Progress {
+            saved_slot: run.chain.saved_slot,
+            outcomes: self.statistics.slots.outcomes,
+            has_violation: self.checker.has_violation(),
+            has_down_node: run.timeline.nodes.iter().any(|state| state.is_down),
+            is_settled: run.is_settled(),
+        }
+    }
+
+    pub fn get_findings(&self) -> Findings {
+        let Checker { run, fault_model, availability, .. } = &self.checker;
+        Findings {
+            open_slot: run.timeline.next_batch_slot.0,
+            open_slot_faults: String::new(),
+            pending_rows: self.pending_rows.list_rows(run),
+            promises: self.checker.get_promises(),
+            fault_model_excesses: fault_model.excesses.clone(),
+            lost_payload_count: availability.lost_slots.len() as u64,
+            finality_stalls: self.stalls.slots.clone(),
+            stalls: self.stalls.listed.clone(),
+            unplanned_failures: self.failure_log.listed.clone(),
+        }
+    }
+
+    pub fn is_wall_clock(&self) -> bool {
+        self.failure_log.is_wall_clock
+    }
+
+    /// Returns whether the next batch needs an [`Entry::Failures`] even if it has no report.
+    pub fn needs_crashed_nodes(&self) -> bool {
+        self.marks.has_open_failure() || !self.checker.run.timeline.unobserved.is_empty()
+    }
+
+    /// Returns whether the next batch needs its [`Entry::QuorumSides`] even without an [`Entry::Failures`].
+    pub fn needs_quorum_sides(&self) -> bool {
+        self.marks.has_ended_failure()
+    }
+
+    /// Returns the validators that have received the item of `key`, unless its row is final.
+    pub fn get_receivers(&self, key: &ArrivalKey) -> Option<&Bitmap> {
+        self.activities.get_receivers(key)
+    }
+
+    /// If `key` names a whole payload, returns the validators that have frozen a view without it.
+    pub fn get_viewers_without_payload(&self, key: &ArrivalKey) -> Option<&Bitmap> {
+        self.activities.get_viewers_without_payload(key)
+    }
+
+    /// Iterates over the blocks that were proposed for `slot` in the batches so far, with their builders.
+    pub fn iter_proposals(&self, slot: Slot) -> impl Iterator<Item = (BlockRef, NodeId)> {
+        self.activities.iter_proposals(slot)
+    }
+
+    pub fn find_proposed_builder(&self, slot: Slot) -> Option<NodeId> {
+        self.iter_proposals(slot).next().map(|(_, builder)| builder)
+    }
+
+    /// Runs the checks that concern the end of the run, and makes the remaining rows final.
+    pub fn finish(&mut self, report: EngineReport, format_version: u32) -> Summary {
+        for (slot, verdict) in self.checker.finish(&report, &self.marks.list_pending_nodes()) {
+            self.add_row(slot, verdict);
+        }
+        if report.is_complete {
+            let unsaved_slots = self.checker.run.chain.final_slot.0 + 1..=self.checker.run.slot_count;
+            unsaved_slots.for_each(|slot| self.add_row(Slot(slot), OutcomeVerdict::default()));
+        }
+        self.release_rows(true);
+        self.statistics.finish();
+        let mut promises = self.checker.get_promises();
+        promises.update_exercised();
+        let Checker { run, fault_model, availability, recovery, .. } = &self.checker;
+        let (config, statistics) = (&run.config, &self.statistics);
+        let histograms = statistics.get_histograms();
+        Summary {
+            format_version,
+            complete: report.is_complete && run.chain.final_slot.0 >= run.slot_count && report.failures.is_empty(),
+            failures: report.failures,
+            slot_count: run.slot_count,
+            validator_count: config.validator_count,
+            builder_count: config.builder_count,
+            voting_rule: config.voting_rule.name.clone(),
+            slot_ms: to_milliseconds(config.timing.slot_duration),
+            prevote_deadline_ms: to_milliseconds(config.timing.prevote_deadline),
+            observation_deadline_ms: to_milliseconds(config.timing.observation_deadline),
+            promises,
+            fault_model_exceeded_in_slot: fault_model.excesses.first().map(|excess| excess.first_slot),
+            fault_model_excesses: fault_model.excesses.clone(),
+            lost_payload_count: availability.lost_slots.len() as u64,
+            attacks: self.attacks.results.clone(),
+            dropped_faults: report.dropped_faults,
+            notes: Vec::new(),
+            digest: statistics.digest,
+            model_digest: Some(statistics.model_digest),
+            wall_seconds: report.wall_seconds,
+            cpu_seconds_per_slot: report.cpu_seconds_per_slot,
+            timing_valid: statistics.is_timing_valid()
+                && !(self.is_wall_clock() && self.failure_log.disturbed_from_slot.is_some()),
+            host_overloaded_slots: statistics.iter_overloaded_slots().collect(),
+            finality_stalls: self.stalls.slots.clone(),
+            stalls: self.stalls.listed.clone(),
+            queue_drop_count: statistics.queue_drop_count,
+            time_to_save_ms: compute_percentiles(histograms.time_to_save_ms.iter().copied()),
+            clock: report.clock,
+            wall_time_to_save_ms: compute_percentiles(statistics.iter_bins(SampleKind::WallSaved)),
+            disturbed_from_slot: self.failure_log.disturbed_from_slot.map(|slot| slot.0),
+            unplanned_failures: self.failure_log.listed.clone(),
+            slots: statistics.slots.clone(),
+            recovery_slots: recovery.get_recovery_times(run),
+            modelled: report.modelled,
+            engine_figures: report.figures,
+            histograms,
+        }
+    }
+
+    fn apply_batch(&mut self, batch: &SlotBatch) {
+        let (reporters, arrivals) = (batch.group_reporters(), std::mem::take(&mut self.next_arrivals));
+        self.checker.begin_batch(batch, &reporters);
+        let mut marker = self.get_marker();
+        marker.record_states_before_failures();
+        // A restart discards the fsyncs of earlier batches, and can also discard those of this one.
+        marker.record_discarded_fsyncs(batch);
+        let delayed_nodes = marker.list_delayed_failing_nodes();
+        self.record_absences_at_start(batch.slot);
+
+        let previous_saved_slot = self.checker.run.chain.saved_slot;
+        self.checker.apply_actions(batch, &reporters);
+        self.activities.add_batch(&self.checker.run.timeline, batch, &reporters);
+        self.activities.add_arrivals(&arrivals);
+        for slot in (previous_saved_slot.0 + 1..=self.checker.run.chain.saved_slot.0).map(Slot) {
+            self.activities.slots.entry(slot).or_default().saved_in_slot = Some(batch.slot);
+        }
+        let paused =
+            self.checker.run.timeline.conditions.paused.iter().chain(self.marks.iter_stopped_nodes()).collect();
+        self.record_absences_at_end(batch.slot, &paused);
+        self.stalls.update_stalls(&self.checker.run, &self.activities, batch, &reporters, &paused);
+        self.pending_rows.add_late_saves(batch);
+        self.statistics.add_batch(batch, &arrivals);
+
+        let mut marker = self.get_marker();
+        marker.record_discarded_fsyncs(batch);
+        marker.update_failures(batch);
+        marker.update_pause_start_slots();
+        marker.record_lost_saves(delayed_nodes);
+        marker.record_restarted_validators();
+
+        for (slot, verdict) in self.checker.finalize_slots() {
+            self.add_row(slot, verdict);
+        }
+        self.release_rows(false);
+    }
+
+    fn record_absences_at_start(&mut self, slot: Slot) {
+        let marker = self.get_marker();
+        let absent_candidates =
+            list_candidates(marker.run, slot, |node| marker.is_node_down(node) || marker.is_node_recovering(node));
+        let silent_candidates = list_candidates(marker.run, slot + 1, |node| marker.is_node_down(node));
+        if let Some(activity) = self.activities.get_activity(slot) {
+            activity.absent_candidates = absent_candidates;
+        }
+        if let Some(activity) = self.activities.get_activity(slot + 1) {
+            activity.silent_candidates = silent_candidates;
+        }
+    }
+
+    fn record_absences_at_end(&mut self, slot: Slot, paused: &Bitmap) {
+        let marker = self.get_marker();
+        let down_validator_count = marker.run.timeline.count_validators(|node, _| marker.is_node_down(node)) as u32;
+        let down_candidates = list_candidates(marker.run, slot, |node| marker.is_node_down(node));
+        let (run, Some(activity)) = (&self.checker.run, self.activities.get_activity(slot)) else { return };
+        activity.down_validator_count = down_validator_count;
+        activity.absent_candidates.extend(down_candidates);
+        activity.paused_candidates = list_candidates(run, slot, |node| paused.contains(node));
+        activity.absent_validators =
+            run.timeline.list_validators(|node, state| state.is_absent(slot) || paused.contains(node));
+    }
+
+    fn add_row(&mut self, slot: Slot, verdict: OutcomeVerdict) {
+        self.stalls.revise_batch_cause(&self.checker.run, &self.activities, slot);
+        let (run, mut activity) = (&self.checker.run, self.activities.take_activity(slot));
+        if slot.0 > run.slot_count {
+            return;
+        }
+        let saved = run.chain.get_slot(slot).filter(|_| slot <= run.chain.final_slot);
+        let (record, terms) = (saved.map(|saved| saved.record.clone()), saved.and_then(|saved| saved.block));
+        let (record, inactive_block) = (record.as_ref(), BlockActivity::default());
+        let block_id = record.and_then(|record| record.block_id);
+        let builder = record.and_then(|record| record.builder).map(|index| run.config.get_builder_id(index));
+        let unobserved_nodes = self.get_marker().list_nodes_with_missing_events(slot, &activity, builder);
+        // `select_arrivals` copies arrivals into the samples, and a mark must subtract each only once.
+        let markable_histograms = (activity.failure_kinds.is_empty() && !unobserved_nodes.is_empty())
+            .then(|| Vec::from_iter(activity.iter_histograms().map(|(index, histogram)| (index, histogram.clone()))));
+
+        let run = &self.checker.run;
+        activity.select_arrivals(record);
+        activity.include_reported_payloads(&run.config, block_id);
+        let block = activity.find_main_block(block_id).unwrap_or(&inactive_block);
+        let data = SlotData { run, slot, record, terms, activity: &activity, block };
+        let (explanation, deliveries) =
+            (explain_outcome(&data, verdict, &self.activities), Deliveries::new(&data, &self.attacks));
+        let (mut row, missing_receivers) =
+            (SlotRow::new(&data, &explanation, &deliveries), deliveries.missing_receivers);
+
+        // Further events cannot refute a quorum of timely views or an unsaved slot. They can change any other reason, and
+        // the result of any attack.
+        let depends_on_all_events =
+            !matches!(row.reason, Reason::Timely | Reason::Unsaved) || self.attacks.has_target(slot);
+        if depends_on_all_events && let Some(histograms) = &markable_histograms {
+            self.get_marker().add_missing_events_mark(slot, &unobserved_nodes);
+            if !self.is_wall_clock() {
+                row.unplanned_failure = FailureKind::Resume.to_string();
+                self.statistics.mark_slot(slot.0, histograms.iter().map(|(index, histogram)| (*index, histogram)));
+            }
+        }
+        if row.is_marked() {
+            self.attacks.discard_targets(slot);
+        } else {
+            let outcome = AttackOutcome {
+                timely_count: explanation.timely_count,
+                proof_on_time_count: block.proof_on_time_count,
+                payload_on_time_count: block.payload_on_time_count,
+                proposer: NodeId(row.proposer),
+                proposed_block_count: activity.blocks.iter().filter(|block| block.proposal.is_some()).count(),
+            };
+            self.attacks.add_outcome(BlockRef { slot, id: block.id }, &outcome);
+            self.statistics.add_missing_arrivals(slot, missing_receivers);
+        }
+        self.statistics.add_row(&row);
+        self.pending_rows.add_row(row, &activity);
+    }
+
+    /// Moves the rows that no longer wait for saves to `rows`.
+    fn release_rows(&mut self, has_ended: bool) {
+        while let Some(row) = self.pending_rows.take_next_row(&self.checker.run, has_ended) {
+            self.statistics.extend_digest(&row);
+            self.rows.push(row);
+        }
+    }
+
+    fn get_marker(&mut self) -> Marker<'_> {
+        let Analysis { marks, checker, activities, statistics, pending_rows, failure_log, .. } = self;
+        Marker { marks, run: &mut checker.run, activities, statistics, pending_rows, log: failure_log }
+    }
+}
+
+/// Returns the candidates for proposer of `slot` that satisfy `is_listed`.
+fn list_candidates(run: &RunHistory, slot: Slot, is_listed: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    run.config.iter_proposer_candidates(slot).filter(|&node| is_listed(node)).collect()
+}

@@ -1,0 +1,213 @@
+//! Says why a slot has its outcome, and names the cause of each lost slot.
+
+use crate::{
+    activity::{Activities, BlockActivity, SlotActivity},
+    delays::PAYLOAD_FAULTS,
+    reason::{LossCause, Reason, RowOutcome},
+    slot_data::SlotData,
+};
+use slotsim_checker::OutcomeVerdict;
+use slotsim_recording::{BinScale, MilestoneKind, SampleKind};
+use slotsim_types::{Availability, Config, Nanos, PrevoteRefusal, Slot, View};
+
+pub(crate) struct Explanation {
+    pub reason: Reason,
+    pub loss_cause: Option<LossCause>,
+    pub timely_count: usize,
+}
+
+/// `later_activities` are those of the following slots.
+pub(crate) fn explain_outcome(data: &SlotData, verdict: OutcomeVerdict, later_activities: &Activities) -> Explanation {
+    let SlotData { run, block, .. } = *data;
+    // If a quorum reported `late` views, only the views that a crash left unreported can explain a proven block.
+    let are_all_views_late = block.timely.is_empty() && block.receivers.len() >= run.quorum;
+    let timely_count = if are_all_views_late { verdict.restored_view_count } else { block.timely.len() };
+    let reason = match data.get_outcome() {
+        RowOutcome::Proven if verdict.is_late_proof_accepted => Reason::LateProofAccepted,
+        RowOutcome::Proven if timely_count >= run.quorum => Reason::Timely,
+        // A crash preceded the report of every `timely` view.
+        RowOutcome::Proven if timely_count == 0 => Reason::ViewsMissing,
+        RowOutcome::Proven => explain_split(&run.config, block),
+        RowOutcome::Noop if verdict.is_timely_proof_dropped => Reason::TimelyProofDropped,
+        RowOutcome::Noop => explain_noop(data, later_activities),
+        RowOutcome::Empty => explain_empty_slot(data),
+        RowOutcome::Unsaved => Reason::Unsaved,
+    };
+    let loss_cause = (data.get_outcome() == RowOutcome::Empty).then(|| find_loss_cause(data));
+    Explanation { reason, loss_cause, timely_count }
+}
+
+/// Returns whether the views that were not frozen, or do not count, matter more than the `late` ones.
+fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
+    let view_count = block.receivers.len();
+    let (late_count, missing_count) =
+        (block.receivers.subtract(&block.timely).len(), (config.validator_count as usize).saturating_sub(view_count));
+    late_count == 0 || (view_count < config.get_quorum() && missing_count > late_count)
+}
+
+/// A view is then `late` only because it preceded the payload, or its validator could no longer derive its shard.
+fn was_data_on_time(block: &BlockActivity) -> bool {
+    block.payload_on_time_count.min(block.proof_on_time_count) >= block.viewers.len()
+}
+
+/// Names what the validators that were not timely lacked, given that some were.
+fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
+    if are_views_missing(config, block) {
+        Reason::ViewsMissing
+    } else if was_data_on_time(block) {
+        let late_count = block.receivers.subtract(&block.timely).len();
+        if block.early_view_count > late_count / 2 { Reason::ViewsEarly } else { Reason::PayloadEvicted }
+    } else if block.payload_on_time_count < block.proof_on_time_count {
+        Reason::PayloadLate
+    } else {
+        Reason::SplitView
+    }
+}
+
+/// Names what most validators lacked at the deadline. A missing payload outranks a missing proof.
+fn explain_missing_data(config: &Config, activity: &SlotActivity, block: &BlockActivity) -> Reason {
+    let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
+    let has_happened = |kind| block.get_milestone_time(kind).is_some();
+    if !block.timely.is_empty() || are_views_missing(config, block) || was_data_on_time(block) {
+        explain_split(config, block)
+    } else if block.payload_on_time_count <= block.proof_on_time_count {
+        // Validators that sample do not report a payload that is complete only after the deadline.
+        let is_released = config.availability != Availability::Full
+            && has_happened(MilestoneKind::PayloadPublished)
+            && !activity.has_fault(&PAYLOAD_FAULTS);
+        if is_released || has_arrived(SampleKind::PayloadArrival) {
+            Reason::PayloadLate
+        } else {
+            Reason::PayloadMissing
+        }
+    } else if has_arrived(SampleKind::ProofArrival) {
+        Reason::ProofLate
+    } else if block.invalid_proof_count > 0 {
+        Reason::ProofInvalid
+    } else if has_happened(MilestoneKind::ProofPublished) || has_happened(MilestoneKind::ProofOverdue) {
+        // Nodes ignore the proof of a block that they have saved as a no-op.
+        Reason::ProofLate
+    } else {
+        Reason::ProofMissing
+    }
+}
+
+fn explain_noop(data: &SlotData, later_activities: &Activities) -> Reason {
+    let SlotData { run, slot, activity, block, .. } = *data;
+    let reason = explain_missing_data(&run.config, activity, block);
+    // A payload that too few validators had is the more specific cause.
+    let is_open = reason == Reason::SplitView || block.timely.len() >= run.quorum;
+    if is_open && had_successor_both_kinds_of_evidence(later_activities, slot) { Reason::DataUncertain } else { reason }
+}
+
+/// Returns whether the first certified block after `slot` was proposed with `timely` and `late` evidence at hand.
+fn had_successor_both_kinds_of_evidence(activities: &Activities, slot: Slot) -> bool {
+    let successor = activities.slots.range(slot + 1..).find_map(|(_, activity)| {
+        Some((activity, activity.blocks.iter().find(|block| block.is_certified())?.proposal?))
+    });
+    successor.is_some_and(|(activity, (_, proposed_at))| {
+        [View::Timely, View::Late].into_iter().all(|view| has_view_by(&activity.evidence_times, view, proposed_at))
+    })
+}
+
+fn explain_empty_slot(data: &SlotData) -> Reason {
+    let SlotData { run, slot, activity, block, .. } = *data;
+    let prevote_count = block.prevoters.len();
+    if activity.iter_signed_blocks().next().is_none() {
+        if activity.is_proposer_down(run, slot) { Reason::ProposerDown } else { Reason::NoBlock }
+    } else if block.is_certified() {
+        Reason::Orphaned
+    } else if prevote_count >= run.quorum {
+        Reason::PrevotesLate
+    } else if prevote_count + block.list_refusers(|_| true).len() >= run.quorum {
+        explain_missing_prevotes(data)
+    } else {
+        Reason::NoQuorum
+    }
+}
+
+/// Returns the first step of the empty `slot` that failed, in the order proposal, prevotes, certificate.
+fn find_loss_cause(data: &SlotData) -> LossCause {
+    let SlotData { run, slot, activity, block, .. } = *data;
+    let proposer_absence = activity.find_proposer_absence(run, slot);
+    let block_count = activity.iter_signed_blocks().count();
+    if block_count == 0 {
+        let prevote_deadline = run.config.get_slot_start(slot) + run.config.timing.prevote_deadline;
+        let has_bid = activity.bid_times.iter().any(|&(_, time)| time < prevote_deadline);
+        return proposer_absence.unwrap_or(if has_bid { LossCause::BidsRefused } else { LossCause::NoBid });
+    }
+    if block.is_certified() {
+        return proposer_absence.unwrap_or(LossCause::CertificateLate);
+    }
+    if block.prevoters.len() >= run.quorum {
+        return proposer_absence.unwrap_or(LossCause::PrevotesLate);
+    }
+    if block_count > 1 {
+        return LossCause::CompetingBlocks;
+    }
+    let absent_count = activity.absent_validators.subtract(&block.list_deciders()).len();
+    if run.quorum + absent_count > run.config.validator_count as usize {
+        return LossCause::ValidatorsDown;
+    }
+    match explain_missing_prevotes(data) {
+        Reason::OutcomeRejected => explain_rejected_outcome(activity, block),
+        Reason::ShardMissing => LossCause::ParentShardLate,
+        Reason::ParentProofMissing => LossCause::ParentProofLate,
+        Reason::BelowLock => LossCause::BelowLock,
+        Reason::ValidatorsRecovering => LossCause::ValidatorsDown,
+        Reason::ValidatorsBehind => LossCause::ValidatorsBehind,
+        _ => proposer_absence.unwrap_or(LossCause::BlockLate),
+    }
+}
+
+/// Names what kept the most running validators from prevoting. A block that reached Q of them in time is not late.
+fn explain_missing_prevotes(data: &SlotData) -> Reason {
+    let SlotData { run, activity, block, .. } = *data;
+    let timing = &run.config.timing;
+    let deadline_bin = BinScale::new(timing.slot_duration).get_bin(timing.prevote_deadline);
+    let deciders = block.list_deciders();
+    let arrival_count = activity.samples[SampleKind::BlockArrival as usize].count_up_to(deadline_bin) as usize;
+    // A validator that stops before the observation deadline reports no arrival time.
+    let on_time_count = arrival_count + deciders.subtract(&block.receivers).len();
+    let absent_count = activity.absent_validators.subtract(&deciders).subtract(&block.receivers).len();
+    let unreached_count = (run.config.validator_count as usize).saturating_sub(on_time_count + absent_count);
+    let refusers = block.list_refusers(|refusal| refusal != PrevoteRefusal::DeadlinePassed);
+    let counts = [
+        (Reason::BlockLate, if on_time_count < run.quorum { unreached_count } else { 0 }),
+        (Reason::ValidatorsBehind, on_time_count.saturating_sub(block.prevoters.len() + refusers.len())),
+    ];
+    let refusal_counts = block.refusals.iter().filter_map(|(refusal, validators)| {
+        let reason = match refusal {
+            PrevoteRefusal::OutcomeRejected => Reason::OutcomeRejected,
+            PrevoteRefusal::ShardMissing => Reason::ShardMissing,
+            PrevoteRefusal::ProofMissing => Reason::ParentProofMissing,
+            PrevoteRefusal::BelowLock | PrevoteRefusal::AlreadyPrevoted => Reason::BelowLock,
+            PrevoteRefusal::Recovering => Reason::ValidatorsRecovering,
+            PrevoteRefusal::DeadlinePassed => return None,
+        };
+        Some((reason, validators.len()))
+    });
+    let counts = counts.into_iter().chain(refusal_counts).filter(|&(_, count)| count > 0);
+    counts.max_by_key(|&(_, count)| count).map_or(Reason::BlockLate, |(reason, _)| reason)
+}
+
+/// Says why the proposer chose an outcome that too many validators refused.
+fn explain_rejected_outcome(activity: &SlotActivity, block: &BlockActivity) -> LossCause {
+    let proposed_at = block.proposal.map_or(Nanos::MAX, |(_, time)| time);
+    let is_in_time = |times, view| has_view_by(times, view, proposed_at);
+    let views = [View::Timely, View::Late].into_iter();
+    let mut supported_views = views.filter(|&view| is_in_time(&activity.evidence_times, view)).peekable();
+    if activity.evidence_times.is_empty() {
+        LossCause::NoEvidence
+    } else if supported_views.peek().is_none() {
+        LossCause::EvidenceLate
+    } else if supported_views.any(|view| is_in_time(&activity.bid_times, view)) {
+        LossCause::BidsRefused
+    } else {
+        LossCause::BidLate
+    }
+}
+
+fn has_view_by(times: &[(View, Nanos)], view: View, deadline: Nanos) -> bool {
+    times.iter().any(|&(known, time)| known == view && time <= deadline)
+}

@@ -1,0 +1,95 @@
+//! Holds each checked row until the nodes that are up have saved its slot, so that its times to save cover them all.
+
+use crate::{
+    activity::SlotActivity,
+    reason::RowOutcome,
+    row::{SaveSamples, SlotRow},
+};
+use slotsim_checker::RunHistory;
+use slotsim_recording::{BinScale, Histogram, SampleKind, SlotBatch};
+use slotsim_state::Saveable;
+use slotsim_types::{Bitmap, Slot};
+use std::collections::BTreeMap;
+
+/// Beyond this many, the oldest row is written without the percentiles that depend on the missing saves.
+const MAX_PENDING_ROW_COUNT: usize = 256;
+#[derive(Saveable)]
+struct PendingRow {
+    row: SlotRow,
+    save_times: Histogram,
+    wall_save_times: Histogram,
+    /// See [`SlotActivity::lost_save_nodes`].
+    lost_save_nodes: Bitmap,
+}
+
+impl PendingRow {
+    /// Counts the nodes that have been up since the row's slot, and have yet to save its block.
+    fn count_missing_saves(&self, run: &RunHistory) -> u64 {
+        let slot = Slot(self.row.slot);
+        let nodes = run.timeline.nodes.iter().filter(|state| {
+            self.row.block_id.is_some() && state.saved_slot < slot && !state.is_down && state.restart_slot <= Some(slot)
+        });
+        nodes.count() as u64
+    }
+
+    /// Counts the lost saves of an unmarked row. A node that was only presumed down can still report its save.
+    fn count_lost_saves(&self, run: &RunHistory) -> u64 {
+        let slot = Slot(self.row.slot);
+        let states = self.lost_save_nodes.iter().map(|node| &run.timeline.nodes[node.as_usize()]);
+        let states = states.filter(|state| state.is_down && state.saved_slot < slot || state.restart_slot > Some(slot));
+        if self.row.is_marked() { 0 } else { states.count() as u64 }
+    }
+
+    fn complete_row(&self, run: &RunHistory, missing_count: u64) -> SlotRow {
+        // Any saves of such a slot belong to a chain that conflicts with the committed one.
+        if self.row.outcome == RowOutcome::Unsaved {
+            return self.row.clone();
+        }
+        self.row.with_save_times(&SaveSamples {
+            times: &self.save_times,
+            wall_times: &self.wall_save_times,
+            missing_count: missing_count + self.count_lost_saves(run),
+            scale: BinScale::new(run.config.timing.slot_duration),
+        })
+    }
+}
+
+#[derive(Default, Saveable)]
+pub(crate) struct PendingRows(BTreeMap<Slot, PendingRow>);
+
+impl PendingRows {
+    pub fn add_row(&mut self, row: SlotRow, activity: &SlotActivity) {
+        let [save_times, wall_save_times] =
+            [SampleKind::Saved, SampleKind::WallSaved].map(|kind| activity.samples[kind as usize].clone());
+        let lost_save_nodes = activity.lost_save_nodes.clone();
+        self.0.insert(Slot(row.slot), PendingRow { row, save_times, wall_save_times, lost_save_nodes });
+    }
+
+    pub fn add_late_saves(&mut self, batch: &SlotBatch) {
+        for ((slot, kind), histogram) in &batch.samples {
+            match (self.0.get_mut(slot), kind) {
+                (Some(pending), SampleKind::Saved) => pending.save_times.merge(histogram),
+                (Some(pending), SampleKind::WallSaved) => pending.wall_save_times.merge(histogram),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn iter_lost_save_nodes(&mut self) -> impl Iterator<Item = (&Slot, &mut Bitmap)> {
+        self.0.iter_mut().map(|(slot, pending)| (slot, &mut pending.lost_save_nodes))
+    }
+
+    /// Removes the first row, unless it still waits. Once the run `has_ended`, none waits.
+    pub fn take_next_row(&mut self, run: &RunHistory, has_ended: bool) -> Option<SlotRow> {
+        let missing_count = self.0.first_key_value()?.1.count_missing_saves(run);
+        if missing_count > 0 && !has_ended && self.0.len() <= MAX_PENDING_ROW_COUNT {
+            return None;
+        }
+        Some(self.0.pop_first()?.1.complete_row(run, missing_count))
+    }
+
+    /// Returns the waiting rows with the saves so far.
+    pub fn list_rows(&self, run: &RunHistory) -> Vec<SlotRow> {
+        self.0.values().map(|pending| pending.complete_row(run, pending.count_missing_saves(run))).collect()
+    }
+}

@@ -1,0 +1,75 @@
+//! Everything from which the row of one slot is derived.
+
+use crate::{
+    activity::{BlockActivity, SlotActivity},
+    reason::RowOutcome,
+};
+use slotsim_checker::{BlockTerms, RunHistory};
+use slotsim_recording::{BinScale, CounterKind, MilestoneKind, SampleKind, SlotEconomics};
+use slotsim_types::{Nanos, Outcome, Record, Slot};
+
+#[derive(Clone, Copy)]
+pub(crate) struct SlotData<'a> {
+    pub run: &'a RunHistory,
+    pub slot: Slot,
+    /// `None` if the slot is unsaved.
+    pub record: Option<&'a Record>,
+    /// `None` unless the slot was saved with a block.
+    pub terms: Option<BlockTerms>,
+    pub activity: &'a SlotActivity,
+    /// [`SlotActivity::find_main_block`], or a block without activity.
+    pub block: &'a BlockActivity,
+}
+
+impl SlotData<'_> {
+    pub fn get_outcome(&self) -> RowOutcome {
+        match self.record.map(|record| record.outcome) {
+            Some(Outcome::Proven) => RowOutcome::Proven,
+            Some(Outcome::Noop) => RowOutcome::Noop,
+            Some(Outcome::Empty) => RowOutcome::Empty,
+            None => RowOutcome::Unsaved,
+        }
+    }
+
+    pub fn get_count(&self, kind: CounterKind) -> u64 {
+        self.activity.counters[kind as usize]
+    }
+
+    /// Returns a percentile of the samples of `kind`, after which `missing_count` rank last; `None` if it falls among those.
+    pub fn get_percentile(&self, kind: SampleKind, missing_count: u64, percent: u64) -> Option<Nanos> {
+        let bin = self.activity.get_samples(kind).get_censored_percentile(missing_count, percent)?;
+        Some(BinScale::new(self.run.config.timing.slot_duration).get_time(bin))
+    }
+
+    /// Returns the time from the start of the slot until a milestone of the block.
+    pub fn get_milestone_offset(&self, kind: MilestoneKind) -> Option<Nanos> {
+        self.block.get_milestone_time(kind).map(|time| time - self.run.config.get_slot_start(self.slot))
+    }
+
+    /// Returns the index of the builder whose block was proposed for an empty slot.
+    pub fn find_victim_builder(&self) -> Option<u32> {
+        let (builder, _) = self.block.proposal.filter(|_| self.get_outcome() == RowOutcome::Empty)?;
+        Some(builder.0.saturating_sub(self.run.config.validator_count))
+    }
+
+    /// Returns `None` unless the slot was saved with a builder's block.
+    pub fn get_economics(&self) -> Option<&SlotEconomics> {
+        self.record?.builder.and(self.activity.economics.as_ref())
+    }
+
+    pub fn get_block_value(&self) -> Option<u64> {
+        let draw_base_value = || slotsim_scenario::draw_base_value(self.run.config.seed, self.slot);
+        self.terms.map(|_| self.get_economics().map_or_else(draw_base_value, |economics| economics.block_value))
+    }
+
+    pub fn get_noop_penalty(&self) -> Option<u64> {
+        let economics = self.get_economics().filter(|_| self.get_outcome() == RowOutcome::Noop)?;
+        Some(economics.get_noop_penalty(self.terms?.bid_value))
+    }
+
+    pub fn is_option_exercised(&self) -> Option<bool> {
+        let is_withheld = self.get_outcome() == RowOutcome::Noop
+            && self.block.get_milestone_time(MilestoneKind::ProofPublished).is_none();
+        Some(self.get_economics()?.is_option_exercised(self.record?.builder?)? && is_withheld)
+    }
+}

@@ -1,0 +1,136 @@
+//! The contents of `summary.json`; `docs/reference/results.md` describes every field.
+
+use crate::{
+    attacks::AttackResult,
+    failure_log::UnplannedFailure,
+    row::SlotRow,
+    slot_statistics::{Outcomes, SlotStatistics},
+    stalls::Stall,
+    statistics::Histograms,
+};
+use serde::{Deserialize, Serialize};
+use slotsim_checker::{ModelExcess, PromiseStatus, Promises, RecoveryTimes, SlotSet};
+use slotsim_recording::Percentiles;
+use slotsim_scenario::FaultKind;
+use slotsim_types::{Digest, Slot};
+use std::collections::BTreeMap;
+
+/// The checked result of a run. Its `Display` form is the text that `run` and `check` print.
+///
+/// A field that format version 1 lacks has `#[serde(default)]`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub format_version: u32,
+    /// Whether the run ended without an interrupt or a failure, and every slot up to `slot_count` was saved.
+    pub complete: bool,
+    /// Failures that no injected fault explains, such as a node that panicked.
+    pub failures: Vec<String>,
+    pub slot_count: u64,
+    pub validator_count: u32,
+    pub builder_count: u32,
+    pub voting_rule: String,
+    pub slot_ms: f64,
+    pub prevote_deadline_ms: f64,
+    pub observation_deadline_ms: f64,
+    pub promises: Promises,
+    /// The first slot in which W or more validators were faulty.
+    pub fault_model_exceeded_in_slot: Option<u64>,
+    #[serde(default)]
+    pub fault_model_excesses: Vec<ModelExcess>,
+    /// Proven payloads that the remaining shards could not rebuild at some time before their expiry.
+    #[serde(default)]
+    pub lost_payload_count: u64,
+    /// The faults that `--slots` dropped or shortened.
+    #[serde(default)]
+    pub dropped_faults: Vec<String>,
+    /// The attacks that have a target, and those that missed it.
+    #[serde(default)]
+    pub attacks: BTreeMap<FaultKind, AttackResult>,
+    /// What `check` could not verify. It is not part of the file.
+    #[serde(skip)]
+    pub notes: Vec<String>,
+    /// Covers every column of every row.
+    pub digest: Digest,
+    /// Covers the columns that satisfy [`crate::is_model_column`]; `None` in a file before format version 5.
+    #[serde(default)]
+    pub model_digest: Option<Digest>,
+    pub wall_seconds: f64,
+    pub cpu_seconds_per_slot: f64,
+    pub timing_valid: bool,
+    /// Unmarked slots whose timings the host has distorted.
+    pub host_overloaded_slots: SlotSet,
+    /// Runs of two or more slots during which no block was saved.
+    pub finality_stalls: SlotSet,
+    /// The listed ranges of `finality_stalls`, with their causes.
+    #[serde(default)]
+    pub stalls: Vec<Stall>,
+    /// Messages that the full queues of modelled links dropped; `None` if a part of the recording has version 1.
+    pub queue_drop_count: Option<u64>,
+    pub time_to_save_ms: Option<Percentiles>,
+    /// The mode of the live engine's clock. All times without `wall` in their name are on that clock.
+    #[serde(default)]
+    pub clock: Option<String>,
+    #[serde(default)]
+    pub wall_time_to_save_ms: Option<Percentiles>,
+    /// The first slot of an unplanned failure that the protocol could observe, which is any but a stall.
+    #[serde(default)]
+    pub disturbed_from_slot: Option<u64>,
+    /// The first 1,000 of each kind.
+    #[serde(default)]
+    pub unplanned_failures: Vec<UnplannedFailure>,
+    #[serde(flatten)]
+    pub slots: SlotStatistics,
+    pub recovery_slots: RecoveryTimes,
+    pub modelled: Vec<String>,
+    pub engine_figures: BTreeMap<String, serde_json::Value>,
+    pub histograms: Histograms,
+}
+
+/// Exit status of a run that did not finish, lacks data or has invalid timing.
+pub const EXIT_INCOMPLETE: u8 = 3;
+
+impl Summary {
+    /// Returns 1 if a promise is violated; otherwise 3 if the run or a check is incomplete or the timing is invalid;
+    /// otherwise 0.
+    pub fn get_exit_status(&self) -> u8 {
+        let has_status = |status| self.promises.iter().any(|(_, promise)| promise.status == status);
+        if has_status(PromiseStatus::Violated) {
+            1
+        } else if has_status(PromiseStatus::Incomplete) || !self.complete || !self.timing_valid {
+            EXIT_INCOMPLETE
+        } else {
+            0
+        }
+    }
+}
+
+/// What the checker has found so far. The fields mean what those of [`crate::Summary`] do.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Findings {
+    pub promises: Promises,
+    pub fault_model_excesses: Vec<ModelExcess>,
+    pub lost_payload_count: u64,
+    pub finality_stalls: SlotSet,
+    pub stalls: Vec<Stall>,
+    pub unplanned_failures: Vec<UnplannedFailure>,
+    /// The first slot that is not checked.
+    pub open_slot: u64,
+    /// The `fault` column of `open_slot`, as far as it is known. The recorder fills it in.
+    pub open_slot_faults: String,
+    /// The rows that follow those of `slots.csv`, and wait for nodes to save their slots.
+    #[serde(skip)]
+    pub pending_rows: Vec<SlotRow>,
+}
+
+/// How far the checked part of a run has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The highest slot that an honest node has saved.
+    pub saved_slot: Slot,
+    /// Of the rows written so far, which trail `saved_slot` by a few slots.
+    pub outcomes: Outcomes,
+    pub has_violation: bool,
+    pub has_down_node: bool,
+    /// Every honest node that is up has saved the run's last slot and has finished recovering, so the run may end.
+    pub is_settled: bool,
+}

@@ -1,0 +1,94 @@
+//! The target of each attack, which `docs/reference/faults.md` lists. Targets affect no verdict.
+
+use crate::batch::{MilestoneKind, SampleKind, SlotBatch};
+use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_scenario::{BuilderFaults, FaultSchedule, VanishPoint, Withholding};
+use slotsim_spec::ProposerRules;
+use slotsim_state::Saveable;
+use slotsim_types::{BlockRef, Config, NodeId};
+
+/// What an attack on one block is meant to achieve.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Saveable)]
+pub enum AttackTarget {
+    SplitView {
+        recipient_count: usize,
+    },
+    WithholdProof {
+        recipient_count: usize,
+    },
+    WithholdPayload {
+        recipient_count: usize,
+    },
+    ProverKiller,
+    SlowBuilder,
+    OmitProof {
+        has_won_auction: bool,
+    },
+    /// It applies only if `candidate` turns out to be the proposer.
+    Equivocate {
+        candidate: NodeId,
+    },
+    /// It accompanies the target of an item that the builder first sends at the deadline or later, and is not counted as an
+    /// attack. The release can follow the row or the end of the run, so no event shows that arrivals of this kind are due.
+    LateRelease(SampleKind),
+}
+
+/// Returns the targets of the attacks on the blocks that were proposed during `batch`.
+pub fn list_attack_targets(
+    config: &Config,
+    schedule: &FaultSchedule,
+    batch: &SlotBatch,
+) -> Vec<(BlockRef, AttackTarget)> {
+    let mut targets = Vec::new();
+    for milestone in &batch.milestones {
+        let MilestoneKind::Proposed { builder } = milestone.kind else { continue };
+        let slot = milestone.block.slot;
+        let faults = schedule.get_builder_faults(slot, builder);
+        let has_omission = config.iter_builders().any(|bidder| schedule.get_builder_faults(slot, bidder).omit_proof);
+        let omission = has_omission.then_some(AttackTarget::OmitProof { has_won_auction: faults.omit_proof });
+        let equivocations = (config.iter_proposer_candidates(slot))
+            .filter(|&candidate| schedule.get_validator_faults(slot, candidate).equivocate)
+            .map(|candidate| AttackTarget::Equivocate { candidate });
+        let block_targets = list_release_targets(config, &faults).into_iter().chain(omission).chain(equivocations);
+        targets.extend(block_targets.map(|target| (milestone.block, target)));
+    }
+    targets
+}
+
+/// Returns the targets of the faults that decide who has the payload, and who has the proof, by the deadline.
+fn list_release_targets(config: &Config, faults: &BuilderFaults) -> Vec<AttackTarget> {
+    if faults.vanish == Some(VanishPoint::Bid) {
+        return Vec::new();
+    }
+    // A release before the deadline asks for no particular count.
+    let count_recipients = |withholding: &Withholding| {
+        let is_withheld = withholding.release_at.is_none_or(|time| time >= config.timing.observation_deadline);
+        is_withheld.then_some(withholding.recipients.len())
+    };
+    let payload_recipient_count = faults.withhold_payload.as_ref().and_then(count_recipients);
+    let payload_target =
+        payload_recipient_count.map(|recipient_count| AttackTarget::WithholdPayload { recipient_count });
+    let proof_target = match faults {
+        _ if faults.vanish.is_some() || faults.invalid_proof || faults.replay_proof || faults.bad_encoding => None,
+        BuilderFaults { withhold_proof: Some(withholding), .. } => {
+            count_recipients(withholding).map(|recipient_count| AttackTarget::WithholdProof { recipient_count })
+        }
+        BuilderFaults { split_view: Some(split), .. } => {
+            Some(AttackTarget::SplitView { recipient_count: split.recipients.len() })
+        }
+        BuilderFaults { proving_cost: Some(_), .. } => Some(AttackTarget::ProverKiller),
+        _ => faults.proving_time_factor.map(|_| AttackTarget::SlowBuilder),
+    };
+    let is_first_sent_late = |withholding: &Option<Withholding>| {
+        withholding.as_ref().is_some_and(|it| it.release_at.is_some() && count_recipients(it) == Some(0))
+    };
+    let is_proof_late = match proof_target {
+        Some(AttackTarget::WithholdProof { .. }) => is_first_sent_late(&faults.withhold_proof),
+        _ => matches!(proof_target, Some(AttackTarget::SplitView { recipient_count: 0 })),
+    };
+    let late_releases = [
+        is_first_sent_late(&faults.withhold_payload).then_some(AttackTarget::LateRelease(SampleKind::PayloadArrival)),
+        is_proof_late.then_some(AttackTarget::LateRelease(SampleKind::ProofArrival)),
+    ];
+    payload_target.into_iter().chain(proof_target).chain(late_releases.into_iter().flatten()).collect()
+}

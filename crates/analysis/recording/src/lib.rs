@@ -1,0 +1,34 @@
+//! The *recording* of a run: the [`Entry`] values from which every verdict and every figure is derived.
+//!
+//! ```text
+//! events, measurements -> EventCollector -> OpenBatch -> SlotBatch --+-> Entry
+//!       fault schedule -> ScheduleReader ----------------------------+
+//! ```
+//!
+//! This crate does no I/O. `slotsim-results` keeps the entries in `evidence.bin`.
+
+#![forbid(unsafe_code)]
+
+mod arrivals;
+mod attacks;
+mod batch;
+mod clocks;
+mod collector;
+mod economics;
+mod entry;
+mod histogram;
+mod input;
+mod open_batch;
+mod schedule;
+
+pub use arrivals::*;
+pub use attacks::*;
+pub use batch::*;
+pub use clocks::*;
+pub use collector::*;
+pub use economics::*;
+pub use entry::*;
+pub use histogram::*;
+pub use input::*;
+pub use open_batch::*;
+pub use schedule::*;
