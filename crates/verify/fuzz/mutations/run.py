@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Removes one protocol rule at a time from a copy of the workspace, and requires its tests to fail."""
+"""Removes one rule of the protocol or the supervisor at a time from a copy, and requires its tests to fail."""
 
 import argparse
 import os
@@ -13,13 +13,19 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-MUTATIONS_FILE = Path(__file__).resolve().with_name("mutations.toml")
-WORKSPACE = MUTATIONS_FILE.parents[4]
+WORKSPACE = Path(__file__).resolve().parents[4]
+# Each list of mutations, with the directory to which its files are relative.
+SOURCE_DIRECTORIES = {"mutations.toml": "crates/protocol/core/src", "supervisor.toml": "crates/live/supervisor/src"}
 TEST_COMMAND = ["test", "-p", "slotsim-core", "--test", "protocol", "--", "--exact"]
 MODEL_COMMAND = [
     *["test", "--config", "profile.dev.package.slotsim-spec.opt-level=1"],
     *["-p", "slotsim-spec", "--test", "model", "--", "--exact"],
 ]
+SIMULATION_COMMAND = [
+    *["test", "--config", "profile.dev.package.slotsim-supervisor.opt-level=1"],
+    *["-p", "slotsim-supervisor", "--test", "simulation", "--", "--exact"],
+]
+SIMULATION_SEEDS = {"SEEDS": "0..40000"}
 REPLAY_COMMAND = ["run", "--profile", "quick", "--no-default-features", "--", "fuzz", "--replay"]
 # Every mutant needs a build and its tests are short, so only the model check is optimized.
 TEST_PROFILE = {"CARGO_PROFILE_DEV_OPT_LEVEL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"}
@@ -27,7 +33,7 @@ TEST_PROFILE = {"CARGO_PROFILE_DEV_OPT_LEVEL": "0", "CARGO_PROFILE_DEV_DEBUG": "
 
 @dataclass
 class Mutation:
-    """One entry of mutations.toml."""
+    """One entry of a list of mutations."""
 
     name: str
     file: str
@@ -35,6 +41,7 @@ class Mutation:
     replacement: str
     tests: list[str] = field(default_factory=list)
     model_tests: list[str] = field(default_factory=list)
+    simulation_tests: list[str] = field(default_factory=list)
     cases: list[str] = field(default_factory=list)
 
 
@@ -44,7 +51,7 @@ def run_cargo(workspace: Path, arguments: list[str]) -> str:
     result = subprocess.run(
         ["cargo", *arguments],
         cwd=workspace,
-        env=os.environ | TEST_PROFILE | target_directory | {"CARGO_INCREMENTAL": "1"},
+        env=os.environ | TEST_PROFILE | SIMULATION_SEEDS | target_directory | {"CARGO_INCREMENTAL": "1"},
         capture_output=True,
         text=True,
         check=False,
@@ -54,9 +61,9 @@ def run_cargo(workspace: Path, arguments: list[str]) -> str:
     return result.stdout
 
 
-def run_tests(workspace: Path, tests: list[str], model_tests: list[str]) -> str:
-    """Returns the output of the test harnesses for `tests` and `model_tests`."""
-    suites = [(TEST_COMMAND, tests), (MODEL_COMMAND, model_tests)]
+def run_tests(workspace: Path, tests: list[str], model_tests: list[str], simulation_tests: list[str]) -> str:
+    """Returns the output of the test harnesses for the three kinds of tests."""
+    suites = [(TEST_COMMAND, tests), (MODEL_COMMAND, model_tests), (SIMULATION_COMMAND, simulation_tests)]
     return "".join(run_cargo(workspace, command + names) for command, names in suites if names)
 
 
@@ -81,15 +88,17 @@ def list_passed_cases(workspace: Path, cases: list[str]) -> list[str]:
 
 def check_mutation(workspace: Path, mutation: Mutation, seed_count: int) -> bool:
     """Applies `mutation`, runs its tests, restores the file, and returns whether every test failed."""
-    path = workspace / "crates/protocol/core/src" / mutation.file
+    path = workspace / mutation.file
     source = path.read_text()
     match_count = source.count(mutation.original)
     if match_count != 1:
         print(f"{mutation.name}: {match_count} matches in {mutation.file}, expected 1")
         return False
     path.write_text(source.replace(mutation.original, mutation.replacement))
-    output = run_tests(workspace, mutation.tests, mutation.model_tests)
-    survived = list_unexpected_tests(output, mutation.tests + mutation.model_tests, "FAILED")
+    output = run_tests(workspace, mutation.tests, mutation.model_tests, mutation.simulation_tests)
+    survived = list_unexpected_tests(
+        output, mutation.tests + mutation.model_tests + mutation.simulation_tests, "FAILED"
+    )
     survived += list_passed_cases(workspace, mutation.cases)
     messages = "; ".join(re.findall(r"panicked at .*\n(.*)", output))
     verdict = f"SURVIVED {', '.join(survived)}" if survived else f"caught ({messages})"
@@ -112,8 +121,9 @@ def check_suite(suite: str, mutations: list[Mutation], seed_counts: dict[str, in
         shutil.copytree(WORKSPACE, workspace, ignore=ignore, copy_function=shutil.copy)
         tests = sorted({test for mutation in mutations for test in mutation.tests})
         model_tests = sorted({test for mutation in mutations for test in mutation.model_tests})
-        output = run_tests(workspace, tests, model_tests)
-        tests += model_tests
+        simulation_tests = sorted({test for mutation in mutations for test in mutation.simulation_tests})
+        output = run_tests(workspace, tests, model_tests, simulation_tests)
+        tests += model_tests + simulation_tests
         cases = {case for mutation in mutations for case in mutation.cases}
         failed_cases = sorted(cases.difference(list_passed_cases(workspace, sorted(cases))))
         if failed := list_unexpected_tests(output, tests, "ok") + failed_cases:
@@ -125,8 +135,11 @@ def check_suite(suite: str, mutations: list[Mutation], seed_counts: dict[str, in
 
 def main() -> int:
     """Returns 0 if the unmutated control passes and every selected mutant is caught."""
-    entries = tomllib.loads(MUTATIONS_FILE.read_text())["mutations"]
-    mutations = {entry["name"]: Mutation(**entry) for entry in entries}
+    mutations = {
+        entry["name"]: Mutation(**entry | {"file": f"{directory}/{entry['file']}"})
+        for name, directory in SOURCE_DIRECTORIES.items()
+        for entry in tomllib.loads(Path(__file__).with_name(name).read_text())["mutations"]
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", nargs="+", choices=mutations, default=list(mutations))
     parser.add_argument("--seeds", type=int, default=0, help="also fuzz each mutant")
@@ -139,6 +152,7 @@ def main() -> int:
         "tests-0": protocol_mutations[0::2],
         "tests-1": protocol_mutations[1::2],
         "models": [replace(item, tests=[], cases=[]) for item in selected if item.model_tests],
+        "simulations": [item for item in selected if item.simulation_tests],
         "cases": [replace(item, tests=[], model_tests=[]) for item in selected if item.cases],
     }
     if untested := set(seed_counts) - {item.name for items in suites.values() for item in items}:

@@ -129,6 +129,11 @@ impl Checker {
             if is_new {
                 let kept = Knowledge { generation_count: common_count, ..knowledge };
                 let is_kept = |snapshot: &Snapshot| kept.includes(&snapshot.knowledge);
+                let (first, _) = &generations[common_count];
+                let is_accounted_for = |host| {
+                    first.members.contains_key(host) || self.declared_lost_hosts[&first.coordinator].contains(host)
+                };
+                assert!(self.lineage.node_hosts.iter().all(is_accounted_for), "{violation}, and a host was not asked");
                 assert!(self.iter_snapshots(generation).all(is_kept), "{violation}, although a member had seen it");
             }
             self.excess = Some(Excess::LogLost);

@@ -53,16 +53,14 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
         let Machine { disk, process: Some(process), disk_full_until, .. } = &mut world.machines[index] else {
             return false;
         };
-        if matches!(process.outputs.front(), Some(Output::WriteLog(_))) && world.step < *disk_full_until {
-            return false;
-        }
-        let Some(output) = process.outputs.pop_front() else {
+        let is_blocked = matches!(process.outputs.front(), Some(Output::WriteLog(_))) && world.step < *disk_full_until;
+        let Some(output) = process.outputs.pop_front_if(|_| !is_blocked) else {
             if has_learned {
                 disk.knowledge = process.knowledge;
                 world.checker.check_knowledge(process, started_lineage.as_ref(), world.step);
             }
             started_lineage.inspect(|lineage| start_nodes(world, index, lineage));
-            return true;
+            return !is_blocked;
         };
         if crate::is_traced() && !matches!(output, Output::Send { .. }) {
             println!("step {}, machine {index}: {output:?}", world.step);

@@ -70,10 +70,7 @@ pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]
         let was_running = world.machines[index].process.is_some();
         match failure {
             Failure::Kill => world.machines[index].process = None,
-            Failure::PowerCut | Failure::LostHosts => {
-                world.machines[index].process = None;
-                world.machines[index].disk.drop_unsynced_data();
-            }
+            Failure::PowerCut | Failure::LostHosts => world.machines[index].cut_power(),
             Failure::Stall => world.machines[index].stalled_until = end,
             Failure::FullDisk => world.machines[index].disk_full_until = end,
             Failure::OneWayCut => {

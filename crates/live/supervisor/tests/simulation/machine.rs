@@ -52,11 +52,6 @@ impl Disk {
         self.synced = (self.writes.len(), self.versions.clone());
     }
 
-    pub fn drop_unsynced_data(&mut self) {
-        self.writes.truncate(self.synced.0);
-        self.versions = self.synced.1.clone();
-    }
-
     pub fn read_state(&self) -> StoredState {
         let mut stored = StoredState { recorded_versions: self.versions.clone(), ..StoredState::default() };
         self.writes.iter().for_each(|write| stored.log.apply_write(write).unwrap());
@@ -114,4 +109,12 @@ pub struct Machine {
     pub stalled_until: u64,
     pub disk_full_until: u64,
     pub restart_at: Option<u64>,
+}
+
+impl Machine {
+    pub fn cut_power(&mut self) {
+        self.process = None;
+        self.disk.writes.truncate(self.disk.synced.0);
+        self.disk.versions = self.disk.synced.1.clone();
+    }
 }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use slotsim_supervisor::{Cause, LossCause, Restart};
+use slotsim_supervisor::{Cause, LossCause, Restart, Settings};
 use slotsim_types::NodeId;
 
-use crate::driver::run_ticks;
+use crate::driver::{run_step, run_ticks};
 use crate::failures::{create_foreign_disks, replace_store};
 use crate::history::{Outcome, submit_input, wait_for_outcome};
-use crate::machine::Disk;
+use crate::machine::{Disk, Machine};
 use crate::nodes::run_slot;
 use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, World};
 
@@ -24,6 +24,43 @@ fn start_run(is_wall_clock: bool) -> World {
 
 fn start_runs_on_both_clocks() -> [World; 2] {
     [false, true].map(start_run)
+}
+
+/// Starts seven hosts. Host 2 has nine of the fifteen validators, and each other host has one.
+fn start_weighted_run() -> World {
+    let node_hosts = (0..7).chain([2; 9]).collect();
+    let settings = Settings { validator_count: 15, hosts: (0..7).collect(), node_hosts, is_wall_clock: false };
+    let mut world = World::with_settings(1, settings);
+    assert_running(&mut world);
+    world
+}
+
+#[track_caller]
+fn run_until(world: &mut World, is_done: impl Fn(&World) -> bool) {
+    let last_step = world.step + 1000;
+    while !is_done(world) {
+        assert!(world.step < last_step, "the condition was never met");
+        run_step(world);
+    }
+}
+
+/// Also lets the pending bounds commit.
+fn pause_slots(world: &mut World) {
+    world.slot_probability = 0.0;
+    run_ticks(world, 3);
+}
+
+fn cut_power(world: &mut World) {
+    world.machines.iter_mut().for_each(Machine::cut_power);
+}
+
+/// Replaces all cuts by a partition between `indices` and the other machines.
+fn isolate_machines(world: &mut World, indices: &[usize]) {
+    for (sender, ends) in world.cut_until.iter_mut().enumerate() {
+        for (recipient, end) in ends.iter_mut().enumerate() {
+            *end = if indices.contains(&sender) == indices.contains(&recipient) { 0 } else { u64::MAX };
+        }
+    }
 }
 
 /// Returns the last restart.
@@ -61,8 +98,7 @@ fn list_losses(nodes: &[u32], cause: LossCause) -> BTreeMap<NodeId, LossCause> {
 fn quorum_of_copies_that_lack_one_flush_is_refused_until_the_originals_return() {
     for is_coordinator_restored in [false, true] {
         for mut world in start_runs_on_both_clocks() {
-            world.slot_probability = 0.0;
-            run_ticks(&mut world, 3);
+            pause_slots(&mut world);
             let (copies, published_count) = (world.copy_disks(), world.checker.published_count);
             run_slot(&mut world);
             run_ticks(&mut world, 3);
@@ -224,4 +260,76 @@ fn stores_that_are_later_than_every_log_are_refused() {
     copies[2].stores = world.machines[2].disk.stores.clone();
     restart_from_copies(&mut world, 0..=COORDINATOR, &copies);
     assert_eq!(assert_refused(&mut world), Cause::OutdatedLog([2].into()));
+}
+
+#[test]
+fn logged_loss_stands_if_the_store_returns_before_its_host_has_emptied_it() {
+    let mut world = start_run(false);
+    let originals = world.copy_disks();
+    world.machines[1].disk.stores.remove(&NodeId(1));
+    world.start_process(1);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    restart_from_copies(&mut world, [1], &originals);
+    assert_eq!(assert_running(&mut world).losses, list_losses(&[1], LossCause::Outdated));
+}
+
+#[test]
+fn foreign_directory_is_lost_after_a_power_cut_at_the_start_of_a_generation() {
+    let mut world = start_run(false);
+    pause_slots(&mut world);
+    let backup = world.copy_disks();
+    let foreign_disks = create_foreign_disks(&mut world, &backup);
+    world.start_process(COORDINATOR);
+    run_ticks(&mut world, 10);
+    cut_power(&mut world);
+    restart_from_copies(&mut world, [1], &foreign_disks);
+    world.start_process(COORDINATOR);
+    assert_eq!(assert_running(&mut world).losses, list_losses(&[1, 5, 9], LossCause::Foreign));
+}
+
+#[test]
+fn empty_directories_of_most_voters_are_refused_however_few_their_validators() {
+    let mut world = start_weighted_run();
+    restart_from_copies(&mut world, [0, 1, 3], &vec![Disk::default(); 4]);
+    assert_eq!(assert_refused(&mut world), Cause::NoMajority([0, 1, 3].into()));
+}
+
+#[test]
+fn majority_of_the_previous_generation_cannot_bypass_one_that_may_have_started() {
+    let mut world = start_weighted_run();
+    pause_slots(&mut world);
+    isolate_machines(&mut world, &[0, 1]);
+    let write_count = world.machines[2].disk.writes.len();
+    run_until(&mut world, |world| world.machines[2].disk.writes.len() > write_count);
+    // Hosts 4 to 6 are a majority of the new generation, and hosts 0 to 3 of the old one.
+    isolate_machines(&mut world, &[4, 5, 6, 7]);
+    world.start_process(8);
+    run_ticks(&mut world, 3 * FAILOVER_TICKS);
+    world.machines[7].process = None;
+    run_until(&mut world, |world| world.machines[8].process.is_none());
+    assert_eq!(world.cause, Some(Cause::NoMajority([4, 5, 6].into())));
+}
+
+#[test]
+fn committed_input_survives_a_power_cut_although_a_former_leader_has_a_longer_log() {
+    let mut world = start_run(false);
+    let input_count = world.checker.inputs.len();
+    pause_slots(&mut world);
+    world.machines[COORDINATOR].process = None;
+    isolate_machines(&mut world, &[0]);
+    [0; 20].into_iter().chain([2]).for_each(|host| submit_input(&mut world, host));
+    run_until(&mut world, |world| world.checker.inputs.len() > input_count);
+    cut_power(&mut world);
+    isolate_machines(&mut world, &[]);
+    world.start_process(COORDINATOR);
+    assert_running(&mut world);
+}
+
+#[test]
+fn coordinator_continues_if_its_successor_is_lost_before_its_generation() {
+    let mut world = start_run(false);
+    world.start_process(COORDINATOR + 1);
+    run_until(&mut world, |world| world.checker.attempts.len() == 2);
+    world.machines[COORDINATOR + 1].process = None;
+    assert_eq!(assert_running(&mut world).restarted_hosts, BTreeSet::new());
 }
