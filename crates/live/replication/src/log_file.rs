@@ -159,3 +159,47 @@ fn compute_checksum(length: u32, body: &[u8]) -> u32 {
     hasher.update(body);
     hasher.finalize()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOG: &[u8] = include_bytes!("../tests/format-1.bin");
+    const NODE_COUNT: usize = 2;
+
+    fn read_bytes(bytes: &[u8], node_count: usize) -> Result<(LogFile, StoredState)> {
+        let directory = tempfile::tempdir()?;
+        fs::write(directory.path().join(LOG_FILE_NAME), bytes)?;
+        LogFile::read_file(directory.path(), node_count)
+    }
+
+    #[test]
+    fn flipped_bit_leaves_an_older_log_or_older_versions() {
+        let (intact_file, intact) = read_bytes(LOG, NODE_COUNT).unwrap();
+        let first_write = HEADER_BYTES + 2 * intact_file.region_bytes;
+        for offset in 0..LOG.len() {
+            let mut bytes = LOG.to_vec();
+            bytes[offset] ^= 1;
+            let (file, stored) = read_bytes(&bytes, NODE_COUNT).unwrap();
+            let expected_lengths = if offset < first_write { LOG.len()..=LOG.len() } else { first_write..=offset };
+            assert!(expected_lengths.contains(&file.unsynced_bytes.len()), "offset {offset}");
+            assert!(stored.recorded_versions.is_empty() || stored.recorded_versions == intact.recorded_versions);
+        }
+    }
+
+    #[test]
+    fn later_format_and_other_node_count_are_refused() {
+        let get_error = |bytes, node_count| read_bytes(bytes, node_count).err().unwrap().to_string();
+        assert!(get_error(LOG, 3).ends_with("is of another run, with 2 nodes instead of 3"));
+        assert!(get_error(&encode_frame(&(2u32, NODE_COUNT)), 2).ends_with("has format 2, and this build reads 1"));
+    }
+
+    #[test]
+    fn largest_versions_fit_their_region() {
+        let generation = slotsim_supervisor::GenerationId { number: u64::MAX, id: u64::MAX };
+        let version =
+            slotsim_supervisor::StoreVersion { generation, incarnation: u32::MAX, position: (u64::MAX, u64::MAX) };
+        let versions = StoreVersions::from_iter((0..1000).map(|index| (slotsim_types::NodeId(!index), version)));
+        assert!(encode_frame(&(u64::MAX, versions)).len() <= read_bytes(&[], 1000).unwrap().0.region_bytes);
+    }
+}

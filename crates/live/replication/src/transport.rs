@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_supervisor::{HostIndex, Message, ProcessId, TICK_INTERVAL};
 
 const MAX_QUEUED_MESSAGE_COUNT: usize = 256;
-const MAX_BATCH_MESSAGE_COUNT: usize = 16;
+const MAX_BATCH_MESSAGE_COUNT: usize = 8;
 const COLLECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The messages for a coordinator are dropped once it has not collected any for this long.
 const MAILBOX_TIMEOUT: Duration = Duration::from_secs(5);

@@ -199,3 +199,19 @@ fn hosts_join_once_their_directories_appear() {
     }
     assert_eq!(cluster.wait_for_start().unwrap().0, 100);
 }
+
+/// `format-1.bin` is the log of host 0 after `Cluster::start_run(2)`.
+#[test]
+fn log_of_format_1_opens() {
+    let mut cluster = Cluster::new(2);
+    cluster.process_count = 100;
+    for path in [0, 1].map(|index| cluster.get_log_path(index)) {
+        fs::create_dir(path.parent().unwrap()).unwrap();
+        fs::write(path, include_bytes!("format-1.bin")).unwrap();
+    }
+    cluster.start_processes(6);
+    assert!(matches!(cluster.wait_for_start(), Err(Cause::TooManyLosses { .. })));
+    cluster.stop_processes();
+    cluster.start_processes(7);
+    assert_eq!(cluster.wait_for_start(), Ok((100, vec![b"input".to_vec()])));
+}

@@ -189,7 +189,10 @@ impl Coordinator {
         (self.attempt, self.next_attempt_at) = (None, replica.tick + BACKOFF_TICKS);
         match abort {
             Abort::StaleStatus => Ok(()),
-            Abort::StopAllNodes => self.begin_attempt(replica, true),
+            Abort::StopAllNodes => {
+                self.update_lost_hosts(replica);
+                self.begin_attempt(replica, true)
+            }
             Abort::Refused(cause) => self.handle_refusal(replica, cause),
         }
     }
