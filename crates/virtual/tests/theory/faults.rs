@@ -55,6 +55,10 @@ fn share_of_empty_slots_is_the_share_of_crashed_validators() {
             outcome.rows.iter().map(is_empty),
             f64::from(down_count) / f64::from(validator_count),
         );
+        for validator in 0..validator_count {
+            let proposals = outcome.rows.iter().map(|row| row.proposer == validator);
+            assert_frequency(&format!("proposer {validator}"), proposals, 1.0 / f64::from(validator_count));
+        }
         for row in &outcome.rows {
             let is_down = row.proposer < down_count;
             assert_eq!((is_empty(row), row.proposer_down, row.down_validator_count), (is_down, is_down, down_count));
