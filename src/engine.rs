@@ -75,6 +75,7 @@ pub fn drive_virtual<T>(
         thread_count,
         on_progress: Some(on_progress),
         interrupt,
+        checkpoints: slotsim_virtual::CheckpointSchedule::Periodic,
         ..Default::default()
     });
     display.clear();

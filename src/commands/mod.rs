@@ -3,6 +3,7 @@
 mod check;
 mod diff;
 mod explain;
+mod fork;
 mod fuzz;
 mod fuzz_worker;
 mod report;
@@ -34,6 +35,8 @@ pub enum Command {
     Search(search::Arguments),
     /// Say why a slot has its outcome, down to who sent what to whom and when
     Explain(explain::Arguments),
+    /// Repeat a run on the virtual engine, with other faults or settings from a slot on
+    Fork(fork::Arguments),
     /// List the settings, metrics and slots in which two runs differ
     Diff(diff::Arguments),
     /// Check random fault schedules on the virtual engine
@@ -57,6 +60,7 @@ impl Command {
             Self::Sweep(arguments) => sweep::execute(arguments),
             Self::Search(arguments) => search::execute(arguments),
             Self::Explain(arguments) => explain::execute(arguments),
+            Self::Fork(arguments) => fork::execute(arguments),
             Self::Diff(arguments) => diff::execute(arguments),
             Self::Fuzz(arguments) => fuzz::execute(arguments),
             Self::Live(command) => command.execute(),

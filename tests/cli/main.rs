@@ -12,6 +12,7 @@ mod economics;
 mod engine_agreement;
 mod environment;
 mod faults;
+mod fork;
 mod fuzz;
 mod host_clock;
 mod host_failures;

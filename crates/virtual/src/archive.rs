@@ -4,12 +4,14 @@
 //! reads back exactly what its own disk committed, also if no other disk did.
 
 use rangemap::RangeSet;
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Blob, Block, ChainSegment, Config, CustodyChange, Fragment, NodeId, PayloadId, Slot, SnapshotCustody,
     SnapshotWrite,
 };
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+#[derive(Clone, Saveable)]
 struct SharedEntry {
     block: Arc<Block>,
     vote_certificate: Option<Arc<Aggregate>>,
@@ -17,8 +19,9 @@ struct SharedEntry {
 
 /// At each height, the first block and the first vote certificate that a disk of one worker committed. Height 0 is
 /// the child of the genesis block.
-#[derive(Default)]
+#[derive(Clone, Default, Saveable)]
 pub struct SharedChain {
+    #[saveable(chunked)]
     entries: Vec<SharedEntry>,
 }
 
@@ -34,6 +37,27 @@ impl SharedChain {
                 entry.vote_certificate = other.vote_certificate.clone();
             }
         }
+    }
+
+    /// Makes `target` valid for `archives`, which are all that use this chain. What any archive reads stays the same.
+    pub fn merge_into(&mut self, target: &mut SharedChain, archives: &mut [&mut Archive]) {
+        for (height, (entry, merged)) in self.entries.iter_mut().zip(&mut target.entries).enumerate() {
+            if entry.block != merged.block {
+                let block = std::mem::replace(&mut entry.block, merged.block.clone());
+                for archive in archives.iter_mut().filter(|archive| height < archive.length) {
+                    archive.edit_differences().blocks.entry(height).or_insert_with(|| block.clone());
+                }
+            }
+            let Some(certificate) = &mut entry.vote_certificate else { continue };
+            let merged_certificate = merged.vote_certificate.get_or_insert_with(|| certificate.clone());
+            if certificate != merged_certificate {
+                let certificate = std::mem::replace(certificate, merged_certificate.clone());
+                for archive in archives.iter_mut().filter(|archive| height < archive.length) {
+                    archive.edit_differences().vote_certificates.entry(height).or_insert_with(|| certificate.clone());
+                }
+            }
+        }
+        target.entries.extend(self.entries.iter().skip(target.entries.len()).cloned());
     }
 
     pub fn get_length(&self) -> usize {
@@ -52,7 +76,7 @@ fn is_proven(payload: &PayloadId, block: &Block, child: &Block) -> bool {
 }
 
 /// How a disk differs from one that holds the shared chain and a modelled shard of each of its proven blocks.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Saveable)]
 struct Differences {
     blocks: BTreeMap<usize, Arc<Block>>,
     vote_certificates: BTreeMap<usize, Arc<Aggregate>>,
@@ -64,7 +88,7 @@ struct Differences {
 }
 
 /// One disk's committed chain and custody. A clone is an immutable copy that takes constant time.
-#[derive(Clone)]
+#[derive(Clone, Saveable)]
 pub struct Archive {
     node: NodeId,
     is_validator: bool,

@@ -3,15 +3,17 @@
 use crate::archive::{Archive, SharedChain};
 use parking_lot::Mutex;
 use slotsim_machine::{DiskDamage, Journal, append_commit};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, ChainSegment, Config, CustodyChange, Fragment, INITIAL_BUFFER_CAPACITY, NodeId, PayloadId,
     PrefetchStage, Read, ReadResult, Slot, Snapshot, StoredState, WorkingSet, Write, prefetch_value, prefetch_vector,
 };
 use std::sync::Arc;
 
+#[derive(Saveable)]
 pub struct DiskContents {
     working_set: WorkingSet,
-    archive: Archive,
+    pub archive: Archive,
     snapshot: Option<Snapshot>,
 }
 

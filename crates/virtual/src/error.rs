@@ -10,6 +10,10 @@ pub enum Error {
     Results(#[from] slotsim_results::Error),
     #[error(transparent)]
     Scenario(#[from] slotsim_scenario::ScenarioError),
+    #[error(transparent)]
+    InputLog(#[from] slotsim_input_log::InputLogError),
+    #[error("cannot load a checkpoint: {0}")]
+    Load(#[from] slotsim_state::LoadError),
     #[error("cannot replace or remove {}: {source}", .path.display())]
     File { path: PathBuf, source: std::io::Error },
     #[error("cannot set up the nodes: {0}")]

@@ -12,9 +12,12 @@
 
 mod archive;
 mod audit;
+mod checkpoint_files;
+mod checkpoint_timer;
 mod disk;
 mod error;
 mod exchange;
+mod fork;
 mod governor;
 mod parallel;
 mod placement;
@@ -25,15 +28,20 @@ mod schedule;
 mod setup;
 mod simulation;
 mod slab;
+mod state;
+mod supervisor;
 mod wheel;
 mod worker;
 
+pub use checkpoint_timer::CheckpointSchedule;
 pub use error::{Error, Result};
+pub use fork::{fork, replay_with_trace};
 pub use resume::{EarlierResults, ResumeOutcome, resume};
 pub use setup::NodeWrapper;
 pub use worker::Observer;
 
 use setup::Setup;
+use slotsim_input_log::InputLog;
 use slotsim_results::{CheckSources, Recorder, RunDirectory, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Backend, Slot, Status};
@@ -54,6 +62,7 @@ pub struct RunOptions<'a> {
     /// Sees every report of every node, in each node's order. It makes the run use one thread.
     pub observer: Option<Observer<'a>>,
     pub node_wrapper: Option<NodeWrapper>,
+    pub checkpoints: CheckpointSchedule,
 }
 
 #[derive(Clone, Debug)]
@@ -80,13 +89,13 @@ pub struct RunOutcome {
 pub fn run(scenario: &Scenario, directory: &RunDirectory, mut options: RunOptions) -> Result<Summary> {
     let setup = Setup::new(scenario, options.node_wrapper.take())?;
     let recorder = Recorder::create(directory, setup.create_recorder_options())?;
-    Ok(simulation::simulate(&setup, recorder, options)?.summary)
+    Ok(simulation::simulate(&setup, recorder, Some(directory), None, options)?.summary)
 }
 
 /// Runs `scenario` without any files.
 pub fn run_in_memory(scenario: &Scenario, mut options: RunOptions) -> Result<RunOutcome> {
     let setup = Setup::new(scenario, options.node_wrapper.take())?;
-    simulation::simulate(&setup, Recorder::new_in_memory(setup.create_recorder_options()), options)
+    simulation::simulate(&setup, Recorder::new_in_memory(setup.create_recorder_options()), None, None, options)
 }
 
 /// Returns the backend that verifies the recording of the run in `directory`.
@@ -106,4 +115,9 @@ pub fn read_scenario(directory: &RunDirectory) -> Result<Scenario> {
     let file_name = directory.get_path().join(slotsim_results::SCENARIO_FILE);
     let (text, voting_rules) = (directory.read_scenario_text()?, slotsim_core::voting::list_rule_names());
     Ok(Scenario::parse(&file_name.to_string_lossy(), &text, &Overrides::default(), &voting_rules)?)
+}
+
+/// Like [`read_scenario`], with the fault commands of the run's input log.
+pub fn read_scenario_with_inputs(directory: &RunDirectory) -> Result<Scenario> {
+    Ok(InputLog::read_directory(directory.get_path())?.apply_to_scenario(&read_scenario(directory)?)?)
 }

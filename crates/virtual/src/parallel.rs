@@ -10,13 +10,13 @@ use crate::{
     governor::{ContentionMonitor, ThreadGovernor},
     queue::WindowLength,
     setup::Setup,
-    simulation::Supervisor,
+    supervisor::Supervisor,
     worker::Worker,
 };
 use crossbeam_channel::{Receiver, Sender};
 use slotsim_results::EventCollector;
 use slotsim_types::{Nanos, Slot};
-use std::{thread, time::Instant};
+use std::{ops::ControlFlow, thread, time::Instant};
 
 /// The workers may be this many slots ahead of the checker.
 const PIPELINE_DEPTH: usize = 4;
@@ -25,57 +25,67 @@ const PIPELINE_DEPTH: usize = 4;
 struct SlotBatch {
     collector: EventCollector,
     image: WorkerImage,
+    /// Whether the worker returns after the slot with which it fills this batch.
+    is_last: bool,
 }
 
 /// A worker with its channels to the checker.
-struct Lane<'a> {
+struct Lane<'a, 'run> {
     index: usize,
     /// The slot being simulated, which is the same in all lanes between rounds.
     slot: Slot,
-    worker: Worker<'a>,
+    is_finished: bool,
+    worker: &'a mut Worker<'run>,
     finished_batches: Sender<SlotBatch>,
     spare_batches: Receiver<SlotBatch>,
 }
 
-pub fn run_workers(workers: Vec<Worker>, lookahead: Nanos, supervisor: &mut Supervisor) -> Result<()> {
-    let setup = supervisor.setup;
+/// Simulates and checks slots until a checkpoint is due, or with `Break` until the run ends.
+pub fn run_workers(
+    workers: &mut [Worker],
+    governor: &mut ThreadGovernor,
+    supervisor: &mut Supervisor,
+) -> Result<ControlFlow<()>> {
+    let (setup, lookahead, slot) = (supervisor.setup, supervisor.image.placement.lookahead, supervisor.next_slot);
     let (mut lanes, mut channels) = (Vec::new(), Vec::new());
-    for (index, worker) in workers.into_iter().enumerate() {
+    for (index, worker) in workers.iter_mut().enumerate() {
         let (finished_batches, finished_receiver) = crossbeam_channel::bounded(PIPELINE_DEPTH);
         let (spare_sender, spare_batches) = crossbeam_channel::bounded(PIPELINE_DEPTH);
-        for _ in 0..PIPELINE_DEPTH {
-            let batch = SlotBatch { collector: supervisor.create_collector(), image: WorkerImage::default() };
-            spare_sender.send(batch).expect("the receiver is alive");
-        }
-        lanes.push(Lane { index, slot: Slot::GENESIS, worker, finished_batches, spare_batches });
+        lanes.push(Lane { index, slot, is_finished: false, worker, finished_batches, spare_batches });
         channels.push((finished_receiver, spare_sender));
     }
     thread::scope(|scope| {
-        scope.spawn(move || run_epochs(lanes, setup, lookahead));
+        scope.spawn(move || run_epochs(lanes, governor, setup, lookahead));
         // Dropping the channels on return stops the workers.
         let channels = channels;
-        loop {
-            let mut batches: Vec<SlotBatch> =
-                channels.iter().map(|(finished, _)| finished.recv().expect("a worker thread panicked")).collect();
+        // The workers have received a batch for each slot before `end_slot`.
+        let (mut batches, mut end_slot, mut is_last) = (Vec::new(), slot, false);
+        while !is_last || supervisor.next_slot < end_slot {
+            while !is_last && end_slot < supervisor.next_slot + PIPELINE_DEPTH as u64 {
+                end_slot = end_slot + 1;
+                is_last = end_slot == setup.end_slot || supervisor.checkpoint_timer.is_due_at(end_slot);
+                let create_batch =
+                    || SlotBatch { collector: supervisor.create_collector(), image: WorkerImage::default(), is_last };
+                batches.resize_with(channels.len(), create_batch);
+                for (batch, (_, spares)) in batches.drain(..).zip(&channels) {
+                    spares.send(SlotBatch { is_last, ..batch }).expect("a worker thread panicked");
+                }
+            }
+            batches = channels.iter().map(|(finished, _)| finished.recv().expect("a worker thread panicked")).collect();
             for (batch, image) in batches.iter_mut().zip(&mut supervisor.image.workers) {
                 std::mem::swap(&mut batch.image, image);
             }
             if supervisor.check_slot(batches.iter_mut().map(|batch| &mut batch.collector))?.is_break() {
-                return Ok(());
-            }
-            for (batch, (_, spares)) in batches.into_iter().zip(&channels) {
-                // The workers are gone once they have finished the last slot.
-                spares.send(batch).ok();
+                return Ok(ControlFlow::Break(()));
             }
         }
+        Ok(ControlFlow::Continue(()))
     })
 }
 
-/// Simulates the whole run, in epochs that each have a fixed number of threads.
-fn run_epochs(mut lanes: Vec<Lane>, setup: &Setup, lookahead: Nanos) {
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
-    let mut governor = ThreadGovernor::new(lanes.len().min(core_count));
-    while lanes[0].slot < setup.end_slot {
+/// Simulates up to the last batch, in epochs that each have a fixed number of threads.
+fn run_epochs(mut lanes: Vec<Lane>, governor: &mut ThreadGovernor, setup: &Setup, lookahead: Nanos) {
+    while !lanes[0].is_finished {
         let (exchange, started_at) = (Exchange::new(lanes.len()), Instant::now());
         let lanes_per_thread = lanes.len().div_ceil(governor.get_thread_count());
         let contention_flags: Option<Vec<bool>> = thread::scope(|scope| {
@@ -84,7 +94,7 @@ fn run_epochs(mut lanes: Vec<Lane>, setup: &Setup, lookahead: Nanos) {
                 .collect();
             threads.into_iter().map(|thread| thread.join().expect("a worker thread panicked")).collect()
         });
-        let Some(contention_flags) = contention_flags else { return };
+        let Some(contention_flags) = contention_flags.filter(|_| !lanes[0].is_finished) else { return };
         governor.finish_epoch(contention_flags.contains(&true), started_at.elapsed());
     }
 }
@@ -108,7 +118,7 @@ fn run_thread(
 ) -> Option<bool> {
     let _guard = ExchangeGuard(exchange);
     let (mut round, mut is_stopping) = (0, false);
-    while lanes[0].slot < setup.end_slot && !is_stopping {
+    while !lanes[0].is_finished && !is_stopping {
         round += 1;
         let requests_stop = monitor.poll_epoch_end();
         for lane in lanes.iter_mut() {
@@ -125,6 +135,7 @@ fn run_thread(
                 let mut batch = monitor.run_blocking(|| lane.spare_batches.recv()).ok()?;
                 lane.worker.finish_slot(lane.slot, &mut batch.image);
                 std::mem::swap(&mut batch.collector, &mut lane.worker.engine.collector);
+                lane.is_finished = batch.is_last;
                 lane.finished_batches.send(batch).ok()?;
                 lane.slot = lane.slot + 1;
             }

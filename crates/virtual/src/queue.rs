@@ -161,6 +161,12 @@ impl EventQueue {
         self.visit_keys.pop()
     }
 
+    /// Iterates over all keys in no particular order. No visit may remain.
+    pub fn iter_keys(&self) -> impl Iterator<Item = &EventKey> {
+        let overflow_keys = self.overflow.iter().map(|Reverse((_, key))| key);
+        self.postponed_keys.iter().chain(self.fine.iter_keys()).chain(self.coarse.iter_keys()).chain(overflow_keys)
+    }
+
     /// Returns the visits that follow the current one at once.
     #[inline]
     pub fn get_visits(&self) -> &Visits {

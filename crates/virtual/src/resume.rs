@@ -1,11 +1,14 @@
-//! Finishes an interrupted run by replaying it. Each recorded row is reproduced, or kept in a subdirectory.
+//! Finishes an interrupted run from a checkpoint, or else by replaying it. Each recorded row is reproduced, or kept in a subdirectory.
 
-use crate::{ENGINE_NAME, Error, Result, RunOptions, create_run_backend, read_scenario, run};
+use crate::{ENGINE_NAME, Error, Result, RunOptions, create_run_backend, read_scenario_with_inputs, run};
+use crate::{checkpoint_files::open_checkpoints, setup::Setup, simulation::simulate};
+use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, Checkpoint};
 use slotsim_files::sync_path;
+use slotsim_input_log::{FILE_NAME as INPUT_LOG_FILE, InputLog};
 use slotsim_results::{
-    CHECKPOINT_FILE, MANIFEST_FILE, NODES_CSV_FILE, RECORDING_FILE, REPLACEMENT_DIRECTORY, RunDirectory, RunState,
-    SCENARIO_FILE, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE, count_final_rows,
-    get_build_id,
+    CHECKPOINT_FILE, MANIFEST_FILE, NODES_CSV_FILE, RECORDING_FILE, REPLACEMENT_DIRECTORY, Recorder, RunDirectory,
+    RunState, SCENARIO_FILE, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
+    count_final_rows, get_build_id,
 };
 use std::{
     fs, io,
@@ -44,11 +47,11 @@ pub struct EarlierResults {
     pub slot: u64,
 }
 
-/// Replays the run in `directory` from its seed.
+/// Continues the run in `directory` from its latest intact checkpoint. Without one, it replays the run from its seed.
 ///
 /// If a row of `slots.csv` replays differently and another build recorded it, the complete replay becomes the run's
 /// result, and the earlier files move to a subdirectory. Within one build a difference is an error. After that error,
-/// or an interrupt before every row is reproduced, the directory is unchanged.
+/// or an interrupt before every row is reproduced, the results are unchanged.
 pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<ResumeOutcome> {
     let manifest = directory.read_manifest()?;
     if manifest.state == RunState::Complete {
@@ -58,27 +61,61 @@ pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<ResumeOut
     if directory.read_manifest()?.state == RunState::Complete {
         return Ok(ResumeOutcome { summary: directory.read_summary()?, earlier_results: None });
     }
+    if let Some(checkpoint) = find_checkpoint(directory)? {
+        return Ok(ResumeOutcome { summary: continue_run(directory, checkpoint, options)?, earlier_results: None });
+    }
     let replay_path = directory.get_path().join(REPLAY_DIRECTORY);
-    // A replay that was killed leaves its directory behind.
-    add_path(ignore_absent(fs::remove_dir_all(&replay_path)), &replay_path)?;
-    let scenario_text = directory.read_scenario_text()?;
-    let replay = RunDirectory::create(Some(&replay_path), &manifest.scenario, ENGINE_NAME, &scenario_text)?;
-    let result = replay_and_compare(directory, &replay, options);
-    let removal = add_path(ignore_absent(fs::remove_dir_all(&replay_path)), &replay_path);
+    let result = replay_and_compare(directory, &replay_path, options);
+    // An interrupted replay continues from its own checkpoints.
+    if result.is_ok() && replay_path.join(CHECKPOINT_DIRECTORY).exists() {
+        return result;
+    }
+    let removal = remove_directory(&replay_path);
     result.and_then(|outcome| removal.map(|()| outcome))
 }
 
-fn replay_and_compare(directory: &RunDirectory, replay: &RunDirectory, options: RunOptions) -> Result<ResumeOutcome> {
+fn find_checkpoint(directory: &RunDirectory) -> Result<Option<Checkpoint>> {
+    let reader = open_checkpoints(directory)?;
+    Ok(reader.iter_checkpoints(u64::MAX).find(|checkpoint| reader.has_intact_files(checkpoint)))
+}
+
+/// Truncates the files of `directory` to `checkpoint`, and runs from there.
+fn continue_run(directory: &RunDirectory, checkpoint: Checkpoint, options: RunOptions) -> Result<Summary> {
+    let setup = Setup::new(&read_scenario_with_inputs(directory)?, None)?;
+    let recorder = Recorder::reopen(directory, setup.create_recorder_options(), &checkpoint.list_file_lengths())?;
+    Ok(simulate(&setup, recorder, Some(directory), Some(checkpoint.state), options)?.summary)
+}
+
+/// Runs the inputs of `directory` in `replay_path`, where an earlier replay may have left a checkpoint.
+fn replay_run(directory: &RunDirectory, replay_path: &Path, options: RunOptions) -> Result<(RunDirectory, Summary)> {
+    let (scenario_text, log) = (directory.read_scenario_text()?, InputLog::read_directory(directory.get_path())?);
+    if let Ok(replay) = RunDirectory::open(replay_path)
+        && replay.read_scenario_text().is_ok_and(|text| text == scenario_text)
+        && InputLog::read_directory(replay_path).is_ok_and(|replay_log| replay_log == log)
+        && let Some(checkpoint) = find_checkpoint(&replay)?
+    {
+        return continue_run(&replay, checkpoint, options).map(|summary| (replay, summary));
+    }
+    remove_directory(replay_path)?;
+    let replay =
+        RunDirectory::create(Some(replay_path), &directory.read_manifest()?.scenario, ENGINE_NAME, &scenario_text)?;
+    if !log.entries.is_empty() {
+        log.write_directory(replay_path)?;
+    }
+    run(&read_scenario_with_inputs(directory)?, &replay, options).map(|summary| (replay, summary))
+}
+
+fn replay_and_compare(directory: &RunDirectory, replay_path: &Path, options: RunOptions) -> Result<ResumeOutcome> {
     let path = directory.get_path();
     let earlier_rows: Vec<SlotRow> = if path.join(SLOTS_CSV_FILE).exists() { directory.read_rows()? } else { vec![] };
-    let summary = run(&read_scenario(directory)?, replay, options)?;
+    let (replay, summary) = replay_run(directory, replay_path, options)?;
     let (rows, is_complete) = (replay.read_rows()?, replay.read_manifest()?.state == RunState::Complete);
     let [earlier_final_count, final_count] = if rows.starts_with(&earlier_rows) {
         [earlier_rows.len(); 2]
     } else {
         [
             read_final_row_count(directory).unwrap_or(earlier_rows.len()),
-            read_final_row_count(replay).unwrap_or(rows.len()),
+            read_final_row_count(&replay).unwrap_or(rows.len()),
         ]
     };
     // An interrupt explains a difference in an unfinished row only if the build is the same.
@@ -120,7 +157,8 @@ fn have_equal_records(left: &SlotRow, right: &SlotRow) -> bool {
 fn copy_results(path: &Path, temporary_parent: &Path) -> Result<PathBuf> {
     let temporary_path = temporary_parent.join(EARLIER_RESULTS_PREFIX);
     add_path(fs::create_dir(&temporary_path), &temporary_path)?;
-    for name in RESULT_FILES.into_iter().chain([SCENARIO_FILE]).filter(|name| path.join(name).exists()) {
+    for name in RESULT_FILES.into_iter().chain([SCENARIO_FILE, INPUT_LOG_FILE]).filter(|name| path.join(name).exists())
+    {
         let target = temporary_path.join(name);
         add_path(fs::copy(path.join(name), &target).and_then(|_| sync_path(&target)), &target)?;
     }
@@ -145,12 +183,21 @@ fn replace_results(path: &Path, replay_path: &Path) -> Result<()> {
 /// Moves the remaining files of a committed replacement into `path`.
 fn finish_replacement(path: &Path) -> Result<()> {
     let source_path = path.join(REPLACEMENT_DIRECTORY);
+    let [source, target] = [&source_path, path].map(|path| path.join(CHECKPOINT_DIRECTORY));
+    if source.exists() {
+        remove_directory(&target)?;
+        add_path(fs::rename(source, &target), &target)?;
+    }
     for name in RESULT_FILES.into_iter().filter(|name| source_path.join(name).exists()) {
         let target = path.join(name);
         // Syncing the directory keeps the order through a power failure.
         add_path(fs::rename(source_path.join(name), &target).and_then(|()| sync_path(path)), &target)?;
     }
-    add_path(ignore_absent(fs::remove_dir_all(&source_path)), &source_path)
+    remove_directory(&source_path)
+}
+
+fn remove_directory(path: &Path) -> Result<()> {
+    add_path(ignore_absent(fs::remove_dir_all(path)), path)
 }
 
 fn remove_file(directory_path: &Path, name: &str) -> Result<()> {

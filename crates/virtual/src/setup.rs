@@ -6,12 +6,14 @@ use slotsim_core::Protocol;
 use slotsim_machine::Model;
 use slotsim_results::RecorderOptions;
 use slotsim_scenario::{FaultKind, FaultSchedule, Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Config, Digest, Node, NodeId, Slot};
+use slotsim_state::Environment;
+use slotsim_types::{Backend, Config, Digest, Node, NodeConstructor, NodeId, Slot};
 use std::sync::Arc;
 
 /// Replaces or wraps a node each time that it starts. Tests use it to inject bugs.
 pub type NodeWrapper = Arc<dyn Fn(NodeId, Box<dyn Node>) -> Box<dyn Node> + Send + Sync>;
 
+#[derive(Clone)]
 pub struct Setup {
     pub scenario: Scenario,
     pub model: Model,
@@ -60,6 +62,13 @@ impl Setup {
             Some(wrap_node) => wrap_node(id, node),
             None => node,
         }
+    }
+
+    /// Returns the inputs that a saved state refers to.
+    pub fn create_environment(&self) -> Environment {
+        let setup = self.clone();
+        slotsim_faults::create_environment(&self.protocol, &self.shared_faults, self.model.backend.clone())
+            .with_value::<NodeConstructor>(Arc::new(move |id| setup.create_node(id)))
     }
 
     pub fn create_recorder_options(&self) -> RecorderOptions {

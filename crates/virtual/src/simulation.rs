@@ -1,108 +1,102 @@
-//! Drives the workers and the checker from time 0 to the end of a run.
+//! Drives the workers and the checker from time 0, or from a saved state, to the end of a run.
 
 use crate::{
-    RunOptions, RunOutcome, RunProgress, audit::ClusterImage, error::Result, exchange::MAX_WORKER_COUNT, parallel,
-    placement::Placement, setup::Setup, worker::Worker,
+    RunOptions, RunOutcome,
+    checkpoint_files::spawn_writer,
+    checkpoint_timer::{CheckpointSchedule, CheckpointTimer},
+    error::Result,
+    exchange::MAX_WORKER_COUNT,
+    governor::ThreadGovernor,
+    parallel,
+    placement::Placement,
+    setup::Setup,
+    state::{StateHeader, load_run, save_run},
+    supervisor::{Supervisor, Usage},
+    worker::{Observer, Worker},
 };
-use slotsim_results::{EngineReport, EventCollector, Recorder};
+use slotsim_results::{EngineReport, Recorder, RunDirectory};
+use slotsim_state::SavedState;
 use slotsim_types::Slot;
-use std::{
-    ops::ControlFlow,
-    sync::atomic::{AtomicBool, Ordering},
-    time::Instant,
-};
+use std::{ops::ControlFlow, thread, time::Instant};
 
 /// By default a worker thread gets at least this many nodes. With fewer, synchronization costs more than it gains.
 const MIN_NODES_PER_WORKER: usize = 64;
-
-/// Checks each finished slot, reports progress and decides when the run ends.
-pub struct Supervisor<'a> {
-    pub setup: &'a Setup,
-    /// The nodes at the end of the slot being checked.
-    pub image: ClusterImage<'a>,
-    recorder: Recorder,
-    next_slot: Slot,
-    on_progress: Option<&'a mut dyn FnMut(RunProgress)>,
-    interrupt: Option<&'a AtomicBool>,
-}
-
-impl Supervisor<'_> {
-    pub fn create_collector(&self) -> EventCollector {
-        self.recorder.create_collector()
-    }
-
-    /// Checks the next slot, whose inputs are in `collectors` and whose end `self.image` shows.
-    pub fn check_slot<'c>(
-        &mut self,
-        collectors: impl IntoIterator<Item = &'c mut EventCollector>,
-    ) -> Result<ControlFlow<()>> {
-        let slot = self.next_slot;
-        self.next_slot = slot + 1;
-        self.recorder.advance(collectors, self.setup.model.config.get_slot_start(self.next_slot), &mut self.image)?;
-        self.image.deduplicate_chains();
-        if let Some(on_progress) = &mut self.on_progress {
-            on_progress(RunProgress {
-                slot,
-                final_slot: self.setup.end_slot - 1,
-                results: self.recorder.get_progress(),
-            });
-        }
-        let is_interrupted = self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed));
-        Ok(if is_interrupted || self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-    }
-
-    fn is_complete(&self) -> bool {
-        self.next_slot == self.setup.end_slot
-    }
-}
 
 /// Returns the number of workers. With more than one, the checker takes one of the threads.
 fn choose_worker_count(thread_count: Option<usize>, node_count: usize) -> usize {
     let worker_count = match thread_count {
         Some(thread_count) => thread_count.saturating_sub(1).max(thread_count.min(2)),
         None if node_count < 4 * MIN_NODES_PER_WORKER => 1,
-        None => {
-            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-            (node_count / MIN_NODES_PER_WORKER).min(core_count * 3 / 4)
-        }
+        None => (node_count / MIN_NODES_PER_WORKER).min(get_core_count() * 3 / 4),
     };
     worker_count.clamp(1, MAX_WORKER_COUNT.min(node_count))
 }
 
-pub fn simulate(setup: &Setup, recorder: Recorder, options: RunOptions) -> Result<RunOutcome> {
-    let started_at = Instant::now();
-    let (process_clock, thread_clock) = (cpu_time::ProcessTime::now(), cpu_time::ThreadTime::now());
+/// Runs from `start`, or else from time 0. `recorder` has checked no slot, and writes to `directory`.
+pub fn simulate(
+    setup: &Setup,
+    recorder: Recorder,
+    directory: Option<&RunDirectory>,
+    start: Option<SavedState>,
+    options: RunOptions,
+) -> Result<RunOutcome> {
     let thread_count = if options.observer.is_some() { Some(1) } else { options.thread_count };
     let placement =
         Placement::new(&setup.model.topology, choose_worker_count(thread_count, setup.model.config.get_node_count()));
-    let worker_count = placement.workers.len();
-    let mut supervisor = Supervisor {
-        setup,
-        image: ClusterImage::new(&placement),
-        recorder,
-        next_slot: Slot::GENESIS,
-        on_progress: options.on_progress.map(|on_progress| on_progress as _),
-        interrupt: options.interrupt,
-    };
-    let mut observer = options.observer.map(|observer| observer as _);
-    let mut workers: Vec<Worker> = (0..worker_count)
-        .map(|index| Worker::new(setup, &placement, index, supervisor.create_collector(), observer.take()))
-        .collect();
-    let cpu_time = if let [worker] = &mut workers[..] {
-        run_worker(worker, &mut supervisor)?;
-        thread_clock.elapsed()
-    } else {
-        parallel::run_workers(workers, placement.lookahead, &mut supervisor)?;
-        process_clock.elapsed()
-    };
+    let directory = directory.filter(|_| options.checkpoints != CheckpointSchedule::Never);
+    let mut supervisor = Supervisor::new(setup, &placement, recorder, CheckpointTimer::new(options.checkpoints));
+    supervisor.on_progress = options.on_progress.map(|on_progress| on_progress as _);
+    supervisor.interrupt = options.interrupt;
+    if start.is_some() {
+        // The state may be from another directory.
+        supervisor.checkpoint_timer.expire_deadline();
+    }
+    let mut workers = create_workers(&mut supervisor, start, options.observer.map(|observer| observer as _))?;
+    let mut governor = ThreadGovernor::new(workers.len().min(get_core_count()));
+    thread::scope(|scope| {
+        let writer = directory.map(|directory| spawn_writer(scope, directory, supervisor.next_slot)).transpose()?;
+        while run_to_checkpoint(&mut workers, &mut governor, &mut supervisor)?.is_continue() {
+            let started_at = Instant::now();
+            let state = save_run(&supervisor, &mut workers);
+            supervisor.checkpoint_timer.record_save(started_at.elapsed());
+            if let Some(writer) = &writer {
+                let request = (supervisor.next_slot, state, supervisor.recorder.list_file_lengths()?);
+                writer.send(request).expect("the checkpoint writer panicked");
+            } else {
+                supervisor.recorder = Recorder::new_in_memory(setup.create_recorder_options());
+                workers = create_workers(&mut supervisor, Some(state), workers[0].engine.observer.take())?;
+            }
+        }
+        finish_run(supervisor)
+    })
+}
 
-    let simulated_slot_count = supervisor.next_slot.0 as f64;
-    let event_count: u64 = supervisor.image.workers.iter().map(|worker| worker.event_count).sum();
+fn create_workers<'a>(
+    supervisor: &mut Supervisor<'a>,
+    start: Option<SavedState>,
+    mut observer: Option<Observer<'a>>,
+) -> Result<Vec<Worker<'a>>> {
+    let (setup, placement) = (supervisor.setup, supervisor.image.placement);
+    let slot = start.as_ref().map(StateHeader::read_from).transpose()?.map_or(Slot::GENESIS, |header| header.next_slot);
+    let mut workers: Vec<Worker> = (0..placement.workers.len())
+        .map(|index| Worker::new(setup, placement, index, slot, supervisor.create_collector(), observer.take()))
+        .collect();
+    match start {
+        Some(state) => load_run(&state, supervisor, &mut workers)?,
+        None => workers.iter_mut().zip(&placement.workers).for_each(|(worker, nodes)| worker.boot_machines(nodes)),
+    }
+    Ok(workers)
+}
+
+fn finish_run(mut supervisor: Supervisor) -> Result<RunOutcome> {
+    let (placement, simulated_slot_count) = (supervisor.image.placement, supervisor.next_slot.0 as f64);
+    let (Usage { event_count, wall_time, cpu_time }, worker_count) =
+        (supervisor.measure_usage(), placement.workers.len());
     let mut report = EngineReport {
         is_complete: supervisor.is_complete(),
-        wall_seconds: started_at.elapsed().as_secs_f64(),
+        wall_seconds: wall_time.as_secs_f64(),
         cpu_seconds_per_slot: cpu_time.as_secs_f64() / simulated_slot_count,
-        modelled: setup.list_modelled_parts(),
+        modelled: supervisor.setup.list_modelled_parts(),
         ..Default::default()
     };
     report.figures.insert("events_per_slot".into(), (event_count as f64 / simulated_slot_count).round().into());
@@ -116,14 +110,24 @@ pub fn simulate(setup: &Setup, recorder: Recorder, options: RunOptions) -> Resul
     Ok(RunOutcome { summary, rows, statuses: supervisor.image.list_statuses(), unanswered_request_slot })
 }
 
-/// Alternates between the only worker and the checker on the calling thread.
-fn run_worker(worker: &mut Worker, supervisor: &mut Supervisor) -> Result<()> {
+fn get_core_count() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns `Break` if the run ends before the next checkpoint. A single worker alternates with the checker on this thread.
+fn run_to_checkpoint(
+    workers: &mut [Worker],
+    governor: &mut ThreadGovernor,
+    supervisor: &mut Supervisor,
+) -> Result<ControlFlow<()>> {
+    let [worker] = workers else { return parallel::run_workers(workers, governor, supervisor) };
     loop {
         let slot = supervisor.next_slot;
         worker.run_until(supervisor.setup.model.config.get_slot_start(slot + 1));
         worker.finish_slot(slot, &mut supervisor.image.workers[0]);
-        if supervisor.check_slot([&mut worker.engine.collector])?.is_break() {
-            return Ok(());
+        let flow = supervisor.check_slot([&mut worker.engine.collector])?;
+        if flow.is_break() || supervisor.checkpoint_timer.is_due_at(slot + 1) {
+            return Ok(flow);
         }
     }
 }

@@ -46,6 +46,10 @@ impl<T> Wheel<T> {
         None
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = &T> {
+        self.buckets.iter().flatten()
+    }
+
     pub fn get_bucket(&self, number: i64) -> &[T] {
         &self.buckets[number as usize % BUCKET_COUNT]
     }

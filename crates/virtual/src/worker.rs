@@ -2,6 +2,7 @@
 
 mod engine;
 mod prefetch;
+mod state;
 
 pub use engine::Observer;
 
@@ -29,14 +30,23 @@ pub struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
+    /// Returns a worker without machines. `boot_machines` or `load_machines` must follow.
     pub fn new(
         setup: &'a Setup,
         placement: &'a Placement,
         index: usize,
+        first_slot: Slot,
         collector: EventCollector,
         observer: Option<Observer<'a>>,
     ) -> Worker<'a> {
-        let mut engine = WorkerEngine::new(setup, placement, index, collector, observer);
+        let engine = WorkerEngine::new(setup, placement, index, first_slot, collector, observer);
+        let (window_lengths, replicas) = (&placement.window_lengths, Replicas::default());
+        Worker { setup, window_lengths, machines: Vec::new(), engine, replicas, event_count: 0 }
+    }
+
+    /// Starts the machines of `nodes` at time 0.
+    pub fn boot_machines(&mut self, nodes: &[NodeId]) {
+        let (setup, engine) = (self.setup, &mut self.engine);
         let create_machine = |&id: &NodeId| {
             // The node and its disk are allocated together, so that they share memory pages.
             let process = setup.create_node(id);
@@ -45,10 +55,12 @@ impl<'a> Worker<'a> {
             engine.queue_local_event(machine.boot(&setup.model, &setup.faults, process, 0, false));
             machine
         };
-        let machines = placement.workers[index].iter().map(create_machine).collect();
-        engine.load_fault_actions(0);
-        let (window_lengths, replicas) = (&placement.window_lengths, Replicas::default());
-        Worker { setup, window_lengths, machines, engine, replicas, event_count: 0 }
+        self.machines = nodes.iter().map(create_machine).collect();
+        self.engine.load_fault_actions(0);
+    }
+
+    pub fn find_max_busy_time(&self) -> Nanos {
+        self.machines.iter().map(Machine::get_busy_time).fold(0, Nanos::max)
     }
 
     /// Handles the current slot's events in every window that starts before `horizon`, which is within the slot or its end.

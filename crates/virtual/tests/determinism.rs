@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{create_scenario, format_fault};
+use common::{create_faulty_scenario, create_scenario, format_fault};
 use slotsim_results::RunDirectory;
 use slotsim_scenario::Scenario;
 use slotsim_virtual::{ENGINE_NAME, Error, RunOptions, RunProgress, check, resume, run, run_in_memory};
@@ -12,24 +12,6 @@ use std::{
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
 };
-
-fn create_faulty_scenario(seed: u64, extra_toml: &str) -> Scenario {
-    let faults = [
-        format_fault("prover-killer", "1-40", "probability = 0.2"),
-        format_fault("split-view", "7", ""),
-        format_fault("crash", "3-6", "validators = \"0-2\"\noffset = \"40ms\""),
-        format_fault("crash", "8-9", "validators = \"3\"\nbuilders = \"0\"\ndisk = \"empty\""),
-        format_fault("crash", "14-15", "validators = \"4-5\"\ndisk = \"corrupt\""),
-        format_fault("crash", "20", "validators = \"6\"\ndisk = \"stale\""),
-        format_fault("pause", "10-12", "validators = \"7-8\"\nbuilders = \"1\"\noffset = \"100ms\""),
-        format_fault("clock-offset", "16-18", "validators = \"9\"\namount = \"-400ms\""),
-        format_fault("disk-full", "22-23", "validators = \"10\""),
-        format_fault("slow-disk", "24-26", "validators = \"11-14\"\namount = \"50ms\""),
-        format_fault("loss", "27-29", "amount = \"5%\""),
-        format_fault("partition", "31-33", "groups = [{ validators = \"0-14\" }]"),
-    ];
-    create_scenario(seed, 31, &format!("{extra_toml}\n{}", faults.concat()))
-}
 
 fn create_directory(path: &Path, scenario: &Scenario) -> RunDirectory {
     RunDirectory::create(Some(path), "test", ENGINE_NAME, &scenario.to_toml()).unwrap()

@@ -1,6 +1,5 @@
 //! Under the shortest custody retention, the chain survives whatever happens to the builders' states.
 
-#[expect(dead_code, reason = "this test builds its own scenario")]
 mod common;
 
 use common::format_fault;

@@ -170,7 +170,7 @@ impl RunDirectory {
     }
 
     /// Reads `slots.csv`, ignoring an unterminated last line, which a running or killed run may leave.
-    pub(crate) fn read_rows_in_file_order(&self) -> Result<Vec<SlotRow>> {
+    pub fn read_rows_in_file_order(&self) -> Result<Vec<SlotRow>> {
         let path = self.path.join(SLOTS_CSV_FILE);
         let bytes = fs::read(&path).with_path(&path)?;
         let length = bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);

@@ -18,8 +18,15 @@ use slotsim_metrics::{SlotRow, Summary};
 use slotsim_recording::{Entry, SealedFile};
 use std::{fs::File, path::PathBuf};
 
+/// What opening does with `slots.csv`.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ExistingRows {
+    Keep,
+    Discard,
+}
+
 pub(crate) struct RunFiles {
-    directory: RunDirectory,
+    pub directory: RunDirectory,
     csv_path: PathBuf,
     csv: csv::Writer<File>,
     pub recording: RecordingWriter,
@@ -28,12 +35,13 @@ pub(crate) struct RunFiles {
 }
 
 impl RunFiles {
-    /// Marks the run as incomplete, removes the results of an earlier attempt and starts `slots.csv`.
+    /// Marks the run as incomplete, removes the results of an earlier attempt and opens `slots.csv`.
     pub fn open(
         directory: &RunDirectory,
         mut recording: RecordingWriter,
         nodes: NodeTable,
         is_traced: bool,
+        rows: ExistingRows,
     ) -> Result<RunFiles> {
         if !directory.read_manifest()?.is_from_build(get_build_id()?) {
             // The manifest gains this build. No file matches this seal, so a kill before the next one leaves the manifest
@@ -42,7 +50,9 @@ impl RunFiles {
             recording.sync()?;
         }
         // A resumed run must not append to bytes that only the page cache has.
-        for path in [RECORDING_FILE, TRACE_FILE].map(|name| directory.get_path().join(name)) {
+        let names =
+            [RECORDING_FILE, TRACE_FILE].into_iter().chain((rows == ExistingRows::Keep).then_some(SLOTS_CSV_FILE));
+        for path in names.map(|name| directory.get_path().join(name)) {
             if path.exists() {
                 slotsim_files::rewrite_pages(&path, 0..u64::MAX).with_path(&path)?;
                 File::open(&path).and_then(|file| slotsim_files::sync_or_rewrite(&file, &path)).with_path(&path)?;
@@ -51,14 +61,21 @@ impl RunFiles {
         directory.set_state(RunState::Incomplete)?;
         recording.append(&Entry::Seal(create_seal(directory, [MANIFEST_FILE])?))?;
         recording.sync()?;
-        directory.remove_file(SUMMARY_FILE)?;
-        directory.remove_file(SLOTS_PARQUET_FILE)?;
-        directory.remove_file(NODES_CSV_FILE)?;
+        RunFiles::remove_final_files(directory)?;
         let csv_path = directory.get_path().join(SLOTS_CSV_FILE);
-        let mut csv = csv::WriterBuilder::new().has_headers(false).from_path(&csv_path).with_path(&csv_path)?;
-        csv.write_record(SlotRow::COLUMNS.iter().map(|&(name, _)| name)).with_path(&csv_path)?;
+        let is_kept = rows == ExistingRows::Keep;
+        let file = File::options().write(true).create(true).append(is_kept).truncate(!is_kept).open(&csv_path);
+        let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(file.with_path(&csv_path)?);
+        if !is_kept {
+            csv.write_record(SlotRow::COLUMNS.iter().map(|&(name, _)| name)).with_path(&csv_path)?;
+        }
         let trace = is_traced.then(|| TraceWriter::open(&directory.get_path().join(TRACE_FILE))).transpose()?;
         Ok(RunFiles { directory: directory.clone(), csv_path, csv, recording, trace, nodes })
+    }
+
+    /// Removes the files that a run writes when it ends or is interrupted.
+    pub fn remove_final_files(directory: &RunDirectory) -> Result<()> {
+        [SUMMARY_FILE, SLOTS_PARQUET_FILE, NODES_CSV_FILE].into_iter().try_for_each(|name| directory.remove_file(name))
     }
 
     /// Removes the files that a resumed run would continue.

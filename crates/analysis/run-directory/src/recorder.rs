@@ -1,9 +1,11 @@
 //! Drives the checker during a run: seals batches, audits disks and writes the results.
 
+mod state;
+
 use crate::{
     directory::{CHECKPOINT_FILE, FORMAT_VERSION, RECORDING_FILE, RunDirectory, SCENARIO_FILE},
     error::{Error, Result, WithPath},
-    files::RunFiles,
+    files::{ExistingRows, RunFiles},
     node_table::NodeTable,
     options::RecorderOptions,
     recheck::seal::create_seal,
@@ -85,7 +87,13 @@ impl Recorder {
         let header = Header { config: (*options.config).clone(), slot_count: options.slot_count };
         let mut recording = RecordingWriter::create(&directory.get_path().join(RECORDING_FILE), &header)?;
         recording.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE])?))?;
-        let files = Some(RunFiles::open(directory, recording, NodeTable::new(&options), options.trace.is_some())?);
+        let files = Some(RunFiles::open(
+            directory,
+            recording,
+            NodeTable::new(&options),
+            options.trace.is_some(),
+            ExistingRows::Discard,
+        )?);
         Ok(Recorder { files, ..Recorder::new_in_memory(options) })
     }
 
@@ -129,7 +137,8 @@ impl Recorder {
     fn open_files(&mut self) -> Result<()> {
         if let Some(UnopenedFiles { directory, recording_length, nodes }) = self.unopened_files.take() {
             let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;
-            let mut files = RunFiles::open(&directory, recording, nodes, self.options.trace.is_some())?;
+            let mut files =
+                RunFiles::open(&directory, recording, nodes, self.options.trace.is_some(), ExistingRows::Discard)?;
             files.trace.iter_mut().try_for_each(|trace| trace.truncate_events(self.get_watermark()))?;
             self.files.insert(files).write_rows(self.analysis.rows.drain(..))?;
         }

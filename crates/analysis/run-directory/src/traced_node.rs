@@ -2,9 +2,10 @@
 
 use crate::TraceFilter;
 use slotsim_scenario::IndexRanges;
+use slotsim_state::{LoadResult, Loader, Saver};
 use slotsim_types::{
-    Context, Event, Input, MessageSummary, Nanos, Node, NodeId, Output, Payload, PayloadId, SharedTransferPool,
-    Snapshot, Status, Timer,
+    Context, Event, Input, MessageSummary, Nanos, Node, NodeId, Output, Payload, PayloadId, SavedNode,
+    SharedTransferPool, Snapshot, Status, Timer,
 };
 
 /// Wraps `node` if `filter` selects `id`. Apply it after the fault wrappers, so that it sees what is really sent.
@@ -43,6 +44,15 @@ impl Node for TracedNode {
             }
             context.outputs.push(output);
         }
+    }
+
+    fn save_node(&self, saver: &mut Saver) -> SavedNode {
+        let TracedNode { node, slots: _, clock_offset: _ } = self;
+        node.save_node(saver)
+    }
+
+    fn restore_node(&mut self, loader: &mut Loader, saved: &SavedNode) -> LoadResult<()> {
+        self.node.restore_node(loader, saved)
     }
 
     fn set_trace_offset(&mut self, clock_offset: Nanos) {

@@ -6,6 +6,7 @@ use slotsim_scenario::Scenario;
 use slotsim_types::{Backend, Config, Nanos, Work};
 use std::sync::Arc;
 
+#[derive(Clone)]
 pub struct Model {
     pub config: Arc<Config>,
     pub backend: Arc<dyn Backend>,

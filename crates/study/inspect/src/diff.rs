@@ -3,6 +3,7 @@
 use crate::text::format_outcome;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use slotsim_input_log::{InputEntry, InputLog};
 use slotsim_results::{RunDirectory, SUMMARY_FILE, SlotRow, SlotSet, Summary};
 use slotsim_sweep::{METRICS, Sample, align_columns};
 use slotsim_types::Digest;
@@ -87,10 +88,19 @@ impl Run {
 
 /// Returns what `slotsim fault` changed in the run in `directory`. It needs no live engine in the build.
 pub(crate) fn read_fault_commands(directory: &Path) -> Result<Value> {
+    let commands =
+        Vec::from_iter(InputLog::read_directory(directory)?.entries.iter().filter_map(InputEntry::to_fault_command));
+    // A run before version 0.6.0 has them only in its plan.
+    let planned_commands = read_live_plan(directory)?["fault_commands"].as_array().cloned().unwrap_or_default();
+    Ok(if planned_commands.len() > commands.len() { planned_commands.into() } else { json!(commands) })
+}
+
+/// Returns `Value::Null` for a virtual run.
+pub(crate) fn read_live_plan(directory: &Path) -> Result<Value> {
     let path = directory.join("plan.json");
     let read_plan = || -> Result<Value> { Ok(serde_json::from_slice(&std::fs::read(&path)?)?) };
     let plan = path.exists().then(read_plan).transpose().with_context(|| path.display().to_string())?;
-    Ok(plan.map_or(Value::Null, |plan| plan["fault_commands"].clone()))
+    Ok(plan.unwrap_or_default())
 }
 
 fn flatten_value(key: &str, value: &Value, entries: &mut BTreeMap<String, String>) {

@@ -1,14 +1,17 @@
 //! `explain`: finds the row and the trace of one slot.
 
-use crate::{diff::read_fault_commands, replay::replay_until, text, timeline::TimelineBuilder, trace::Trace};
-use anyhow::{Context, Result, ensure};
+use crate::{
+    diff::read_fault_commands,
+    replay::{ROW_DELAY_SLOTS, have_equal_history, replay_until, require_reproducible},
+    text,
+    timeline::TimelineBuilder,
+    trace::Trace,
+};
+use anyhow::{Context, Result, anyhow};
 use slotsim_results::{RunDirectory, SlotRow, TRACE_FILE};
 use slotsim_scenario::{FaultCommand, FaultKind, Scenario, TraceFilter};
 use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, Slot};
 use slotsim_virtual::RunOptions;
-
-/// A row counts arrivals for this many slots after its slot is saved.
-const ROW_DELAY_SLOTS: u64 = 4;
 
 /// A slot that a run has a row for.
 pub struct SlotQuery {
@@ -47,16 +50,18 @@ impl SlotQuery {
         text::format_row(&self.config, &self.row, successor_slot, self.directory.read_summary().ok().as_ref())
     }
 
-    /// Returns the messages of the slot as text and as the data of the report. It replays a virtual run with `options`.
+    /// Returns the messages of the slot as text and as the data of the report. It replays the run with `options`,
+    /// unless it is a live run that traced the slot.
     pub fn describe_messages(&self, options: RunOptions) -> Result<(String, serde_json::Value)> {
         let is_virtual = self.directory.read_manifest()?.engine == slotsim_virtual::ENGINE_NAME;
-        let trace = if is_virtual { self.replay_slots(options)? } else { self.read_recorded_trace()? };
-        let builder = TimelineBuilder {
-            config: &self.config,
-            trace: &trace,
-            row: &self.row,
-            successor_slot: self.successor_slot,
+        let recorded_filter =
+            self.scenario.get_trace_filter().filter(|filter| !is_virtual && filter.slots.contains(self.row.slot));
+        let (trace, row) = match recorded_filter {
+            Some(filter) => (self.read_trace(self.directory.get_path(), filter)?, self.row.clone()),
+            None => self.replay_slots(is_virtual, options)?,
         };
+        let builder =
+            TimelineBuilder { config: &self.config, trace: &trace, row: &row, successor_slot: self.successor_slot };
         let timeline = builder.build_timeline(self.node);
         let is_whole = |filter: &TraceFilter| {
             filter.nodes.len() == self.config.get_node_count()
@@ -64,7 +69,7 @@ impl SlotQuery {
         };
         let note = match trace.is_truncated {
             true => "The trace reached its size limit, so later messages are missing.",
-            false if is_virtual || self.scenario.get_trace_filter().is_some_and(is_whole) => "",
+            false if recorded_filter.is_none_or(is_whole) => "",
             false => "Only the nodes and slots of the run's [trace] table are shown.",
         };
         let mut data = serde_json::to_value(&timeline)?;
@@ -109,44 +114,30 @@ impl SlotQuery {
         Ok(trace)
     }
 
-    fn read_recorded_trace(&self) -> Result<Trace> {
-        let filter = self.scenario.get_trace_filter().filter(|filter| filter.slots.contains(self.row.slot));
+    /// Returns the trace with the replayed row, whose block ids differ from those of a live run.
+    fn replay_slots(&self, is_virtual: bool, options: RunOptions) -> Result<(Trace, SlotRow)> {
         let [first_slot, .., last_slot] = self.list_slots().map(|slot| slot.clamp(1, self.scenario.get_slot_count()));
-        let filter = filter.with_context(|| {
-            format!(
-                "a live run cannot be replayed, and this one did not trace the slot; run its scenario with \
-                 --set trace.slots={first_slot}-{last_slot}, or with --engine virtual"
+        require_reproducible(&self.directory, last_slot + 1).map_err(|error| {
+            anyhow!(
+                "{error:#}; run its scenario with --set trace.slots={first_slot}-{last_slot}, or with --engine virtual"
             )
         })?;
-        self.read_trace(self.directory.get_path(), filter)
-    }
-
-    fn replay_slots(&self, options: RunOptions) -> Result<Trace> {
         let filter = TraceFilter {
             nodes: self.config.iter_validators().chain(self.config.iter_builders()).collect(),
             slots: self.list_slots().map(|slot| slot.to_string()).join(",").parse().map_err(anyhow::Error::msg)?,
         };
         let last_slot = self.row.saved_in_slot.map_or(u64::MAX, |slot| slot + ROW_DELAY_SLOTS);
         let replay_directory = tempfile::tempdir().context("cannot create a temporary directory for the replay")?;
-        let rows = replay_until(
-            &self.scenario.with_trace_filter(filter.clone()),
-            last_slot,
-            replay_directory.path(),
-            options,
-        )?;
-        // Later versions derive other columns differently, and some depend on saves after `last_slot`.
-        let get_history = |row: &SlotRow| {
-            let counts = [row.timely_count, row.prevote_count, row.vote_count];
-            (row.slot, row.outcome, row.block_id, counts, row.vote_certificate_ms, row.messages, row.bytes)
-        };
+        let rows = replay_until(&self.directory, &filter, last_slot, replay_directory.path(), options)?;
         let version = self.directory.read_manifest()?.program_version;
-        ensure!(
-            rows.iter().any(|row| get_history(row) == get_history(&self.row)),
-            "this build replays slot {} differently from its row, which version {version} recorded; use the build that \
-             made the run, or run its scenario again",
-            self.row.slot
-        );
-        self.read_trace(replay_directory.path(), &filter)
+        let row = rows.into_iter().find(|row| have_equal_history(row, &self.row, is_virtual)).with_context(|| {
+            format!(
+                "this build replays slot {} differently from its row, which version {version} recorded; use the build \
+                 that made the run, or run its scenario again",
+                self.row.slot
+            )
+        })?;
+        Ok((self.read_trace(replay_directory.path(), &filter)?, row))
     }
 }
 

@@ -1,4 +1,4 @@
-//! `explain` and `diff`, which `docs/guides/inspecting.md` describes.
+//! `explain`, `fork` and `diff`, which `docs/guides/inspecting.md` describes.
 //!
 //! ```text
 //! slots.csv ---------------------------------------------+-> text
@@ -9,6 +9,7 @@
 
 mod diff;
 mod explain;
+mod fork;
 mod replay;
 mod text;
 mod timeline;
@@ -16,3 +17,4 @@ mod trace;
 
 pub use diff::compare_runs;
 pub use explain::SlotQuery;
+pub use fork::Fork;

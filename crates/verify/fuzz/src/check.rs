@@ -2,6 +2,7 @@
 
 use crate::consistency::find_contradiction;
 use crate::honest_blocks::check_honest_blocks;
+use crate::reload::find_reload_difference;
 use crate::requirement::Requirement;
 use crate::weaker_rules::check_weaker_rule;
 use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary};
@@ -43,6 +44,8 @@ pub enum Failure {
     Contradiction(String),
     #[error("the checks are incomplete: {0}")]
     Incomplete(String),
+    #[error("the saved state is incomplete: {0}")]
+    ReloadDifference(String),
     #[error("with {rule}: {cause}")]
     WeakerRule { rule: String, cause: Box<Failure> },
 }
@@ -55,6 +58,7 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
     check_last_retrievals(outcome.unanswered_request_slot, scenario.get_final_slot())?;
     check_completeness(&outcome.summary)?;
     check_weaker_rule(text)?;
+    find_reload_difference(&scenario, &outcome).map(Failure::ReloadDifference).map_or(Ok(()), Err)?;
     Ok(outcome.summary)
 }
 

@@ -9,6 +9,7 @@ mod check;
 mod consistency;
 mod generator;
 mod honest_blocks;
+mod reload;
 mod requirement;
 mod shrink;
 mod weaker_rules;

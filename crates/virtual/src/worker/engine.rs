@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, PendingEvent, ScheduledEvent, Storage};
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{
-    Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Snapshot, StoredState, Write,
+    Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Slot, Snapshot, StoredState, Write,
 };
 use std::{convert::Infallible, sync::Arc};
 
@@ -20,19 +20,19 @@ use std::{convert::Infallible, sync::Arc};
 pub type Observer<'a> = &'a mut (dyn FnMut(NodeId, Nanos, &Event) + Send);
 
 pub struct WorkerEngine<'a> {
-    setup: &'a Setup,
-    locations: &'a [Location],
-    index: u32,
+    pub(super) setup: &'a Setup,
+    pub(super) locations: &'a [Location],
+    pub(super) index: u32,
     pub(super) schedule: Schedule,
     /// The key of the event being handled.
     pub(super) current_key: EventKey,
-    outputs: Vec<Output>,
+    pub(super) outputs: Vec<Output>,
     /// Messages for other workers, indexed by worker.
     pub outboxes: Vec<Outbox>,
-    calendar: FaultCalendar,
-    pub(super) chain: Arc<Mutex<SharedChain>>,
+    pub(super) calendar: FaultCalendar,
+    pub chain: Arc<Mutex<SharedChain>>,
     pub collector: EventCollector,
-    observer: Option<Observer<'a>>,
+    pub observer: Option<Observer<'a>>,
     /// The bytes and the messages that each machine has sent during the slot.
     pub(super) sent_counts: Vec<(u64, u64)>,
 }
@@ -42,10 +42,12 @@ impl<'a> WorkerEngine<'a> {
         setup: &'a Setup,
         placement: &'a Placement,
         index: usize,
+        first_slot: Slot,
         collector: EventCollector,
         observer: Option<Observer<'a>>,
     ) -> WorkerEngine<'a> {
-        let first_interval = 0..setup.model.config.timing.slot_duration;
+        let first_interval =
+            setup.model.config.get_slot_start(first_slot)..setup.model.config.get_slot_start(first_slot + 1);
         WorkerEngine {
             setup,
             locations: &placement.locations,

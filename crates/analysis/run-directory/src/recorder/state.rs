@@ -1,0 +1,155 @@
+//! The recorder's part of a checkpoint: its state, and the lengths of its append-only files.
+
+use super::Recorder;
+use crate::{
+    directory::{MANIFEST_FILE, RECORDING_FILE, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, TRACE_FILE},
+    error::{Result, WithPath},
+    files::{ExistingRows, RunFiles},
+    node_table::NodeTable,
+    options::RecorderOptions,
+    recheck::seal::create_seal,
+    recording_file::{Header, RecordingReader, RecordingWriter},
+};
+use slotsim_recording::Entry;
+use slotsim_state::{Environment, LoadError, LoadResult, SavedState, Saver, Section};
+use std::{
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom},
+    ops::Range,
+    path::Path,
+};
+
+impl Recorder {
+    /// Saves the state after a call of [`Recorder::advance`].
+    pub fn save_state(&self, saver: &mut Saver) -> Section {
+        let Recorder {
+            pending,
+            analysis,
+            auditor,
+            custody_auditor,
+            schedule,
+            files,
+            checkpoint_slot,
+            is_wall_clock,
+            options: _,
+            workload: _,
+            unopened_files: _,
+            checkpoint_time: _,
+        } = self;
+        let nodes = files.as_ref().map(|files| saver.create_section(&files.nodes));
+        saver.create_section_with(|saver| {
+            saver.save_value(&(nodes, *checkpoint_slot, *is_wall_clock));
+            saver.save_value(pending);
+            saver.save_value(analysis);
+            saver.save_value(auditor);
+            saver.save_value(custody_auditor);
+            saver.save_value(schedule);
+        })
+    }
+
+    /// Reverses [`Recorder::save_state`] on a recorder that has checked no slot. `section` is a part of `saved`.
+    pub fn restore_state(&mut self, saved: &SavedState, section: &Section) -> LoadResult<()> {
+        let RecorderOptions { scenario, config, backend, slot_count, faults, trace } = self.options.clone();
+        let environment = Environment::default().with_value(scenario).with_value(config).with_value(backend);
+        let environment =
+            environment.with_value(slot_count).with_value(faults).with_value(trace).with_value(self.options.clone());
+        let nodes: Option<Section>;
+        (
+            (nodes, self.checkpoint_slot, self.is_wall_clock),
+            (self.pending, self.analysis, self.auditor, self.custody_auditor, self.schedule),
+        ) = saved.create_loader(&environment).load_section(section)?;
+        if let Some(files) = &mut self.files {
+            files.nodes = saved
+                .create_loader(&environment)
+                .load_section(&nodes.ok_or(LoadError::new_malformed::<NodeTable>())?)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the name and the length of each append-only file, all of which [`Recorder::advance`] flushes.
+    pub fn list_file_lengths(&self) -> Result<Vec<(String, u64)>> {
+        let Some(files) = &self.files else { return Ok(Vec::new()) };
+        let read_length = |name: &str| {
+            let path = files.directory.get_path().join(name);
+            Ok((name.to_owned(), path.metadata().with_path(&path)?.len()))
+        };
+        iter_text_files(&self.options).chain([RECORDING_FILE]).map(read_length).collect()
+    }
+
+    /// Truncates the files of `directory` to earlier `lengths`, and appends to them. [`Recorder::restore_state`] must follow.
+    pub fn reopen(directory: &RunDirectory, options: RecorderOptions, lengths: &[(String, u64)]) -> Result<Recorder> {
+        // The recording comes last, so that a kill leaves no row without it.
+        RunFiles::remove_final_files(directory)?;
+        for name in iter_text_files(&options) {
+            let path = directory.get_path().join(name);
+            let file = File::options().write(true).open(&path).with_path(&path)?;
+            file.set_len(find_length(lengths, name)).and_then(|()| file.sync_data()).with_path(&path)?;
+        }
+        Recorder::append_to_files(directory, options, find_length(lengths, RECORDING_FILE))
+    }
+
+    /// Like [`Recorder::reopen`], but first copies those parts of the files from `source` to the new `directory`.
+    pub fn create_from_prefix(
+        directory: &RunDirectory,
+        options: RecorderOptions,
+        source: &RunDirectory,
+        lengths: &[(String, u64)],
+    ) -> Result<Recorder> {
+        let [source_path, path] = [source, directory].map(|directory| directory.get_path().join(RECORDING_FILE));
+        // The copied seals describe the source's files, so the recording appears only with the seal that replaces them.
+        let temporary_path = path.with_added_extension("tmp");
+        RecordingWriter::create(
+            &temporary_path,
+            &Header { config: (*options.config).clone(), slot_count: options.slot_count },
+        )?;
+        let offsets = RecordingReader::open(&source_path)?.0.offset..find_length(lengths, RECORDING_FILE);
+        let mut recording =
+            RecordingWriter::open_at(&temporary_path, append_range(&source_path, offsets, &temporary_path)?)?;
+        recording.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE, MANIFEST_FILE])?))?;
+        recording.sync()?;
+        fs::rename(&temporary_path, &path).with_path(&path)?;
+        for name in iter_text_files(&options) {
+            append_range(
+                &source.get_path().join(name),
+                0..find_length(lengths, name),
+                &directory.get_path().join(name),
+            )?;
+        }
+        Recorder::append_to_files(directory, options, path.metadata().with_path(&path)?.len())
+    }
+
+    fn append_to_files(directory: &RunDirectory, options: RecorderOptions, recording_length: u64) -> Result<Recorder> {
+        let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;
+        let files = RunFiles::open(
+            directory,
+            recording,
+            NodeTable::new(&options),
+            options.trace.is_some(),
+            ExistingRows::Keep,
+        )?;
+        Ok(Recorder { files: Some(files), ..Recorder::new_in_memory(options) })
+    }
+}
+
+fn iter_text_files(options: &RecorderOptions) -> impl Iterator<Item = &'static str> {
+    [SLOTS_CSV_FILE].into_iter().chain(options.trace.is_some().then_some(TRACE_FILE))
+}
+
+fn find_length(lengths: &[(String, u64)], name: &str) -> u64 {
+    lengths.iter().find(|(other, _)| other == name).map_or(0, |&(_, length)| length)
+}
+
+/// Appends the bytes at `offsets` of the file at `source_path` to that at `path`, and returns its new length.
+fn append_range(source_path: &Path, offsets: Range<u64>, path: &Path) -> Result<u64> {
+    let mut file = File::options().create(true).append(true).open(path).with_path(path)?;
+    let length = file.metadata().with_path(path)?.len();
+    let byte_count = offsets.end - offsets.start;
+    if byte_count > 0 {
+        let mut source = File::open(source_path).with_path(source_path)?;
+        source.seek(SeekFrom::Start(offsets.start)).with_path(source_path)?;
+        if io::copy(&mut source.take(byte_count), &mut file).with_path(path)? < byte_count {
+            return Err("the file was truncated while it was copied").with_path(source_path);
+        }
+    }
+    Ok(length + byte_count)
+}

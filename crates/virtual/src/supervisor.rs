@@ -1,0 +1,110 @@
+//! Checks each finished slot, reports progress, and decides when the run pauses for a checkpoint or ends.
+
+use crate::{
+    RunProgress, audit::ClusterImage, checkpoint_timer::CheckpointTimer, error::Result, placement::Placement,
+    setup::Setup,
+};
+use slotsim_results::{EventCollector, Recorder};
+use slotsim_state::Saveable;
+use slotsim_types::Slot;
+use std::{
+    ops::ControlFlow,
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
+
+pub struct Supervisor<'a> {
+    pub setup: &'a Setup,
+    /// The nodes at the end of the slot being checked.
+    pub image: ClusterImage<'a>,
+    pub recorder: Recorder,
+    pub next_slot: Slot,
+    pub checkpoint_timer: CheckpointTimer,
+    pub on_progress: Option<&'a mut dyn FnMut(RunProgress)>,
+    pub interrupt: Option<&'a AtomicBool>,
+    /// The usage when the workers were created, and the clocks at that time.
+    start_usage: Usage,
+    started_at: Instant,
+    start_cpu_time: Duration,
+}
+
+/// What the slots so far have cost, in whichever process they ran.
+#[derive(Clone, Copy, Default, Saveable)]
+pub struct Usage {
+    pub event_count: u64,
+    pub wall_time: Duration,
+    pub cpu_time: Duration,
+}
+
+impl<'a> Supervisor<'a> {
+    pub fn new(
+        setup: &'a Setup,
+        placement: &'a Placement,
+        recorder: Recorder,
+        checkpoint_timer: CheckpointTimer,
+    ) -> Self {
+        Supervisor {
+            setup,
+            image: ClusterImage::new(placement),
+            recorder,
+            next_slot: Slot::GENESIS,
+            checkpoint_timer,
+            on_progress: None,
+            interrupt: None,
+            start_usage: Usage::default(),
+            started_at: Instant::now(),
+            start_cpu_time: read_cpu_time(placement),
+        }
+    }
+
+    pub fn create_collector(&self) -> EventCollector {
+        self.recorder.create_collector()
+    }
+
+    /// Checks the next slot, whose inputs are in `collectors` and whose end `self.image` shows.
+    pub fn check_slot<'c>(
+        &mut self,
+        collectors: impl IntoIterator<Item = &'c mut EventCollector>,
+    ) -> Result<ControlFlow<()>> {
+        let slot = self.next_slot;
+        self.next_slot = slot + 1;
+        self.recorder.advance(collectors, self.setup.model.config.get_slot_start(self.next_slot), &mut self.image)?;
+        self.image.deduplicate_chains();
+        if let Some(on_progress) = &mut self.on_progress {
+            on_progress(RunProgress {
+                slot,
+                final_slot: self.setup.end_slot - 1,
+                results: self.recorder.get_progress(),
+            });
+        }
+        let is_interrupted = self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed));
+        Ok(if is_interrupted || self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.next_slot == self.setup.end_slot
+    }
+
+    pub fn measure_usage(&self) -> Usage {
+        let Usage { event_count, wall_time, cpu_time } = self.start_usage;
+        Usage {
+            event_count: event_count + self.image.workers.iter().map(|worker| worker.event_count).sum::<u64>(),
+            wall_time: wall_time + self.started_at.elapsed(),
+            cpu_time: cpu_time + read_cpu_time(self.image.placement) - self.start_cpu_time,
+        }
+    }
+
+    /// Counts from `usage` on, with new workers.
+    pub fn set_usage(&mut self, usage: Usage) {
+        (self.start_usage, self.started_at) = (usage, Instant::now());
+        self.start_cpu_time = read_cpu_time(self.image.placement);
+    }
+}
+
+/// A run with one worker may share its process with other runs.
+fn read_cpu_time(placement: &Placement) -> Duration {
+    match placement.workers.len() {
+        1 => cpu_time::ThreadTime::now().as_duration(),
+        _ => cpu_time::ProcessTime::now().as_duration(),
+    }
+}

@@ -1,0 +1,83 @@
+//! `fork`, and the checkpoints and input logs that it shares with `resume` and `explain`.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+use slotsim_results::{RowOutcome, RunDirectory};
+
+use crate::cluster::{Workspace, assert_output, get_text, wait_until};
+
+fn open_run(workspace: &Workspace, name: &str) -> RunDirectory {
+    RunDirectory::open(&workspace.get_path(name)).unwrap()
+}
+
+fn replace_text(workspace: &Workspace, name: &str, old_text: &str, new_text: &str) {
+    let text = fs::read_to_string(workspace.get_path(name)).unwrap();
+    assert!(text.contains(old_text), "{name} lacks `{old_text}`");
+    fs::write(workspace.get_path(name), text.replace(old_text, new_text)).unwrap();
+}
+
+#[track_caller]
+fn fork_run(workspace: &Workspace, arguments: &str, name: &str) -> RunDirectory {
+    let output = workspace.execute(&format!("fork {arguments} --output {name}"));
+    assert_output(&output, 0, "fork of");
+    assert!(!get_text(&output).contains("warning"), "{}", get_text(&output));
+    assert_output(&workspace.execute(&format!("check {name}")), 0, "");
+    open_run(workspace, name)
+}
+
+#[test]
+fn fork_applies_its_changes_from_its_slot_on() {
+    let workspace = Workspace::new(20, "");
+    let rows = workspace.assert_promises_hold(&workspace.execute("run small.toml --engine virtual --output out"));
+    let digest = fork_run(&workspace, "out --slot 12", "unchanged").read_summary().unwrap().digest;
+    assert_eq!(digest, workspace.open_run().read_summary().unwrap().digest);
+
+    let changed_rows =
+        fork_run(&workspace, "out --slot 12 --set faults.0.kind=withhold-proof", "changed").read_rows().unwrap();
+    assert_eq!(changed_rows[..10], rows[..10]);
+    assert!(changed_rows.iter().all(|row| (row.outcome == RowOutcome::Noop) == (row.slot >= 12)));
+    assert_output(&workspace.execute("explain changed --slot 12"), 0, "The builder sent no proof.");
+}
+
+#[test]
+fn fork_refuses_invalid_input_before_it_creates_a_directory() {
+    let workspace = Workspace::new(8, "");
+    assert_output(&workspace.execute("run small.toml --engine virtual --output out"), 0, "");
+    for (arguments, expected) in [
+        ("out --slot 4 --set validators.count=9", "validators.count: it cannot change during a run"),
+        ("out --slot 4 --set prover.cots=1s", "did you mean `cost`"),
+        ("out --slot 10", "expected 1 to 9"),
+        (". --slot 4", "manifest.json"),
+    ] {
+        assert_output(&workspace.execute(&format!("fork {arguments} --output new")), 2, expected);
+        assert!(!workspace.get_path("new").exists());
+    }
+    assert_output(&workspace.execute("fork out --slot 4 --output out"), 2, "not empty");
+    assert_output(&workspace.execute("check out"), 0, "");
+}
+
+#[test]
+fn fork_warns_if_earlier_rows_replay_differently() {
+    let workspace = Workspace::new(12, "seed = 5");
+    assert_output(&workspace.execute("run small.toml --engine virtual --output out"), 0, "");
+    // Another seed stands for a build whose nodes behave differently.
+    replace_text(&workspace, "out/scenario.toml", "seed = 5", "seed = 6");
+    assert_output(&workspace.execute("fork out --slot 10 --output new"), 0, "replays slot 1 differently");
+}
+
+#[test]
+fn killed_virtual_run_resumes_from_a_checkpoint() {
+    let workspace = Workspace::new(1_000_000, "");
+    let count_checkpoints = || {
+        let entries = fs::read_dir(workspace.get_path("out/checkpoints")).into_iter().flatten().flatten();
+        entries.filter(|entry| entry.path().extension().is_some_and(|extension| extension == "bin")).count()
+    };
+    for arguments in ["run small.toml --engine virtual --set validators.count=200 --output out", "resume out"] {
+        let (checkpoint_count, run) = (count_checkpoints(), workspace.spawn(arguments));
+        wait_until("the run has a new checkpoint", || count_checkpoints() > checkpoint_count);
+        run.send_signal(Signal::SIGKILL);
+        run.wait_for_output();
+    }
+    assert_output(&workspace.execute("check out"), 3, "");
+}
