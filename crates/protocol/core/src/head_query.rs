@@ -1,16 +1,14 @@
 //! R3: asks the validators for their heads after a restart. Unlike r, those bound what the node has reported whatever
 //! its clock reads, and however long other messages were delayed.
 
-use slotsim_spec::{blocks, recovery};
+use slotsim_spec::{blocks, draws, recovery};
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Bitmap, Context, Message, Nanos, NodeId, Slot, StatementKind, derive_random};
+use slotsim_types::{Aggregate, Bitmap, Context, Message, Nanos, NodeId, Slot, StatementKind};
 
 #[derive(Saveable)]
 pub struct HeadQuery {
     /// The clock at this start. It tells the responses from those to an earlier start.
     started_at: Nanos,
-    /// Every validator, in an order that is drawn for this node. The sample is a prefix.
-    validators: Vec<NodeId>,
     sample_size: usize,
     responders: Bitmap,
     highest_head_slot: Slot,
@@ -18,16 +16,16 @@ pub struct HeadQuery {
 
 impl HeadQuery {
     pub fn new(context: &Context) -> HeadQuery {
-        let (config, node) = (context.config, context.node);
-        let mut validators: Vec<_> = config.iter_validators().collect();
-        validators.sort_by_cached_key(|peer| derive_random(config.seed, "head query", &[node.0.into(), peer.0.into()]));
         HeadQuery {
             started_at: context.now,
-            sample_size: recovery::MIN_HEAD_SAMPLE_SIZE.min(validators.len()),
-            validators,
+            sample_size: recovery::MIN_HEAD_SAMPLE_SIZE.min(context.config.validator_count as usize),
             responders: Bitmap::default(),
             highest_head_slot: Slot::GENESIS,
         }
+    }
+
+    fn iter_sample(&self, context: &Context) -> impl Iterator<Item = NodeId> + use<> {
+        draws::iter_head_sources(context.config, context.node).take(self.sample_size)
     }
 
     fn has_enough_responses(&self) -> bool {
@@ -45,9 +43,9 @@ impl HeadQuery {
             return;
         }
         if is_quorum_up {
-            self.sample_size = (4 * self.sample_size).min(self.validators.len());
+            self.sample_size = (4 * self.sample_size).min(context.config.validator_count as usize);
         }
-        for &peer in self.validators[..self.sample_size].iter().filter(|&&peer| !self.responders.contains(peer)) {
+        for peer in self.iter_sample(context).filter(|&peer| !self.responders.contains(peer)) {
             context.send(peer, Message::HeadRequest { started_at: self.started_at });
         }
     }
@@ -56,7 +54,7 @@ impl HeadQuery {
     pub fn add_response(&mut self, context: &mut Context, from: NodeId, started_at: Nanos, certificate: &Aggregate) {
         if started_at != self.started_at
             || self.has_enough_responses()
-            || !self.validators[..self.sample_size].contains(&from)
+            || self.iter_sample(context).all(|peer| peer != from)
         {
             return;
         }

@@ -6,11 +6,11 @@
 
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
-use slotsim_spec::{ProposerRules, auction::list_timeouts};
+use slotsim_spec::{ProposerRules, auction::list_timeouts, draws};
 use slotsim_state::Saveable;
 use slotsim_types::{
     Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, Output, Proof, ProofTimer,
-    Slot, Timer, derive_index,
+    Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -235,15 +235,13 @@ pub fn query_proof(context: &mut Context, entry: &Entry) {
     if entry.proof.is_some() {
         return;
     }
-    let validator_count = config.validator_count;
-    let (first_index, query_count) = if !is_urgent_requester(config, node, block.slot) {
-        (node.0 + 1, VALIDATOR_QUERY_COUNT.min(validator_count - 1))
+    let send_query = |source| context.send(source, Message::ProofQuery(block));
+    if is_urgent_requester(config, node, block.slot) {
+        let query_count = get_urgent_query_count(config, node) as usize;
+        draws::iter_proof_sources(config, node, block.slot).take(query_count).for_each(send_query);
     } else {
-        let index = derive_index(config.seed, "proof source", &[node.0.into(), block.slot.0], validator_count as usize);
-        (index as u32, get_urgent_query_count(config, node).min(validator_count))
-    };
-    for index in first_index..first_index + query_count {
-        context.send(NodeId(index % validator_count), Message::ProofQuery(block));
+        let offsets = 1..=VALIDATOR_QUERY_COUNT.min(config.validator_count - 1);
+        offsets.map(|offset| NodeId((node.0 + offset) % config.validator_count)).for_each(send_query);
     }
 }
 

@@ -1,6 +1,7 @@
 //! P6: the builder sends each range of shards to one of its validators, which passes the others their shards.
 
-use slotsim_types::{Bitmap, Context, EncodedPayload, Fragment, Message, NodeId, Work, derive_random};
+use slotsim_spec::draws;
+use slotsim_types::{Bitmap, Context, EncodedPayload, Fragment, Message, NodeId, Work};
 use std::ops::Range;
 
 /// Sends every shard of `encoded`. Relays are chosen among `responsive`.
@@ -27,12 +28,9 @@ fn choose_relay(context: &Context, range: Range<u32>, shard: &Fragment, responsi
     let byte_count = range.len() * shard.get_shard_wire_size(config);
     let is_fast = |validator| config.get_upload_time(validator, byte_count) <= config.timing.relay_timeout / 8;
     let get_region = |node: NodeId| config.placements[node.as_usize()].region;
-    range.map(NodeId).filter(|&validator| responsive.contains(validator) && is_fast(validator)).min_by_key(
-        |&validator| {
-            let rank = derive_random(config.seed, "shard relay", &[shard.payload.slot.0, validator.0.into()]);
-            (get_region(validator) != get_region(context.node), rank)
-        },
-    )
+    draws::iter_shard_relays(config, shard.payload.slot, range)
+        .filter(|&validator| responsive.contains(validator) && is_fast(validator))
+        .min_by_key(|&validator| get_region(validator) != get_region(context.node))
 }
 
 /// Forwards the shards of `range` unverified, and returns this validator's own. Ignores a range that is not this

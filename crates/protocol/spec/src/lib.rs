@@ -8,6 +8,7 @@
 pub mod auction;
 pub mod bidding;
 pub mod blocks;
+pub mod draws;
 mod proposers;
 pub mod recovery;
 pub mod signing;

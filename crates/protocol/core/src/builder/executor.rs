@@ -8,11 +8,12 @@ use super::snapshots::{SnapshotSearch, SnapshotServer};
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use crate::state_download::StateDownload;
+use slotsim_spec::draws;
 use slotsim_spec::recovery::estimate_transfer_slots;
 use slotsim_state::Saveable;
 use slotsim_types::{
     Block, ChainSegment, Context, Digest, ExecutionState, NodeId, Output, PayloadId, PayloadPart, Read, ReadPurpose,
-    SNAPSHOT_BYTES, Slot, Snapshot, SnapshotPage, Work, derive_index,
+    SNAPSHOT_BYTES, Slot, Snapshot, SnapshotPage, Work,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -362,10 +363,8 @@ impl Executor {
         if std::mem::replace(&mut self.has_lagged, true) || config.builder_count == 1 {
             return;
         }
-        let mut sources: Vec<_> = config.iter_builders().filter(|&builder| builder != node).collect();
-        let first_index = derive_index(config.seed, "snapshot source", &[node.0.into(), slot.0], sources.len());
-        sources.rotate_left(first_index);
-        sources.truncate(SNAPSHOT_SOURCE_COUNT);
+        let mut sources: Vec<_> =
+            draws::iter_snapshot_sources(config, node, slot).take(SNAPSHOT_SOURCE_COUNT).collect();
         // The head's builder had this state when it bid.
         let head = &follower.chain.tree.get_head().block;
         if head.builder != node && !sources.contains(&head.builder) {

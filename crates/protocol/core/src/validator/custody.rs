@@ -5,6 +5,7 @@ use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::{Payloads, Requester};
 use slotsim_spec::ProposerRules;
+use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
@@ -153,12 +154,9 @@ impl Custody {
             if entry.payload_received_at.is_some() || self.has_shard(&payload) {
                 continue;
             }
-            let mut builders: Vec<_> = context.config.iter_builders().filter(|&it| it != entry.block.builder).collect();
-            let counters = [context.node.0.into(), slot.0];
-            let first_index = derive_index(context.config.seed, "shard source", &counters, builders.len().max(1));
-            builders.rotate_left(first_index);
+            let builders = draws::iter_shard_sources(context.config, context.node, slot);
             let validators = Arc::new(Bitmap::from_iter([context.node]));
-            for builder in builders.into_iter().take(SHARD_SOURCE_COUNT) {
+            for builder in builders.filter(|&builder| builder != entry.block.builder).take(SHARD_SOURCE_COUNT) {
                 context.send(builder, Message::ShardPushRequest { payload, validators: validators.clone() });
             }
         }

@@ -2,10 +2,9 @@
 
 use super::custody::Custody;
 use crate::chain::BlockTree;
+use slotsim_spec::draws::draw_custodians;
 use slotsim_state::Saveable;
-use slotsim_types::{
-    Availability, Bitmap, Block, Context, Fragment, Message, Nanos, NodeId, PayloadId, Slot, Timer, derive_index,
-};
+use slotsim_types::{Availability, Block, Context, Fragment, Message, Nanos, NodeId, PayloadId, Slot, Timer};
 
 #[derive(Saveable)]
 struct Sampling {
@@ -25,7 +24,13 @@ struct Sampling {
 impl Sampling {
     fn start(context: &mut Context, block: &Block, sample_count: u32, has_shard: bool) -> Sampling {
         let (payload, relay_timeout) = (block.get_payload_id(), context.config.timing.relay_timeout);
-        let mut outstanding = draw_custodians(context, payload.slot, &block.parent_certificate.signers, sample_count);
+        let mut outstanding = draw_custodians(
+            context.config,
+            context.node,
+            payload.slot,
+            &block.parent_certificate.signers,
+            sample_count,
+        );
         outstanding.iter().for_each(|&custodian| context.send(custodian, Message::ShardRequest(payload)));
         outstanding.push(context.node);
         let (requested_at, timeout) = (context.now, 3 * relay_timeout);
@@ -127,23 +132,4 @@ impl Sampler {
     pub fn prune(&mut self, slot: Slot) {
         self.samplings.retain(|sampling| sampling.payload.slot == slot || sampling.payload.slot == slot + 1);
     }
-}
-
-/// Draws distinct other validators among `responsive`, the signers of the parent, or among all if those are too few.
-fn draw_custodians(context: &Context, slot: Slot, responsive: &Bitmap, sample_count: u32) -> Vec<NodeId> {
-    let (config, node) = (context.config, context.node);
-    let sample_count = sample_count.min(config.validator_count - 1) as usize;
-    let is_restricted = responsive.len() > sample_count;
-    let mut custodians = Vec::with_capacity(sample_count + 1);
-    let mut draw_count = 0;
-    while custodians.len() < sample_count {
-        draw_count += 1;
-        let index =
-            derive_index(config.seed, "sample", &[node.0.into(), slot.0, draw_count], config.validator_count as usize);
-        let custodian = NodeId(index as u32);
-        if custodian != node && (!is_restricted || responsive.contains(custodian)) && !custodians.contains(&custodian) {
-            custodians.push(custodian);
-        }
-    }
-    custodians
 }

@@ -2,10 +2,7 @@
 //! follows its frozen view.
 
 use super::{Ballot, VotingRule, frozen_only::FrozenOnly};
-use slotsim_types::{Aggregate, Config, NodeId, Slot, View, derive_index};
-
-/// A prime above every validator count, so that multiplying by a power of it permutes the indices.
-const STRIDE_PRIME: u64 = 2_147_483_647;
+use slotsim_types::{Aggregate, Config, NodeId, Permutation, Slot, View};
 
 pub struct Committee;
 
@@ -26,17 +23,17 @@ impl VotingRule for Committee {
         false
     }
 
-    /// The committee is the start of an affine permutation of the validators, drawn anew for each slot.
     fn is_observer(&self, config: &Config, block_slot: Slot, validator: NodeId) -> bool {
-        let validator_count = u64::from(config.validator_count);
-        let draw = |stream, bound| derive_index(config.seed, stream, &[block_slot.0], bound) as u64;
-        let stride = (0..=draw("committee stride", 16)).fold(1, |stride, _| stride * STRIDE_PRIME % validator_count);
-        let offset = draw("committee offset", validator_count as usize);
-        (u64::from(validator.0) * stride + offset) % validator_count < config.voting_rule.committee_size.into()
+        draw_committee(config, block_slot)(&validator)
     }
 
     fn count_observers(&self, config: &Config, observations: &Aggregate) -> usize {
-        let block_slot = observations.statement.block.slot;
-        observations.signers.iter().filter(|&signer| self.is_observer(config, block_slot, signer)).count()
+        observations.signers.iter().filter(draw_committee(config, observations.statement.block.slot)).count()
     }
+}
+
+/// Returns the membership predicate of a uniform sample of `committee_size` validators, drawn anew for each slot.
+fn draw_committee(config: &Config, block_slot: Slot) -> impl Fn(&NodeId) -> bool {
+    let ranks = Permutation::new(config.seed, "committee", &[block_slot.0], config.validator_count);
+    move |&node| config.is_validator(node) && ranks.get_item(node.0) < config.voting_rule.committee_size
 }

@@ -1,11 +1,12 @@
 //! The order of repair: first the slots whose shards the most validators lack, and among equals the oldest.
 
 use super::{BATCH_SLOT_COUNT, Batch, send_message};
+use slotsim_spec::draws;
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Context, InventoryQuery, NodeId, RepairMessage, SegmentState, derive_index};
+use slotsim_types::{Bitmap, Context, InventoryQuery, NodeId, RepairMessage, SegmentState, Slot};
 use std::{cmp::Reverse, collections::BTreeSet, ops::RangeInclusive};
 
-const SAMPLE_COUNT: u64 = 16;
+const SAMPLE_COUNT: usize = 16;
 const SEGMENT_COUNT: u64 = 64;
 
 /// The inventories of a sample of validators. All requesters use the same sample in a slot, so that they choose the same
@@ -61,7 +62,5 @@ impl PriorityScan {
 }
 
 fn draw_sample(context: &Context, query_id: u64) -> Bitmap {
-    let (seed, validator_count) = (context.config.seed, context.config.validator_count as usize);
-    let draw_validator = |index| derive_index(seed, "repair sample", &[query_id, index], validator_count) as u32;
-    (0..SAMPLE_COUNT).map(draw_validator).map(NodeId).collect()
+    draws::iter_inventory_sources(context.config, Slot(query_id)).take(SAMPLE_COUNT).collect()
 }
