@@ -138,9 +138,7 @@ impl Follower {
     pub fn set_deadline_timer(&self, context: &mut Context) {
         let slot = self.deadline_slot;
         set_periodic_timer(context, context.config.get_observation_deadline(slot), Timer::Deadline(slot));
-        if self.protocol.voting_rule.has_demands(context.config) {
-            demand::set_timer(context, slot);
-        }
+        demand::set_timer(context, slot);
     }
 
     /// O5: returns whether, as far as this node knows, no node needs the observations of `slot`.
@@ -233,7 +231,9 @@ impl Follower {
         match input {
             Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
             Input::Timer(Timer::Gossip(timer)) => self.payloads.gossip.handle_timer(context, timer),
-            Input::Timer(Timer::ObservationDemand(slot)) => demand::handle_timer(context, &self.chain, slot),
+            Input::Timer(Timer::ObservationDemand(slot)) if self.protocol.voting_rule.has_demands(context.config) => {
+                demand::handle_timer(context, &self.chain, slot)
+            }
             Input::Timer(Timer::Sync(request_id)) => self.chain.handle_sync_timer(context, request_id),
             Input::Timer(Timer::Proof(timer, slot)) => {
                 self.proof_receiver.handle_timer(context, &self.protocol.groups, &mut self.chain, timer, slot)

@@ -245,6 +245,18 @@ pub fn query_proof(context: &mut Context, entry: &Entry) {
     }
 }
 
+/// F3: before the deadline, asks the next group's proof relays for a missing proof of `slot`. This validator's own may
+/// have failed after their acknowledgements, which ended the builder's retries.
+pub fn query_next_group(context: &mut Context, groups: &Groups, chain: &Chain, slot: Slot) {
+    let (config, node) = (context.config, context.node);
+    let Some(group_index) = groups.get_group_index(node).filter(|_| !config.has_gossiped_proofs()) else { return };
+    for entry in chain.tree.get_slot_entries(slot).iter().filter(|entry| entry.proof.is_none()) {
+        for relay in list_relays(groups, chain, (group_index + 1) % groups.groups.len(), slot) {
+            context.send(relay, Message::ProofQuery(entry.reference));
+        }
+    }
+}
+
 /// Under `whole` gossip the bids reach a proposer behind the answers, so those may take half of the time until A4's
 /// timeout for bids. A node knows only the rate of its uplink, which stands for that of its downlink.
 fn get_urgent_query_count(config: &Config, node: NodeId) -> u32 {
@@ -284,8 +296,12 @@ pub fn is_large_proof_relay(config: &Config, groups: &Groups, chain: &Chain, nod
         && groups.get_group_index(node).is_some_and(|index| list_relays(groups, chain, index, slot).contains(&node))
 }
 
+/// F3: a validator's query stands only from the deadline on. Until then its own relays deliver a proof that is released later.
 pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, block: &BlockRef) {
+    let is_standing = context.now >= context.config.get_observation_deadline(block.slot)
+        || is_urgent_requester(context.config, peer, block.slot);
     if let Some(entry) = chain.tree.find_entry_mut(block)
+        && (is_standing || entry.proof.is_some())
         && !entry.forwarding.waiting_peers.contains(&peer)
     {
         entry.forwarding.waiting_peers.push(peer);

@@ -26,10 +26,3 @@ fn crash_after_an_equivocating_vote_is_no_rollback() {
 fn withheld_payload_costs_no_slot_with_three_validators_and_forty_builders() {
     slotsim_fuzz::check_case(include_str!("pushed-shard-misses-prevote.toml")).unwrap();
 }
-
-/// See journal/bugs/protocol/crashes-delay-proof.md.
-#[test]
-#[should_panic(expected = "LostSlot { slot: 3")]
-fn crashes_during_a_slot_make_no_honest_block_a_noop_under_committee() {
-    slotsim_fuzz::check_case(include_str!("crashes-delay-proof.toml")).unwrap();
-}

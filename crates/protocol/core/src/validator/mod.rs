@@ -163,8 +163,13 @@ impl Validator {
             Timer::Batch(timer_id) => return self.relay.handle_batch_timer(context, &self.follower.chain, timer_id),
             Timer::Broadcast(id) => return self.proposer.handle_broadcast_timer(context, &self.follower, id),
             Timer::ObservationCollection(slot) => self.proposer.request_observations(context, &self.follower, slot),
-            Timer::ObservationDemand(slot) if self.relay.is_observation_solicited(slot) => return,
-            Timer::ObservationDemand(_) => return self.follower.handle_input(context, Input::Timer(timer)),
+            Timer::ObservationDemand(slot) => {
+                proofs::query_next_group(context, &self.follower.protocol.groups, &self.follower.chain, slot);
+                if !self.relay.is_observation_solicited(slot) {
+                    self.follower.handle_input(context, Input::Timer(timer));
+                }
+                return;
+            }
             Timer::Sampling(slot) => return self.sampler.handle_timer(context, slot),
             Timer::Repair => self.custody.repair.handle_request_timer(context),
             Timer::RepairCollection(id) => return self.custody.repair.handle_collection_timer(context, id),
