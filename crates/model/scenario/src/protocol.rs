@@ -164,7 +164,8 @@ fn apply_gossip(gossip: &mut GossipConfig, network: &NetworkSettings, timing: &T
         check_range("degree_low", mesh.degree_low.unwrap_or((3 * degree).div_ceil(4)), 1..=degree)?;
     let degree_high = mesh.degree_high.unwrap_or((3 * degree / 2).min(MAX_PEER_COUNT));
     gossip.mesh_degree_high = check_range("degree_high", degree_high, degree..=MAX_PEER_COUNT)?;
-    gossip.lazy_degree = check_range("lazy_degree", mesh.lazy_degree, 0..=MAX_PEER_COUNT)?;
+    let lazy_degree = mesh.lazy_degree.unwrap_or(gossip.get_default_lazy_degree());
+    gossip.lazy_degree = check_range("lazy_degree", lazy_degree, 0..=MAX_PEER_COUNT)?;
     let slot = timing.slot_duration;
     let heartbeat = mesh.heartbeat.map_or(Duration(slot * 7 / 120), |heartbeat| heartbeat.to_duration(slot));
     gossip.heartbeat = check_range("heartbeat", heartbeat, Duration(slot / 1000)..=Duration(slot))?.0;

@@ -263,8 +263,8 @@ define_table! {
         degree_low: Option<u32> = None,
         /// D_high: above this a node removes mesh peers. Default: one and a half times `degree`.
         degree_high: Option<u32> = None,
-        /// D_lazy: peers outside the mesh that get announcements.
-        lazy_degree: u32 = 6,
+        /// D_lazy: peers outside the mesh that get announcements. Default: a quarter of them, and at least 6.
+        lazy_degree: Option<u32> = None,
         /// The heartbeat interval. Default: 7/120 of the slot, which is gossipsub's 0.7s in a 12s slot.
         heartbeat: Option<SlotTime> = None,
         /// `whole` drops a forward that would wait this long behind another message. Default: 1/12 of the slot.

@@ -285,7 +285,7 @@ impl Strategy for Announced {
             entry.state.is_timer_set = false;
             // Every mesh peer of the publisher may be down. Gossipsub's IHAVE reaches other peers then.
             if std::mem::take(&mut entry.state.is_unanswered) {
-                for peer in self.mesh.sample_lazy_peers(context) {
+                for peer in self.mesh.sample_other_peers(context, context.config.gossip.lazy_degree as usize) {
                     for index in 0..entry.assembly.chunk_count {
                         let announcement = GossipMessage::ChunkAnnouncement { payload: entry.assembly.id, index };
                         context.send(peer, Message::Gossip(announcement));

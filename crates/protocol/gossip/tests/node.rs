@@ -3,8 +3,8 @@
 use slotsim_backend::RealBackend;
 use slotsim_gossip::{Completion, Overlay, PayloadGossip};
 use slotsim_types::{
-    Backend, Config, Context, Digest, Event, Fragment, GossipMessage, GossipMode, GossipsubLibrary, MILLISECOND,
-    Message, Nanos, NodeId, Output, Payload, PayloadId, Slot, Timer,
+    Backend, Config, Context, Digest, Event, Fragment, GossipMessage, GossipMode, GossipTimer, GossipsubLibrary,
+    MILLISECOND, Message, Nanos, NodeId, Output, Payload, PayloadId, Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -26,6 +26,10 @@ impl Fixture {
     fn new(mode: GossipMode) -> Fixture {
         let mut config = Config::new_uniform(VALIDATOR_COUNT, 20);
         config.gossip.mode = mode;
+        Fixture::from_config(config)
+    }
+
+    fn from_config(config: Config) -> Fixture {
         let config = Arc::new(config);
         let gossip = PayloadGossip::new(Arc::new(Overlay::new(&config)), &config, NodeId(0));
         let (backend, now) = (RealBackend::from_seed(config.clone()).unwrap(), config.get_slot_start(Slot(5)));
@@ -494,4 +498,21 @@ fn unsubscribed_peer_gets_only_announcements_for_one_slot() {
         pushed_count
     });
     assert!(chunk_counts[0] == 0 && chunk_counts[1] > 0, "pushed chunks in slots 6 and 7: {chunk_counts:?}");
+}
+
+#[test]
+fn heartbeat_announces_a_payload_to_lazy_degree_peers() {
+    for lazy_degree in [0, 2, 6, 20] {
+        let mut config = Config::new_uniform(300, 1);
+        (config.gossip.mode, config.gossip.peer_count, config.gossip.lazy_degree) =
+            (GossipMode::Whole, 50, lazy_degree);
+        let mut fixture = Fixture::from_config(config);
+        let payload = fixture.build_payload(5, 1000);
+        fixture.expect_payload(payload.id);
+        fixture.receive_chunks(PEER, &payload);
+        fixture.call_handler(|gossip, context| gossip.handle_timer(context, GossipTimer::Heartbeat));
+        let is_announcement =
+            |output: &&Output| matches!(output, Output::Send { message: Message::Gossip(GossipMessage::IHave(_)), .. });
+        assert_eq!(fixture.outputs.iter().filter(is_announcement).count(), lazy_degree as usize);
+    }
 }

@@ -160,6 +160,13 @@ pub struct GossipConfig {
     pub round_trip_time: Nanos,
 }
 
+impl GossipConfig {
+    /// Returns libp2p's D_lazy, or its gossip factor times the peers outside the mesh if that is more.
+    pub fn get_default_lazy_degree(&self) -> u32 {
+        ((self.peer_count - self.mesh_degree) / 4).max(6)
+    }
+}
+
 /// The implementation of gossipsub that the mesh modes follow where they differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GossipsubLibrary {

@@ -189,13 +189,6 @@ impl Mesh {
         }
     }
 
-    /// Returns the recipients of an IHAVE: `lazy_degree` random peers outside the mesh, or a quarter if that is more.
-    pub fn sample_lazy_peers(&mut self, context: &Context) -> Vec<NodeId> {
-        let non_mesh_count = self.peers.len() - self.iter_mesh_peers().count();
-        let count = (context.config.gossip.lazy_degree as usize).max(non_mesh_count / 4);
-        self.sample_other_peers(context, count)
-    }
-
     /// Returns up to `count` random peers outside the mesh.
     pub fn sample_other_peers(&mut self, context: &Context, count: usize) -> Vec<NodeId> {
         let indices = self.sample_non_mesh(context, "gossip/lazy", count, |_| true);

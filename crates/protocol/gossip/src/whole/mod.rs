@@ -125,7 +125,7 @@ impl Whole {
         self.is_heartbeat_set = false;
         self.mesh.replenish(context);
         for entry in entries.iter_mut().filter(|entry| entry.state.remaining_announcement_count > 0) {
-            for peer in self.mesh.sample_lazy_peers(context) {
+            for peer in self.mesh.sample_other_peers(context, context.config.gossip.lazy_degree as usize) {
                 context.send(peer, Message::Gossip(GossipMessage::IHave(entry.assembly.id)));
             }
             entry.state.remaining_announcement_count -= 1;

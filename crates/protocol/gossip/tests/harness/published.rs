@@ -134,6 +134,7 @@ impl Network {
             }
             Network::Eip8411(mode) => (gossip.mode, gossip.chunk_bytes) = (mode, 32 << 10),
         }
+        gossip.lazy_degree = gossip.get_default_lazy_degree();
         config
     }
 
