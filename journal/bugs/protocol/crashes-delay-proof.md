@@ -18,3 +18,7 @@ after the deadline. We had blamed `relay_count = 1`, but the shrunk case does no
 Gossiped proofs have their own repair, so they get no such query. Of 2,000 other seeds of the case, 2 failed before and none does now.
 
 **Test.** The case `crashes-delay-proof` is unchanged, and must now pass. It catches the mutant `f3-next-group`.
+
+**A replaced test.** `withheld_proof_empties_the_next_slot_without_an_honest_quorum_inside_the_bound` required its one seed to lose a slot, which it no longer does.
+The limit remains: 20 of 200 other seeds lost the slot before, and 21 do now. The test still checks the promises and both controls for that seed, and then tries further
+seeds until one loses the slot.
