@@ -9,3 +9,5 @@ In resamples of 300 seeds of another scenario, the interval of a paired differen
 **Cause.** Student's interval assumes normal runs. A run's p99 is bimodal if an event with a probability near 1% decides it. The existing tests measured the coverage only of rates.
 
 **Test.** `interval_of_a_high_percentile_covers_its_mean` is expected to fail.
+
+**Fixed** as [percentile-intervals.md](percentile-intervals.md) describes.

@@ -22,8 +22,9 @@ pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_
         // A snapshot is replaced within half an interval of the next snapshot block, and deleted at the next
         // checkpoint. With few validators its shard is large, and a log file that holds two of them is doubled.
         let interval = config.get_snapshot_interval();
+        // The third interval is that of a snapshot which is not certified.
         let retained_slots =
-            config.custody_retention_slots.unwrap_or(u64::MAX).max(2 * interval).saturating_add(slots_per_file);
+            config.custody_retention_slots.unwrap_or(u64::MAX).max(3 * interval).saturating_add(slots_per_file);
         let log_growth_bytes = 2 * (5 * snapshot_shard_bytes).saturating_sub(get_log_capacity(config, node));
         let snapshot_bytes = if slot_count < interval { 0 } else { 3 * snapshot_shard_bytes + log_growth_bytes };
         slot_count.min(retained_slots).saturating_mul(entry_overhead + shard_bytes).saturating_add(snapshot_bytes)
@@ -32,4 +33,17 @@ pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_
     };
     let fixed_bytes = 2 * get_log_capacity(config, node) + 6 * PAGE_BYTES;
     slot_count.saturating_mul(chain_entry_bytes).saturating_add(role_bytes).saturating_add(fixed_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_accumulate_for_three_snapshot_intervals() {
+        let config = Config { custody_retention_slots: Some(256), ..Config::new_uniform(7, 1) };
+        let [first, last] = [3 * config.get_snapshot_interval() - 1, 3 * config.get_snapshot_interval()]
+            .map(|slot_count| estimate_disk_bytes(&config, NodeId(0), slot_count, 1_000_000));
+        assert!(last - first > u64::from(config.get_shard_length(1_000_000)));
+    }
 }

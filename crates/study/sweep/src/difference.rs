@@ -1,7 +1,7 @@
 //! Paired differences between two points, with their 95% confidence intervals. `journal/decisions/paired-differences.md`
 //! compares the methods.
 
-use crate::{Estimate, RateSample, estimate::UPPER_QUANTILE};
+use crate::{Estimate, PercentileSample, RateSample, estimate::UPPER_QUANTILE};
 use fixedbitset::FixedBitSet;
 use serde::Serialize;
 
@@ -52,15 +52,25 @@ impl RatePair {
 }
 
 impl Difference {
-    /// `differences` has one value for each seed. Both intervals are Student's.
+    /// `differences` has one value for each seed. Both intervals are Student's, which has no width if several
+    /// seeds agree on a difference other than zero.
     pub fn from_values(differences: &[f64]) -> Option<Difference> {
-        let estimate = Estimate::from_values(differences, f64::NEG_INFINITY..=f64::INFINITY)?;
+        let mut estimate = Estimate::from_values(differences, f64::NEG_INFINITY..=f64::INFINITY)?;
+        if differences.len() > 1 && estimate.mean != 0.0 {
+            estimate = estimate.widen_interval(estimate.mean, estimate.mean);
+        }
         Some(Difference {
             estimate,
             all_seeds_interval: estimate.interval,
             higher_count: differences.iter().filter(|&&value| value > 0.0).count(),
             lower_count: differences.iter().filter(|&&value| value < 0.0).count(),
         })
+    }
+
+    pub(crate) fn from_percentiles(samples: &[PercentileSample]) -> Option<Difference> {
+        let estimate = PercentileSample::estimate_mean(samples, f64::NEG_INFINITY..=f64::INFINITY, UPPER_QUANTILE)?;
+        let difference = Difference::from_values(&Vec::from_iter(samples.iter().map(|sample| sample.value)))?;
+        Some(Difference { estimate, all_seeds_interval: estimate.interval, ..difference })
     }
 
     /// Returns percentage points. `pairs` has one entry for each seed.

@@ -1,6 +1,6 @@
 //! The figures that a sweep takes from each run. They leave out the slots that unplanned failures have marked.
 
-use crate::{Difference, Estimate, RatePair, RateSample, estimate::UPPER_QUANTILE};
+use crate::{Difference, Estimate, PercentileSample, RatePair, RateSample, estimate::UPPER_QUANTILE};
 use anyhow::{Context, Result};
 use fixedbitset::FixedBitSet;
 use serde::Serialize;
@@ -38,6 +38,7 @@ enum Source {
 #[derive(Clone, Copy, Debug)]
 pub enum Sample {
     Rate(RateSample),
+    Percentile(PercentileSample),
     Figure(f64),
     /// An unknown figure, whose value is infinity. A mean or difference that includes it is unknown.
     Censored {
@@ -53,7 +54,7 @@ impl Sample {
     pub fn get_value(self) -> f64 {
         match self {
             Sample::Rate(rate) => rate.get_percent(),
-            Sample::Figure(value) => value,
+            Sample::Percentile(PercentileSample { value, .. }) | Sample::Figure(value) => value,
             Sample::Censored { .. } => f64::INFINITY,
         }
     }
@@ -70,6 +71,7 @@ pub(crate) struct Measurement {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum PairSample {
     Rate(RatePair),
+    Percentile(PercentileSample),
     Figure(f64),
 }
 
@@ -83,6 +85,9 @@ impl Measurement {
 
     /// Rates whose slots cannot be matched keep their common events, which only widens the interval.
     pub fn subtract_baseline(&self, baseline: &Measurement) -> PairSample {
+        if let (Sample::Percentile(sample), Sample::Percentile(baseline)) = (self.sample, baseline.sample) {
+            return PairSample::Percentile(sample.subtract_baseline(baseline));
+        }
         let (Sample::Rate(added), Sample::Rate(removed)) = (self.sample, baseline.sample) else {
             return PairSample::Figure(self.sample.get_value() - baseline.sample.get_value());
         };
@@ -133,7 +138,13 @@ impl Metric {
             }
             Source::Arrivals(get_arrivals, percent) => {
                 let (bins, missing_count) = get_arrivals(&summary.histograms);
-                let sample = find_arrival_percentile(bins, missing_count, percent, summary.observation_deadline_ms)?;
+                let sample =
+                    match find_arrival_percentile(bins, missing_count, percent, summary.observation_deadline_ms)? {
+                        Sample::Figure(value) => {
+                            Sample::Percentile(PercentileSample::new(value, bins, missing_count, percent, rows.len()))
+                        }
+                        sample => sample,
+                    };
                 Some(Measurement { sample, events: None })
             }
             Source::Total(compute_total, _) => {
@@ -152,6 +163,10 @@ impl Metric {
     /// Each limit of the interval holds with the probability `quantile`.
     pub fn estimate_mean_at(&self, samples: &[Sample], quantile: f64) -> Option<Estimate> {
         let samples = samples.iter().copied();
+        let get_percentile = |sample| if let Sample::Percentile(sample) = sample { Some(sample) } else { None };
+        if let Some(percentiles) = samples.clone().map(get_percentile).collect::<Option<Vec<_>>>() {
+            return PercentileSample::estimate_mean(&percentiles, 0.0..=f64::INFINITY, quantile);
+        }
         let range = match &self.source {
             Source::Figure(_, range) | Source::Total(_, range) => Some(range.clone()),
             Source::Arrivals(..) => Some(0.0..=f64::INFINITY),
@@ -166,14 +181,19 @@ impl Metric {
     }
 }
 
-/// `samples` are of one metric, and so all rates or all figures.
+/// `samples` are of one metric, and so of one kind.
 pub(crate) fn estimate_difference(samples: &[PairSample]) -> Option<Difference> {
-    let (mut rates, mut figures) = (Vec::new(), Vec::new());
+    let (mut rates, mut percentiles, mut figures) = (Vec::new(), Vec::new(), Vec::new());
     for &sample in samples {
         match sample {
             PairSample::Rate(pair) => rates.push(pair),
+            PairSample::Percentile(sample) => percentiles.push(sample),
             PairSample::Figure(value) => figures.push(value),
         }
+    }
+    // The figures among percentiles are unknown ones.
+    if figures.is_empty() && !percentiles.is_empty() {
+        return Difference::from_percentiles(&percentiles);
     }
     Difference::from_rates(&rates).or_else(|| Difference::from_values(&figures))
 }
@@ -307,8 +327,12 @@ pub const METRICS: &[Metric] = &[
     define_arrival_percentile("proof_p99_ms", "Proof arrival, p99", 99, |histograms| {
         (&histograms.proof_arrival_ms, histograms.missing_arrivals.proof_count)
     }),
-    define_metric("time_to_save_p50_ms", "Time to save, p50", "ms", |run| Some(run.time_to_save_ms?.p50)),
-    define_metric("time_to_save_p99_ms", "Time to save, p99", "ms", |run| Some(run.time_to_save_ms?.p99)),
+    define_arrival_percentile("time_to_save_p50_ms", "Time to save, p50", 50, |histograms| {
+        (&histograms.time_to_save_ms, 0)
+    }),
+    define_arrival_percentile("time_to_save_p99_ms", "Time to save, p99", 99, |histograms| {
+        (&histograms.time_to_save_ms, 0)
+    }),
     Metric {
         name: "kilobytes_per_node_slot",
         title: "Traffic",

@@ -81,7 +81,6 @@ fn intervals_of_totals_and_medians_cover_their_means() {
 
 /// See journal/bugs/sweeps-and-searches/intervals-of-high-percentiles.md.
 #[test]
-#[should_panic(expected = "intervals of time_to_save_p99_ms that exclude")]
 fn interval_of_a_high_percentile_covers_its_mean() {
     assert_coverage("time_to_save_p99_ms", None);
 }

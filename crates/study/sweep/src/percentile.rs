@@ -1,0 +1,99 @@
+//! Intervals for the percentiles of runs, which a few rare slots can decide. `journal/bugs/sweeps-and-searches/percentile-intervals.md`
+//! has their coverage.
+
+use crate::Estimate;
+use statrs::distribution::{ContinuousCDF, Normal};
+use std::ops::RangeInclusive;
+
+const REPLICATE_COUNT: usize = 9;
+
+/// A run's percentile, or its difference between two runs.
+#[derive(Clone, Copy, Debug)]
+pub struct PercentileSample {
+    pub value: f64,
+    /// The values at equally likely ranks that the percentile would have among other slots of the same network.
+    replicates: [f64; REPLICATE_COUNT],
+}
+
+impl PercentileSample {
+    /// `value` is the percentile `percent` of `bins`, which are sorted and not empty, and of `missing_count` later times.
+    pub(crate) fn new(
+        value: f64,
+        bins: &[(f64, u64)],
+        missing_count: u64,
+        percent: u64,
+        slot_count: usize,
+    ) -> PercentileSample {
+        let total_count = (bins.iter().map(|bin| bin.1).sum::<u64>() + missing_count) as f64;
+        let share = percent as f64 / 100.0;
+        // The times of one slot can all be late together, so only the slots count as independent.
+        let standard_error = (share * (1.0 - share) / slot_count.max(1) as f64).sqrt();
+        let replicates = std::array::from_fn(|index| {
+            let score = Normal::standard().inverse_cdf((index as f64 + 0.5) / REPLICATE_COUNT as f64);
+            let mut rank = (share + score * standard_error) * total_count;
+            let bin = bins.iter().find(|bin| {
+                rank -= bin.1 as f64;
+                rank <= 0.0
+            });
+            bin.or(bins.last()).map_or(value, |bin| bin.0)
+        });
+        PercentileSample { value, replicates }
+    }
+
+    pub(crate) fn subtract_baseline(self, baseline: PercentileSample) -> PercentileSample {
+        let replicates = std::array::from_fn(|index| self.replicates[index] - baseline.replicates[index]);
+        PercentileSample { value: self.value - baseline.value, replicates }
+    }
+
+    /// Returns the mean, with an interval that contains Student's at every rank.
+    pub(crate) fn estimate_mean(
+        samples: &[PercentileSample],
+        range: RangeInclusive<f64>,
+        quantile: f64,
+    ) -> Option<Estimate> {
+        let estimate_values =
+            |values: Vec<f64>| Estimate::from_values_with_factor(&values, range.clone(), 1.0, quantile);
+        let estimate = estimate_values(samples.iter().map(|sample| sample.value).collect())?;
+        if samples.len() == 1 {
+            return Some(estimate);
+        }
+        let estimate = (0..REPLICATE_COUNT).try_fold(estimate, |estimate, index| {
+            let Estimate { mean, interval, .. } =
+                estimate_values(samples.iter().map(|sample| sample.replicates[index]).collect())?;
+            let (low, high) = interval.unwrap_or((mean, mean));
+            Some(estimate.widen_interval(low, high))
+        })?;
+        Some(Estimate { interval: estimate.interval.filter(|&interval| interval != (0.0, 0.0)), ..estimate })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::estimate::UPPER_QUANTILE;
+    use slotsim_types::derive_index;
+
+    /// Each of 500 slots takes 300 ms with a probability of 1%, and otherwise a time that the seed fixes.
+    fn draw_run(seed: u64) -> PercentileSample {
+        let slow_count = (0..500).filter(|&slot| derive_index(seed, "slow", &[slot], 100) == 0).count() as u64;
+        let mut bins = vec![(50.0 + derive_index(seed, "time", &[], 100) as f64 / 10.0, 500 - slow_count)];
+        bins.extend((slow_count > 0).then_some((300.0, slow_count)));
+        PercentileSample::new(bins[usize::from(slow_count > 5)].0, &bins, 0, 99, 500)
+    }
+
+    #[test]
+    fn interval_covers_a_percentile_that_rare_slots_decide() {
+        let samples = Vec::from_iter((0..3000).map(draw_run));
+        let mean = samples.iter().map(|sample| sample.value).sum::<f64>() / 3000.0;
+        let estimates = samples.chunks(3).map(|runs| PercentileSample::estimate_mean(runs, 0.0..=1e9, UPPER_QUANTILE));
+        let intervals = estimates.map(|estimate| estimate.unwrap().interval.unwrap());
+        let covering_count = intervals.filter(|&(low, high)| (low..=high).contains(&mean)).count();
+        assert!(covering_count >= 950, "{covering_count} of 1000 intervals contain {mean}");
+    }
+
+    #[test]
+    fn equal_differences_are_significant_unless_they_are_zero_or_of_one_seed() {
+        let differences = [&[2.0, 2.0, 2.0][..], &[0.0, 0.0], &[2.0]].map(crate::Difference::from_values);
+        assert_eq!(differences.map(|difference| difference.unwrap().count_significant_intervals()), [2, 0, 0]);
+    }
+}
