@@ -60,25 +60,19 @@ fn backlog_of_announced_pushes_keeps_payloads_available() {
     }
 }
 
-/// An open bug: see `journal/bugs/gossip-and-links/pushed-backlog-starts-no-backoff.md`.
 #[test]
-#[should_panic(expected = "links were overloaded")]
 fn payloads_stay_available_on_links_near_the_payload_rate() {
     let violations = run_with_slow_links("announced", 16, 60, "3Mbit/s").summary.promises.availability.violations;
     assert!(violations.is_empty(), "{violations:?}");
 }
 
-/// An open bug: see `journal/bugs/gossip-and-links/pushed-backlog-starts-no-backoff.md`.
 #[test]
-#[should_panic(expected = "links were overloaded")]
 fn payloads_stay_available_with_a_slow_majority_under_segmented_gossip() {
     let violations = run_with_slow_links("segmented", 20, 60, "4Mbit/s").summary.promises.availability.violations;
     assert!(violations.is_empty(), "{violations:?}");
 }
 
-/// An open bug: see `journal/bugs/downloads-and-api/one-slow-validator-fails-retrieval.md`.
 #[test]
-#[should_panic(expected = "dropped messages at 1 of 12 nodes")]
 fn payloads_stay_available_on_one_slow_validator() {
     let violations = run_with_slow_links("segmented", 3, 10, "2Mbit/s").summary.promises.availability.violations;
     assert!(violations.is_empty(), "{violations:?}");

@@ -1,4 +1,4 @@
-# Open: concurrent downloads can fail under packet loss
+# Concurrent downloads can fail under packet loss
 
 **Found by.** An independent test of the clients, by a model.
 
@@ -23,3 +23,5 @@ acknowledged one timed out. In the test's model, none of these variants, nor the
 Every minimum of a slot or more raised them at 6 and 7 slots, from 4 and 9 to at least 9 and 19, because a dropped answer is then requested too late. We kept none.
 
 **Test.** `concurrent_retrievals_succeed_on_slow_connections` is expected to fail. It models the slow connections, and 3 of its 60 retrievals fail.
+
+**Closed** by [the scheduler of shard requests](../../decisions/shard-scheduler.md). The tests now pass.

@@ -1,7 +1,5 @@
 # One slow validator fails a retrieval without any fault
 
-This bug is open.
-
 **Found by.** An independent test of recent fixes, by a model. Version 0.4.0 has it too.
 
 **Symptom.** With 2 MB payloads and one of 10 validators at 2 Mbit/s, that validator fails to return a proven payload, which violates availability.
@@ -29,3 +27,5 @@ None was kept. With the two changes to gossip, chunks still take most of the dow
 A fix would have to reserve a part of the downlink for clients, across gossip, rebuilds and repair.
 
 **Test.** `payloads_stay_available_on_one_slow_validator` is expected to fail.
+
+**Closed** by [the scheduler of shard requests](../../decisions/shard-scheduler.md). The tests now pass.

@@ -50,3 +50,5 @@ The violations that were read name overloaded links that dropped messages, and w
 
 The helper `receive_duplicates` had stopped sending duplicates that were not requested, so its tests no longer showed that those confirm a backlog. It sends them again, and
 `first_evidence_of_a_backlog_is_a_copy_of_late_responses` tests the thresholds of the first payload.
+
+**Closed** by [the scheduler of shard requests](../../decisions/shard-scheduler.md). The tests now pass.

@@ -4,7 +4,8 @@ use crate::{
     descriptors::count_spare_descriptors, handle::Shared, payload_cache::ShardJob, shard_service::fetch_shard,
 };
 use slotsim_core::{RequestPolicy, ShardRequest, ShardResponse, ShardScheduler};
-use slotsim_types::{Bitmap, MILLISECOND, Nanos, NodeId, PayloadId, SECOND, derive_index};
+use slotsim_spec::draws::iter_shard_holders;
+use slotsim_types::{Bitmap, MILLISECOND, Nanos, PayloadId, SECOND};
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
@@ -23,6 +24,8 @@ const POLICY: RequestPolicy = RequestPolicy {
     max_retry_timeout: 32 * SECOND,
     max_attempt_count: u32::MAX,
     spare_count: 0,
+    max_active_count: usize::MAX,
+    peer_window_size: 8,
     is_urgent: false,
 };
 
@@ -80,9 +83,7 @@ impl ShardFetcher {
         // The clients of an earlier job for this payload have left.
         self.remove_job(&payload);
         let (config, node) = (&self.shared.options.config, self.shared.options.node);
-        let counters = [node.0.into(), payload.slot.0];
-        let first_index = derive_index(config.seed, "download", &counters, config.validator_count as usize);
-        self.scheduler.start_collection(config, payload, NodeId(first_index as u32), POLICY);
+        self.scheduler.start_collection(payload, iter_shard_holders(config, node, payload.slot.0), POLICY);
         self.jobs.insert(payload, RunningJob { job, requests: Vec::new(), blocked_since: None });
         self.refresh_jobs();
     }

@@ -167,11 +167,12 @@ impl Client {
             Err(ureq::Error::Timeout(_)) if had_queue || has_queued_retrievals(&self.agent, address) => {
                 RetrievalResult::Refused
             }
+            Err(ureq::Error::Timeout(_)) => RetrievalResult::TimedOut,
             _ => RetrievalResult::Failed,
         };
         let slot = payload.slot;
         let mut measurements = vec![Measurement::Retrieval { node, slot, result, requested_at }];
-        if result == RetrievalResult::Failed {
+        if matches!(result, RetrievalResult::Failed | RetrievalResult::TimedOut) {
             let holders = self.audit.get_shard_holders(payload);
             let describe_shard =
                 |validator| Measurement::ShardAtFailure { validator, slot, is_held: holders.contains(validator) };
@@ -308,7 +309,11 @@ fn has_queued_retrievals(agent: &ureq::Agent, address: SocketAddr) -> bool {
 fn classify_error(error_body: &[u8]) -> Option<RetrievalResult> {
     let error: serde_json::Value = serde_json::from_slice(error_body).unwrap_or_default();
     let code = error["error"].as_str().unwrap_or_default();
-    let result = if REFUSAL_ERRORS.contains(&code) { RetrievalResult::Refused } else { RetrievalResult::Failed };
+    let result = match code {
+        "payload_timeout" => RetrievalResult::TimedOut,
+        _ if REFUSAL_ERRORS.contains(&code) => RetrievalResult::Refused,
+        _ => RetrievalResult::Failed,
+    };
     (!UNPROMISED_ERRORS.contains(&code)).then_some(result)
 }
 
@@ -512,9 +517,14 @@ mod tests {
 
     #[test]
     fn failed_retrieval_on_several_hosts_has_the_times_of_its_node() {
-        let (result, requested_at) = (RetrievalResult::Failed, 12_031 * MILLISECOND - 1);
-        let expected = Measurement::Retrieval { node: NodeId(0), slot: Slot(1), result, requested_at };
-        assert_eq!(request_from_remote_node("payload_unavailable").unwrap()[0], (12_701 * MILLISECOND - 1, expected));
+        for (code, result) in
+            [("payload_unavailable", RetrievalResult::Failed), ("payload_timeout", RetrievalResult::TimedOut)]
+        {
+            let (measurements, requested_at) = (request_from_remote_node(code).unwrap(), 12_031 * MILLISECOND - 1);
+            let expected = Measurement::Retrieval { node: NodeId(0), slot: Slot(1), result, requested_at };
+            assert_eq!(measurements[0], (12_701 * MILLISECOND - 1, expected));
+            assert!(matches!(measurements[1].1, Measurement::ShardAtFailure { .. }));
+        }
     }
 
     #[test]

@@ -240,7 +240,6 @@ impl Follower {
             }
             Input::Timer(Timer::Retrieval(timer_id)) => self.payloads.handle_timer(context, timer_id),
             Input::PayloadRequested(payload) => self.payloads.retrieve(context, payload, Requester::Client, &[]),
-            Input::PayloadRequestCancelled(payload) => self.payloads.cancel_client_request(&payload),
             Input::ReadCompleted { purpose: ReadPurpose::SnapshotBlock, result: ReadResult::Chain(Some(segment)) } => {
                 let block = segment.blocks.into_iter().find(|block| context.config.is_snapshot_block(block));
                 self.chain.restore_snapshot_block(block)
@@ -288,6 +287,7 @@ impl Follower {
             }
             Message::RebuildStarted(payload) => self.payloads.handle_rebuild_started(context, from, &payload),
             Message::PayloadChunk(chunk) => self.payloads.handle_chunk(context, from, chunk),
+            Message::ShardDenial(payload) => self.payloads.handle_denial(context, from, &payload),
             Message::Shard(shard) => self.payloads.handle_shard(context, from, &shard),
             _ => {}
         }

@@ -92,7 +92,7 @@ pub struct Host {
     pub disk: Disk,
     pub clock_offset: Nanos,
     pub events: Vec<Event>,
-    pub retrieved_payloads: Vec<(PayloadId, Option<Payload>)>,
+    pub retrieved_payloads: Vec<(PayloadId, Result<Payload, slotsim_types::RetrievalError>)>,
 }
 
 /// Given the time, sender, recipient and message, returns the delay to add, or `None` to drop the message.
@@ -295,7 +295,7 @@ impl Cluster {
             Output::Prove { block, cpu_time } => (cpu_time, Input::ProofComputed(block)),
             Output::Write(write) => return host.unflushed_writes.push(write),
             Output::WriteSnapshot(snapshot) => return host.disk.snapshot = Some(snapshot),
-            Output::PayloadRetrieved { id, payload } => return host.retrieved_payloads.push((id, payload)),
+            Output::PayloadRetrieved { id, result } => return host.retrieved_payloads.push((id, result)),
             Output::Report(event) => return host.events.push(event),
             Output::Work(_) => return,
         };

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 /// A message is written while the earlier ones need at most the delay bound divided by this: a tenth of one hop's share.
 const BACKLOG_DIVISOR: Nanos = 30;
-/// A client's retrieval has five slots left when it starts to collect shards.
+/// A client's retrieval lasts eight slots, and may have to ask again.
 const MAX_RETRIEVAL_WAIT_SLOTS: Nanos = 3;
 
 #[derive(Default, Saveable)]

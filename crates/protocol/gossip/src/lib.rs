@@ -163,6 +163,16 @@ impl PayloadGossip {
         dispatch!(&self.0, router => router.is_timer_obsolete(timer))
     }
 
+    /// Returns whether this node's downlink has had a backlog in the last few slots.
+    pub fn is_congested(&self, context: &Context) -> bool {
+        dispatch!(&self.0, router => router.is_congested(context))
+    }
+
+    /// Keeps [`Self::is_congested`] true for a few more slots.
+    pub fn extend_backoff(&mut self, context: &Context) {
+        dispatch!(&mut self.0, router => router.extend_backoff(context))
+    }
+
     fn mark_missed_if_empty(&mut self, payload: &PayloadId) {
         dispatch!(&mut self.0, router => router.mark_missed_if_empty(payload))
     }

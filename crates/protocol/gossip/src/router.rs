@@ -172,15 +172,23 @@ impl<S: Strategy> Router<S> {
                         && entry.late_duplicates.record_duplicate(context.config, received_at, chunk_count)
                         && self.backoff.record_backlog(context, chunk.payload.slot);
                     if is_saturated || has_backlog {
-                        self.backoff.restart(context.now);
-                        self.entries.iter_mut().for_each(|entry| entry.is_congested = true);
+                        self.extend_backoff(context);
                     }
                     return None;
                 }
                 (chunk.index < entry.assembly.chunk_count && self.topic.verify_chunk(context, &chunk))
                     .then_some(entry_index)?
             }
-            None => self.admit_unexpected(context, from, &chunk)?,
+            None => {
+                // Behind a long backlog, every chunk arrives after its payload was pruned. It is as useless as a duplicate.
+                let byte_count = context.config.get_chunk_length(chunk.payload.length, chunk.index);
+                if chunk.payload.slot + 1 < context.get_slot()
+                    && self.busy_period.record_duplicate(context, received_at, byte_count)
+                {
+                    self.extend_backoff(context);
+                }
+                self.admit_unexpected(context, from, &chunk)?
+            }
         };
         let entry = &mut self.entries[entry_index];
         entry.assembly.insert_chunk(chunk.index, chunk.data);
@@ -232,6 +240,15 @@ impl<S: Strategy> Router<S> {
         // The clock may have stepped back, which lowers `below` and leaves entries of future slots.
         self.pruned_below = below;
         self.entries.retain(|entry| (below..=below + 2).contains(&entry.assembly.id.slot));
+    }
+
+    pub fn is_congested(&self, context: &Context) -> bool {
+        self.backoff.is_active(context)
+    }
+
+    pub fn extend_backoff(&mut self, context: &Context) {
+        self.backoff.restart(context.now);
+        self.entries.iter_mut().for_each(|entry| entry.is_congested = true);
     }
 
     pub fn get_buffered_item_count(&self) -> usize {

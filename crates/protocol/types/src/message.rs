@@ -67,6 +67,8 @@ pub enum Message {
     Shard(Fragment),
     /// Requests the recipient's own shard, as a sample or for a rebuild.
     ShardRequest(PayloadId),
+    /// The response to a `ShardRequest` from a validator that has saved the slot and does not hold its shard.
+    ShardDenial(PayloadId),
     /// Asks a builder for the shard of `validator`, which did not answer a request for a sample.
     SampleRequest {
         payload: PayloadId,
@@ -222,9 +224,10 @@ impl Message {
                 Message::Gossip(message) => message.get_wire_size(config),
                 Message::Shard(shard) => shard.get_shard_wire_size(config),
                 Message::ShardRange(range) => range.get_shard_range_wire_size(config),
-                Message::ShardRequest(_) | Message::PayloadRequest { .. } | Message::RebuildStarted(_) => {
-                    PayloadId::WIRE_SIZE
-                }
+                Message::ShardRequest(_)
+                | Message::ShardDenial(_)
+                | Message::PayloadRequest { .. }
+                | Message::RebuildStarted(_) => PayloadId::WIRE_SIZE,
                 Message::SampleRequest { .. } => PayloadId::WIRE_SIZE + size_of::<NodeId>(),
                 Message::PayloadChunk(chunk) => chunk.get_chunk_wire_size(config),
                 Message::ProofRequest(_) | Message::ProofQuery(_) | Message::ProofOffer(_) => size_of::<BlockRef>(),
@@ -281,6 +284,7 @@ impl Message {
     pub fn get_retrieval_slot(&self) -> Option<Slot> {
         match self {
             Message::ShardRequest(payload)
+            | Message::ShardDenial(payload)
             | Message::PayloadRequest { payload, .. }
             | Message::RebuildStarted(payload) => Some(payload.slot),
             Message::Shard(fragment) | Message::PayloadChunk(fragment) => Some(fragment.payload.slot),

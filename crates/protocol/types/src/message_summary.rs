@@ -60,6 +60,7 @@ fn summarize_message(message: &Message) -> MessageSummary {
         | Message::SampleRequest { payload, .. }
         | Message::ShardPushRequest { payload, .. } => create_summary("shard_request", payload.slot),
         Message::PayloadRequest { payload, .. } => create_summary("payload_request", payload.slot),
+        Message::ShardDenial(payload) => create_summary("shard_denial", payload.slot),
         Message::RebuildStarted(payload) => create_summary("rebuild_started", payload.slot),
         Message::PayloadChunk(chunk) => summarize_fragment("retrieved_chunk", chunk),
         Message::ProofRequest(block) | Message::ProofQuery(block) => summarize_block("proof_request", *block),

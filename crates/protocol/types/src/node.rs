@@ -121,11 +121,9 @@ pub enum Input {
     },
     /// The prover finished an [`Output::Prove`] that was not cancelled.
     ProofComputed(BlockRef),
-    /// A client asks for the payload of a proven record. The answer is one [`Output::PayloadRetrieved`], which may
-    /// serve several requests. It is a failure only 8 slots after the latest request, or beyond 40 requested payloads.
+    /// One of the run's seeded retrievals asks for the payload of a proven record. The answer is one
+    /// [`Output::PayloadRetrieved`], which may serve several requests.
     PayloadRequested(PayloadId),
-    /// No client waits for this payload any more. The node reports it only if the answers in transit complete it.
-    PayloadRequestCancelled(PayloadId),
     /// A client submits a transfer to a builder.
     TransferSubmitted(Transfer),
     /// The disk found that its shard of a proven block fails its checksum.
@@ -168,11 +166,21 @@ pub enum Output {
     Background(BackgroundJob),
     PayloadRetrieved {
         id: PayloadId,
-        payload: Option<Payload>,
+        result: Result<Payload, RetrievalError>,
     },
     /// The handler did this work before its following outputs. The virtual engine charges it as time.
     Work(Work),
     Report(Event),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
+pub enum RetrievalError {
+    /// More than N - W validators have denied their shards, or the shards do not encode the payload.
+    Unavailable,
+    /// Too few shards have arrived in the 8 slots after the latest request.
+    Timeout,
+    /// The node is at its limit of retrievals.
+    Overloaded,
 }
 
 /// Why a node reads from its disk. The engine returns it unchanged.
@@ -180,6 +188,8 @@ pub enum Output {
 pub enum ReadPurpose {
     /// To answer this peer.
     Serve(NodeId),
+    /// To send this peer a shard, or a denial.
+    ServeShard { peer: NodeId, slot: Slot },
     /// To send this peer a part of a snapshot's shard.
     ServePart { peer: NodeId, part_index: u32 },
     /// To execute saved blocks again.

@@ -1,6 +1,6 @@
 //! A scripted validator on the protocol clock, with a real store and event log.
 
-use super::{Driver, Item, TimedInput};
+use super::Driver;
 use crate::{clock::Clock, process::Process, store_fingerprint::StoreFingerprint, *};
 use slotsim_backend::KeySet;
 use slotsim_clock::ClockTable;
@@ -351,25 +351,5 @@ fn clock_offset_of_the_api_equals_that_of_the_node_also_after_a_fault_command() 
         let offsets = times.map(get_clock_offset);
         assert_eq!(offsets, times.map(|time| environment.get_clock_offset(time)));
         assert_eq!(offsets.map(|offset| offset - offsets[0]), [0, 60 * SECOND, 0]);
-    });
-}
-
-#[test]
-fn client_inputs_keep_their_order_if_the_input_time_decreases() {
-    run_validator(tempfile::tempdir().unwrap().path(), 0, Vec::new(), |driver| {
-        let (sender, receiver) = std::sync::mpsc::channel();
-        driver.process.client_inputs = receiver;
-        let id = PayloadId { slot: Slot(1), length: 1, commitment: Digest::default() };
-        for (input_time, input) in [
-            (200, Input::PayloadRequestCancelled(id)),
-            (100, Input::PayloadRequested(id)),
-            (300, Input::PayloadRequestCancelled(id)),
-        ] {
-            sender.send(input).unwrap();
-            driver.queue_client_inputs(input_time);
-        }
-        let is_request = |item| matches!(item, Item::Input(TimedInput { input: Input::PayloadRequested(_), .. }));
-        let items = std::iter::from_fn(|| driver.pop_due_item(300, 300)).map(|(due, item)| (due, is_request(item)));
-        assert_eq!(Vec::from_iter(items), [(200, false), (200, true), (300, false)]);
     });
 }

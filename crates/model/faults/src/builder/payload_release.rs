@@ -68,7 +68,7 @@ impl PayloadRelease {
         let start = context.outputs.len();
         honest_node.handle_input(context, Input::PayloadRequested(id));
         for output in context.outputs.split_off(start) {
-            let Output::PayloadRetrieved { payload: Some(payload), .. } = output else { continue };
+            let Output::PayloadRetrieved { result: Ok(payload), .. } = output else { continue };
             for recipient in self.recipients.iter().take(MAX_DIRECT_COPY_COUNT) {
                 for chunk in &payload.chunks {
                     context.send(recipient, Message::Gossip(GossipMessage::Chunk(chunk.clone())));

@@ -90,7 +90,7 @@ impl<E: Engine> Step<'_, E> {
                     self.schedule_completion(finish_time, Input::ProofComputed(block));
                 }
                 Output::Background(job) => self.start_background_job(job)?,
-                Output::PayloadRetrieved { id, payload } => self.finish_retrieval(*id, payload.take()),
+                Output::PayloadRetrieved { id, result } => self.finish_retrieval(*id, result),
             }
         }
         if trivial_count == outputs.len() {

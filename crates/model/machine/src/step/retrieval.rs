@@ -5,7 +5,7 @@ use crate::engine::Engine;
 use crate::event::{EventClass, EventKind};
 use crate::retrievals::count_retrievals;
 use slotsim_results::{Measurement, RetrievalResult};
-use slotsim_types::{Config, Input, Nanos, Payload, PayloadId, Read, ReadResult, Slot, derive_index};
+use slotsim_types::{Config, Input, Nanos, Payload, PayloadId, Read, ReadResult, RetrievalError, Slot, derive_index};
 
 /// A request that has no answer after this many further slots has failed.
 const TIMEOUT_SLOTS: u64 = 8;
@@ -61,17 +61,20 @@ impl<E: Engine> Step<'_, E> {
     #[cold]
     pub(super) fn expire_retrievals(&mut self) {
         let (config, now) = (&*self.model.config, self.now);
-        self.record_retrievals(now, RetrievalResult::Failed, |_, requested_at| get_expiry(config, requested_at) <= now);
+        self.record_retrievals(now, RetrievalResult::TimedOut, |_, requested_at| {
+            get_expiry(config, requested_at) <= now
+        });
     }
 
     #[cold]
-    pub(super) fn finish_retrieval(&mut self, id: PayloadId, payload: Option<Payload>) {
-        let result = match payload {
-            None => RetrievalResult::Failed,
-            Some(payload) if payload.id == id && self.model.backend.encode_payload(&payload).is_some() => {
+    pub(super) fn finish_retrieval(&mut self, id: PayloadId, result: &Result<Payload, RetrievalError>) {
+        let result = match result {
+            Err(RetrievalError::Timeout) => RetrievalResult::TimedOut,
+            Err(_) => RetrievalResult::Failed,
+            Ok(payload) if payload.id == id && self.model.backend.encode_payload(payload).is_some() => {
                 RetrievalResult::Correct
             }
-            Some(_) => RetrievalResult::Wrong,
+            Ok(_) => RetrievalResult::Wrong,
         };
         self.record_retrievals(self.machine.busy_until, result, |payload, _| payload == id);
     }

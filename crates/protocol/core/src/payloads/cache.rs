@@ -55,6 +55,11 @@ impl PayloadCache {
         self.entries.iter_mut().filter(|entry| entry.payload.id == *id).for_each(|entry| entry.inserted_in = slot);
     }
 
+    /// Returns whether `id` precedes the head's payload at the latest deadline, so that its outcome is decided.
+    pub fn is_before_head(&self, id: &PayloadId) -> bool {
+        self.pinned.is_some_and(|pinned| id.slot < pinned.slot)
+    }
+
     pub fn remove(&mut self, id: &PayloadId) {
         self.entries.retain(|entry| entry.payload.id != *id);
     }

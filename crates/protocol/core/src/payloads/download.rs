@@ -1,5 +1,6 @@
 //! Requests for a payload or a shard to one node after another.
 
+use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Context, Fragment, Message, Nanos, NodeId, Payload, PayloadId, PayloadPart, derive_index};
 
@@ -71,9 +72,7 @@ impl Download {
         self.sources.retain(|&source| source != context.node);
         let source = self.sources.get(self.requests.len()).copied().or_else(|| {
             let rank = self.requests.len() - self.sources.len();
-            let validator_count = context.config.validator_count as usize;
-            let index = derive_index(context.config.seed, "rebuilder", &[payload.slot.0, rank as u64], validator_count);
-            (rank < REBUILDER_COUNT).then_some(NodeId(index as u32))
+            draws::iter_rebuilders(context.config, payload.slot).take(REBUILDER_COUNT).nth(rank)
         });
         if let Some(rebuilder) = source.filter(|_| self.requests.len() >= self.sources.len())
             && slow_sources.iter().any(|sources| sources.contains(rebuilder))

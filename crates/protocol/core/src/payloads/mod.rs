@@ -1,23 +1,26 @@
 //! The payloads that a node holds, and the retrieval of those that it or a peer needs.
 //!
 //! Every node asks the same sequence of validators for a given payload, so that one rebuild serves all of them. A node
-//! rebuilds the payload itself when it comes up in that sequence or when none of the others answers.
+//! rebuilds the payload itself when it comes up in that sequence or when none of the others answers, and always for a client.
 
 mod cache;
 mod download;
 mod rebuild;
 pub mod scheduler;
-mod snapshot_parts;
+mod snapshot_rebuild;
 
 use cache::PayloadCache;
 use download::Download;
-use rebuild::Rebuild;
+use rebuild::{RebuildPriority, Rebuilds};
+use scheduler::{CollectionResult, RequestPolicy, ShardResponse};
 use slotsim_gossip::PayloadGossip;
+use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Context, EncodedPayload, Fragment, Message, Nanos, NodeId, Output, Payload, PayloadId, PayloadPart,
-    ShardPart, Slot, Timer,
+    Bitmap, Context, EncodedPayload, Fragment, GossipMessage, Message, Nanos, NodeId, Output, Payload, PayloadId,
+    PayloadPart, RetrievalError, ShardPart, Slot, Timer,
 };
+use snapshot_rebuild::SnapshotRebuild;
 use std::{collections::VecDeque, sync::Arc};
 
 /// Bounds the memory of retrievals, each of which buffers up to one payload. Further requests fail at once.
@@ -28,8 +31,8 @@ const MAX_RETRIEVALS_FOR_PEERS: usize = 8;
 const MAX_CLIENT_RETRIEVALS: usize = 40;
 /// A client's retrieval fails at the first observation deadline that is this many slots after its latest request.
 const CLIENT_TIMEOUT_SLOTS: u32 = 8;
-/// After this many observation deadlines a client's retrieval asks no further rebuilder, so that time remains to rebuild.
-const CLIENT_DOWNLOAD_SLOTS: u32 = 3;
+/// After this many observation deadlines, a client's retrieval takes precedence over gossip on a congested downlink.
+const CLIENT_PRECEDENCE_SLOTS: u32 = 2;
 
 /// Who waits for a retrieval.
 #[derive(Clone, Copy, PartialEq, Eq, Saveable)]
@@ -52,7 +55,9 @@ pub enum RetrievalResult {
 #[derive(Saveable)]
 enum Stage {
     Download(Download),
-    Rebuild(Rebuild),
+    /// The scheduler has a collection for the payload.
+    Rebuild,
+    Snapshot(SnapshotRebuild),
 }
 
 #[derive(Saveable)]
@@ -62,8 +67,7 @@ struct Retrieval {
     stage: Stage,
     /// The id of the only timer that counts.
     timer_id: u64,
-    /// The observation deadlines since a client's latest request; `None` if no client waits. A [`Requester::Client`] that
-    /// has cancelled stays until the timer fires.
+    /// The observation deadlines since a client's latest request; `None` if no client waits.
     client_age_slots: Option<u32>,
 }
 
@@ -87,6 +91,7 @@ pub struct Payloads {
     pub results: VecDeque<RetrievalResult>,
     cache: PayloadCache,
     retrievals: Vec<Retrieval>,
+    rebuilds: Option<Box<Rebuilds>>,
     /// The certified snapshots that this node may retrieve. They are coded like payloads.
     snapshots: Vec<PayloadId>,
     timer_count: u64,
@@ -106,6 +111,7 @@ impl Payloads {
             results: VecDeque::new(),
             cache: PayloadCache::default(),
             retrievals: Vec::new(),
+            rebuilds: None,
             snapshots: Vec::new(),
             timer_count: 0,
             round_trip_time: 0,
@@ -148,6 +154,15 @@ impl Payloads {
             for snapshot in previous_snapshots.iter().filter(|snapshot| !snapshots.contains(snapshot)) {
                 self.finish_retrieval(context, snapshot);
             }
+            // A peer may have requested a snapshot before this node knew its certificate.
+            for snapshot in snapshots {
+                if let Some(index) = self.find_retrieval_index(snapshot)
+                    && matches!(self.retrievals[index].stage, Stage::Rebuild)
+                {
+                    self.end_collection(snapshot);
+                    self.start_rebuild(context, index);
+                }
+            }
         }
     }
 
@@ -166,6 +181,12 @@ impl Payloads {
         self.gossip.prune(context, slot - 1);
         self.slow_sources = [std::mem::take(&mut self.slow_sources[1]), Bitmap::default()];
         self.expire_client_requests(context);
+        // Without requests, gossip gets none of the duplicates by which it detects the backlog.
+        if self.is_downlink_reserved(context) {
+            self.gossip.extend_backoff(context);
+        }
+        self.update_policies(context);
+        self.rebuilds.take_if(|rebuilds| rebuilds.scheduler.is_idle());
     }
 
     fn expire_client_requests(&mut self, context: &mut Context) {
@@ -182,14 +203,35 @@ impl Payloads {
             expired_payloads.extend(is_expired.then_some(retrieval.payload));
             !is_expired || retrieval.remove_client()
         });
-        expired_payloads.into_iter().for_each(|payload| self.answer_requester(context, payload, Requester::Client));
+        for payload in expired_payloads {
+            if self.find_retrieval_index(&payload).is_none() {
+                self.end_collection(&payload);
+            }
+            self.answer_requester(context, payload, Requester::Client, RetrievalError::Timeout);
+        }
     }
 
-    /// Sends no further request for `payload` on behalf of clients.
-    pub fn cancel_client_request(&mut self, payload: &PayloadId) {
-        if let Some(index) = self.find_retrieval_index(payload) {
-            self.retrievals[index].client_age_slots = None;
+    /// Removes other requests for payloads from the outputs after `first_index` while their responses crowd out a client's
+    /// shards. A validator whose downlink cannot carry both then misses some votes, and keeps the promise of availability.
+    #[inline]
+    pub fn reserve_downlink(&self, context: &mut Context, first_index: usize) {
+        if self.is_downlink_reserved(context) {
+            let is_request = |output: &mut Output| {
+                let Output::Send { message, .. } = output else { return false };
+                matches!(
+                    message,
+                    Message::Gossip(GossipMessage::Request { .. } | GossipMessage::IWant(_))
+                        | Message::PayloadRequest { .. }
+                )
+            };
+            context.outputs.extract_if(first_index.., is_request).for_each(drop);
         }
+    }
+
+    #[inline]
+    fn is_downlink_reserved(&self, context: &Context) -> bool {
+        let has_precedence = |retrieval: &Retrieval| retrieval.client_age_slots >= Some(CLIENT_PRECEDENCE_SLOTS);
+        self.retrievals.iter().any(has_precedence) && self.gossip.is_congested(context)
     }
 
     pub fn has_slow_source(&self) -> bool {
@@ -198,9 +240,12 @@ impl Payloads {
 
     /// Ends the retrieval of `payload` if only this node's builder waits for it.
     pub fn cancel_local_request(&mut self, payload: &PayloadId) {
-        self.retrievals.retain(|retrieval| {
-            retrieval.payload != *payload || retrieval.requesters != [Requester::Local(PayloadPart::Whole)]
-        });
+        if let Some(index) = self.find_retrieval_index(payload)
+            && self.retrievals[index].requesters == [Requester::Local(PayloadPart::Whole)]
+        {
+            self.retrievals.remove(index);
+            self.end_collection(payload);
+        }
     }
 
     /// Obtains this validator's shard of `payload` from `sources` or a rebuilder, even if it could derive it. A third
@@ -217,15 +262,13 @@ impl Payloads {
         }
     }
 
-    /// A6: rebuilds `payload` without a rebuilder and without waves, each of which would add hops.
+    /// A6: rebuilds `payload` without a rebuilder and in one round of requests, to save hops.
     pub fn rebuild_from_every_validator(&mut self, context: &mut Context, payload: PayloadId) {
         if self.get_payload(&payload).is_some() || self.find_retrieval_index(&payload).is_some() {
             return;
         }
-        let mut rebuild = Rebuild::new(context);
-        let timeout = rebuild.request_every_shard(context, payload);
-        self.retrievals.push(Retrieval::new(payload, Requester::Local(PayloadPart::Whole), Stage::Rebuild(rebuild)));
-        self.set_timer(context, self.retrievals.len() - 1, timeout);
+        self.retrievals.push(Retrieval::new(payload, Requester::Local(PayloadPart::Whole), Stage::Rebuild));
+        self.start_collection(context, payload, RebuildPriority::Early.create_policy(context, &payload, false));
     }
 
     /// Obtains `payload` for `requester`, asking the nodes in `sources` first.
@@ -233,7 +276,7 @@ impl Payloads {
         let is_held = self.get_payload(&payload).is_some();
         let Some(index) = self.find_retrieval_index(&payload) else {
             if is_held || !self.can_start_retrieval(requester) {
-                return self.answer_requester(context, payload, requester);
+                return self.answer_requester(context, payload, requester, RetrievalError::Overloaded);
             }
             return self.start_retrieval(context, payload, requester, sources);
         };
@@ -246,10 +289,10 @@ impl Payloads {
         if is_held {
             return self.finish_retrieval(context, &payload);
         }
-        let Stage::Download(download) = stage else { return };
+        let Stage::Download(download) = stage else { return self.update_policies(context) };
         match requester {
             // A peer that asks has chosen this node as the one that rebuilds.
-            Requester::Peer(..) => *stage = Stage::Rebuild(Rebuild::new(context)),
+            Requester::Peer(..) | Requester::Client => self.start_rebuild(context, index),
             // V3 cannot wait for a retrieval in the background.
             Requester::Local(PayloadPart::Shard) if download.part == PayloadPart::Shard && !sources.is_empty() => {
                 *download = Download::new(PayloadPart::Shard, sources);
@@ -273,31 +316,99 @@ impl Payloads {
     }
 
     fn start_retrieval(&mut self, context: &mut Context, payload: PayloadId, requester: Requester, sources: &[NodeId]) {
-        let stage = match requester {
-            Requester::Peer(..) => Stage::Rebuild(Rebuild::new(context)),
+        let index = self.retrievals.len();
+        match requester {
             Requester::Local(part)
-                if self.snapshots.contains(&payload) && overloads_rebuilder(context, &payload, part) =>
+                if !self.snapshots.contains(&payload) || !overloads_rebuilder(context, &payload, part) =>
             {
-                Stage::Rebuild(Rebuild::new(context))
+                let download = Download::new(part, sources);
+                let delay = download.get_start_delay(context, &payload);
+                self.retrievals.push(Retrieval::new(payload, requester, Stage::Download(download)));
+                match delay {
+                    0 => self.advance_retrieval(context, index),
+                    _ => self.set_timer(context, index, delay),
+                }
             }
-            Requester::Local(part) => Stage::Download(Download::new(part, sources)),
-            Requester::Client => Stage::Download(Download::new(PayloadPart::Whole, sources)),
+            _ => {
+                self.retrievals.push(Retrieval::new(payload, requester, Stage::Rebuild));
+                self.start_rebuild(context, index);
+            }
+        }
+    }
+
+    /// Makes retrieval `index`, which has no collection, ask the validators for their shards.
+    fn start_rebuild(&mut self, context: &mut Context, index: usize) {
+        let retrieval = &mut self.retrievals[index];
+        if self.snapshots.contains(&retrieval.payload) {
+            retrieval.stage =
+                Stage::Snapshot(SnapshotRebuild::new(iter_holders(context, &retrieval.payload).collect()));
+            return self.advance_retrieval(context, index);
+        }
+        retrieval.stage = Stage::Rebuild;
+        let retrieval = &self.retrievals[index];
+        self.start_collection(context, retrieval.payload, self.select_policy(context, retrieval));
+    }
+
+    fn start_collection(&mut self, context: &mut Context, payload: PayloadId, policy: RequestPolicy) {
+        let rebuilds = self.rebuilds.get_or_insert_with(|| Rebuilds::new(context));
+        rebuilds.scheduler.start_collection(payload, iter_holders(context, &payload), policy);
+        self.request_shards(context);
+    }
+
+    fn end_collection(&mut self, payload: &PayloadId) {
+        self.rebuilds.iter_mut().for_each(|rebuilds| rebuilds.scheduler.end_collection(payload));
+    }
+
+    fn select_policy(&self, context: &Context, retrieval: &Retrieval) -> RequestPolicy {
+        let priority = if retrieval.requesters == [Requester::Client] || self.gossip.is_congested(context) {
+            RebuildPriority::Background
+        } else if self.cache.is_before_head(&retrieval.payload) {
+            RebuildPriority::CatchUp
+        } else {
+            RebuildPriority::Urgent
         };
-        let delay =
-            if let Stage::Download(download) = &stage { download.get_start_delay(context, &payload) } else { 0 };
-        self.retrievals.push(Retrieval::new(payload, requester, stage));
-        match delay {
-            0 => self.advance_retrieval(context, self.retrievals.len() - 1),
-            _ => self.set_timer(context, self.retrievals.len() - 1, delay),
+        priority.create_policy(context, &retrieval.payload, retrieval.client_age_slots.is_some())
+    }
+
+    fn update_policies(&mut self, context: &mut Context) {
+        let Some(mut rebuilds) = self.rebuilds.take() else { return };
+        for retrieval in &self.retrievals {
+            rebuilds.scheduler.set_policy(&retrieval.payload, self.select_policy(context, retrieval));
+        }
+        self.rebuilds = Some(rebuilds);
+        self.request_shards(context);
+    }
+
+    /// Sends the requests that the scheduler has ready, and ends the rebuilds whose last request has timed out.
+    fn request_shards(&mut self, context: &mut Context) {
+        let Some(rebuilds) = &mut self.rebuilds else { return };
+        // A downlink with a backlog drops responses, so rebuilds that share it would all fail. One runs at a time then.
+        let mut retrievals = self.retrievals.iter().filter(|retrieval| matches!(retrieval.stage, Stage::Rebuild));
+        let first = retrievals.clone().min_by_key(|retrieval| retrieval.client_age_slots.is_none());
+        let only_retrieval = first.filter(|_| self.gossip.is_congested(context));
+        rebuilds.send_requests(
+            context,
+            |payload| only_retrieval.is_none_or(|retrieval| retrieval.payload == *payload),
+            |context, timeout| start_timer(context, &mut self.timer_count, timeout),
+        );
+        if let Some(&Retrieval { payload, .. }) = retrievals.find(|it| rebuilds.scheduler.has_timed_out(&it.payload)) {
+            self.finish_retrieval(context, &payload);
         }
     }
 
     /// Ends the retrieval of `payload`, if any, and answers its requesters from what this node holds.
     pub fn finish_retrieval(&mut self, context: &mut Context, payload: &PayloadId) {
+        self.finish_with_error(context, payload, RetrievalError::Timeout);
+    }
+
+    /// A client gets `error` if this node does not hold the payload.
+    fn finish_with_error(&mut self, context: &mut Context, payload: &PayloadId, error: RetrievalError) {
         if let Some(index) = self.find_retrieval_index(payload) {
             for requester in self.retrievals.remove(index).requesters {
-                self.answer_requester(context, *payload, requester);
+                self.answer_requester(context, *payload, requester, error);
             }
+            self.end_collection(payload);
+            self.request_shards(context);
         }
     }
 
@@ -305,7 +416,7 @@ impl Payloads {
         self.retrievals.iter().position(|retrieval| retrieval.payload == *payload)
     }
 
-    fn answer_requester(&mut self, context: &mut Context, id: PayloadId, requester: Requester) {
+    fn answer_requester(&mut self, context: &mut Context, id: PayloadId, requester: Requester, error: RetrievalError) {
         match requester {
             Requester::Local(PayloadPart::Shard) => {
                 let shard = self.derive_shard(context, &id, context.node);
@@ -314,7 +425,9 @@ impl Payloads {
             Requester::Local(PayloadPart::Whole) => self
                 .results
                 .push_back(self.get_payload(&id).map_or(RetrievalResult::Failed, |_| RetrievalResult::Payload)),
-            Requester::Client => context.outputs.push(Output::PayloadRetrieved { id, payload: self.get_payload(&id) }),
+            Requester::Client => {
+                context.outputs.push(Output::PayloadRetrieved { id, result: self.get_payload(&id).ok_or(error) })
+            }
             Requester::Peer(peer, PayloadPart::Shard) => {
                 if let Some(shard) = self.derive_shard(context, &id, peer) {
                     context.send(peer, Message::Shard(shard));
@@ -345,7 +458,7 @@ impl Payloads {
             if part == PayloadPart::Whole {
                 context.send(peer, Message::RebuildStarted(payload));
             }
-            self.answer_requester(context, payload, Requester::Peer(peer, part));
+            self.answer_requester(context, payload, Requester::Peer(peer, part), RetrievalError::Unavailable);
         } else if config.is_validator(context.node) {
             self.retrieve(context, payload, Requester::Peer(peer, part), &[]);
             if self.find_retrieval_index(&payload).is_some() {
@@ -379,8 +492,8 @@ impl Payloads {
 
     pub fn handle_snapshot_part(&mut self, context: &mut Context, from: NodeId, part: ShardPart) {
         if let Some(index) = self.find_retrieval_index(&part.fragment.payload)
-            && let Stage::Rebuild(rebuild) = &mut self.retrievals[index].stage
-            && let Some(shard) = rebuild.snapshot_parts.add_part(context, from, part)
+            && let Stage::Snapshot(rebuild) = &mut self.retrievals[index].stage
+            && let Some(shard) = rebuild.add_part(context, from, part)
         {
             self.handle_shard(context, from, &shard);
         }
@@ -388,7 +501,10 @@ impl Payloads {
 
     /// Takes `shard` if a retrieval needs it.
     pub fn handle_shard(&mut self, context: &mut Context, from: NodeId, shard: &Fragment) {
-        let Some(index) = self.find_retrieval_index(&shard.payload) else { return };
+        let Some(index) = self.find_retrieval_index(&shard.payload) else {
+            // The response to a rebuild that has ended only frees its window.
+            return self.handle_response(context, from, &shard.payload, ShardResponse::Failure);
+        };
         match &mut self.retrievals[index].stage {
             Stage::Download(download) if download.part != PayloadPart::Shard || shard.index != context.node.0 => {}
             Stage::Download(_) if context.verify_shard(shard) => {
@@ -396,15 +512,43 @@ impl Payloads {
                 self.results.push_back(RetrievalResult::Shard(shard.clone()));
             }
             Stage::Download(_) => self.reject_source(context, index, from),
-            Stage::Rebuild(rebuild) => {
+            Stage::Snapshot(rebuild) => {
                 if let Some(shards) = rebuild.add_shard(context, shard) {
-                    if let Some(encoded) = context.rebuild_payload(shard.payload, shards) {
-                        self.insert_encoded(context, encoded);
-                    }
-                    self.finish_retrieval(context, &shard.payload);
+                    self.finish_rebuild(context, &shard.payload, CollectionResult::Complete(shards));
+                }
+            }
+            Stage::Rebuild => {
+                let (payload, holder) = (&shard.payload, NodeId(shard.index));
+                if self.rebuilds.as_ref().is_some_and(|rebuilds| rebuilds.scheduler.needs_shard(payload, holder))
+                    && context.verify_shard(shard)
+                {
+                    self.handle_response(context, holder, payload, ShardResponse::Shard(shard.clone()));
+                } else {
+                    self.handle_response(context, from, payload, ShardResponse::Failure);
                 }
             }
         }
+    }
+
+    pub fn handle_denial(&mut self, context: &mut Context, from: NodeId, payload: &PayloadId) {
+        self.handle_response(context, from, payload, ShardResponse::Denial);
+    }
+
+    fn handle_response(&mut self, context: &mut Context, from: NodeId, payload: &PayloadId, response: ShardResponse) {
+        let Some(rebuilds) = &mut self.rebuilds else { return };
+        match rebuilds.scheduler.handle_response(context.config, from, payload, response) {
+            Some(result) => self.finish_rebuild(context, payload, result),
+            None => self.request_shards(context),
+        }
+    }
+
+    fn finish_rebuild(&mut self, context: &mut Context, payload: &PayloadId, result: CollectionResult) {
+        if let CollectionResult::Complete(shards) = result
+            && let Some(encoded) = context.rebuild_payload(*payload, &shards)
+        {
+            self.insert_encoded(context, encoded);
+        }
+        self.finish_with_error(context, payload, RetrievalError::Unavailable);
     }
 
     /// Asks the next source at once if `peer`, which sent invalid data, is the one that the download waits for.
@@ -417,52 +561,57 @@ impl Payloads {
     pub fn handle_timer(&mut self, context: &mut Context, timer_id: u64) {
         if let Some(index) = self.retrievals.iter().position(|retrieval| retrieval.timer_id == timer_id) {
             self.advance_retrieval(context, index);
+        } else if self.rebuilds.as_mut().is_some_and(|rebuilds| rebuilds.handle_timer(context, timer_id)) {
+            self.request_shards(context);
         }
     }
 
-    /// Sends the next requests of a retrieval, or ends it when none is left.
+    /// Sends the next requests of a download, or of the rebuild of a snapshot.
     fn advance_retrieval(&mut self, context: &mut Context, index: usize) {
-        let Retrieval { payload, client_age_slots, .. } = self.retrievals[index];
-        if client_age_slots.is_none() && !self.retrievals[index].remove_client() {
-            self.retrievals.remove(index);
-            return;
-        }
+        let payload = self.retrievals[index].payload;
         let is_held = self.get_payload(&payload).is_some();
-        let stage = &mut self.retrievals[index].stage;
-        match stage {
+        match &mut self.retrievals[index].stage {
             Stage::Download(download) => {
                 if let Some(source) =
                     download.get_acknowledged_source().filter(|_| context.config.is_builder(context.node))
                 {
                     self.slow_sources[1].insert(source);
                 }
-                if client_age_slots < Some(CLIENT_DOWNLOAD_SLOTS)
-                    && download.ask_next_source(context, payload, &self.slow_sources)
-                {
+                if download.ask_next_source(context, payload, &self.slow_sources) {
                     let timeout = download.get_timeout(context, self.round_trip_time);
                     self.set_timer(context, index, timeout);
+                } else if is_held {
+                    self.finish_retrieval(context, &payload);
                 } else {
-                    *stage = Stage::Rebuild(Rebuild::new(context));
-                    self.advance_retrieval(context, index);
+                    self.start_rebuild(context, index);
                 }
             }
-            Stage::Rebuild(_) if is_held => self.finish_retrieval(context, &payload),
-            Stage::Rebuild(rebuild) if self.snapshots.contains(&payload) => {
-                let timeout = rebuild.request_snapshot_shards(context, payload);
+            Stage::Snapshot(_) if is_held => self.finish_retrieval(context, &payload),
+            Stage::Snapshot(rebuild) => {
+                let timeout = rebuild.request_parts(context, payload);
                 self.set_timer(context, index, timeout);
             }
-            Stage::Rebuild(rebuild) => match rebuild.request_shards(context, payload, client_age_slots.is_some()) {
-                Some(timeout) => self.set_timer(context, index, timeout),
-                None => self.finish_retrieval(context, &payload),
-            },
+            Stage::Rebuild => {}
         }
     }
 
     fn set_timer(&mut self, context: &mut Context, index: usize, timeout: Nanos) {
-        self.timer_count += 1;
-        self.retrievals[index].timer_id = self.timer_count;
-        context.set_timer(context.now + timeout, Timer::Retrieval(self.timer_count));
+        // A request that precedes the response to the previous one would sustain the backlog.
+        let min_timeout = if self.gossip.is_congested(context) { 2 * context.config.timing.slot_duration } else { 0 };
+        self.retrievals[index].timer_id = start_timer(context, &mut self.timer_count, timeout.max(min_timeout));
     }
+}
+
+/// Returns the id of the timer.
+fn start_timer(context: &mut Context, timer_count: &mut u64, timeout: Nanos) -> u64 {
+    *timer_count += 1;
+    context.set_timer(context.now + timeout, Timer::Retrieval(*timer_count));
+    *timer_count
+}
+
+fn iter_holders(context: &Context, payload: &PayloadId) -> impl Iterator<Item = NodeId> + use<> {
+    let counter = context.config.get_time_counter(context.now) ^ payload.slot.0.reverse_bits();
+    draws::iter_shard_holders(context.config, context.node, counter)
 }
 
 /// Returns whether this node should rebuild `snapshot` itself. A rebuilder would send it whole to every builder, and its

@@ -6,17 +6,17 @@
 //! A request is *active* at first. After its hedge timeout it is *overdue*: another validator is asked in its place, but the
 //! response may still be in transit, so it stays in the window. After its retry timeout it may be sent again.
 
+use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Config, Fragment, Nanos, NodeId, PayloadId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// A peer's window holds this many requests, or those for this many bytes. It always holds one.
-const PEER_WINDOW_REQUESTS: usize = 8;
+/// A peer's window holds the requests for at most this many bytes, or one request.
 const PEER_WINDOW_BYTES: u32 = 256 * 1024;
 /// Bounds the shift of a timeout that doubles with each attempt.
 const MAX_DOUBLING_COUNT: u32 = 16;
 
 /// How the shards of one payload are requested.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Saveable)]
 pub struct RequestPolicy {
     pub hedge_timeout: Nanos,
     /// Doubles with each attempt at one validator, up to `max_retry_timeout`.
@@ -26,6 +26,9 @@ pub struct RequestPolicy {
     pub max_attempt_count: u32,
     /// Active requests beyond the missing shards.
     pub spare_count: usize,
+    pub max_active_count: usize,
+    /// A validator is asked only while its window has fewer requests than this.
+    pub peer_window_size: usize,
     /// Whether the requests are sent even if a window is full, because a vote or a bid waits for them.
     pub is_urgent: bool,
 }
@@ -56,15 +59,15 @@ pub enum CollectionResult {
     Unavailable,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Saveable)]
 enum RequestState {
     Active,
     Overdue,
-    /// It has left the window, and only delays the next attempt.
+    /// It has got a response without a shard. It has left the window, and only delays the next attempt.
     Failed,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Saveable)]
 struct PendingRequest {
     payload: PayloadId,
     byte_count: u32,
@@ -75,26 +78,45 @@ struct PendingRequest {
     retry_at: Nanos,
 }
 
+#[derive(Saveable)]
 struct Collection {
     payload: PayloadId,
     policy: RequestPolicy,
     /// The validators to ask next, each with the number of its earlier attempts.
     candidates: VecDeque<(NodeId, u32)>,
     active_count: usize,
-    /// The requests that are overdue or have failed.
-    unanswered_count: usize,
+    overdue_count: usize,
+    failed_count: usize,
     holders: Bitmap,
     deniers: Bitmap,
     shards: Vec<Fragment>,
 }
 
 impl Collection {
+    /// Returns how many requests should be active.
+    fn compute_target_count(&self, config: &Config, includes_spares: bool) -> usize {
+        let missing_count = config.get_witness_threshold() - self.shards.len();
+        // The more validators have sent no shard, the more of the next ones will send none.
+        let spare_count = self.policy.spare_count.max((self.overdue_count + self.failed_count) / 2);
+        let count = if includes_spares {
+            missing_count + spare_count
+        } else {
+            missing_count.saturating_sub(self.overdue_count)
+        };
+        count.min(self.policy.max_active_count)
+    }
+
     fn get_request_counter(&mut self, state: RequestState) -> &mut usize {
-        if state == RequestState::Active { &mut self.active_count } else { &mut self.unanswered_count }
+        match state {
+            RequestState::Active => &mut self.active_count,
+            RequestState::Overdue => &mut self.overdue_count,
+            RequestState::Failed => &mut self.failed_count,
+        }
     }
 }
 
 /// Call [`Self::poll_requests`] after every other call that changes it, and at [`Self::get_next_deadline`].
+#[derive(Saveable)]
 pub struct ShardScheduler {
     /// The first gets the windows first.
     collections: Vec<Collection>,
@@ -122,35 +144,41 @@ impl ShardScheduler {
         self.collections.iter_mut().find(|collection| collection.payload == *payload)
     }
 
-    /// Starts to collect the shards of `payload`, from `first_validator` on. A running collection only takes `policy`.
+    /// Starts to collect the shards of `payload`, which has no collection, from `validators` in their order.
     pub fn start_collection(
         &mut self,
-        config: &Config,
         payload: PayloadId,
-        first_validator: NodeId,
+        validators: impl Iterator<Item = NodeId>,
         policy: RequestPolicy,
     ) {
-        if let Some(collection) = self.find_collection(&payload) {
-            collection.policy = policy;
-            return;
-        }
+        assert!(self.find_collection(&payload).is_none(), "the payload of slot {} has a collection", payload.slot);
         let mut collection = Collection {
             payload,
             policy,
             candidates: VecDeque::new(),
             active_count: 0,
-            unanswered_count: 0,
+            overdue_count: 0,
+            failed_count: 0,
             holders: Bitmap::default(),
             deniers: Bitmap::default(),
             shards: Vec::new(),
         };
-        for validator in (first_validator.0..config.validator_count).chain(0..first_validator.0).map(NodeId) {
+        for validator in validators {
             match self.iter_requests(validator).find(|request| request.payload == payload) {
                 Some(request) => *collection.get_request_counter(request.state) += 1,
                 None => collection.candidates.push_back((validator, 0)),
             }
         }
         self.collections.push(collection);
+    }
+
+    /// Changes the policy of the later requests for `payload`.
+    pub fn set_policy(&mut self, payload: &PayloadId, policy: RequestPolicy) {
+        self.find_collection(payload).into_iter().for_each(|collection| collection.policy = policy);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.collections.is_empty() && self.requests.is_empty()
     }
 
     pub fn end_collection(&mut self, payload: &PayloadId) {
@@ -170,7 +198,10 @@ impl ShardScheduler {
 
     /// Returns whether every attempt that the policy of `payload` allows has timed out.
     pub fn has_timed_out(&self, payload: &PayloadId) -> bool {
-        let is_exhausted = |it: &Collection| it.candidates.is_empty() && it.active_count + it.unanswered_count == 0;
+        let is_exhausted = |it: &Collection| {
+            it.active_count + it.overdue_count + it.failed_count == 0
+                && it.candidates.iter().all(|&(_, attempt)| attempt >= it.policy.max_attempt_count)
+        };
         self.collections.iter().any(|collection| collection.payload == *payload && is_exhausted(collection))
     }
 
@@ -190,7 +221,13 @@ impl ShardScheduler {
         if !config.is_validator(validator) {
             return None;
         }
-        let request = self.remove_request(validator, payload);
+        // A validator that denies its shard may repair it, so it is asked again too.
+        if let Some(request) = self.remove_request(validator, payload)
+            && !matches!(response, ShardResponse::Shard(_))
+            && self.needs_shard(payload, validator)
+        {
+            self.insert_request(validator, PendingRequest { state: RequestState::Failed, ..request });
+        }
         let collection = self.find_collection(payload)?;
         let result = match response {
             ShardResponse::Shard(shard) => {
@@ -207,10 +244,7 @@ impl ShardScheduler {
                 let is_unavailable = denial_count + config.get_witness_threshold() > config.validator_count as usize;
                 is_unavailable.then_some(CollectionResult::Unavailable)
             }
-            ShardResponse::Failure => {
-                self.insert_request(validator, PendingRequest { state: RequestState::Failed, ..request? });
-                None
-            }
+            ShardResponse::Failure => None,
         };
         result.inspect(|_| self.end_collection(payload))
     }
@@ -227,49 +261,60 @@ impl ShardScheduler {
             self.handle_timeout(validator, deadline);
         }
         let mut requests = Vec::new();
-        for index in 0..self.collections.len() {
-            let Collection { payload, policy, unanswered_count, ref shards, .. } = self.collections[index];
-            // The more validators are silent, the more of the next ones are.
-            let spare_count = policy.spare_count.max(unanswered_count / 2);
-            let target_count = config.get_witness_threshold() - shards.len() + spare_count;
-            let byte_count = config.get_shard_length(payload.length);
-            for _ in 0..self.collections[index].candidates.len() {
-                let collection = &mut self.collections[index];
-                let is_at_limit = !policy.is_urgent && self.window_request_count >= self.max_window_request_count;
-                if collection.active_count >= target_count || is_at_limit {
-                    break;
-                }
-                let (validator, attempt) = collection.candidates.pop_front().expect("the loop counts the candidates");
-                if collection.holders.contains(validator) || collection.deniers.contains(validator) {
-                    continue;
-                }
-                if !is_allowed(validator, &payload) || !(policy.is_urgent || self.fits_window(validator, byte_count)) {
-                    self.collections[index].candidates.push_back((validator, attempt));
-                    continue;
-                }
-                let timeout = policy.retry_timeout.saturating_mul(1 << attempt.min(MAX_DOUBLING_COUNT));
-                let timeout = timeout.min(policy.max_retry_timeout);
-                let (deadline, retry_at) = (now + policy.hedge_timeout.min(timeout), now + timeout);
-                let state = RequestState::Active;
-                self.insert_request(
-                    validator,
-                    PendingRequest { payload, byte_count, attempt, state, deadline, retry_at },
-                );
-                requests.push(ShardRequest { validator, payload, timeout });
+        // A spare request gets only a window that no collection needs for a missing shard.
+        for includes_spares in [false, true] {
+            for index in 0..self.collections.len() {
+                let target_count = self.collections[index].compute_target_count(config, includes_spares);
+                self.add_requests(config, now, (index, target_count), &is_allowed, &mut requests);
             }
         }
         requests
+    }
+
+    /// Appends to `requests` until collection `index` has `target_count` active ones, or no candidate can be asked.
+    fn add_requests(
+        &mut self,
+        config: &Config,
+        now: Nanos,
+        (index, target_count): (usize, usize),
+        is_allowed: impl Fn(NodeId, &PayloadId) -> bool,
+        requests: &mut Vec<ShardRequest>,
+    ) {
+        let Collection { payload, policy, .. } = self.collections[index];
+        let byte_count = config.get_shard_length(payload.length);
+        for _ in 0..self.collections[index].candidates.len() {
+            let collection = &mut self.collections[index];
+            let is_at_limit = !policy.is_urgent && self.window_request_count >= self.max_window_request_count;
+            if collection.active_count >= target_count || is_at_limit {
+                break;
+            }
+            let (validator, attempt) = collection.candidates.pop_front().expect("the loop counts the candidates");
+            if collection.holders.contains(validator) {
+                continue;
+            }
+            let has_window = policy.is_urgent || self.fits_window(validator, byte_count, policy.peer_window_size);
+            if attempt >= policy.max_attempt_count || !has_window || !is_allowed(validator, &payload) {
+                self.collections[index].candidates.push_back((validator, attempt));
+                continue;
+            }
+            let timeout = policy.retry_timeout.saturating_mul(1 << attempt.min(MAX_DOUBLING_COUNT));
+            let timeout = timeout.min(policy.max_retry_timeout);
+            let (deadline, retry_at) = (now + policy.hedge_timeout.min(timeout), now + timeout);
+            let state = RequestState::Active;
+            self.insert_request(validator, PendingRequest { payload, byte_count, attempt, state, deadline, retry_at });
+            requests.push(ShardRequest { validator, payload, timeout });
+        }
     }
 
     fn iter_requests(&self, validator: NodeId) -> impl Iterator<Item = &PendingRequest> + Clone {
         self.requests.get(&validator).into_iter().flatten()
     }
 
-    fn fits_window(&self, validator: NodeId, byte_count: u32) -> bool {
+    fn fits_window(&self, validator: NodeId, byte_count: u32, window_size: usize) -> bool {
         let requests = self.iter_requests(validator).filter(|request| request.state != RequestState::Failed);
         let total_bytes = requests.clone().fold(byte_count, |total, request| total.saturating_add(request.byte_count));
         let request_count = requests.count();
-        request_count == 0 || (request_count < PEER_WINDOW_REQUESTS && total_bytes <= PEER_WINDOW_BYTES)
+        request_count == 0 || (request_count < window_size && total_bytes <= PEER_WINDOW_BYTES)
     }
 
     fn handle_timeout(&mut self, validator: NodeId, deadline: Nanos) {
@@ -282,10 +327,7 @@ impl ShardScheduler {
         } else if let Some(index) = self.collections.iter().position(|it| it.payload == request.payload) {
             // A collection that gets no responses must not keep the windows from the others.
             let mut collection = self.collections.remove(index);
-            let attempt = request.attempt + 1;
-            collection
-                .candidates
-                .extend((attempt < collection.policy.max_attempt_count).then_some((validator, attempt)));
+            collection.candidates.push_back((validator, request.attempt + 1));
             self.collections.push(collection);
         }
     }

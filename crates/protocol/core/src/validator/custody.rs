@@ -12,7 +12,7 @@ use slotsim_types::{
     ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,
 };
 use smallvec::SmallVec;
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 const MAX_WAITING_SAMPLERS: usize = 256;
 /// The builders that a validator asks for its missing shard. The proposer's request to all covers faulty ones.
@@ -36,6 +36,8 @@ pub struct Custody {
     early_shards: Vec<(NodeId, HeldShard)>,
     /// Peers that requested a shard of the current slot before it arrived.
     waiting_peers: Vec<(PayloadId, NodeId)>,
+    /// The requests whose shards are being read from the disk.
+    pending_reads: VecDeque<(NodeId, PayloadId)>,
     /// Unverified `timely` observations of a block, kept until that block is the head.
     timely_observations: Option<Arc<Aggregate>>,
 }
@@ -211,9 +213,21 @@ impl Custody {
         if let Some(shard) = held_shard.or_else(|| self.repair.find_unstored_shard(&payload)) {
             context.send(peer, Message::Shard(shard.clone()));
         } else if payload.slot < follower.chain.get_tip_slot() {
-            context.outputs.push(Output::Read { purpose: ReadPurpose::Serve(peer), read: Read::Shard(payload) });
+            self.pending_reads.push_back((peer, payload));
+            context.outputs.push(Output::Read {
+                purpose: ReadPurpose::ServeShard { peer, slot: payload.slot },
+                read: Read::Shard(payload),
+            });
         } else if self.waiting_peers.len() < MAX_WAITING_SAMPLERS && !self.waiting_peers.contains(&(payload, peer)) {
             self.waiting_peers.push((payload, peer));
+        }
+    }
+
+    pub fn send_read_shard(&mut self, context: &mut Context, peer: NodeId, slot: Slot, shard: Option<Fragment>) {
+        let index =
+            self.pending_reads.iter().position(|(requester, payload)| (*requester, payload.slot) == (peer, slot));
+        if let Some((_, payload)) = index.and_then(|index| self.pending_reads.remove(index)) {
+            context.send(peer, shard.map_or(Message::ShardDenial(payload), Message::Shard));
         }
     }
 

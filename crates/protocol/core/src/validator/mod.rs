@@ -270,6 +270,10 @@ impl Node for Validator {
                 }
             }
             Input::ReadCompleted {
+                purpose: ReadPurpose::ServeShard { peer, slot },
+                result: ReadResult::Shard(shard),
+            } => self.custody.send_read_shard(context, peer, slot, shard),
+            Input::ReadCompleted {
                 purpose: ReadPurpose::ServePart { peer, part_index },
                 result: ReadResult::Shard(Some(shard)),
             } => snapshots::send_shard_part(context, peer, &shard, part_index),
@@ -281,6 +285,7 @@ impl Node for Validator {
             }
             input => self.follower.handle_input(context, input),
         }
+        self.follower.payloads.reserve_downlink(context, first_output_index);
         self.uploads.pace_outputs(context, first_output_index);
     }
 

@@ -20,7 +20,7 @@ fn any_node_retrieves_every_payload_with_a_third_and_the_builders_down() {
         cluster.run_until(cluster.now + 3 * slotsim_types::SECOND);
         let retrieved = &cluster.hosts[client.as_usize()].retrieved_payloads;
         assert_eq!(retrieved.len(), payloads.len());
-        assert!(retrieved.iter().all(|(id, payload)| payload.as_ref().is_some_and(|payload| payload.id == *id)));
+        assert!(retrieved.iter().all(|(id, payload)| payload.as_ref().is_ok_and(|payload| payload.id == *id)));
     }
 }
 
@@ -32,7 +32,7 @@ fn node_retrieves_40_payloads_at_once_for_clients_and_refuses_further_ones() {
     payloads.iter().for_each(|&payload| cluster.deliver_input(NodeId(0), Input::PayloadRequested(payload)));
     cluster.run_until_slot(54);
     let retrieved = &cluster.hosts[0].retrieved_payloads;
-    assert_eq!((retrieved.iter().filter(|(_, payload)| payload.is_some()).count(), retrieved.len()), (40, 42));
+    assert_eq!((retrieved.iter().filter(|(_, payload)| payload.is_ok()).count(), retrieved.len()), (40, 42));
 }
 
 #[test]

@@ -2,8 +2,11 @@
 
 use crate::support::create_cluster;
 use slotsim_core::testing::Cluster;
-use slotsim_types::{Input, MILLISECOND, Message, Nanos, NodeId, PayloadId};
-use std::{cell::Cell, rc::Rc};
+use slotsim_types::{Input, MILLISECOND, Message, Nanos, NodeId, PayloadId, RetrievalError};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 const CLIENT_NODE: NodeId = NodeId(10);
 const REQUEST_SLOT: u64 = 12;
@@ -30,7 +33,7 @@ fn start_retrieval(get_delay: fn(u64, &Message) -> Option<Nanos>) -> (Cluster, P
 }
 
 fn list_successes(cluster: &Cluster) -> Vec<bool> {
-    cluster.hosts[CLIENT_NODE.as_usize()].retrieved_payloads.iter().map(|(_, payload)| payload.is_some()).collect()
+    cluster.hosts[CLIENT_NODE.as_usize()].retrieved_payloads.iter().map(|(_, payload)| payload.is_ok()).collect()
 }
 
 fn drop_shards(_slot: u64, message: &Message) -> Option<Nanos> {
@@ -48,46 +51,58 @@ fn retrieval_succeeds_if_shards_become_reachable_after_six_slots() {
 
 #[test]
 fn retrieval_fails_after_eight_slots_and_then_sends_nothing() {
-    let (mut cluster, _, request_count) = start_retrieval(drop_shards);
+    let (mut cluster, id, request_count) = start_retrieval(drop_shards);
     cluster.run_until_slot(REQUEST_SLOT + 8);
     assert_eq!(list_successes(&cluster), []);
     cluster.run_until_slot(REQUEST_SLOT + 9);
-    assert_eq!(list_successes(&cluster), [false]);
+    assert_eq!(cluster.hosts[CLIENT_NODE.as_usize()].retrieved_payloads, [(id, Err(RetrievalError::Timeout))]);
     assert!(request_count.take() <= 10 * 10, "more than about one pass a slot");
     cluster.run_until_slot(REQUEST_SLOT + 12);
     assert_eq!(request_count.get(), 0);
 }
 
 #[test]
-fn cancelled_retrieval_sends_nothing_and_reports_no_failure() {
-    let (mut cluster, id, request_count) = start_retrieval(drop_shards);
-    cluster.deliver_input(CLIENT_NODE, Input::PayloadRequestCancelled(id));
-    cluster.run_until_slot(REQUEST_SLOT + 10);
-    assert_eq!((request_count.get(), list_successes(&cluster)), (1, vec![]));
-}
-
-#[test]
-fn cancelled_retrieval_continues_for_a_new_request() {
-    let (mut cluster, id, _) =
-        start_retrieval(|slot, message| drop_shards(slot, message).or((slot > REQUEST_SLOT + 2).then_some(0)));
-    cluster.deliver_input(CLIENT_NODE, Input::PayloadRequestCancelled(id));
-    cluster.deliver_input(CLIENT_NODE, Input::PayloadRequested(id));
-    cluster.run_until_slot(REQUEST_SLOT + 8);
-    assert_eq!(list_successes(&cluster), [true]);
+fn retrieval_is_unavailable_only_if_fewer_than_w_validators_can_hold_a_shard() {
+    // N is 10, and W is 4.
+    for (denial_count, down_count, expected) in
+        [(6, 0, None), (6, 1, Some(RetrievalError::Timeout)), (7, 0, Some(RetrievalError::Unavailable))]
+    {
+        let mut cluster = create_cluster(10, 1);
+        cluster.run_until_slot(REQUEST_SLOT);
+        let id = *cluster.hosts[0].disk.shards.keys().find(|id| id.slot.0 == 2).unwrap();
+        cluster.hosts[..denial_count].iter_mut().for_each(|host| drop(host.disk.shards.remove(&id)));
+        (10 - down_count..10).for_each(|index| cluster.crash_node(NodeId(index)));
+        cluster.deliver_input(CLIENT_NODE, Input::PayloadRequested(id));
+        cluster.run_until_slot(REQUEST_SLOT + 9);
+        let results = &cluster.hosts[CLIENT_NODE.as_usize()].retrieved_payloads;
+        assert_eq!(Vec::from_iter(results.iter().map(|(_, result)| result.clone().err())), [expected]);
+    }
 }
 
 #[test]
 fn late_acknowledgement_stops_the_requests_to_further_rebuilders() {
-    let (mut cluster, _, request_count) = start_retrieval(|_, message| match message {
+    let mut cluster = create_cluster(10, 2);
+    cluster.crash_node(CLIENT_NODE);
+    cluster.run_until_slot(3);
+    cluster.crash_node(NodeId(11));
+    cluster.run_until_slot(REQUEST_SLOT);
+    let requested_slots = Rc::new(RefCell::new(Vec::new()));
+    let slots = requested_slots.clone();
+    cluster.filter = Box::new(move |_, from, to, message| match message {
+        Message::PayloadRequest { payload, .. } if from == CLIENT_NODE && to.0 < 10 => {
+            slots.borrow_mut().push(payload.slot.0);
+            Some(0)
+        }
         Message::RebuildStarted(_) => Some(80 * MILLISECOND),
         Message::PayloadChunk(_) => Some(600 * MILLISECOND),
         _ => Some(0),
     });
-    cluster.run_until_slot(REQUEST_SLOT + 2);
-    assert_eq!((request_count.get(), list_successes(&cluster)), (2, vec![true]));
+    cluster.restart_node(CLIENT_NODE);
+    cluster.run_until_slot(REQUEST_SLOT + 12);
+    assert_eq!(requested_slots.borrow().iter().filter(|&&slot| slot == 1).count(), 2, "{requested_slots:?}");
 }
 
-/// Runs 4 retrievals at a time, like the API's default window, and returns the number of failures in 60. Each connection to
+/// Runs 4 retrievals at a time, and returns the number of failures in 60. Each connection to
 /// [`CLIENT_NODE`] carries a payload in `transfer_slots`, and drops a message that would wait for more than a slot.
 fn count_failures_on_slow_connections(transfer_slots: Nanos) -> usize {
     let mut cluster = create_cluster(10, 1);
@@ -122,7 +137,6 @@ fn count_failures_on_slow_connections(transfer_slots: Nanos) -> usize {
 
 /// The 10 connections together carry the 4 payloads in 2 slots.
 #[test]
-#[should_panic(expected = "retrievals fail although every shard is reachable")]
 fn concurrent_retrievals_succeed_on_slow_connections() {
     assert_eq!(count_failures_on_slow_connections(1), 0);
     assert_eq!(count_failures_on_slow_connections(5), 0, "retrievals fail although every shard is reachable");

@@ -9,6 +9,8 @@ const POLICY: RequestPolicy = RequestPolicy {
     max_retry_timeout: 300,
     max_attempt_count: 3,
     spare_count: 0,
+    max_active_count: usize::MAX,
+    peer_window_size: 8,
     is_urgent: false,
 };
 
@@ -25,7 +27,7 @@ impl TestScheduler {
 
     fn start_collection(&mut self, slot: u64, length: u32, policy: RequestPolicy) -> PayloadId {
         let payload = PayloadId { slot: Slot(slot), commitment: Digest::default(), length };
-        self.scheduler.start_collection(&self.config, payload, NodeId(0), policy);
+        self.scheduler.start_collection(payload, self.config.iter_validators(), policy);
         payload
     }
 
@@ -66,7 +68,10 @@ fn payload_is_unavailable_only_after_more_than_n_minus_w_denials() {
     for index in [1, 1, 2, 3, 4, 5, 6, 9, 10] {
         assert_eq!(test.send_response(index, payload, ShardResponse::Denial), None);
     }
-    assert_eq!(test.poll_requests(1000), [(1, 7), (1, 8), (1, 0)]);
+    assert!(
+        [1000, 1010, 1020].map(|now| test.poll_requests(now)).concat().contains(&(1, 1)),
+        "no denier is asked again"
+    );
     assert_eq!(test.send_response(7, payload, ShardResponse::Denial), Some(CollectionResult::Unavailable));
 }
 

@@ -15,36 +15,38 @@ struct PartialShard {
 }
 
 #[derive(Default, Saveable)]
-pub struct SnapshotParts {
+pub struct SnapshotRebuild {
     /// Has an entry for each validator that was asked and has not sent its last part.
     partial_shards: BTreeMap<NodeId, PartialShard>,
     /// Validators visited so far, over all passes.
     visit_count: u32,
     has_progressed: bool,
     timeout: Nanos,
+    /// Every validator, in the order of the requests.
+    validators: Vec<NodeId>,
+    holders: Bitmap,
+    shards: Vec<Fragment>,
 }
 
 fn request_part(context: &mut Context, holder: NodeId, snapshot: PayloadId, part_index: u32) {
     context.send(holder, Message::Repair(RepairMessage::SnapshotPartRequest { snapshot, part_index }));
 }
 
-impl SnapshotParts {
+impl SnapshotRebuild {
+    pub fn new(validators: Vec<NodeId>) -> SnapshotRebuild {
+        SnapshotRebuild { validators, ..SnapshotRebuild::default() }
+    }
+
     /// Unless a part has arrived since the previous call, resumes the partial shards and asks for few more shards than
-    /// are missing, from `first_validator` on. `holders` have sent theirs. Returns the time until the next call.
-    pub fn request_parts(
-        &mut self,
-        context: &mut Context,
-        snapshot: PayloadId,
-        first_validator: u32,
-        holders: &Bitmap,
-    ) -> Nanos {
+    /// are missing. Returns the time until the next call.
+    pub fn request_parts(&mut self, context: &mut Context, snapshot: PayloadId) -> Nanos {
         if std::mem::take(&mut self.has_progressed) {
             return self.timeout;
         }
         let (config, node, validator_count) = (context.config, context.node, context.config.validator_count);
         let started = self.partial_shards.iter().filter(|(_, partial)| partial.part_count > 0);
         let mut sources: Bitmap = started.map(|(&validator, _)| validator).collect();
-        let get_validator = |visit| NodeId((first_validator + visit) % validator_count);
+        let (holders, get_validator) = (&self.holders, |visit| self.validators[(visit % validator_count) as usize]);
         let visits = self.visit_count..self.visit_count + validator_count;
         let missing_count = config.get_witness_threshold() - holders.len();
         for visit in
@@ -86,5 +88,15 @@ impl SnapshotParts {
         }
         let data = Blob(self.partial_shards.remove(&from)?.data.into());
         Some(Fragment { payload: snapshot, index: from.0, data })
+    }
+
+    /// Returns all shards if `shard` is the last one needed.
+    pub fn add_shard(&mut self, context: &mut Context, shard: &Fragment) -> Option<Vec<Fragment>> {
+        let holder = NodeId(shard.index);
+        if context.config.is_validator(holder) && !self.holders.contains(holder) && context.verify_shard(shard) {
+            self.holders.insert(holder);
+            self.shards.push(shard.clone());
+        }
+        (self.shards.len() >= context.config.get_witness_threshold()).then(|| std::mem::take(&mut self.shards))
     }
 }
