@@ -5,7 +5,8 @@ use slotsim_backend::{
     RealBackend, TRANSFER_BYTES, decode_transfers,
 };
 use slotsim_types::{
-    Account, Backend, Blob, Config, Digest, ExecutionState, Fragment, NodeId, Payload, SigningDomain, Slot, Transfer,
+    Account, Backend, Blob, Config, Digest, ExecutionState, Fragment, NodeId, Payload, SNAPSHOT_BYTES, SigningDomain,
+    Slot, SnapshotPage, Transfer,
 };
 use std::sync::Arc;
 
@@ -152,4 +153,30 @@ fn oldest_receipts_expire_at_the_limit() {
     let state = backend.decode_snapshot(&state.encode_snapshot()).unwrap();
     let slots = [0, 1, MAX_RECEIPT_COUNT].map(|index| state.get_execution_slot(&transfers[index].get_id()));
     assert_eq!(slots, [None, Some(Slot(1)), Some(Slot(2))]);
+}
+
+#[test]
+fn receipts_change_neither_the_page_count_nor_the_coded_length_of_a_snapshot() {
+    for validator_count in [4, 100] {
+        let config = Config::new_uniform(validator_count, 2);
+        let backend = create_backend(&config);
+        let mut state = backend.create_genesis_state();
+        for (from, count) in [(0, 0), (1, 1), (2, 1000), (3, 19_000), (4, 19_000)] {
+            let transfers: Vec<_> = (0..count).map(|nonce| Transfer { from, to: 7, amount: 1, nonce }).collect();
+            state = state.execute(&build_payload(&backend, &*state, 1, transfers.len(), &transfers));
+            let pages: Vec<_> = (0..).map_while(|index| state.get_snapshot_page(index)).collect();
+            assert!(pages.len() == 25 && pages.iter().all(|page| backend.verify_snapshot_page(page)));
+            let first_leaf = SnapshotPage { data: Blob(pages[0].data.0.slice(..65_536)), ..pages[0].clone() };
+            assert_eq!(backend.verify_snapshot_page(&first_leaf), from < 2);
+            let snapshot = SnapshotPage::join_pages(&Vec::from_iter(pages.iter().map(|page| &page.data)));
+            let coded = backend.encode_snapshot(Slot(2), &state.get_root(), &snapshot).unwrap();
+            assert_eq!(coded.get_id().length, SNAPSHOT_BYTES);
+            let holders = (0..validator_count).rev().take(config.get_witness_threshold());
+            let shards: Vec<_> = holders.map(|index| coded.get_shard(NodeId(index))).collect();
+            assert!(shards.iter().all(|shard| backend.verify_shard(shard)));
+            let rebuilt = backend.rebuild_payload(coded.get_id(), &shards).unwrap();
+            assert_eq!(rebuilt.get_shard(NodeId(0)), coded.get_shard(NodeId(0)));
+            assert_eq!(backend.decode_coded_snapshot(&rebuilt.get_payload()).unwrap().get_root(), state.get_root());
+        }
+    }
 }

@@ -24,7 +24,6 @@ struct PageRequest {
 #[derive(Saveable)]
 pub struct StateDownload {
     pub root: Digest,
-    /// Its length is a lower bound until the first page has arrived.
     pages: Vec<Option<Blob>>,
     requests: Vec<PageRequest>,
     /// The builders that were asked for a page and have sent no invalid one since.
@@ -117,7 +116,6 @@ impl StateDownload {
             return None;
         }
         let index = page.index as usize;
-        self.pages.resize(page.page_hashes.len(), None);
         if self.pages[index].replace(page.data).is_some() {
             self.backoff_count = (self.backoff_count + 1).min(self.timeout_count).min(MAX_BACKOFF_COUNT);
             return None;
@@ -134,8 +132,7 @@ impl StateDownload {
         self.responders.insert(from);
         self.requests.retain(|request| request.index != index);
         self.request_pages(context, &[from]);
-        let contents: Vec<_> = self.pages.iter().map(|page| Some(&page.as_ref()?.0[..])).collect::<Option<_>>()?;
-        Some(Blob(contents.concat().into()))
+        Some(SnapshotPage::join_pages(&self.pages.iter().map(Option::as_ref).collect::<Option<Vec<_>>>()?))
     }
 }
 

@@ -104,7 +104,7 @@ impl RealBackend {
 
     /// Encodes `bytes`, and returns the result if its commitment is that of `id`.
     fn encode_matching(&self, id: PayloadId, bytes: Vec<u8>) -> Option<Arc<dyn EncodedPayload>> {
-        let payload = RealPayload::encode(self.config.clone(), self.code.clone(), id.slot, bytes);
+        let payload = RealPayload::encode_as(self.config.clone(), self.code.clone(), (id.slot, id.length), bytes);
         (payload.get_id() == id).then(|| Arc::new(payload.discard_shards()) as _)
     }
 }
@@ -163,7 +163,11 @@ impl Backend for RealBackend {
         let contents = shards.iter().filter(|shard| shard.payload == id).filter_map(|shard| {
             Some((shard.index as usize, payload::split_fragment(&self.config, TreeKind::Shards, shard)?.contents))
         });
-        self.encode_matching(id, self.code.decode(id.length, contents)?)
+        let shard_length = contents.clone().next()?.1.len();
+        let is_extended = shard_length > self.config.get_shard_length(id.length) as usize;
+        let length = if is_extended { (self.config.get_witness_threshold() * shard_length) as u32 } else { id.length };
+        let contents = contents.filter(|(_, shard)| shard.len() == self.config.get_shard_length(length) as usize);
+        self.encode_matching(id, self.code.decode(length, contents)?)
     }
 
     fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload> {
@@ -201,11 +205,11 @@ impl Backend for RealBackend {
 
     fn encode_snapshot(&self, slot: Slot, root: &Digest, snapshot: &Blob) -> Option<Arc<dyn EncodedPayload>> {
         self.decode_snapshot(snapshot).filter(|state| state.get_root() == *root)?;
-        Some(Arc::new(RealPayload::encode(self.config.clone(), self.code.clone(), slot, snapshot.0.to_vec())))
+        Some(Arc::new(RealPayload::encode_snapshot(self.config.clone(), self.code.clone(), slot, snapshot.0.to_vec())))
     }
 
     fn decode_coded_snapshot(&self, snapshot: &Payload) -> Option<Arc<dyn ExecutionState>> {
-        self.decode_snapshot(&Blob(self.get_payload_bytes(snapshot).into()))
+        self.decode_snapshot(&Blob(state::remove_padding(self.get_payload_bytes(snapshot)).into()))
     }
 
     fn build_payload(

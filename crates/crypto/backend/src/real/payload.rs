@@ -2,13 +2,19 @@
 //!
 //! The `data` of a fragment is its Merkle path, the root of the other tree, and then its contents. That of a range of
 //! shards has the path from the root of the range's subtree, and the contents of all its shards.
+//!
+//! A snapshot with receipts is *extended*: it has the id and the fragment counts of [`SNAPSHOT_BYTES`], with longer contents.
+//! The leaves commit to their own lengths.
 
 use super::{
     erasure::ErasureCode,
     merkle::{self, Hash, MerkleTree, TreeKind},
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Blob, Config, Digest, EncodedPayload, Fragment, NodeId, Payload, PayloadId, Slot};
+use slotsim_types::{
+    Blob, Config, Digest, EncodedPayload, Fragment, MAX_SNAPSHOT_EXTENSION_FACTOR, NodeId, Payload, PayloadId,
+    SNAPSHOT_BYTES, Slot,
+};
 use std::sync::{Arc, OnceLock};
 
 fn compute_commitment(slot: Slot, length: u32, chunk_root: &Hash, shard_root: &Hash) -> Digest {
@@ -31,7 +37,14 @@ pub fn split_fragment<'a>(config: &Config, kind: TreeKind, fragment: &'a Fragmen
     let hash_count = merkle::get_depth(leaf_count as usize) + 1;
     let (hashes, contents) = fragment.data.0.split_at_checked(hash_count * size_of::<Hash>())?;
     let (other_root, path) = hashes.as_chunks().0.split_last()?;
-    (length <= config.get_max_coded_bytes() && fragment.index < leaf_count && contents.len() == content_length as usize)
+    let get_max_extended_length = || {
+        let shard_length = MAX_SNAPSHOT_EXTENSION_FACTOR * config.get_shard_length(length) as usize;
+        let chunk_length = (config.get_witness_threshold() * shard_length).div_ceil(leaf_count as usize);
+        if kind == TreeKind::Chunks { chunk_length } else { shard_length }
+    };
+    let is_valid_length = contents.len() == content_length as usize
+        || (length == SNAPSHOT_BYTES && contents.len() <= get_max_extended_length());
+    (length <= config.get_max_coded_bytes() && fragment.index < leaf_count && is_valid_length)
         .then_some(FragmentParts { path, other_root, contents })
 }
 
@@ -83,6 +96,8 @@ pub struct RealPayload {
     config: Arc<Config>,
     code: Arc<ErasureCode>,
     id: PayloadId,
+    /// It exceeds `id.length` in an extended snapshot.
+    content_length: u32,
     codeword_commitment: Digest,
     chunk_tree: MerkleTree,
     shard_tree: MerkleTree,
@@ -96,16 +111,46 @@ pub struct RealPayload {
 
 impl RealPayload {
     pub fn encode(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: Vec<u8>) -> RealPayload {
-        let length = bytes.len() as u32;
-        let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, &bytes));
-        let shards = code.encode(length, [&bytes[..]]);
-        let shard_length = config.get_shard_length(length) as usize;
+        RealPayload::encode_as(config, code, (slot, bytes.len() as u32), bytes)
+    }
+
+    /// Pads a snapshot with receipts to whole shards, whose length then tells a rebuild that it is extended.
+    pub fn encode_snapshot(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, mut bytes: Vec<u8>) -> RealPayload {
+        if bytes.len() > SNAPSHOT_BYTES as usize {
+            let pad_length = |length| config.get_witness_threshold() as u32 * config.get_shard_length(length);
+            bytes.resize(pad_length((bytes.len() as u32).max(pad_length(SNAPSHOT_BYTES) + 1)) as usize, 0);
+        }
+        RealPayload::encode_as(config, code, (slot, SNAPSHOT_BYTES), bytes)
+    }
+
+    /// Encodes `bytes` under an id with `slot` and `length`.
+    pub fn encode_as(
+        config: Arc<Config>,
+        code: Arc<ErasureCode>,
+        (slot, length): (Slot, u32),
+        bytes: Vec<u8>,
+    ) -> RealPayload {
+        let content_length = bytes.len() as u32;
+        let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, length, &bytes));
+        let shards = code.encode(content_length, [&bytes[..]]);
+        let shard_length = config.get_shard_length(content_length) as usize;
         let shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
         let commitment = compute_commitment(slot, length, chunk_tree.get_root(), shard_tree.get_root());
         let id = PayloadId { slot, commitment, length };
         let (chunks, first_shard) = Default::default();
         let (codeword_commitment, shards) = (commitment, shards.into());
-        RealPayload { config, code, id, codeword_commitment, chunk_tree, shard_tree, shards, chunks, first_shard }
+        RealPayload {
+            config,
+            code,
+            id,
+            content_length,
+            codeword_commitment,
+            chunk_tree,
+            shard_tree,
+            shards,
+            chunks,
+            first_shard,
+        }
     }
 
     /// Like [`Self::encode`], but inverts the upper half of the shards' bytes before it commits to them.
@@ -140,18 +185,20 @@ impl RealPayload {
     }
 
     fn create_chunks(&self, bytes: &[u8]) -> Vec<Fragment> {
-        let contents = split_into_chunks(&self.config, bytes).enumerate();
+        let contents = split_into_chunks(&self.config, self.id.length, bytes).enumerate();
         contents.map(|(index, contents)| self.create_fragment(TreeKind::Chunks, index, 0, contents)).collect()
     }
 
     fn encode_chunks(&self) -> Vec<u8> {
-        self.code.encode(self.id.length, iter_chunk_contents(&self.config, &self.get_payload()))
+        self.code.encode(self.content_length, iter_chunk_contents(&self.config, &self.get_payload()))
     }
 }
 
-/// Splits `bytes` into gossip chunks. An empty payload has one empty chunk.
-fn split_into_chunks<'a>(config: &Config, bytes: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-    bytes.chunks(config.gossip.chunk_bytes as usize).chain(bytes.is_empty().then_some(bytes))
+/// Splits `bytes` into the gossip chunks of a payload of `length`. An empty payload has one empty chunk.
+fn split_into_chunks<'a>(config: &Config, length: u32, bytes: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    let chunk_count = config.get_chunk_count(length) as usize;
+    let chunk_bytes = bytes.len().div_ceil(chunk_count).max(config.gossip.chunk_bytes as usize);
+    bytes.chunks(chunk_bytes).chain(std::iter::repeat(&[][..])).take(chunk_count)
 }
 
 impl EncodedPayload for RealPayload {
@@ -162,7 +209,7 @@ impl EncodedPayload for RealPayload {
     fn get_payload(&self) -> Payload {
         let chunks = self.chunks.get_or_init(|| {
             let shards = self.shards.get().expect("`discard_shards` sets `chunks` first");
-            self.create_chunks(&shards[..self.id.length as usize])
+            self.create_chunks(&shards[..self.content_length as usize])
         });
         Payload { id: self.id, chunks: chunks.clone() }
     }
@@ -172,7 +219,7 @@ impl EncodedPayload for RealPayload {
     }
 
     fn get_shard(&self, validator: NodeId) -> Fragment {
-        let (index, length) = (validator.as_usize(), self.config.get_shard_length(self.id.length) as usize);
+        let (index, length) = (validator.as_usize(), self.config.get_shard_length(self.content_length) as usize);
         let create_shard =
             |shards: &[u8]| self.create_fragment(TreeKind::Shards, index, 0, &shards[index * length..][..length]);
         if self.shards.get().is_none() {

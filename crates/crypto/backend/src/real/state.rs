@@ -38,6 +38,7 @@ const _: () = assert!(
         && ACCOUNT_TABLE_BYTES + MAX_RECEIPT_COUNT * RECEIPT_BYTES == slotsim_types::MAX_SNAPSHOT_BYTES as usize
 );
 const PAGE_BYTES: usize = slotsim_types::SNAPSHOT_PAGE_BYTES as usize;
+const PAGE_COUNT: usize = slotsim_types::MIN_SNAPSHOT_PAGE_COUNT as usize;
 const GENESIS_ACCOUNT: AccountBytes = (GENESIS_BALANCE as u128).to_le_bytes();
 
 pub fn decode_account(bytes: &AccountBytes) -> Account {
@@ -75,11 +76,22 @@ fn compute_root(page_hashes: &[Hash]) -> Digest {
 
 pub fn verify_page(page: &SnapshotPage) -> bool {
     let index = page.index as usize;
-    page.page_hashes.len() <= slotsim_types::MAX_SNAPSHOT_PAGE_COUNT as usize
+    let is_leaf = |(index, leaf): (usize, &[u8])| {
+        page.page_hashes.get(index).copied() == (!leaf.is_empty()).then(|| hash_leaf(TreeKind::State, index, leaf))
+    };
+    index < PAGE_COUNT && (PAGE_COUNT..=slotsim_types::MAX_SNAPSHOT_PAGE_COUNT as usize).contains(&page.page_hashes.len())
         // The tree is padded with zero hashes, so appending one would change the page count and keep the root.
         && !page.page_hashes.contains(&Hash::default())
-        && page.page_hashes.get(index) == Some(&hash_leaf(TreeKind::State, index, &page.data.0))
+        && [index, index + PAGE_COUNT].into_iter().zip(SnapshotPage::split_leaves(&page.data)).all(is_leaf)
         && compute_root(&page.page_hashes) == page.root
+}
+
+/// Removes the zeros that follow the last receipt of a coded snapshot. No receipt consists of zeros.
+pub fn remove_padding(mut bytes: Vec<u8>) -> Vec<u8> {
+    let receipts = bytes.get(ACCOUNT_TABLE_BYTES..).unwrap_or_default().as_chunks::<RECEIPT_BYTES>().0;
+    let receipt_count = receipts.partition_point(|receipt| *receipt != [0; RECEIPT_BYTES]);
+    bytes.truncate(ACCOUNT_TABLE_BYTES + receipt_count * RECEIPT_BYTES);
+    bytes
 }
 
 /// Returns the root of the genesis state, using the memory of one page.
@@ -156,7 +168,11 @@ impl ExecutionState for AccountState {
     }
 
     fn get_snapshot_page(&self, index: u32) -> Option<SnapshotPage> {
-        let data = Blob(self.bytes.slice_ref(self.bytes.chunks(PAGE_BYTES).nth(index as usize)?));
+        let first_leaf = self.bytes.chunks(PAGE_BYTES).take(PAGE_COUNT).nth(index as usize)?;
+        let data = Blob(match self.bytes.chunks(PAGE_BYTES).nth(index as usize + PAGE_COUNT) {
+            Some(second_leaf) => [first_leaf, second_leaf].concat().into(),
+            None => self.bytes.slice_ref(first_leaf),
+        });
         Some(SnapshotPage { root: self.root, index, page_hashes: self.page_hashes.clone(), data })
     }
 

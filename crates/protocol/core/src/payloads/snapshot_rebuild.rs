@@ -4,7 +4,10 @@
 //! sends its shard in parts, one for each request, and the requests continue for as long as the snapshot is needed.
 
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Blob, Context, Fragment, Message, Nanos, NodeId, PayloadId, RepairMessage, ShardPart};
+use slotsim_types::{
+    Bitmap, Blob, Context, Fragment, MAX_SNAPSHOT_EXTENSION_FACTOR, Message, Nanos, NodeId, PayloadId, RepairMessage,
+    ShardPart,
+};
 use std::collections::BTreeMap;
 
 /// The parts of one shard that have arrived.
@@ -75,7 +78,7 @@ impl SnapshotRebuild {
     /// Requests the part after `part`, or returns the unverified shard that `part` completes.
     pub fn add_part(&mut self, context: &mut Context, from: NodeId, part: ShardPart) -> Option<Fragment> {
         let snapshot = part.fragment.payload;
-        let max_bytes = part.fragment.get_shard_wire_size(context.config);
+        let max_bytes = MAX_SNAPSHOT_EXTENSION_FACTOR * part.fragment.get_shard_wire_size(context.config);
         let partial = self.partial_shards.get_mut(&from).filter(|partial| {
             partial.part_count == part.part_index && partial.data.len() + part.fragment.data.0.len() <= max_bytes
         })?;
