@@ -213,6 +213,13 @@ impl Workspace {
         serde_json::from_slice(&self.fetch_bytes(node_index, path)?).ok()
     }
 
+    /// Returns the number of the latest generation that the coordinator in `out` has started.
+    pub fn read_generation(&self) -> u64 {
+        let plan: serde_json::Value =
+            serde_json::from_slice(&fs::read(self.get_path("out/plan.json")).unwrap()).unwrap();
+        plan["generation"]["number"].as_u64().unwrap()
+    }
+
     pub fn wait_for_saved_slot(&self, node_index: usize, slot: u64) {
         wait_until(&format!("node {node_index} saves slot {slot}"), || {
             self.fetch_json(node_index, "/v1/status").is_some_and(|status| status["saved_slot"].as_u64() >= Some(slot))

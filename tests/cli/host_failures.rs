@@ -37,12 +37,14 @@ fn assert_failover_is_refused(kind: &str, validator_count: usize, damage_store: 
 
 #[test]
 fn failover_counts_stores_that_were_replaced_while_their_nodes_are_down() {
+    // A complete copy would be no loss, so this one lacks its write-ahead logs.
     let replace_with_copy = |directory: &Path| {
         let original = directory.with_extension("original");
         fs::rename(directory, &original).unwrap();
         assert!(Command::new("cp").arg("-r").args([&original, directory]).status().unwrap().success());
+        ["log-0", "log-1"].iter().for_each(|name| fs::remove_file(directory.join(name)).unwrap());
     };
-    assert_failover_is_refused("crash", 2, replace_with_copy, "3 validators would be moved, unrepaired");
+    assert_failover_is_refused("crash", 2, replace_with_copy, "3 validators would be lost, unrepaired");
 }
 
 #[test]

@@ -6,9 +6,11 @@ use std::process::{Command, Output};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use serde_json::Value;
-use slotsim_results::{PromiseStatus, RowOutcome};
+use slotsim_results::{PromiseStatus, RowOutcome, RunDirectory};
 
-use crate::cluster::{Process, Workspace, assert_output, get_process_state, get_text, wait_until};
+use crate::cluster::{
+    Process, Workspace, assert_output, assert_run_is_checked, get_process_state, get_text, wait_until,
+};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 
 /// Waits until validator 0 has saved `slot_count` more slots than `records` holds, and replaces them with its records.
@@ -80,7 +82,7 @@ fn launched_run_resumes_after_sigterm_and_sigkill_of_the_job_and_on_other_machin
 }
 
 #[test]
-fn resume_refuses_absent_foreign_and_old_host_data_and_continues_without_a_lost_host() {
+fn resume_refuses_the_data_of_another_run_and_counts_old_and_absent_host_data_as_lost() {
     let (workspace, (options, _ports)) = (Workspace::new(24, ""), create_host_options());
     write_launcher(&workspace, "");
     let create_command = |output: &str, host_directory: &str| {
@@ -91,24 +93,26 @@ fn resume_refuses_absent_foreign_and_old_host_data_and_continues_without_a_lost_
     wait_for_progress(&workspace, &mut records, 1);
     fs::create_dir_all(workspace.get_path("old/hosts/4")).unwrap();
     copy_directory(&workspace, "disks/host-4/nodes", "old/nodes");
-    copy_directory(&workspace, "disks/host-4/plan.json", "old/plan.json");
+    copy_directory(&workspace, "disks/host-4/hosts/4/supervisor.log", "old/hosts/4/supervisor.log");
     copy_directory(&workspace, "disks/host-4/genesis.json", "old/genesis.json");
     wait_for_progress(&workspace, &mut records, 9);
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "slotsim resume out");
 
     let host_path = workspace.get_path("disks/host-4");
-    for (source, expected_text) in [("old", "is an old copy"), ("other-disks/host-4", "belongs to another run")] {
-        fs::remove_dir_all(&host_path).unwrap();
-        copy_directory(&workspace, source, "disks/host-4");
-        assert_output(&workspace.execute("resume out"), 2, expected_text);
-    }
+    fs::remove_dir_all(&host_path).unwrap();
+    ["out", "disks"].iter().for_each(|name| copy_directory(&workspace, name, &format!("{name}-copy")));
+    copy_directory(&workspace, "old", "disks-copy/host-4");
+    let output = workspace.execute("resume out-copy --launcher ./launch --host-directory disks-copy");
+    assert_output(&output, 3, "data of host 4 (127.0.0.5) is older than recorded, and counts as a lost disk");
+    assert_run_is_checked(&RunDirectory::open(&workspace.get_path("out-copy")).unwrap(), &output, |_| true);
+
+    copy_directory(&workspace, "other-disks/host-4", "disks/host-4");
+    assert_output(&workspace.execute("resume out"), 2, "belongs to another run");
     fs::create_dir(workspace.get_path("out/host-data")).unwrap();
     fs::rename(&host_path, workspace.get_path("out/host-data/host-4")).unwrap();
     assert_output(&workspace.execute("check out"), 3, "host-4 belongs to another run");
     fs::remove_dir_all(workspace.get_path("out/host-data")).unwrap();
-    assert_output(&workspace.execute("resume out"), 2, "host 4 (127.0.0.5) cannot start: the host's data is absent");
-    assert!(!host_path.exists());
     assert_interrupted_without_violation(&workspace);
     assert_run_continues(&workspace, &workspace.execute("resume out --lost-hosts 4"), &records);
     assert!(get_text(&workspace.execute("check out")).contains("payloads were not audited again"));

@@ -17,6 +17,21 @@ fn spawn_logged(workspace: &Workspace, arguments: &str, name: &str) -> Process {
     workspace.create_command(arguments).stdout(Stdio::piped()).stderr(file).spawn().unwrap().into()
 }
 
+/// Like [`spawn_cluster`], with the coordinator's standard error in `run.txt`.
+fn spawn_logged_cluster(workspace: &Workspace, options: &str) -> (Process, [Process; 5]) {
+    let run = spawn_logged(workspace, &format!("run small.toml --output out {options}"), "run.txt");
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    (run, [0, 1, 2, 3, 4].map(|index| spawn_host(workspace, index)))
+}
+
+/// Waits until `run.txt` contains `text`, and fails if a generation after `generation` starts first.
+fn wait_for_refused_generation(workspace: &Workspace, generation: u64, text: &str) {
+    wait_until(&format!("run.txt contains `{text}`"), || {
+        assert_eq!(workspace.read_generation(), generation, "a host has joined");
+        fs::read_to_string(workspace.get_path("run.txt")).unwrap().contains(text)
+    });
+}
+
 /// Waits until the file `name` contains `text`, and fails if one of validators 1 to 4 starts first.
 fn wait_for_refusal(workspace: &Workspace, name: &str, text: &str) {
     wait_until(&format!("{name} contains `{text}`"), || {
@@ -80,23 +95,20 @@ fn assert_hosts_wait_for_their_data(clock: &str) {
     let records = read_records(&workspace);
     kill_hosts(&workspace, [run].into_iter().chain(hosts));
 
-    let hosts = [1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "unmounted"));
-    let run = spawn_logged(&workspace, "resume out", "run.txt");
-    for index in 1..5 {
-        wait_for_refusal(&workspace, "run.txt", &format!("unmounted/host-{index}, and too few hosts"));
+    let spawn_hosts = |restored_count| {
+        [1, 2, 3, 4]
+            .map(|index| spawn_host_in(&workspace, index, if index <= restored_count { "disks" } else { "unmounted" }))
+    };
+    // Hosts 2 to 4 still have a third of the validators.
+    for restored_count in [0, 1] {
+        let (hosts, output) = (spawn_hosts(restored_count), workspace.execute("resume out"));
+        (restored_count + 1..5).for_each(|index| assert_output(&output, 2, &format!("unmounted/host-{index}")));
+        assert!(!workspace.get_path("unmounted").exists());
+        kill_hosts(&workspace, hosts);
     }
-    assert!(!workspace.get_path("unmounted").exists());
-
-    // Hosts 2 to 4 still have a third of the validators. Host 4 has lost its disk for good, and joins after the others.
-    let [restored_host, hosts @ .., _empty_host] = hosts;
-    kill_process(restored_host);
-    let _restored_host = spawn_host(&workspace, 1);
-    wait_until("hosts 2 to 4 are refused again", || {
-        fs::read_to_string(workspace.get_path("run.txt")).unwrap().matches("could still lack data").count() >= 3
-    });
-    hosts.into_iter().for_each(kill_process);
-    let _hosts = [2, 3].map(|index| spawn_host(&workspace, index));
-    assert_records_are_kept(&workspace, &run.wait_for_output(), &records);
+    // Host 4 has lost its disk for good.
+    let _hosts = spawn_hosts(3);
+    assert_records_are_kept(&workspace, &workspace.execute("resume out"), &records);
 }
 
 #[test]
@@ -113,16 +125,14 @@ fn quorum_of_hosts_without_data_waits_on_the_wall_clock() {
 #[test]
 fn all_hosts_without_data_or_from_old_copies_wait_beside_a_running_coordinator() {
     let (workspace, (options, _ports)) = (Workspace::new(24, ""), create_host_options());
-    let run = spawn_logged(&workspace, &format!("run small.toml --output out {options}"), "run.txt");
-    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
-    let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    let (run, hosts) = spawn_logged_cluster(&workspace, &options);
     workspace.wait_for_saved_slot(0, 1);
     let copied_slot_count = copy_host_directories(&workspace, &hosts);
     workspace.wait_for_saved_slot(0, copied_slot_count + 9);
     let records = read_records(&workspace);
     kill_hosts(&workspace, hosts);
 
-    for (directory, text) in [("unmounted", "unmounted/host-4, and too few hosts"), ("old", "old/host-4): a quorum")] {
+    for (directory, text) in [("unmounted", "unmounted/host-4"), ("old", "7 validators would be lost")] {
         let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, directory));
         wait_for_refusal(&workspace, "run.txt", text);
         kill_hosts(&workspace, hosts);
@@ -158,44 +168,47 @@ fn assert_records_are_served(workspace: &Workspace, records: &[Value]) {
 }
 
 /// Hosts 1 to 4 have five of the seven validators. Validators 0 and 5 are down, and those of hosts 1 to 3 are too few to
-/// repair their stores before host 4 restarts.
-fn assert_last_host_of_a_quorum_waits_for_its_stores(clock: &str) {
+/// repair their stores. Host 1 has two, so no other host may join without its store.
+fn assert_hosts_beyond_the_fault_model_wait_for_their_stores(clock: &str) {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
-    let (_run, [_first_host, hosts @ .., last_host]) = spawn_cluster(&workspace, &format!("{options} --clock {clock}"));
+    let (_run, [_first_host, second_host, hosts @ ..]) =
+        spawn_logged_cluster(&workspace, &format!("{options} --clock {clock}"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
     let records = read_records(&workspace);
     assert_output(&workspace.execute("fault out crash --validators 0,4,5"), 0, "accepted");
     wait_until("the fault has begun", || {
         [0, 4, 5].iter().all(|&index| workspace.fetch_json(index, "/v1/status").is_none())
     });
-    let _hosts = Vec::from_iter(hosts.into_iter().zip(1..).map(|(host, index)| {
+    let generation = workspace.read_generation();
+    let _second_host = restart_host_without_stores(&workspace, 1, second_host);
+    wait_until("host 1 has joined", || {
+        workspace.read_generation() > generation && workspace.fetch_json(1, "/v1/status").is_some()
+    });
+    let generation = workspace.read_generation();
+    let _hosts = Vec::from_iter(hosts.into_iter().zip(2..).map(|(host, index)| {
         let host = restart_host_without_stores(&workspace, index, host);
-        wait_until("the host has joined", || workspace.fetch_json(index, "/v1/status").is_some());
+        wait_for_refused_generation(&workspace, generation, &format!("{} validators would be lost", index + 1));
         host
     }));
-
-    let process_ids_path = workspace.get_path("disks/host-4/hosts/4/process-ids.json");
-    let process_ids = fs::read(&process_ids_path).unwrap();
-    let _last_host = restart_host_without_stores(&workspace, 4, last_host);
-    wait_until("host 4 is refused", || {
-        assert_eq!(fs::read(&process_ids_path).unwrap(), process_ids, "host 4 has joined");
-        fs::read_to_string(workspace.get_path("host-4.txt")).unwrap().contains("a quorum of the validators could lack")
+    for index in 2..5 {
+        fs::rename(workspace.get_path(&format!("store-{index}")), get_store_path(&workspace, index)).unwrap();
+    }
+    wait_until("the hosts have joined", || {
+        workspace.read_generation() > generation && workspace.fetch_json(2, "/v1/status").is_some()
     });
-    fs::rename(workspace.get_path("store-4"), get_store_path(&workspace, 4)).unwrap();
-    wait_until("host 4 has joined", || fs::read(&process_ids_path).unwrap() != process_ids);
     assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
     assert_records_are_served(&workspace, &records);
 }
 
 #[test]
 fn hosts_that_lose_their_stores_in_turn_form_no_quorum_on_the_protocol_clock() {
-    assert_last_host_of_a_quorum_waits_for_its_stores("paced");
+    assert_hosts_beyond_the_fault_model_wait_for_their_stores("paced");
 }
 
 #[test]
 fn hosts_that_lose_their_stores_in_turn_form_no_quorum_on_the_wall_clock() {
     let _lock = reserve_cores();
-    assert_last_host_of_a_quorum_waits_for_its_stores("wall");
+    assert_hosts_beyond_the_fault_model_wait_for_their_stores("wall");
 }
 
 fn assert_every_host_rejoins_after_the_previous_repair(clock: &str) {
@@ -222,13 +235,6 @@ fn every_host_may_lose_its_stores_after_the_previous_repair_on_the_wall_clock() 
     assert_every_host_rejoins_after_the_previous_repair("wall");
 }
 
-/// Waits until host `index` in `directory` has passed its own check, and reports that it awaits its first epoch.
-fn wait_for_pending_admission(workspace: &Workspace, directory: &str, index: usize) {
-    wait_until("the host awaits its first epoch", || {
-        read_host_state(workspace, directory, index)["inherited_time_bound"].is_number()
-    });
-}
-
 fn read_host_state(workspace: &Workspace, directory: &str, index: usize) -> Value {
     let path = workspace.get_path(&format!("{directory}/host-{index}/hosts/{index}/state.json"));
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap_or_default()
@@ -244,17 +250,7 @@ fn hosts_restart_from_complete_copies_beside_one_lost_store() {
     copy_directory(&workspace, "disks", "moved");
     fs::remove_dir_all(workspace.get_path("moved/host-1/nodes/validator-1/data")).unwrap();
 
-    // Host 1 starts last, so that its own check counts the other hosts' answers.
-    let _hosts = [0, 2, 3, 4].map(|index| {
-        let host = spawn_host_in(&workspace, index, "moved");
-        wait_for_pending_admission(&workspace, "moved", index);
-        host
-    });
-    let _last_host = spawn_host_in(&workspace, 1, "moved");
-    wait_until("validator 1 has started", || {
-        assert!(!fs::read_to_string(workspace.get_path("host-1.txt")).unwrap().contains("waiting"), "host 1 waits");
-        workspace.fetch_json(1, "/v1/status").is_some()
-    });
+    let _hosts = [0, 2, 3, 4, 1].map(|index| spawn_host_in(&workspace, index, "moved"));
     assert_records_are_served(&workspace, &records);
 }
 
@@ -268,21 +264,11 @@ fn assert_host_with_one_lost_store_joins_complete_copies(end_hosts: fn(&Workspac
     copy_directory(&workspace, "disks", "moved");
     fs::remove_dir_all(workspace.get_path("moved/host-1/nodes/validator-1/data")).unwrap();
 
-    let _hosts = [0, 2, 3, 1, 4].map(|index| {
-        let host = spawn_host_in(&workspace, index, "moved");
-        wait_until("the host's validators have started", || {
-            let log = fs::read_to_string(workspace.get_path(&format!("host-{index}.txt"))).unwrap();
-            assert!(!log.contains("could lack data"), "host {index} waits: {log}");
-            (index..7).step_by(5).all(|validator| workspace.fetch_json(validator, "/v1/status").is_some())
-        });
-        host
-    });
+    let _hosts = [0, 2, 3, 1, 4].map(|index| spawn_host_in(&workspace, index, "moved"));
     assert_records_are_served(&workspace, &records);
 }
 
-/// See `journal/bugs/restored-copies/stale-report-confirms-old-copy.md`.
 #[test]
-#[should_panic(expected = "host 1 waits")]
 fn host_with_one_lost_store_joins_complete_copies_on_the_wall_clock() {
     assert_host_with_one_lost_store_joins_complete_copies(kill_all_hosts);
 }
@@ -311,7 +297,7 @@ fn wait_for_host_reports(workspace: &Workspace, slot: usize) {
 #[test]
 fn empty_host_waits_beside_old_copies_on_the_wall_clock() {
     let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
-    let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
+    let (_run, hosts) = spawn_logged_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 1));
     workspace.wait_for_saved_slot(0, copy_host_directories(&workspace, &hosts) + 4);
     kill_all_hosts(&workspace, hosts);
@@ -322,7 +308,7 @@ fn empty_host_waits_beside_old_copies_on_the_wall_clock() {
 #[test]
 fn empty_host_waits_beside_outdated_original_directories_on_the_wall_clock() {
     let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
-    let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
+    let (_run, hosts) = spawn_logged_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 1));
     kill_all_hosts(&workspace, hosts);
     copy_directory(&workspace, "disks", "moved");
@@ -340,17 +326,15 @@ fn empty_host_waits_beside_outdated_original_directories_on_the_wall_clock() {
     assert_empty_host_waits_beside(&workspace, "disks");
 }
 
-/// Starts hosts 0, 2 and 3 in `directory`, and then host 1 without data.
+/// Starts hosts 0, 2 and 3 in `directory`, and host 1 without data. They wait for host 4, and also once that has started.
 fn assert_empty_host_waits_beside(workspace: &Workspace, directory: &str) {
+    let generation = workspace.read_generation();
     let _old_hosts = [0, 2, 3].map(|index| spawn_host_in(workspace, index, directory));
-    wait_until("hosts 0, 2 and 3 have started", || {
-        [0, 2, 3, 5].iter().all(|&index| workspace.fetch_json(index, "/v1/status").is_some())
-    });
     let _empty_host = spawn_host_in(workspace, 1, "unmounted");
-    wait_until("host 1 is refused", || {
-        assert!(!workspace.get_path("unmounted").exists(), "host 1 has joined");
-        fs::read_to_string(workspace.get_path("host-1.txt")).unwrap().contains("a quorum of the validators could lack")
-    });
+    wait_for_refused_generation(workspace, generation, "has no majority");
+    let _last_host = spawn_host_in(workspace, 4, directory);
+    wait_for_refused_generation(workspace, generation, "unmounted/host-1");
+    assert!(!workspace.get_path("unmounted").exists(), "host 1 has joined");
 }
 
 /// Hosts 0, 2, 3 and 4 have five of the seven validators. Validators 0, 4 and 5 are down, so no copy becomes ready.
@@ -379,11 +363,7 @@ fn assert_host_with_one_lost_store_joins_resumed_copies(clock: &str, stop_signal
     wait_until("validator 1 has ended", || !is_running(1));
     fs::rename(workspace.get_path("moved/host-1/nodes/validator-1/data"), workspace.get_path("store-1")).unwrap();
     let _host = spawn_host_in(&workspace, 1, "moved");
-    wait_until("validator 1 has started", || {
-        let log = fs::read_to_string(workspace.get_path("host-1.txt")).unwrap();
-        assert!(!log.contains("could lack data"), "host 1 waits: {log}");
-        is_running(1)
-    });
+    wait_until("validator 1 has started", || is_running(1));
     assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
     assert_records_are_served(&workspace, &records);
 }
@@ -394,7 +374,6 @@ fn host_with_one_lost_store_joins_resumed_copies_on_the_protocol_clock() {
 }
 
 #[test]
-#[should_panic(expected = "host 1 waits")]
 fn host_with_one_lost_store_joins_resumed_copies_of_a_killed_run() {
     assert_host_with_one_lost_store_joins_resumed_copies("paced", Signal::SIGKILL);
 }
@@ -405,11 +384,11 @@ fn host_with_one_lost_store_joins_resumed_copies_on_the_wall_clock() {
     assert_host_with_one_lost_store_joins_resumed_copies("wall --allow-overload", Signal::SIGINT);
 }
 
-/// Validators 0, 4 and 5 are down, so that those of hosts 1 to 3 stay unrepaired.
+/// Validators 0, 4 and 5 are down, so that those of host 1 stay unrepaired.
 #[test]
 fn hosts_that_lose_their_node_directories_in_turn_form_no_quorum() {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
-    let (_run, [_first_host, hosts @ ..]) = spawn_cluster(&workspace, &format!("{options} --clock paced"));
+    let (_run, [_first_host, hosts @ ..]) = spawn_logged_cluster(&workspace, &format!("{options} --clock paced"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
     assert_output(&workspace.execute("fault out crash --validators 0,4,5"), 0, "accepted");
     let is_running = |index| workspace.fetch_json(index, "/v1/status").is_some();
@@ -421,17 +400,19 @@ fn hosts_that_lose_their_node_directories_in_turn_form_no_quorum() {
             let source = workspace.get_path(&format!("disks/host-{index}/{name}"));
             fs::rename(source, workspace.get_path(&format!("{name}-{index}"))).unwrap();
         }
+        let generation = workspace.read_generation();
         let host = spawn_host_in(&workspace, index, "disks");
-        wait_until("the host has joined", || index == 4 || is_running(index));
+        if index == 1 {
+            wait_until("host 1 has joined", || workspace.read_generation() > generation && is_running(1));
+        } else {
+            wait_for_refused_generation(&workspace, generation, &format!("{} validators would be lost", index + 1));
+            assert!(!workspace.get_path(&format!("disks/host-{index}/nodes")).exists(), "host {index} has joined");
+        }
         host
     }));
-    wait_until("host 4 is refused", || {
-        assert!(!workspace.get_path("disks/host-4/nodes").exists(), "host 4 has joined");
-        fs::read_to_string(workspace.get_path("host-4.txt")).unwrap().contains("a quorum of the validators could lack")
-    });
 }
 
-/// Returns a run that has resumed from a backup. `abandoned-disks` holds the host directories of an earlier continuation
+/// Returns a run that has resumed from a backup. `abandoned-disks` holds the host directories of an earlier timeline
 /// of that backup, which has an empty slot and 60 slots after it.
 fn spawn_cluster_beside_abandoned_copy(workspace: &Workspace, options: &str) -> (Process, [Process; 5]) {
     let resume_cluster = || (workspace.spawn("resume out"), [0, 1, 2, 3, 4].map(|index| spawn_host(workspace, index)));
@@ -448,7 +429,8 @@ fn spawn_cluster_beside_abandoned_copy(workspace: &Workspace, options: &str) -> 
     stop_cluster(cluster, empty_slot + 60, "abandoned");
 
     ["out", "disks"].iter().for_each(|target| copy_directory(workspace, &format!("backup-{target}"), target));
-    let cluster = resume_cluster();
+    let cluster =
+        (spawn_logged(workspace, "resume out", "run.txt"), [0, 1, 2, 3, 4].map(|index| spawn_host(workspace, index)));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, empty_slot + 3));
     cluster
 }
@@ -473,13 +455,9 @@ fn assert_quorum_of_foreign_stores_waits(is_first_host_down: bool) {
     }
 
     let hosts = [1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "disks"));
-    let _first_host = first_host.unwrap_or_else(|| {
-        (1..5).for_each(|index| wait_for_pending_admission(&workspace, "disks", index));
-        spawn_host(&workspace, 0)
-    });
-    for index in 1..5 {
-        wait_for_refusal(&workspace, &format!("host-{index}.txt"), "data is from another continuation of this run");
-    }
+    let _first_host = first_host.unwrap_or_else(|| spawn_host(&workspace, 0));
+    wait_for_refusal(&workspace, "run.txt", "5 validators would be lost");
+    wait_for_refusal(&workspace, "run.txt", "1 store of host 4 is from another timeline");
     kill_hosts(&workspace, hosts);
     for validator in validators {
         fs::remove_dir_all(get_store_path(&workspace, validator)).unwrap();
@@ -495,7 +473,6 @@ fn quorum_of_foreign_stores_waits() {
 }
 
 #[test]
-#[should_panic(expected = "a node has started")]
 fn quorum_of_foreign_stores_waits_if_the_only_other_host_starts_last() {
     assert_quorum_of_foreign_stores_waits(true);
 }
@@ -517,20 +494,17 @@ fn host_that_returns_to_its_original_directory_has_lost_the_other_one() {
 }
 
 #[test]
-#[should_panic(expected = "a node has started")]
 fn quorum_of_old_copies_waits_on_the_wall_clock() {
     let _lock = reserve_cores();
     let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
-    let run = spawn_logged(&workspace, &format!("run small.toml --output out {options} --clock wall"), "run.txt");
-    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
-    let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    let (run, hosts) = spawn_logged_cluster(&workspace, &format!("{options} --clock wall"));
     workspace.wait_for_saved_slot(0, 1);
     workspace.wait_for_saved_slot(0, copy_host_directories(&workspace, &hosts) + 5);
     let (records, [_first_host, hosts @ ..]) = (read_records(&workspace), hosts);
     kill_hosts(&workspace, hosts);
 
     let hosts = [1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "old"));
-    wait_for_refusal(&workspace, "run.txt", "a quorum of the validators could lack data");
+    wait_for_refusal(&workspace, "run.txt", "5 validators would be lost");
     kill_hosts(&workspace, hosts);
     let _hosts = [1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     assert_records_are_kept(&workspace, &run.wait_for_output(), &records);

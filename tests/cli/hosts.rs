@@ -83,10 +83,6 @@ fn assert_hosts_rejoin(clock: &str) {
     fs::remove_dir_all(workspace.get_path("disks/host-4")).unwrap();
 
     let _restarted_hosts = [3, 4].map(|index| spawn_host(&workspace, index));
-    // The protocol clock waits for the coordinator.
-    if clock == "wall" {
-        workspace.wait_for_saved_slot(4, 6);
-    }
     workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     // The two hosts have validators 3 and 4, and builder 1.
     assert_eq!(workspace.open_run().read_summary().unwrap().promises.recovery.examined["caught_up_nodes"], 3);

@@ -9,7 +9,7 @@ use slotsim_results::{RowOutcome, RunState};
 
 use crate::cluster::{Workspace, assert_output, get_parent_pid, get_process_state, wait_until};
 use crate::hosts::kill_process;
-use crate::resume::read_files;
+use crate::resume::{read_files, skip_to_time};
 
 #[test]
 fn resumes_after_sigkill_and_after_ctrl_c() {
@@ -72,19 +72,24 @@ fn disk_mode_is_applied_once_if_the_host_is_killed_before_it_records_that() {
     workspace.wait_for_saved_slot(0, 2);
     kill_process(run);
     // The clock continues with slot 301.
-    fs::write(workspace.get_path("out/time-bound.json"), (301 * 1_000_000_000_i64 - 1).to_string()).unwrap();
+    skip_to_time(&workspace, 301 * 1_000_000_000);
     // Opening a FIFO that has no reader blocks, so the validator never starts after its disk is damaged.
     let directory = workspace.get_path("out/nodes/validator-6");
     fs::remove_file(directory.join("stderr.log")).unwrap();
     mkfifo(&directory.join("stderr.log"), Mode::S_IRWXU).unwrap();
     // Leaves the files of a kill just before the record, and returns whether the store has changed.
+    let read_store = || {
+        let mut files = read_files(&directory.join("data"));
+        files.retain(|path, _| !path.to_string_lossy().contains("/generation-"));
+        files
+    };
     let resume_until_record = || {
-        let previous_files = read_files(&directory.join("data"));
+        let previous_files = read_store();
         let run = workspace.spawn("resume out");
         wait_until("the disk mode is recorded", || directory.join("disk-fault.json").exists());
         kill_process(run);
         fs::remove_file(directory.join("disk-fault.json")).unwrap();
-        read_files(&directory.join("data")) != previous_files
+        read_store() != previous_files
     };
     assert!(resume_until_record());
     let is_applied_again = resume_until_record();

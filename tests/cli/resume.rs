@@ -1,4 +1,4 @@
-//! What `resume` refuses, and what it carries over from the interrupted attempt.
+//! What `resume` refuses, and what it carries over from the interrupted run.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -24,6 +24,18 @@ pub fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
         Ok(entries) => entries.flat_map(|entry| read_files(&entry.unwrap().path())).collect(),
         Err(_) => [(path.to_owned(), fs::read(path).unwrap_or_default())].into(),
     }
+}
+
+/// Makes a killed run on one machine continue at `time`. Only a run without a replicated log has a bound that a test can
+/// write, so this removes the log and the stamps.
+pub fn skip_to_time(workspace: &Workspace, time: i64) {
+    wait_until("the agent has ended", || slotsim_results::lock_directory(&workspace.get_path("out/hosts/0")).is_ok());
+    for path in read_files(&workspace.get_path("out")).into_keys() {
+        if ["supervisor.log", "state.json", "generation-1.json"].iter().any(|name| path.ends_with(name)) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    fs::write(workspace.get_path("out/time-bound.json"), (time - 1).to_string()).unwrap();
 }
 
 fn read_json(workspace: &Workspace, name: &str) -> Value {
@@ -66,23 +78,22 @@ fn refusal_names_its_cause_and_changes_no_file() {
 
     let status = Command::new("cp").args(["-a", "old/.", "out"]).current_dir(workspace.get_path("")).status();
     assert!(status.unwrap().success());
-    assert_refusal(&workspace, "", "has files of a later start");
-    // The plan is of attempt 1, and an attempt that is interrupted during its start-up writes no clock file.
-    fs::write(workspace.get_path("out/clock-3.json"), "0").unwrap();
-    assert_refusal(&workspace, "", "has files of a later start");
+    assert_refusal(&workspace, "", "9 stores of host 0 are from another timeline");
 
     for index in 0..7 {
         fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap();
     }
-    assert_refusal(&workspace, "", "the store of validator 0 is absent or corrupt");
+    assert_refusal(&workspace, "", "7 stores of host 0 are absent");
 
     // A copy of a running run has its top-level files, or some of its nodes, from an earlier time.
-    fs::copy(workspace.get_path("old/time-bound.json"), workspace.get_path("out/time-bound.json")).unwrap();
-    assert_refusal(&workspace, "", "its clock ends in slot");
+    for name in ["supervisor.log", "hosts/0/supervisor.log"] {
+        fs::copy(workspace.get_path("old").join(name), workspace.get_path("out").join(name)).unwrap();
+    }
+    assert_refusal(&workspace, "", "old copy");
     for name in (0..5).map(|index| format!("nodes/validator-{index}")) {
         copy_directory(&workspace, &format!("old/{name}"), &format!("out/{name}"));
     }
-    assert_refusal(&workspace, "", "of 7 validators show that");
+    assert_refusal(&workspace, "", "5 stores of host 0 are older than recorded");
 }
 
 #[test]
@@ -140,6 +151,8 @@ fn views_that_version_0_4_0_did_not_flush_are_restored() {
 fn assert_host_refusal_keeps_files(names: &[&str]) {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
+    workspace.wait_for_saved_slot(0, 1);
+    let old_files = read_files(&workspace.get_path("disks"));
     interrupt_run(&workspace, run, 10);
     hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
     let read_results = || {
@@ -147,10 +160,13 @@ fn assert_host_refusal_keeps_files(names: &[&str]) {
             names.iter().flat_map(|name| read_files(&workspace.get_path("out").join(name).canonicalize().unwrap())),
         )
     };
-    fs::write(workspace.get_path("disks/host-2/time-bound.json"), "239999999").unwrap();
+    // The loss of one host would be tolerated.
+    let is_restored =
+        |path: &PathBuf| (2..5).any(|index| path.starts_with(workspace.get_path(&format!("disks/host-{index}"))));
+    old_files.iter().filter(|(path, _)| is_restored(path)).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     let expected_results = read_results();
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
-    assert_output(&workspace.execute("resume out"), 2, "host-2 is an old copy: its clock ends in slot 1,");
+    assert_output(&workspace.execute("resume out"), 2, "of host 2 are older than recorded");
     let results = read_results();
     let paths = results.keys().chain(expected_results.keys());
     let changed_paths = Vec::from_iter(paths.filter(|path| results.get(*path) != expected_results.get(*path)));
@@ -195,8 +211,8 @@ fn disk_mode_of_a_crash_that_ends_in_the_skipped_time_is_applied_once() {
     workspace.wait_for_saved_slot(0, 3);
     kill_process(run);
     // The clock continues with slot 301.
-    fs::write(workspace.get_path("out/time-bound.json"), (301 * 120_000_000_i64 - 1).to_string()).unwrap();
-    // Opening a FIFO that has no reader blocks, so this attempt erases the disk and never starts its clock.
+    skip_to_time(&workspace, 301 * 120_000_000);
+    // Opening a FIFO that has no reader blocks, so this generation erases the disk and never starts its clock.
     let fifo_path = workspace.get_path("out/nodes/builder-0/stderr.log");
     fs::remove_file(&fifo_path).unwrap();
     mkfifo(&fifo_path, Mode::S_IRWXU).unwrap();
@@ -216,8 +232,11 @@ fn node_that_is_killed_before_the_clock_starts_is_started_again() {
     let (workspace, (options, _ports)) = (Workspace::new(4, ""), create_host_options());
     let run = workspace.spawn(&format!("run small.toml --output out --clock fast {options}"));
     wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
-    // Host 4 has validator 4 alone, and the clock waits for the other hosts.
-    let _first_host = spawn_host(&workspace, 4);
+    // Host 4 has validator 4 alone. The clock waits for validator 0, because opening a FIFO that has no reader blocks.
+    let fifo_path = workspace.get_path("disks/host-0/nodes/validator-0/stderr.log");
+    fs::create_dir_all(fifo_path.parent().unwrap()).unwrap();
+    mkfifo(&fifo_path, Mode::S_IRWXU).unwrap();
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     wait_until("host 4 listens", || read_json(&workspace, "disks/host-4/hosts/4/state.json")["phase"] == "Listening");
     let data_path = workspace.get_path("disks/host-4/nodes/validator-4/data").canonicalize().unwrap();
     let mut pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
@@ -229,7 +248,7 @@ fn node_that_is_killed_before_the_clock_starts_is_started_again() {
         !read_json(&workspace, "disks/host-4/hosts/4/state.json")["unexpected_exits"][0].is_null()
     });
 
-    let _hosts = [0, 1, 2, 3].map(|index| spawn_host(&workspace, index));
+    let _reader = fs::File::open(fifo_path).unwrap();
     let output = run.wait_for_output();
     assert_output(&output, 0, "validator 4 ended unexpectedly");
     workspace.assert_promises_hold(&output);
@@ -254,7 +273,7 @@ fn copy_that_predates_a_failover_needs_no_data_of_the_lost_host() {
     let (run, [hosts @ .., last_host]) =
         spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --failover-timeout 5s"));
     workspace.wait_for_saved_slot(0, 3);
-    let old_plan = fs::read(workspace.get_path("out/plan.json")).unwrap();
+    let old_files = ["out/plan.json", "out/supervisor.log"].map(|name| read_files(&workspace.get_path(name)));
     kill_process(last_host);
     wait_until("validator 4 has moved", || {
         !read_json(&workspace, "out/plan.json")["membership"]["lost_hosts"]["4"].is_null()
@@ -263,12 +282,12 @@ fn copy_that_predates_a_failover_needs_no_data_of_the_lost_host() {
     interrupt_run(&workspace, run, count_rows() + 15);
     hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
     fs::remove_dir_all(workspace.get_path("disks/host-4")).unwrap();
-    fs::write(workspace.get_path("out/plan.json"), old_plan).unwrap();
+    old_files.iter().flatten().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     assert_output(&workspace.execute("host out/bundle.json --index 0 --directory disks --linger 1s"), 2, "--linger");
 
     let (slot, run) = (count_rows() + 10, workspace.spawn("resume out"));
-    assert_output(&spawn_host(&workspace, 4).wait_for_output(), 2, "the host's data is absent");
-    let _hosts = [0, 1, 2, 3].map(|index| spawn_host(&workspace, index));
+    let [lost_host, _hosts @ ..] = [4, 0, 1, 2, 3].map(|index| spawn_host(&workspace, index));
+    assert_output(&lost_host.wait_for_output(), 0, "its nodes have moved");
     interrupt_run(&workspace, run, slot);
 }
 
@@ -291,11 +310,8 @@ fn files_that_hold_keys_are_synced_before_they_are_replaced() {
 fn wall_clock_records_the_time_until_its_last_node_exits() {
     let (_lock, workspace) = (reserve_cores(), Workspace::new(1000, ""));
     let run = workspace.spawn("run small.toml --output out --clock wall --allow-overload");
-    let read_bound = || {
-        let text = fs::read_to_string(workspace.get_path("out/time-bound.json")).unwrap_or_default();
-        slotsim_files::parse_number(text.as_bytes()).unwrap_or(0)
-    };
-    wait_until("the bound follows the clock", || read_bound() > 1_000_000_000 && workspace.read_pid(0).is_some());
+    let read_time = || read_json(&workspace, "out/hosts/0/state.json")["time"].as_i64();
+    wait_until("the clock runs", || read_time() > Some(500_000_000) && workspace.read_pid(0).is_some());
     // The agent waits 10 s for this node, and then kills it.
     kill(Pid::from_raw(workspace.read_pid(0).unwrap()), Signal::SIGSTOP).unwrap();
     run.send_signal(Signal::SIGINT);
@@ -329,7 +345,7 @@ fn launcher_keeps_its_working_directory_and_an_old_copy_finds_the_hosts_at_their
 }
 
 #[test]
-fn resume_waits_for_stalled_hosts_instead_of_beginning_an_attempt() {
+fn resume_waits_for_stalled_hosts_instead_of_restarting_their_nodes() {
     assert_resume_waits_for_stalled_hosts(false);
 }
 
@@ -357,7 +373,7 @@ fn assert_resume_waits_for_stalled_hosts(is_stop_recorded: bool) {
     wait_until("the hosts are silent", || fs::read_to_string(&log_path).unwrap().contains("no host answers"));
     hosts.iter().for_each(|host| host.send_signal(Signal::SIGCONT));
     workspace.wait_for_saved_slot(0, slot);
-    assert_eq!(read_json(&workspace, "out/plan.json")["attempt"], 0);
+    assert_eq!(read_json(&workspace, "out/plan.json").get("interrupted_at"), Some(&Value::Null));
 }
 
 #[test]
@@ -372,22 +388,13 @@ fn replaced_coordinator_on_the_wall_clock_exits_and_accepts_no_fault() {
     let copy_run = || Command::new("cp").args(["-aT", "out", "copy"]).current_dir(workspace.get_path("")).status();
     wait_until("the run directory is copied", || copy_run().unwrap().success());
     let _new_run = workspace.spawn("resume copy");
-    wait_until("the new coordinator has taken over", || read_host_file("plan.json")["membership"]["epoch"] != 0);
+    wait_until("the new coordinator has taken over", || {
+        read_host_file("hosts/0/state.json")["generation"]["number"] != 1
+    });
     old_run.send_signal(Signal::SIGCONT);
     assert_output(&workspace.execute("fault out withhold-proof --slots 9000"), 2, "");
     assert_output(&old_run.wait_for_output(), 3, "another coordinator has taken over");
     assert_eq!(read_json(&workspace, "out/plan.json")["fault_commands"], serde_json::json!([]));
-}
-
-#[test]
-fn host_directory_with_files_of_an_abandoned_attempt_is_refused() {
-    for name in ["clock-1.json", "nodes/validator-0"] {
-        let (workspace, (options, _ports)) = (extract_run("0.4.0", "hosts-interrupted"), create_host_options());
-        fs::write(workspace.get_path("out/host-data/host-1").join(name), "1").unwrap();
-        write_launcher(&workspace, "[ $i -lt 2 ] || exit");
-        let command = format!("resume out --first-port {} --launcher ./launch", options.rsplit(' ').next().unwrap());
-        assert_output(&workspace.execute(&command), 2, &format!("{name} is of a later start"));
-    }
 }
 
 /// Resumes the fixture `hosts-interrupted` on its two hosts.
@@ -397,8 +404,8 @@ fn resume_host_fixture(workspace: &Workspace) -> Output {
     workspace.execute(&format!("resume out --first-port {} --launcher ./launch", options.rsplit(' ').next().unwrap()))
 }
 
-/// Returns the fixture `hosts-interrupted` and the directory of its host 1, which has one restart and a later clock file.
-fn extract_run_with_lowered_attempt() -> (Workspace, PathBuf) {
+/// Returns the fixture `hosts-interrupted` , whose host 1 has one restart and a later clock file.
+fn extract_run_with_lowered_attempt() -> Workspace {
     let workspace = extract_run("0.4.0", "hosts-interrupted");
     let host_path = workspace.get_path("out/host-data/host-1");
     fs::write(host_path.join("clock-2.json"), "1").unwrap();
@@ -413,32 +420,24 @@ fn extract_run_with_lowered_attempt() -> (Workspace, PathBuf) {
     let mut log = EventLogWriter::open(&log_path).unwrap();
     log.append_entry(&LogEntry { time, item: LogItem::Measurement(restart) });
     log.write_frames().unwrap();
-    (workspace, host_path)
+    workspace
 }
 
 #[test]
 fn clock_file_that_version_0_4_0_kept_after_lowering_the_attempt_is_accepted() {
-    let (workspace, host_path) = extract_run_with_lowered_attempt();
+    let workspace = extract_run_with_lowered_attempt();
     workspace.assert_promises_hold_after_outage(&resume_host_fixture(&workspace));
-    assert!(!host_path.join("clock-2.json").exists());
 }
 
 #[test]
 fn clock_file_that_version_0_4_0_kept_is_accepted_after_failed_starts() {
-    let (workspace, _) = extract_run_with_lowered_attempt();
+    let workspace = extract_run_with_lowered_attempt();
     for name in ["out/plan.json", "out/host-data/host-0/plan.json", "out/host-data/host-1/plan.json"] {
         let mut plan = read_json(&workspace, name);
         plan["attempt"] = 1.into();
         fs::write(workspace.get_path(name), plan.to_string()).unwrap();
     }
     workspace.assert_promises_hold_after_outage(&resume_host_fixture(&workspace));
-}
-
-#[test]
-fn clock_file_without_a_restart_is_refused_after_version_0_4_0_has_lowered_the_attempt() {
-    let (workspace, host_path) = extract_run_with_lowered_attempt();
-    fs::write(host_path.join("clock-3.json"), "1").unwrap();
-    assert_output(&resume_host_fixture(&workspace), 2, "is of a later start");
 }
 
 #[test]
@@ -478,17 +477,16 @@ fn host_waits_for_a_port_that_a_killed_process_still_has() {
 }
 
 #[test]
-fn resume_beside_running_hosts_does_not_need_its_clock_file() {
+fn resume_beside_running_hosts_does_not_need_its_copy_of_the_log() {
     let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
     workspace.wait_for_saved_slot(0, 3);
     kill_process(run);
     let slot = workspace.open_run().read_rows().unwrap().len() as u64 + 12;
-    fs::write(workspace.get_path("out/clock-0.json"), "").unwrap();
+    fs::write(workspace.get_path("out/supervisor.log"), "").unwrap();
     let _run = workspace.spawn("resume out");
     workspace.wait_for_saved_slot(0, slot);
-    assert_eq!(read_json(&workspace, "out/plan.json")["attempt"], 0);
-    assert!(read_json(&workspace, "out/clock-0.json").is_i64());
+    assert_eq!(read_json(&workspace, "out/plan.json").get("interrupted_at"), Some(&Value::Null));
 }
 
 #[test]
@@ -509,7 +507,7 @@ fn hosts_without_any_data_directory_are_refused() {
             fs::remove_dir_all(entry.unwrap().path().join("data")).unwrap();
         }
     }
-    assert_output(&resume_host_fixture(&workspace), 2, "the store of validator 0 is absent or corrupt");
+    assert_output(&resume_host_fixture(&workspace), 2, "stores of host 0 are absent");
 }
 
 #[test]

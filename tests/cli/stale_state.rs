@@ -64,9 +64,9 @@ fn assert_outcome(workspace: &Workspace, slot: u64, expected: &str) {
 
 const STORE: &str = "out/nodes/validator-1/data";
 
-/// Resumes one backup twice, and copies `STORE` of the first continuation to `abandoned`. Returns the second one, which
+/// Resumes one backup twice, and copies `STORE` of the first timeline to `abandoned`. Returns the second one, which
 /// has saved another chain and is running, and the number of slots of the first.
-fn spawn_second_continuation(workspace: &Workspace) -> (Process, u64) {
+fn spawn_second_timeline(workspace: &Workspace) -> (Process, u64) {
     interrupt_run(workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
     copy_directory(workspace, "out", "backup");
     let rows = workspace.open_run().read_rows().unwrap();
@@ -84,17 +84,52 @@ fn spawn_second_continuation(workspace: &Workspace) -> (Process, u64) {
 }
 
 #[test]
-fn store_of_an_abandoned_continuation_is_refused() {
+fn store_of_an_abandoned_timeline_is_renamed_by_resume() {
     let (_lock, workspace) = (lock_machine(), Workspace::new(1000, ""));
-    let (run, abandoned_slot_count) = spawn_second_continuation(&workspace);
+    let (run, abandoned_slot_count) = spawn_second_timeline(&workspace);
     interrupt_run(&workspace, run, abandoned_slot_count + 10);
     copy_directory(&workspace, "abandoned", STORE);
-    let output = workspace.execute("resume out");
-    assert_output(&output, 2, "the store of validator 1 is from another continuation");
-    assert_output(&output, 2, "delete nodes/validator-1/data");
-    fs::remove_dir_all(workspace.get_path(STORE)).unwrap();
     let _run = workspace.spawn("resume out");
-    workspace.wait_for_saved_slot(1, abandoned_slot_count + 20);
+    [0, 1].into_iter().for_each(|index| workspace.wait_for_saved_slot(index, abandoned_slot_count + 20));
+    let fetch_records =
+        |index| workspace.fetch_json(index, &format!("/v1/slots?limit={abandoned_slot_count}")).unwrap();
+    assert_eq!(fetch_records(1), fetch_records(0));
+    assert_eq!(count_renamed_stores(&workspace, STORE), 1);
+}
+
+/// The store has the generation of the backup, and differs only after the backup's last row.
+#[test]
+fn store_that_has_run_on_after_a_backup_is_refused() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new(1000, ""));
+    let run = workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}"));
+    workspace.wait_for_saved_slot(0, 3);
+    copy_run_directory(&workspace, &run);
+    let slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+    interrupt_run(&workspace, run, slot + 4);
+    copy_directory(&workspace, STORE, "copy/nodes/validator-1/data");
+    assert_output(&workspace.execute("resume copy"), 2, "old copy");
+}
+
+#[test]
+fn api_shows_which_generations_two_timelines_share() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new(1000, ""));
+    interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
+    let slot_count = workspace.open_run().read_rows().unwrap().len() as u64;
+    copy_directory(&workspace, "out", "backup");
+    let [first, second] = [(); 2].map(|()| {
+        copy_directory(&workspace, "backup", "out");
+        let run = workspace.spawn("resume out");
+        workspace.wait_for_saved_slot(0, slot_count + 4);
+        let generations = workspace.fetch_json(0, "/v1/generations").unwrap();
+        assert_eq!(workspace.fetch_json(0, "/v1/status").unwrap()["generation"], generations[1]);
+        interrupt_run(&workspace, run, 0);
+        generations
+    });
+    assert_eq!((&first[0], &first[0]["first_slot"]), (&second[0], &0.into()));
+    assert!(
+        first[1]["id"] != second[1]["id"] && first[1]["first_slot"].as_u64() >= Some(slot_count),
+        "{first} {second}"
+    );
 }
 
 /// Replaces `store`, which is that of validator `index`, with `source` during a crash, and waits until it has the run's chain.
@@ -121,27 +156,27 @@ fn replace_store_during_crash(workspace: &Workspace, index: usize, source: &str,
     });
 }
 
-fn count_foreign_stores(workspace: &Workspace, store: &str) -> usize {
+fn count_renamed_stores(workspace: &Workspace, store: &str) -> usize {
     let entries = fs::read_dir(workspace.get_path(store).parent().unwrap()).unwrap().flatten();
-    entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("data.foreign-")).count()
+    entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("data.lost-")).count()
 }
 
 #[test]
-fn store_of_an_abandoned_continuation_is_renamed_during_a_run_and_an_older_copy_is_kept() {
+fn store_of_an_abandoned_timeline_or_of_an_earlier_generation_is_renamed_during_a_run() {
     let (_lock, workspace) = (lock_machine(), Workspace::new(2000, ""));
-    let (run, _) = spawn_second_continuation(&workspace);
-    for (source, expected_count) in [("backup/nodes/validator-1/data", 0), ("abandoned", 1)] {
+    let (run, _) = spawn_second_timeline(&workspace);
+    for (source, expected_count) in [("backup/nodes/validator-1/data", 1), ("abandoned", 2)] {
         replace_store_during_crash(&workspace, 1, source, STORE);
-        assert_eq!(count_foreign_stores(&workspace, STORE), expected_count, "{source}");
+        assert_eq!(count_renamed_stores(&workspace, STORE), expected_count, "{source}");
     }
     run.send_signal(Signal::SIGINT);
     let output = run.wait_for_output();
-    assert_output(&output, 3, "the store of validator 1 is from another continuation");
+    assert_output(&output, 3, "the store of validator 1 is from another timeline");
     assert_output(&output, 3, "no violation");
 }
 
 #[test]
-fn run_directory_and_store_of_another_continuation_are_not_accepted_by_hosts() {
+fn run_directory_and_store_of_another_timeline_are_not_accepted_by_hosts() {
     const HOST_STORE: &str = "disks/host-4/nodes/validator-4/data";
     let (workspace, (options, _ports)) = (Workspace::new(2000, ""), create_host_options());
     let resume_cluster = || (workspace.spawn("resume out"), [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index)));
@@ -161,12 +196,12 @@ fn run_directory_and_store_of_another_continuation_are_not_accepted_by_hosts() {
     let (run, hosts) = resume_cluster();
     assert_outcome(&workspace, empty_slot, "proven");
     workspace.wait_for_saved_slot(0, slot_count + 20);
-    // Host 4 has no other store, so it must ask the other hosts.
+
     replace_store_during_crash(&workspace, 4, "abandoned-disks/host-4/nodes/validator-4/data", HOST_STORE);
-    assert_eq!(count_foreign_stores(&workspace, HOST_STORE), 1);
+    assert_eq!(count_renamed_stores(&workspace, HOST_STORE), 1);
 
     kill_process(run);
-    let expected_text = "the run directory and the stores are from different continuations";
+    let expected_text = "is from another timeline of the run";
     assert_output(&workspace.execute("resume abandoned-out"), 2, expected_text);
     let run = workspace.spawn("resume out");
     let slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
@@ -217,7 +252,7 @@ fn old_run_directory_reports_no_expired_payload_as_lost() {
 }
 
 #[test]
-fn old_run_directory_that_lacks_an_injected_fault_needs_the_plan_of_a_host() {
+fn old_run_directory_that_lacks_an_injected_fault_gets_it_from_the_hosts() {
     let (workspace, (options, _ports)) = (Workspace::new(70, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
     workspace.wait_for_saved_slot(0, 3);
@@ -226,13 +261,11 @@ fn old_run_directory_that_lacks_an_injected_fault_needs_the_plan_of_a_host() {
     interrupt_run(&workspace, run, 30);
     hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
     copy_directory(&workspace, "copy", "out");
-    let resume_run = || {
-        let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
-        workspace.execute("resume out")
-    };
-    assert_output(&resume_run(), 2, "predates a `slotsim fault` command");
-    fs::copy(workspace.get_path("disks/host-0/plan.json"), workspace.get_path("out/plan.json")).unwrap();
-    assert_eq!(workspace.assert_promises_hold_after_outage(&resume_run())[59].fault, "withhold-proof");
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    assert_eq!(
+        workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"))[59].fault,
+        "withhold-proof"
+    );
 }
 
 #[test]
@@ -257,12 +290,12 @@ fn host_that_is_lost_during_a_failover_counts_together_with_the_moving_nodes() {
     let (run, [hosts @ .., second_host, first_host]) =
         spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} {settings}"));
     workspace.wait_for_saved_slot(0, 3);
-    // Opening a FIFO that has no reader blocks, so host 3 cannot accept the move of host 4's nodes.
-    let fifo_path = workspace.get_path("disks/host-3/plan.json.tmp");
+    // Opening a FIFO that has no reader blocks, so host 3 cannot start host 4's nodes.
+    let fifo_path = workspace.get_path("disks/host-3/genesis.json.tmp");
     wait_until("the FIFO exists", || nix::unistd::mkfifo(&fifo_path, nix::sys::stat::Mode::S_IRWXU).is_ok());
     kill_process(first_host);
     let read_plan = || fs::read_to_string(workspace.get_path("out/plan.json")).unwrap();
-    wait_until("the move is proposed", || read_plan().contains("from_host"));
+    wait_until("the move is committed", || read_plan().contains("from_host"));
     kill_process(second_host);
     assert_output(&run.wait_for_output(), 3, "no nodes were moved, because 4 validators");
     hosts.into_iter().for_each(kill_process);

@@ -82,12 +82,12 @@ fn snapshot_of_a_whole_node_directory_counts_as_one_lost_disk() {
 
 #[test]
 fn host_that_restarts_from_a_snapshot_of_its_file_system_counts_as_lost_disks() {
-    assert_host_snapshot_is_one_lost_disk("../../time-bound.json");
+    assert_host_snapshot_is_one_lost_disk("../../hosts/4/supervisor.log");
 }
 
 #[test]
 fn host_snapshot_with_a_current_time_bound_counts_as_lost_disks() {
-    assert_host_snapshot_is_one_lost_disk("events.store");
+    assert_host_snapshot_is_one_lost_disk("data/generation-1.json");
 }
 
 /// Restores the logs and the flush position of the only node of host 4, and the file `name` in that node's directory.

@@ -17,3 +17,5 @@ host's report to the coordinator. A host that waits renames nothing.
 **Open.** If no host with original stores answers during the check, the foreign stores are admitted, and are renamed once such a host has joined.
 `quorum_of_foreign_stores_waits_if_the_only_other_host_starts_last` shows that and is expected to fail. Waiting for a reference would stop every run whose hosts all restart
 from complete copies. Refusing at the rename would hold the clock inside an epoch. A fix needs a comparison by the coordinator before it proposes the epoch.
+
+**Closed** by [generations and one validation](../../decisions/drivers-of-the-supervisor.md).

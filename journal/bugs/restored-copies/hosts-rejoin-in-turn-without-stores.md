@@ -25,3 +25,5 @@ it is `ready`, so a rolling replacement that does not wait for that can now stop
 
 **Limits.** On the wall clock, hosts that each keep some of their stores do not count each other if they start at the same moment.
 `hosts_that_keep_some_stores_and_start_together_form_no_quorum` shows that and is expected to fail.
+
+**Closed** by [generations and one validation](../../decisions/drivers-of-the-supervisor.md).

@@ -18,3 +18,5 @@ fix. `resume_confirms_only_a_copy_from_the_stop_of_the_previous_attempt` covers 
 
 **Limits.** A copy of a killed host still counts until it is `ready`. It looks like a slightly older copy of a running host, which `resume` can accept, and which could
 save another chain together with an empty host. Every copy also counts after a second `resume`, as `second-resume-uncounts-copies.md` describes. `host_with_one_lost_store_joins_resumed_copies_of_a_killed_run` is expected to fail.
+
+**Closed** by [generations and one validation](../../decisions/drivers-of-the-supervisor.md).

@@ -18,3 +18,5 @@ not show whether a flush contains a vote. A host with a lost store could thus wa
 **Cost.** The guide tells operators to keep using a copy once a host has run from it.
 
 **Test.** `original_store_is_outdated_after_a_vote_in_an_unrepaired_copy` is expected to fail. Its report equals that of a copy without a vote, so a fix must add the vote to it.
+
+**Closed** by [generations and one validation](../../decisions/drivers-of-the-supervisor.md).

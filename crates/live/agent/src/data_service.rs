@@ -1,8 +1,8 @@
-//! A host's service: its plan, its time, and its nodes' events and stores.
+//! The service of one of several hosts. It takes the plan, and serves the events and the stores.
 
 use std::collections::HashSet;
 use std::net::{SocketAddr, TcpListener};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -11,19 +11,17 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_channel::{Mesh, serve_requests};
 use slotsim_control::bundle::ClusterSettings;
-use slotsim_control::failover::list_unrepaired_nodes;
-use slotsim_control::foreign_stores::{read_reference_blocks, read_stored_blocks};
+use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
-use slotsim_control::plan::{HostPhase, HostState, Plan};
-use slotsim_node::is_store_replaced;
+use slotsim_control::plan::Plan;
+use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
-use slotsim_store::read_latest_flush;
-use slotsim_types::{Bitmap, Config, MILLISECOND, Nanos, NodeId, SECOND};
+use slotsim_supervisor::ProcessId;
+use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use crate::audit::{LocalStores, Stores};
-use crate::exclusion::start_lease_renewal;
-use crate::flush_history::StorePositions;
-use crate::messages::{CheckerLimit, EventBatch, EventCursor, HostReport, Json, PlanResponse, Request};
+use crate::lease::start_lease_renewal;
+use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, Json, Request};
 use crate::tail::LogTail;
 
 /// The longest time span of one batch of events.
@@ -38,18 +36,16 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
     TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
 }
 
-pub fn encode_plan(plan: Plan) -> Result<Vec<u8>> {
-    let (genesis_monotonic_time, monotonic_time) = (plan.genesis_monotonic_time, slotsim_clock::get_monotonic_time());
-    Ok(borsh::to_vec(&PlanResponse { plan: Json(plan), genesis_monotonic_time, monotonic_time })?)
-}
-
 /// A host's service.
 pub struct DataService {
     layout: Layout,
     config: Arc<Config>,
     scenario: Scenario,
     host_index: usize,
+    process_id: ProcessId,
     stores: LocalStores,
+    /// Set once the host has passed its preflight.
+    supervisor: OnceLock<SupervisorHandle>,
     plan: Arc<Mutex<Plan>>,
     report: Arc<Mutex<HostReport>>,
     reader: Mutex<Option<EventReader>>,
@@ -68,7 +64,7 @@ impl DataService {
     pub fn start(
         cluster: &ClusterSettings,
         (layout, config, scenario): (&Layout, &Arc<Config>, &Scenario),
-        host_index: usize,
+        (host_index, process_id): (usize, ProcessId),
         plan: Arc<Mutex<Plan>>,
         report: Arc<Mutex<HostReport>>,
         mesh: Option<Arc<Mesh>>,
@@ -80,7 +76,9 @@ impl DataService {
             scenario: scenario.clone(),
             reader: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
+            supervisor: OnceLock::new(),
             host_index,
+            process_id,
             plan,
             report,
         });
@@ -99,72 +97,73 @@ impl DataService {
         *self.events_requested_at.lock()
     }
 
-    /// Returns whether this process has joined a running protocol clock, and no epoch has admitted its data yet.
-    fn is_admission_pending(&self) -> bool {
-        let is_clock_running = {
-            let plan = self.plan.lock();
-            plan.clock_table.is_some() && plan.genesis_monotonic_time.is_some() && !plan.is_stop_requested
-        };
-        let state = &self.report.lock().state;
-        is_clock_running
-            && (state.phase == HostPhase::Starting
-                || (state.phase < HostPhase::Stopping && state.inherited_time_bound.is_some()))
+    pub fn set_supervisor(&self, supervisor: SupervisorHandle) {
+        self.supervisor.get_or_init(|| supervisor);
     }
 
-    fn list_nodes(&self) -> Vec<NodeId> {
-        self.plan.lock().list_host_nodes(&self.config, self.host_index)
+    /// Returns whether the agent has taken over its stores, and has recorded the ends of its event logs.
+    fn is_admitted(&self) -> bool {
+        self.report.lock().state.generation.is_some()
     }
 
-    fn list_unrepaired_nodes(&self, attempt: u32) -> Result<Bitmap> {
-        let plan = self.plan.lock().clone();
-        ensure!(plan.attempt == attempt, "the host has attempt {} instead of {attempt}", plan.attempt);
-        let report = self.report.lock();
-        let state =
-            HostState { unrepaired_nodes: report.state.iter_incomplete_nodes().collect(), ..report.state.clone() };
-        let mut nodes = list_unrepaired_nodes(&self.config, &plan, self.host_index, &state);
-        // The agent has not reported on its stores yet.
-        if report.state.phase == HostPhase::Starting {
-            let is_outdated = |node: &NodeId| {
-                !report.initial_log_ends.contains_key(&node.0)
-                    || report.initially_outdated_nodes.contains(node)
-                    || (!report.state.intact_nodes.contains(node)
-                        && is_store_replaced(&self.layout.get_node_arguments(&self.config, *node)).unwrap_or(true))
-            };
-            nodes.union_with(
-                &plan.list_host_nodes(&self.config, self.host_index).into_iter().filter(is_outdated).collect(),
-            );
+    fn create_status(&self, plan: &Plan) -> HostStatus {
+        HostStatus {
+            process_id: self.process_id,
+            plan_version: plan.get_version(),
+            is_admitted: plan.is_admitted(),
+            is_stop_requested: plan.is_stop_requested,
+            is_exiting: plan.is_interrupted || plan.is_released,
+            host_addresses: plan.host_addresses.clone(),
+            genesis_monotonic_time: plan.genesis_monotonic_time.filter(|_| plan.is_admitted()),
+            monotonic_time: slotsim_clock::get_monotonic_time(),
         }
-        Ok(nodes)
     }
 
     fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
-        // The checker would keep the shards as lost that an old copy lacks, although the host may return with its latest data.
-        let is_audit = matches!(
-            request,
-            Request::Chain { .. } | Request::Holders { .. } | Request::Shards { .. } | Request::Snapshots { .. }
-        );
-        ensure!(!(is_audit && self.is_admission_pending()), "the host's first epoch has not started");
-        let stores = self.stores.create_handle();
-        let reads_stores = !matches!(
-            request,
-            Request::Plan
-                | Request::AdoptPlan(_)
-                | Request::Events { .. }
-                | Request::Release
-                | Request::UnrepairedNodes { .. }
-        );
-        let response = match request {
-            Request::Plan => encode_plan(self.plan.lock().clone())?,
-            Request::Events { from, checker_limit, plan } => {
-                plan.into_iter().for_each(|plan| self.plan.lock().adopt_plan(plan.0));
-                *self.events_requested_at.lock() = Instant::now();
-                self.wait_for_slot_end(from.time, checker_limit);
-                borsh::to_vec(&self.read_events(from)?)?
+        match request {
+            Request::Status { update } => {
+                let mut plan = self.plan.lock();
+                if let Some((_, update)) = update.filter(|(process_id, _)| *process_id == self.process_id) {
+                    plan.apply_update(update.0);
+                }
+                Ok(borsh::to_vec(&Json(self.create_status(&plan)))?)
             }
+            Request::Supervisor(request) => {
+                Ok(borsh::to_vec(&self.supervisor.get().context("the host is starting")?.answer_request(&request)?)?)
+            }
+            Request::Events { coordinator_id, from, checker_limit } => {
+                Ok(borsh::to_vec(&self.serve_events(coordinator_id, from, checker_limit)?)?)
+            }
+            Request::Release => {
+                self.plan.lock().release_hosts();
+                Ok(Vec::new())
+            }
+            request => self.read_stores(request),
+        }
+    }
+
+    fn serve_events(&self, coordinator_id: ProcessId, from: EventCursor, checker_limit: Nanos) -> Result<EventBatch> {
+        if self.plan.lock().accepts_coordinator(coordinator_id) {
+            *self.events_requested_at.lock() = Instant::now();
+            if self.is_admitted() {
+                self.wait_for_slot_end(from.time, checker_limit);
+                return self.read_events(from);
+            }
+        }
+        let report = Json(self.report.lock().clone());
+        Ok(EventBatch { report, entries: Vec::new(), end_time: from.time, has_later_entries: false, time: None })
+    }
+
+    fn read_stores(&self, request: Request) -> Result<Vec<u8>> {
+        // The checker would keep the shards as lost that an old copy lacks, although the host may return with its latest data.
+        let is_validation = matches!(request, Request::ValidationChain { .. } | Request::HolderCounts { .. });
+        ensure!(is_validation || self.is_admitted(), "no generation has admitted the host yet");
+        let stores = self.stores.create_handle();
+        let response = match request {
             Request::Chain { node, after_slot, limit } => {
                 borsh::to_vec(&stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
             }
-            Request::FailoverChain { node, after_slot } => {
+            Request::ValidationChain { node, after_slot } => {
                 borsh::to_vec(&stores.read_chain(node, after_slot, MAX_CHAIN_LIMIT))?
             }
             Request::Holders { validators, payload, search } => {
@@ -175,58 +174,28 @@ impl DataService {
                 let count_holders = |payload| stores.filter_holders(&validators, payload, search).len();
                 borsh::to_vec(&payloads.into_par_iter().map(count_holders).collect::<Vec<_>>())?
             }
-            Request::AdoptPlan(plan) => {
-                self.plan.lock().adopt_plan(plan.0);
-                Vec::new()
-            }
-            Request::UnrepairedNodes { attempt } => borsh::to_vec(&self.list_unrepaired_nodes(attempt)?)?,
-            Request::StoredBlocks { slot } => {
-                borsh::to_vec(&read_stored_blocks(&self.layout, &self.config, &self.list_nodes(), slot))?
-            }
-            Request::ReferenceBlocks { slot } => {
-                borsh::to_vec(&read_reference_blocks(&self.layout, &self.config, &self.list_nodes(), slot))?
-            }
             Request::Snapshots { validators } => borsh::to_vec(&stores.list_snapshots(&validators))?,
             Request::Shards { validators, payload } => borsh::to_vec(&stores.read_shards(&validators, payload))?,
             Request::ReleaseShards { audited_slot } => borsh::to_vec(&stores.release_shards(audited_slot)?)?,
             Request::ReleasedSlot => borsh::to_vec(&stores.get_released_slot())?,
-            Request::Failure { .. } => bail!("only the coordinator accepts a host's failure"),
-            Request::ObservedStores { .. } => bail!("only the coordinator observes a host's stores"),
-            Request::Release => {
-                let mut plan = self.plan.lock();
-                plan.release_hosts();
-                encode_plan(plan.clone())?
-            }
+            _ => bail!("only the coordinator accepts a host's failure"),
         };
         // The coordinator repeats a request that fails.
-        if reads_stores {
-            stores.check_access()?;
-        }
+        stores.check_access()?;
         Ok(response)
     }
 
     /// Lets the protocol clock run to `checker_limit`, and waits for the end of the slot that contains `time`.
-    fn wait_for_slot_end(&self, time: Nanos, checker_limit: CheckerLimit) {
+    fn wait_for_slot_end(&self, time: Nanos, checker_limit: Nanos) {
         let Some(table) = self.plan.lock().clock_table.clone() else { return };
         let (slot_end, started_at) = (self.config.get_slot_start(self.config.get_slot_at(time) + 1), Instant::now());
+        table.set_checker_limit(checker_limit);
         loop {
-            if table.get_applied_command_count() >= checker_limit.fault_command_count {
-                table.set_checker_limit(checker_limit.time);
-            }
-            if table.get_watermark() >= slot_end.min(checker_limit.time) || started_at.elapsed() >= MAX_RESPONSE_DELAY {
+            if table.get_watermark() >= slot_end.min(checker_limit) || started_at.elapsed() >= MAX_RESPONSE_DELAY {
                 return;
             }
             sleep(MIN_POLL_INTERVAL.max(started_at.elapsed() / 2));
         }
-    }
-
-    fn read_flush_positions(&self, plan: &Plan) -> StorePositions {
-        let read_position = |node| {
-            let arguments = self.layout.get_node_arguments(&self.config, node);
-            let paths = arguments.get_external_store_paths();
-            Some((node.0, read_latest_flush(&arguments.data_directory, self.config.clone(), node, paths)?))
-        };
-        plan.list_host_nodes(&self.config, self.host_index).into_iter().filter_map(read_position).collect()
     }
 
     fn read_events(&self, cursor: EventCursor) -> Result<EventBatch> {
@@ -246,8 +215,6 @@ impl DataService {
             plan.list_host_nodes(&self.config, self.host_index).into_iter().filter(|node| !known_nodes.contains(node));
         // The report is read first, so that a batch of a stopped host never misses a later entry.
         let report = Json(self.report.lock().clone());
-        // The host marks the ends of its event logs only once the coordinator has accepted its data.
-        let new_nodes = new_nodes.filter(|_| report.0.stored_data.is_none());
         let mut tail = LogTail::open(&self.layout, &self.config, new_nodes, cursor.time)?;
         let time = plan.get_time();
         let now = time.map_or(Nanos::MIN, |time| match &plan.clock_table {
@@ -267,15 +234,7 @@ impl DataService {
             .try_for_each(|tail| tail.read_until(end_time))?;
         reader.take().into_iter().for_each(|reader| tail.add_logs(reader.tail));
         let has_later_entries = tail.take_entries(end_time, |node, entry| entries.push((node, entry)));
-        let batch = EventBatch {
-            plan_version: plan.get_version(),
-            report,
-            entries,
-            flush_positions: self.read_flush_positions(&plan),
-            end_time,
-            has_later_entries,
-            time,
-        };
+        let batch = EventBatch { report, entries, end_time, has_later_entries, time };
         *reader = Some(EventReader { tail, cursor, batch: batch.clone() });
         Ok(batch)
     }
@@ -283,8 +242,8 @@ impl DataService {
 
 #[cfg(test)]
 mod tests {
-    use slotsim_clock::ClockTable;
-    use slotsim_types::Slot;
+
+    use slotsim_types::{Bitmap, NodeId, Slot};
 
     use super::*;
     use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
@@ -298,6 +257,8 @@ mod tests {
             config,
             scenario,
             host_index: 0,
+            process_id: 7,
+            supervisor: OnceLock::new(),
             plan: Arc::default(),
             report: Arc::default(),
             reader: Mutex::new(None),
@@ -306,41 +267,18 @@ mod tests {
     }
 
     #[test]
-    fn starting_host_lists_a_copy_as_unrepaired_unless_it_is_intact() {
-        let (root, node) = (tempfile::tempdir().unwrap(), NodeId(0));
-        let service = create_service(&root);
-        let is_listed = || service.list_unrepaired_nodes(0).unwrap().contains(node);
-        service.report.lock().initial_log_ends.insert(node.0, (1, 100));
-        assert!(!is_listed());
-        std::fs::create_dir_all(service.layout.get_node_directory(&service.config, node)).unwrap();
-        slotsim_node::mark_store_replaced(&service.layout.get_node_arguments(&service.config, node)).unwrap();
-        assert!(is_listed());
-        service.report.lock().state.intact_nodes.insert(node);
-        assert!(!is_listed());
-    }
-
-    #[test]
-    fn rejoining_host_answers_the_audit_only_from_its_first_epoch_or_its_stop_on() {
+    fn host_answers_the_audit_only_after_its_admission() {
         let root = tempfile::tempdir().unwrap();
-        let service = create_service(&root);
-        let (node, after_slot, table) = (NodeId(0), Slot::GENESIS, Arc::new(ClockTable::create().unwrap()));
-        for (is_wall_clock, phase, inherited_time_bound, expected) in [
-            (false, HostPhase::Starting, None, false),
-            (false, HostPhase::Running, Some(5), false),
-            (false, HostPhase::Running, None, true),
-            (false, HostPhase::Stopped, Some(5), true),
-            (true, HostPhase::Starting, None, true),
-        ] {
-            let clock_table = (!is_wall_clock).then(|| table.clone());
-            *service.plan.lock() = Plan { genesis_monotonic_time: Some(0), clock_table, ..Plan::default() };
-            service.report.lock().state = HostState { phase, inherited_time_bound, ..HostState::default() };
+        let (service, node, after_slot) = (create_service(&root), NodeId(0), Slot::GENESIS);
+        for generation in [None, Some(Default::default())] {
+            service.report.lock().state.generation = generation;
             let requests = [
                 Request::Chain { node, after_slot, limit: 1 },
                 Request::Snapshots { validators: Bitmap::default() },
-                Request::FailoverChain { node, after_slot },
+                Request::ValidationChain { node, after_slot },
             ];
             let is_answered = requests.map(|request| service.handle_request(request).is_ok());
-            assert_eq!(is_answered, [expected, expected, true], "{phase:?}, bound {inherited_time_bound:?}");
+            assert_eq!(is_answered, [generation.is_some(), generation.is_some(), true]);
         }
     }
 }

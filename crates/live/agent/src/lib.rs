@@ -5,12 +5,10 @@ extern crate slotsim_console;
 
 pub mod audit;
 pub mod data_service;
-pub mod exclusion;
-pub mod flush_history;
 pub mod host;
+pub mod lease;
 
+mod log_entries;
 pub mod messages;
-pub mod observed_stores;
-pub mod plan_client;
 pub mod requests;
 pub mod tail;

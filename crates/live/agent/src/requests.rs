@@ -1,13 +1,10 @@
-//! Requests to the services of all hosts at once.
+//! Clients of the services of the hosts and the coordinator.
 
 use std::thread;
 
-use anyhow::Result;
 use slotsim_channel::Client;
 use slotsim_control::bundle::ClusterSettings;
-use slotsim_control::foreign_stores::StoredBlock;
-use slotsim_control::plan::Plan;
-use slotsim_types::{Bitmap, Slot};
+use slotsim_replication::Transport;
 
 use crate::messages::Request;
 
@@ -20,18 +17,16 @@ pub fn call_hosts<T: Send>(cluster: &ClusterSettings, call: impl Fn(Client) -> T
     })
 }
 
-/// Returns for each host its nodes that lack data; `None` unless its service answers, with a plan of `attempt`.
-pub fn request_unrepaired_nodes(cluster: &ClusterSettings, attempt: u32) -> Vec<Option<Bitmap>> {
-    call_hosts(cluster, |mut client| client.send_request(&Request::UnrepairedNodes { attempt }).ok())
+/// Returns the transport that carries a supervisor's messages to the hosts.
+pub fn create_transport(cluster: ClusterSettings) -> Transport {
+    Transport::Remote(Box::new(move |host_index| {
+        let mut client = Client::new(cluster.host_addresses[host_index], cluster.key);
+        Box::new(move |request| client.send_request(&Request::Supervisor(request)))
+    }))
 }
 
-/// Sends `request` to the remaining hosts of `plan`, all at once.
-pub fn request_blocks(cluster: &ClusterSettings, plan: &Plan, request: &Request) -> Vec<Result<Vec<StoredBlock>>> {
-    let host_addresses = plan.iter_remaining_hosts().map(|index| cluster.host_addresses[index]).collect();
-    call_hosts(&ClusterSettings { host_addresses, ..cluster.clone() }, |mut client| client.send_request(request))
-}
-
-/// Returns the last block up to `slot` in some stores of each host that answers. None of those stores is a copy.
-pub fn request_reference_blocks(cluster: &ClusterSettings, plan: &Plan, slot: Slot) -> Vec<StoredBlock> {
-    request_blocks(cluster, plan, &Request::ReferenceBlocks { slot }).into_iter().flatten().flatten().collect()
+/// Tells the coordinator why this host exits. The host also prints `error`, so a failure to send it is ignored.
+pub fn report_failure(cluster: &ClusterSettings, host_index: usize, error: &anyhow::Error) {
+    let request = Request::Failure { host_index, cause: format!("{error:#}") };
+    let _ = Client::new(cluster.coordinator_address, cluster.key).send_request::<()>(&request);
 }

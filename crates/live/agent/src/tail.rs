@@ -105,9 +105,6 @@ pub trait EventSource {
 
     /// Records every entry before `watermark`. Returns whether any log holds a later entry.
     fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool>;
-
-    /// Returns the highest timestamp that was recorded.
-    fn get_latest_time(&self) -> Nanos;
 }
 
 pub fn record_entry(collector: &mut EventCollector, node: NodeId, LogEntry { time, item }: LogEntry) {
@@ -123,7 +120,6 @@ pub fn record_entry(collector: &mut EventCollector, node: NodeId, LogEntry { tim
 /// A read position in the event logs of some nodes.
 pub struct LogTail {
     logs: Vec<NodeLog>,
-    latest_time: Nanos,
 }
 
 impl LogTail {
@@ -141,7 +137,7 @@ impl LogTail {
         };
         let mut logs: Vec<NodeLog> = nodes.map(create_log).collect();
         logs.par_iter_mut().try_for_each(|log| log.skip_until(watermark, config))?;
-        Ok(LogTail { logs, latest_time: Nanos::MIN })
+        Ok(LogTail { logs })
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -171,25 +167,10 @@ impl LogTail {
     pub fn take_entries(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(NodeId, LogEntry)) -> bool {
         for log in &mut self.logs {
             while let Some(entry) = log.pending.pop_front_if(|entry| entry.time < watermark) {
-                self.latest_time = self.latest_time.max(entry.time);
                 consume_entry(log.node, entry)
             }
         }
         self.logs.iter().any(|log| !log.pending.is_empty())
-    }
-}
-
-impl EventSource for LogTail {
-    fn has_entries_until(&mut self, _time: Nanos) -> bool {
-        true
-    }
-
-    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool> {
-        self.consume_until(watermark, |node, entry| record_entry(collector, node, entry))
-    }
-
-    fn get_latest_time(&self) -> Nanos {
-        self.latest_time
     }
 }
 

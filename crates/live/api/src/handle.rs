@@ -2,6 +2,7 @@
 
 use crate::{
     error::{ApiError, ApiResult, ErrorCode},
+    generations::GenerationStart,
     ledger::Ledger,
     payload_cache::{PayloadCache, ShardJob},
 };
@@ -88,6 +89,7 @@ pub(crate) struct Shared {
     pub counters: Counters,
     pub connection_count: AtomicUsize,
     pub genesis_body: OnceLock<Bytes>,
+    pub generations: Mutex<Vec<GenerationStart>>,
 }
 
 impl Shared {
@@ -101,6 +103,7 @@ impl Shared {
             counters: Counters::default(),
             connection_count: AtomicUsize::default(),
             genesis_body: OnceLock::new(),
+            generations: Mutex::default(),
         }
     }
 
@@ -140,6 +143,10 @@ pub struct ApiHandle {
 }
 
 impl ApiHandle {
+    pub fn set_generations(&self, generations: Vec<GenerationStart>) {
+        *self.shared.generations.lock() = generations;
+    }
+
     /// Makes the records up to `status.saved_slot` visible. Until the first call the node is not caught up.
     pub fn publish_status(&self, status: Status) {
         self.shared.ledger.lock().update_status(status);

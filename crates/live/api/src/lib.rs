@@ -11,6 +11,7 @@ mod client_socket;
 mod descriptors;
 mod error;
 mod events;
+mod generations;
 mod handle;
 mod ledger;
 mod metrics;
@@ -32,5 +33,6 @@ mod throttle;
 mod timeout;
 mod transactions;
 
+pub use generations::GenerationStart;
 pub use handle::{ApiHandle, ApiOptions, Counters};
 pub use server::start_server;

@@ -2,6 +2,7 @@
 
 use crate::{
     error::{ApiError, ApiResult, ErrorCode, Path, Query},
+    generations::GenerationBody,
     handle::Shared,
 };
 use axum::{
@@ -38,6 +39,9 @@ pub(crate) struct StatusBody {
     saved_slot: u64,
     /// Unexpired shards that the node lacks, those of lost payloads included.
     missing_shard_count: usize,
+    /// The last of `/v1/generations`; null for a node that no host agent has started.
+    #[schema(required)]
+    generation: Option<GenerationBody>,
 }
 
 /// The final result of one slot. The nullable fields are null exactly if the outcome is `empty`.
@@ -149,6 +153,7 @@ pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<Status
             .then_some((time / MILLISECOND) as u64),
         saved_slot: progress.status.saved_slot.0,
         missing_shard_count: progress.status.missing_shard_count,
+        generation: shared.generations.lock().last().map(|start| GenerationBody::new(&shared, start)),
     })
 }
 

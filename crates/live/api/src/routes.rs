@@ -2,7 +2,7 @@
 
 use crate::{
     error::{ApiError, ErrorCode},
-    events,
+    events, generations,
     handle::Shared,
     metrics, payloads, proofs, records,
     throttle::{Throttle, throttle_request},
@@ -36,6 +36,7 @@ pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
         // The layer applies only to the route above it.
         .route_layer(from_fn_with_state(Throttle::default(), throttle_request))
         .routes(routes!(records::get_status))
+        .routes(routes!(generations::list_generations))
         .routes(routes!(records::get_latest_record))
         .routes(routes!(records::get_record))
         .routes(routes!(events::stream_records).layer(from_fn_with_state(Throttle::default(), throttle_request)))

@@ -234,7 +234,7 @@ fn serves_only_saved_records_and_answers_not_ready_while_recovering() {
     node.publish_status(false, 4);
     assert_eq!(
         node.get_json("/v1/status").1,
-        json!({"is_caught_up": false, "ready": false, "slot": 5, "run_time_ms": 7500, "saved_slot": 4, "missing_shard_count": 0})
+        json!({"generation": null, "is_caught_up": false, "ready": false, "slot": 5, "run_time_ms": 7500, "saved_slot": 4, "missing_shard_count": 0})
     );
     let records = node.get_json("/v1/slots?from=1&limit=50").1;
     let outcomes: Vec<_> = records.as_array().unwrap().iter().map(|record| &record["outcome"]).collect();
@@ -672,7 +672,7 @@ fn certificate_links_the_record_to_a_later_voted_block() {
     assert_eq!(node.get_json("/v1/slots/2/proof").1["proof"], Value::Null);
     assert_eq!(node.get_json("/v1/genesis").1["public_keys"]["bls"].as_str().unwrap().len(), 4 * 192 * 2);
     assert_eq!(node.get_json("/v1/genesis").1["custody_retention_slots"], 100);
-    assert_eq!(node.get_json("/openapi.json").1["paths"].as_object().unwrap().len(), 13);
+    assert_eq!(node.get_json("/openapi.json").1["paths"].as_object().unwrap().len(), 14);
 }
 
 #[test]

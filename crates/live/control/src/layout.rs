@@ -23,6 +23,11 @@ impl Layout {
         Ok(Layout { root: root.canonicalize().with_context(|| format!("cannot access {}", root.display()))? })
     }
 
+    /// Like [`Layout::new`], for a directory that need not exist yet.
+    pub fn new_uncreated(root: &Path) -> Result<Layout> {
+        Layout::new(root).or_else(|_| Ok(Layout { root: std::path::absolute(root)? }))
+    }
+
     pub fn get_root(&self) -> &Path {
         &self.root
     }
@@ -31,28 +36,11 @@ impl Layout {
         self.root.join("plan.json")
     }
 
-    pub fn get_clock_path(&self, attempt: u32) -> PathBuf {
-        self.root.join(format!("clock-{attempt}.json"))
-    }
-
-    /// Returns the clock files of the attempts after `attempt`. An attempt that ended during its start-up has none, or `null`.
-    pub fn list_later_clock_paths(&self, attempt: u32) -> Result<Vec<PathBuf>> {
-        let parse_attempt = |name: &str| name.strip_prefix("clock-")?.strip_suffix(".json")?.parse().ok();
-        let mut paths = Vec::new();
-        for entry in self.root.read_dir()? {
-            let entry = entry?;
-            if entry.file_name().to_str().and_then(parse_attempt) > Some(attempt) && fs::read(entry.path())? != b"null"
-            {
-                paths.push(entry.path());
-            }
-        }
-        Ok(paths)
-    }
-
     pub fn get_genesis_path(&self) -> PathBuf {
         self.root.join("genesis.json")
     }
 
+    /// Only a run that predates the replicated log has this file.
     pub fn get_time_bound_path(&self) -> PathBuf {
         self.root.join("time-bound.json")
     }
@@ -65,6 +53,11 @@ impl Layout {
         self.root.join("flush-positions")
     }
 
+    pub fn get_event_gaps_path(&self) -> PathBuf {
+        self.root.join("event-gaps.json")
+    }
+
+    /// Only a run that predates the replicated log has this file.
     pub fn get_flush_history_path(&self) -> PathBuf {
         self.root.join("flush-history.json")
     }
@@ -100,10 +93,6 @@ impl Layout {
 
     pub fn get_host_state_path(&self, host_index: usize) -> PathBuf {
         self.get_host_directory(host_index).join("state.json")
-    }
-
-    pub fn get_process_ids_path(&self, host_index: usize) -> PathBuf {
-        self.get_host_directory(host_index).join("process-ids.json")
     }
 
     pub fn get_nodes_directory(&self) -> PathBuf {

@@ -1,12 +1,10 @@
 //! The files and types that the coordinator and the host agents of a live run share.
 
 pub mod bundle;
-pub mod clock_history;
-pub mod consistency;
-pub mod failover;
-pub mod foreign_stores;
+pub mod host_state;
 pub mod job_control;
 pub mod layout;
+pub mod log_follower;
 pub mod membership;
 pub mod plan;
 pub mod process;
@@ -14,6 +12,3 @@ pub mod resources;
 pub mod setup;
 
 pub mod stopwatch;
-pub mod stored_data;
-pub mod time_bound;
-pub mod volatile_views;

@@ -1,55 +1,19 @@
-//! Which host processes share the protocol clock, and where each node runs.
-//!
-//! 1. The coordinator proposes a membership with a new epoch whenever a host's process is new or a host is lost.
-//! 2. Each member stores it, stops its clock, and answers with an [`Acceptance`]. It accepts one proposal an epoch.
-//! 3. Once all have answered, the coordinator adds the [`EpochStart`]. The members then start the nodes that they lack.
+//! Where each node runs.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use slotsim_node::NodeAddress;
+use slotsim_supervisor::NodeMove;
 use slotsim_types::{Nanos, NodeId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Membership {
-    /// 0 until the first proposal, and always on the wall clock.
-    pub epoch: u64,
-    /// Tells apart the proposals of two coordinators for one epoch.
-    pub proposal_id: u64,
-    /// By host index.
-    pub process_ids: BTreeMap<usize, u64>,
-    /// `None` until every member has accepted.
-    pub start: Option<EpochStart>,
     /// The hosts that have left the run for good, each with the time at which its nodes started elsewhere.
     pub lost_hosts: BTreeMap<usize, Option<Nanos>>,
     /// Every move since the start of the run, in order.
     pub moves: Vec<NodeMove>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EpochStart {
-    pub time: Nanos,
-    /// For how long the clock stood still.
-    pub wall_time_lost: Nanos,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NodeMove {
-    pub node: NodeId,
-    pub from_host: usize,
-    pub to_host: usize,
-}
-
-/// A host's answer to a proposal.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Acceptance {
-    pub epoch: u64,
-    pub proposal_id: u64,
-    /// A time that no node of any host has reached, as far as this host knows.
-    pub time: Nanos,
-    /// Whether `time` is from a clock that ran until now. Otherwise it is from the disk, which may be old or empty.
-    pub is_running: bool,
 }
 
 /// Returns the host on which each node starts. Hosts take nodes in turn, so that each has its share of both roles. In a
@@ -75,12 +39,6 @@ impl Membership {
         self.moves.iter().filter(is_recent).map(|node_move| node_move.node)
     }
 
-    /// Returns the lost host from which `node` moved at `time`, if it did.
-    pub fn find_previous_host(&self, node: NodeId, time: Nanos) -> Option<usize> {
-        let host = self.moves.iter().rfind(|node_move| node_move.node == node)?.from_host;
-        (self.lost_hosts.get(&host) == Some(&Some(time))).then_some(host)
-    }
-
     /// Returns the address of each node's API, from those in the genesis file. A node that moves gets the next port of
     /// its new machine.
     pub fn list_api_addresses(&self, genesis_addresses: &[NodeAddress]) -> Vec<SocketAddr> {
@@ -98,25 +56,9 @@ impl Membership {
     }
 }
 
-/// Returns the time at which an epoch starts. Any running host bounds every clock, because no round ends without it.
-/// If none is running, the time follows every disk's and `min_time`.
-pub fn select_start_time(acceptances: &[Acceptance], min_time: Nanos) -> Nanos {
-    let iter_times = |is_running| acceptances.iter().filter(move |it| it.is_running == is_running).map(|it| it.time);
-    iter_times(true).min().unwrap_or_else(|| iter_times(false).fold(min_time, Nanos::max))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn start_time_is_that_of_a_running_host_or_else_of_the_latest_disk() {
-        let create_acceptance = |(time, is_running)| Acceptance { epoch: 0, proposal_id: 0, time, is_running };
-        let acceptances = [(0, false), (900, false), (700, true), (500, true)].map(create_acceptance);
-        assert_eq!(select_start_time(&acceptances, 400), 500);
-        assert_eq!(select_start_time(&acceptances[..2], 400), 900);
-        assert_eq!(select_start_time(&acceptances[..1], 400), 400);
-    }
 
     #[test]
     fn hosts_take_nodes_in_proportion_to_their_weights() {

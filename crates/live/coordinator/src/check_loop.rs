@@ -8,18 +8,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 use slotsim_clock::ClockMode;
-use slotsim_control::plan::Plan;
+use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use crate::Notification;
 use crate::checking::StreamingCheck;
+use crate::recovery::Recovery;
 use crate::remote::ClusterClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// The protocol clock runs at most this many slots beyond the start of the first unchecked slot.
-pub const MAX_UNCHECKED_SLOTS: u64 = 3;
 /// On the wall clock: the least time between the end of a slot and its check, for the nodes' log entries to arrive.
 const MIN_CHECK_LAG: Nanos = 300 * MILLISECOND;
 const RESTART_DURATION: Nanos = 3 * SECOND;
@@ -28,7 +27,8 @@ pub struct CheckLoop<'a> {
     pub check: &'a mut StreamingCheck,
     pub config: &'a Config,
     pub scenario: &'a Scenario,
-    pub plan: Plan,
+    pub plan: Arc<Plan>,
+    pub recovery: &'a Recovery,
     pub cluster_client: Option<Arc<ClusterClient>>,
     pub interrupt: &'a AtomicBool,
     /// The time at which every host had stopped; `Nanos::MAX` while any runs.
@@ -60,9 +60,7 @@ impl CheckLoop<'_> {
             let limit = config.get_slot_start(slot + MAX_UNCHECKED_SLOTS);
             if let Some(table) = plan.clock_table.as_ref().filter(|table| table.get_checker_limit() != limit) {
                 table.set_checker_limit(limit);
-                cluster_client.iter().for_each(|cluster_client| {
-                    _ = cluster_client.update_checker_limit(|sent_limit| sent_limit.time = limit)
-                });
+                cluster_client.iter().for_each(|cluster_client| cluster_client.set_checker_limit(limit));
             }
             let has_entries = match &plan.clock_table {
                 Some(table) if cluster_client.is_none() => table.get_watermark() >= slot_end,
@@ -71,6 +69,9 @@ impl CheckLoop<'_> {
                     plan.get_time() >= Some(slot_end + wall_lag) && check.has_entries_until(slot_end + MIN_CHECK_LAG)
                 }
             };
+            // The checker needs every fault command of the slot.
+            let lacks_inputs = plan.clock_table.is_some() && self.recovery.get_status().bound < slot_end - 1;
+            let has_entries = has_entries && !lacks_inputs;
             let is_clock_stopped = stop_time < Nanos::MAX && cluster_client.is_none() && plan.clock != ClockMode::Wall;
             if stop_time < slot_end || (is_clock_stopped && !has_entries) {
                 break;

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use anyhow::Result;
 use slotsim_agent::audit::{LocalStores, StoreAudit, Stores};
-use slotsim_agent::tail::{EventSource, LogTail};
+use slotsim_agent::tail::{EventSource, LogTail, record_entry};
 use slotsim_backend::RealBackend;
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_node::Genesis;
@@ -16,9 +16,9 @@ use slotsim_results::{
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, Nanos, Slot};
 
-use crate::injection::SharedPlan;
 use crate::probe::RetrievalProbe;
 use crate::remote::{ClusterClient, RemoteEvents};
+use crate::shared_plan::SharedPlan;
 
 /// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
 const PROBE_INTERVAL_SLOTS: u64 = 5;
@@ -41,6 +41,28 @@ pub fn create_recorder_options(
         faults,
         trace: scenario.get_trace_filter().cloned(),
     })
+}
+
+/// The event logs on this machine. They are opened only once the agent has repaired the ends that a power loss has torn.
+struct LocalEvents {
+    layout: Layout,
+    config: Arc<Config>,
+    watermark: Nanos,
+    tail: Option<LogTail>,
+}
+
+impl EventSource for LocalEvents {
+    fn has_entries_until(&mut self, _time: Nanos) -> bool {
+        true
+    }
+
+    fn feed_until(&mut self, end_time: Nanos, collector: &mut EventCollector) -> Result<bool> {
+        let tail = match &mut self.tail {
+            Some(tail) => tail,
+            tail => tail.insert(LogTail::open(&self.layout, &self.config, iter_nodes(&self.config), self.watermark)?),
+        };
+        tail.consume_until(end_time, |node, entry| record_entry(collector, node, entry))
+    }
 }
 
 pub struct StreamingCheck {
@@ -72,7 +94,7 @@ impl StreamingCheck {
                 cluster_client.clone(),
             ),
             None => (
-                Box::new(LogTail::open(&layout, &config, iter_nodes(&config), watermark)?),
+                Box::new(LocalEvents { layout: layout.clone(), config: config.clone(), watermark, tail: None }),
                 Arc::new(LocalStores::open(&config, |_| &layout)),
             ),
         };
@@ -88,10 +110,6 @@ impl StreamingCheck {
             options,
             recorder,
         })
-    }
-
-    pub fn enable_wall_clock_rules(&mut self) {
-        self.recorder.enable_wall_clock_rules();
     }
 
     /// Returns the first slot that is not checked.
@@ -157,13 +175,12 @@ impl StreamingCheck {
         (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
     }
 
-    /// Reads the logs of stopped nodes to their end, and returns the latest time that they cover. The slot that
-    /// contains that time stays open.
-    pub fn drain_logs(&mut self) -> Result<Nanos> {
+    /// Reads the logs of stopped nodes to their end. The slot of the last entry stays open.
+    pub fn drain_logs(&mut self) -> Result<()> {
         while self.tail.feed_until(self.config.get_slot_start(self.get_open_slot() + 1), &mut self.collector)? {
             self.check_open_slot()?;
         }
-        Ok(self.tail.get_latest_time().max(self.recorder.get_watermark()).max(0))
+        Ok(())
     }
 
     /// Records what the coordinator has measured at `time`, or in the open slot if that is later.
@@ -226,7 +243,8 @@ mod tests {
                 (create_genesis(&scenario, Vec::new()).unwrap(), listener.local_addr().unwrap());
             let key = ServiceKey::generate().unwrap();
             let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address] };
-            let client = ClusterClient::new(cluster, &Plan::default(), &genesis.config, Arc::default()).unwrap();
+            let plan = SharedPlan::new(Layout::default(), Plan::default());
+            let client = ClusterClient::new(cluster, plan, &genesis.config, Arc::default()).unwrap();
             client.close_connections();
             let options =
                 create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();

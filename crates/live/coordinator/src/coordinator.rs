@@ -1,6 +1,6 @@
 //! The coordinator: starts the hosts, chooses the start time, checks the run as it goes and ends it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -8,27 +8,32 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use slotsim_clock::{ClockMode, ClockTable};
+use slotsim_agent::host::select_latest_proofs;
+use slotsim_channel::generate_random_bytes;
+use slotsim_clock::{ClockMode, ClockTable, get_monotonic_time};
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::Layout;
-use slotsim_control::plan::{HostPhase, HostState, Plan};
+use slotsim_control::plan::Plan;
 use slotsim_control::process::lower_thread_priority;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::Genesis;
 use slotsim_preflight::duration::{estimate_cluster_ratio, estimate_duration};
 use slotsim_preflight::{HostDisk, check_shared_disks, raise_soft_limits};
-use slotsim_results::{EngineReport, Summary};
+use slotsim_results::{EngineReport, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
+use slotsim_supervisor::{Cause, HostIndex};
 use slotsim_types::{MILLISECOND, Nanos, SECOND};
 
 use crate::check_loop::CheckLoop;
 use crate::checking::StreamingCheck;
 use crate::figures::create_engine_report;
 use crate::hosts::{Hosts, LocalHost};
-use crate::injection::{SharedPlan, serve_fault_changes};
-use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_plan};
-use crate::supervision::{
-    DiskProbe, ExitTimer, ProtocolSupervisor, Reaction, RejoinCheck, Supervisor, WallMonitor, run_with_timeout,
-};
+use crate::injection::serve_fault_changes;
+use crate::recovery::Recovery;
+use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_failures};
+use crate::shared_plan::SharedPlan;
+use crate::supervision::{DiskProbe, ExitTimer, Monitor, Reaction, StallMonitor, WallMonitor, run_with_timeout};
 use crate::{DEFAULT_HOST_TIMEOUT, Notification, RunOptions, StartError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -44,16 +49,35 @@ const START_LEAD_PER_NODE: Nanos = MILLISECOND;
 /// Time for several hosts to fetch the start time.
 const REMOTE_START_LEAD: Nanos = SECOND;
 
-pub struct Coordinator<'a> {
-    pub layout: Layout,
+/// A run whose files are written, and whose evidence is open.
+pub struct OpenRun<'a> {
+    pub directory: &'a RunDirectory,
     pub scenario: Scenario,
-    pub genesis: Arc<Genesis>,
-    pub faults: SharedFaultSchedule,
-    pub check: StreamingCheck,
+    pub genesis: Genesis,
+    pub plan: Plan,
+    pub recorder: Recorder,
     /// `None` on one machine.
-    pub cluster_client: Option<Arc<ClusterClient>>,
-    pub options: RunOptions<'a>,
+    pub cluster: Option<ClusterSettings>,
+    /// Without one, the user starts the hosts that the plan names.
+    pub launcher: Option<Launcher>,
+    /// Whether some hosts still run, so that the wait for the others has a timeout.
+    pub has_running_hosts: bool,
+    pub declared_lost_hosts: BTreeSet<HostIndex>,
     pub started_at: Instant,
+}
+
+struct Coordinator<'a> {
+    layout: Layout,
+    scenario: Scenario,
+    genesis: Arc<Genesis>,
+    plan: Arc<SharedPlan>,
+    faults: SharedFaultSchedule,
+    check: StreamingCheck,
+    /// `None` on one machine.
+    cluster_client: Option<Arc<ClusterClient>>,
+    options: RunOptions<'a>,
+    started_at: Instant,
+    are_disks_checked: bool,
 }
 
 /// The hosts of a run, with their latest reports.
@@ -114,33 +138,68 @@ pub fn start_disk_probe(layout: &Layout, host_timeout: Duration) -> DiskProbe {
     DiskProbe::start(layout.get_root().join("disk-probe"), DISK_PROBE_INTERVAL, timeout, timer)
 }
 
-impl Coordinator<'_> {
-    /// Runs `plan` to its end. Without a `launcher`, the user starts the hosts that the plan names.
-    pub fn run_plan(mut self, mut plan: Plan, launcher: Option<&Launcher>) -> Result<Summary> {
+impl OpenRun<'_> {
+    /// Runs to the end. A first start and every `resume` take this path.
+    pub fn run_to_end(self, options: RunOptions) -> Result<Summary> {
+        let OpenRun { directory, scenario, genesis, mut plan, mut recorder, cluster, launcher, started_at, .. } = self;
         raise_soft_limits()?;
+        plan.coordinator_id = u64::from_le_bytes(generate_random_bytes()?).max(1);
+        (plan.checked_time, plan.origin) = (recorder.get_watermark().max(0), Some(plan.get_origin()));
         if plan.clock == ClockMode::Wall {
-            self.check.enable_wall_clock_rules();
+            recorder.enable_wall_clock_rules();
         } else {
             let table = Arc::new(ClockTable::create().context("cannot create the clock")?);
-            plan.clock_table_path = self.cluster_client.is_none().then(|| table.get_path());
+            plan.clock_table_path = cluster.is_none().then(|| table.get_path());
             plan.clock_table = Some(table);
         }
-        let shared_plan = SharedPlan::create(self.layout.clone(), plan.clone(), self.cluster_client.clone())?;
-        let config = self.genesis.config.clone();
-        let _fault_server = serve_fault_changes(shared_plan.clone(), config, self.faults.clone())?;
+        let (layout, faults) = (Layout::new(directory.get_path())?, recorder.get_options().faults.clone());
+        let (plan, genesis) = (SharedPlan::new(layout.clone(), plan), Arc::new(genesis));
+        let create_client =
+            |cluster| ClusterClient::new(cluster, plan.clone(), &genesis.config, options.interrupt.clone());
+        let cluster_client = cluster.map(create_client).transpose()?;
+        let check = StreamingCheck::open(directory, recorder, cluster_client.as_ref())?;
+        let is_start_manual = cluster_client.is_some() && launcher.is_none() && !self.has_running_hosts;
+        plan.update(|_| ())?;
+        Coordinator {
+            layout,
+            scenario,
+            genesis,
+            plan,
+            faults,
+            check,
+            cluster_client,
+            options,
+            started_at,
+            are_disks_checked: false,
+        }
+        .run_plan(launcher.as_ref(), (self.declared_lost_hosts, is_start_manual))
+    }
+}
+
+impl Coordinator<'_> {
+    fn run_plan(
+        mut self,
+        launcher: Option<&Launcher>,
+        (lost_hosts, is_start_manual): (BTreeSet<HostIndex>, bool),
+    ) -> Result<Summary> {
+        let (shared_plan, plan, cluster_client) =
+            (self.plan.clone(), self.plan.get_copy(), self.cluster_client.clone());
         // A power loss can leave a report empty.
         let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default().into_totals();
         let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
-        let initial_states = states.clone();
+        let measured_duration = states.iter().map(|state| state.measured_wall_duration).max();
         let mut hosts = ObservedHosts {
-            hosts: self.launch_hosts(&shared_plan, launcher, &states)?,
+            hosts: self.launch_hosts(launcher, &states)?,
             states,
             stop_cause: None,
             has_stop_timed_out: false,
         };
-
-        let cluster_client = self.cluster_client.clone();
-        let result = self.run_hosts(&shared_plan, &mut hosts);
+        let mut recovery = None;
+        let result = self.wait_for_first_reports(&mut hosts).and_then(|()| {
+            let (run, shared) = ((&self.genesis.config, &self.scenario), (&shared_plan, &self.faults));
+            let guard = Recovery::start(run, shared, cluster_client.clone(), lost_hosts, is_start_manual)?;
+            self.run_hosts(&recovery.insert(guard).0, &mut hosts)
+        });
         if hosts.stop_cause.is_none()
             && let Some(cause) = cluster_client.as_ref().and_then(|it| it.describe_timeout())
         {
@@ -159,8 +218,10 @@ impl Coordinator<'_> {
                 if plan.clock == ClockMode::Wall { state.time } else { state.measured_wall_duration }
             };
             let clock_seconds = hosts.states.iter().map(get_duration).max().unwrap_or(0) as f64 / SECOND as f64;
-            let wall_seconds = self.started_at.elapsed().as_secs_f64()
-                + shared_plan.get_copy().get_previous_wall_seconds(&initial_states);
+            let previous_duration =
+                if plan.clock == ClockMode::Wall { shared_plan.get_copy().interrupted_at } else { measured_duration };
+            let wall_seconds =
+                self.started_at.elapsed().as_secs_f64() + previous_duration.unwrap_or(0) as f64 / SECOND as f64;
             let mut report = create_engine_report(&self.genesis.config, plan.clock, &hosts.states);
             report.failures.extend(hosts.stop_cause.clone());
             let host_indices = shared_plan.get_copy().list_node_hosts(&self.genesis.config);
@@ -175,59 +236,103 @@ impl Coordinator<'_> {
         // After any other failure of the coordinator, the hosts wait for `resume`, or on the wall clock run on.
         let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());
         if cluster_client.is_some() && (result.is_ok() || is_start_failure || is_stopped) {
-            shared_plan.update(|plan| {
-                plan.release_hosts();
-                Ok(())
-            })?;
+            shared_plan.update(Plan::release_hosts)?;
             hosts.hosts.wait_for_exit()?;
         }
         result
     }
 
     /// Returns true once the run has ended, and false if it was interrupted.
-    fn run_hosts(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
-        let has_started =
-            shared_plan.get_copy().genesis_monotonic_time.is_some() || self.start_clock(shared_plan, hosts)?;
+    fn run_hosts(&mut self, recovery: &Arc<Recovery>, hosts: &mut ObservedHosts) -> Result<bool> {
+        let shared_plan = self.plan.clone();
+        let is_admitted = self.wait_for_start(hosts, Some(recovery), |plan, _| plan.is_admitted())?;
+        let (config, input_log) = (self.genesis.config.clone(), recovery.clone());
+        let commit_input = move |min_time, input| input_log.commit_input(min_time, &input);
+        let shared = (shared_plan.clone(), self.faults.clone());
+        let _fault_server = is_admitted
+            .then(|| serve_fault_changes(shared, config, self.cluster_client.clone(), commit_input))
+            .transpose()?;
+        let has_started = is_admitted
+            && (shared_plan.get_copy().genesis_monotonic_time.is_some() || self.start_clock(recovery, hosts)?);
         if !has_started && self.cluster_client.is_some() {
             return Ok(false);
         }
-        lower_thread_priority(shared_plan.get_copy().clock);
         let (plan, config) = (shared_plan.get_copy(), &self.genesis.config);
+        lower_thread_priority(plan.clock);
         // An earlier coordinator has then checked the last slot, and was lost during the final check.
         let is_last_slot_checked = (plan.is_stop_requested && !plan.is_interrupted)
             || config.get_slot_start(self.check.get_open_slot()) >= plan.get_end_time(config, &self.scenario);
-        let has_ended = has_started && (is_last_slot_checked || self.follow_slots(shared_plan, hosts)?);
+        let has_ended = has_started && (is_last_slot_checked || self.follow_slots(recovery, hosts)?);
         self.check.stop_following();
         (self.options.on_notification)(Notification::Stopping);
-        shared_plan.update(|plan| {
-            (plan.is_stop_requested, plan.is_interrupted) = (true, !has_ended);
-            Ok(())
-        })?;
+        shared_plan.update(|plan| (plan.is_stop_requested, plan.is_interrupted) = (true, !has_ended))?;
         self.wait_for_stop(hosts, shared_plan.get_copy().host_timeout)?;
-        if has_ended || self.cluster_client.is_none() {
+        if has_ended || (has_started && self.cluster_client.is_none()) {
             self.check.drain_logs()?;
         }
         Ok(has_ended)
     }
 
-    fn launch_hosts(
-        &mut self,
-        shared_plan: &Arc<SharedPlan>,
-        launcher: Option<&Launcher>,
-        states: &[HostState],
-    ) -> Result<Box<dyn Hosts>> {
+    fn launch_hosts(&mut self, launcher: Option<&Launcher>, states: &[HostState]) -> Result<Box<dyn Hosts>> {
         let Some(cluster_client) = self.cluster_client.clone() else {
-            return Ok(Box::new(LocalHost::launch(&self.layout, &shared_plan.get_copy())?));
+            return Ok(Box::new(LocalHost::launch(self.plan.clone())?));
         };
-        match serve_plan(cluster_client.clone(), shared_plan.clone()) {
+        match serve_failures(cluster_client.clone()) {
             // A run may be resumed on another machine than the one that started it.
-            Err(error) if shared_plan.get_copy().genesis_monotonic_time.is_some() => {
-                let message = format!("{error:#}; a host that starts again needs another one to be running");
-                (self.options.on_notification)(Notification::Warning(message))
+            Err(error) if launcher.is_none() && self.plan.get_copy().generation.number > 0 => {
+                (self.options.on_notification)(Notification::Warning(format!(
+                    "{error:#}; only a host itself can say why it exits"
+                )))
             }
             result => result.map_err(StartError::from)?,
         }
         Ok(Box::new(ClusterHosts::launch(&self.layout, self.genesis.clone(), cluster_client, launcher, states)?))
+    }
+
+    /// Waits until every remaining host `is_ready`, and fails if one cannot start. Returns false if the run was interrupted.
+    fn wait_for_start(
+        &mut self,
+        hosts: &mut ObservedHosts,
+        recovery: Option<&Recovery>,
+        is_ready: impl Fn(&Plan, &HostState) -> bool,
+    ) -> Result<bool> {
+        while !self.is_interrupted() {
+            hosts.read_states(self.options.on_notification)?;
+            let plan = self.plan.get_copy();
+            self.are_disks_checked = self.are_disks_checked || self.check_host_disks(&plan)?;
+            if plan.iter_remaining_hosts().all(|index| is_ready(&plan, &hosts.states[index])) {
+                return Ok(true);
+            }
+            match hosts.hosts.check_start() {
+                Err(error) if self.cluster_client.is_none() && plan.is_admitted() => return Err(error),
+                result => result.map_err(StartError::from)?,
+            }
+            if let Some(cause) = recovery.map(Recovery::take_stop_cause).transpose()?.flatten() {
+                return Err(StartError(cause).into());
+            }
+            sleep(POLL_INTERVAL);
+        }
+        Ok(false)
+    }
+
+    /// The first generation of several hosts needs all of them, with their disk requirements and their proofs.
+    fn wait_for_first_reports(&mut self, hosts: &mut ObservedHosts) -> Result<()> {
+        let Some(client) = self.cluster_client.clone().filter(|_| self.plan.get_copy().generation.number == 0) else {
+            return Ok(());
+        };
+        let has_generation = |index| client.get_contact(index).report.state.generation.is_some();
+        self.wait_for_start(hosts, None, |plan, state| {
+            state.process_id != 0 || plan.iter_remaining_hosts().any(has_generation)
+        })?;
+        let proofs =
+            (0..client.get_host_count()).flat_map(|index| client.get_contact(index).report.latest_proofs.clone());
+        let proofs = select_latest_proofs(proofs);
+        if !proofs.is_empty() {
+            self.plan.update(|plan| plan.latest_proofs = proofs)?;
+            let has_plan = |plan: &Plan, index| client.get_contact(index).plan_version == plan.get_version();
+            self.wait_for_start(hosts, None, |plan, _| plan.iter_remaining_hosts().all(|index| has_plan(plan, index)))?;
+        }
+        Ok(())
     }
 
     fn is_interrupted(&self) -> bool {
@@ -239,6 +344,10 @@ impl Coordinator<'_> {
         let Some(client) = &self.cluster_client else { return Ok(true) };
         let reports =
             Vec::from_iter(plan.iter_remaining_hosts().map(|index| (index, client.get_contact(index).report.clone())));
+        // The requirement of a running host dates from its start.
+        if reports.iter().any(|(_, report)| report.state.phase >= HostPhase::Running) {
+            return Ok(true);
+        }
         if reports.iter().any(|(_, report)| report.state.process_id == 0) {
             return Ok(false);
         }
@@ -252,31 +361,25 @@ impl Coordinator<'_> {
     }
 
     /// Chooses the start time once every node listens. Returns false if the run was interrupted first.
-    fn start_clock(&mut self, shared_plan: &SharedPlan, hosts: &mut ObservedHosts) -> Result<bool> {
-        let (mut plan, mut are_disks_checked) = (shared_plan.get_copy(), false);
-        while !plan.iter_remaining_hosts().all(|index| hosts.states[index].get_phase(&plan) == HostPhase::Listening) {
-            if self.is_interrupted() {
-                return Ok(false);
-            }
-            are_disks_checked = are_disks_checked || self.check_host_disks(&plan)?;
-            hosts.hosts.advance_start(shared_plan, are_disks_checked)?;
-            plan = shared_plan.get_copy();
-            sleep(POLL_INTERVAL);
-            hosts.read_states(self.options.on_notification)?;
+    fn start_clock(&mut self, recovery: &Recovery, hosts: &mut ObservedHosts) -> Result<bool> {
+        let is_listening = |plan: &Plan, state: &HostState| {
+            state.generation == Some(plan.generation) && state.phase == HostPhase::Listening
+        };
+        if !self.wait_for_start(hosts, Some(recovery), is_listening)? {
+            return Ok(false);
         }
-        if !are_disks_checked {
-            self.check_host_disks(&plan)?;
-        }
-        let config = &self.genesis.config;
+        let (plan, config) = (self.plan.get_copy(), &self.genesis.config);
+        let restart_time =
+            plan.log.iter().flat_map(|log| &log.lineage.generations).map(|(_, restart)| restart.time).max();
         // A resumed clock gets no lead: it would then read a time that the nodes have already seen.
-        let start_time = match plan.interrupted_at {
-            Some(_) => config.get_slot_start(plan.get_start_slot(config)),
+        let start_time = match restart_time.filter(|&time| time > 0) {
+            Some(time) => time,
             None if self.cluster_client.is_some() => {
                 -REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos
             }
             None => -START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
         };
-        shared_plan.update(|plan| plan.start_clock(&self.layout, start_time))?;
+        self.plan.start_clock(get_monotonic_time() - start_time);
         let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
         let states: Vec<_> = plan.iter_remaining_hosts().map(|index| &hosts.states[index]).collect();
         let ratio = self.cluster_client.as_ref().map(|_| estimate_cluster_ratio(&states, config.timing.slot_duration));
@@ -288,28 +391,22 @@ impl Coordinator<'_> {
 
     /// Supervises the hosts while another thread checks the slots. Returns true once the run has ended, and false if it
     /// was interrupted.
-    fn follow_slots(&mut self, shared_plan: &Arc<SharedPlan>, hosts: &mut ObservedHosts) -> Result<bool> {
+    fn follow_slots(&mut self, recovery: &Recovery, hosts: &mut ObservedHosts) -> Result<bool> {
+        let shared_plan = &self.plan;
         let (config, plan, interrupt) = (&self.genesis.config, shared_plan.get_copy(), &**self.options.interrupt);
         let (step_count, exit_timeout) = (self.check.get_step_count(), plan.host_timeout + FAILED_STOP_TIMEOUT);
         let exit_timer = start_exit_timer(self.layout.get_root(), plan.host_timeout);
-        let mut supervisor: Box<dyn Supervisor> = match plan.clock {
+        let mut monitor: Box<dyn Monitor> = match plan.clock {
             ClockMode::Wall => {
                 Box::new(WallMonitor::new(config.clone(), plan.get_host_count(), self.check.get_open_slot()))
             }
-            _ => Box::new(ProtocolSupervisor::new(
-                config.clone(),
-                self.scenario.clone(),
-                plan.get_host_count(),
-                step_count.clone(),
-                RejoinCheck::new(self.cluster_client.clone(), config.get_slot_start(self.check.get_open_slot())),
-            )),
+            _ => Box::new(StallMonitor::new(plan.get_host_count(), step_count.clone())),
         };
         if plan.get_time() < Some(plan.get_end_time(config, &self.scenario)) {
             self.check.start_following(self.genesis.clone(), shared_plan.clone());
         }
         let ((measurement_sender, measurements), (notifications, progress)) = (mpsc::channel(), mpsc::channel());
-        let (stop_time, cluster_client, attempt) =
-            (&AtomicI64::new(Nanos::MAX), self.cluster_client.clone(), plan.attempt);
+        let (stop_time, cluster_client) = (&AtomicI64::new(Nanos::MAX), self.cluster_client.clone());
         let (check, scenario) = (&mut self.check, &self.scenario);
         let notify = &mut |notification| {
             // A terminal or a pipe may block for any time.
@@ -327,6 +424,7 @@ impl Coordinator<'_> {
             config,
             scenario,
             plan,
+            recovery,
             cluster_client,
             interrupt,
             stop_time,
@@ -343,7 +441,7 @@ impl Coordinator<'_> {
                 check_loop.check_slots()
             });
             let mut supervise_hosts = || -> Result<()> {
-                let mut shown_failures = HashSet::new();
+                let (mut shown_failures, mut refusal) = (HashSet::new(), None);
                 while !thread.is_finished() && hosts.stop_cause.is_none() {
                     let have_stopped = hosts.hosts.have_stopped()?;
                     if !have_stopped || has_checker_advanced() {
@@ -358,16 +456,35 @@ impl Coordinator<'_> {
                         stop_time
                             .store(hosts.states.iter().map(|state| state.time).fold(0, Nanos::max), Ordering::Relaxed);
                     }
-                    hosts.stop_cause = hosts
-                        .states
-                        .iter()
-                        .filter(|state| state.attempt == attempt)
-                        .find_map(|state| state.stop_cause.clone());
-                    for reaction in supervisor.supervise_hosts(&*hosts.hosts, &hosts.states, shared_plan)? {
+                    let (warnings, wait_cause, is_checking_shards) = {
+                        let mut status = recovery.get_status();
+                        (std::mem::take(&mut status.warnings), status.wait_cause.clone(), status.shard_check_count > 0)
+                    };
+                    warnings.into_iter().map(Notification::Warning).for_each(&mut *notify);
+                    let cause = wait_cause
+                        .filter(|it| !matches!(it, Cause::SilentHosts(_)))
+                        .map(|it| recovery.describe_cause(&it));
+                    // A refusal explains the wait until the clock moves, also if a generation with the same hosts follows it.
+                    let time = shared_plan.get_copy().get_time();
+                    if let Some(cause) = cause {
+                        if refusal.as_ref().is_none_or(|(known, _)| *known != cause) {
+                            notify(Notification::Warning(format!("the recovery waits, because {cause}")));
+                        }
+                        refusal = Some((cause, time));
+                    }
+                    refusal.take_if(|(_, refused_at)| *refused_at != time);
+                    hosts.stop_cause =
+                        recovery.take_stop_cause()?.or(hosts.states.iter().find_map(|state| state.stop_cause.clone()));
+                    for reaction in monitor.watch_hosts(&*hosts.hosts, &hosts.states, &shared_plan.get_copy()) {
                         match reaction {
                             Reaction::Notify(notification) => notify(notification),
                             Reaction::Record(time, measurement) => _ = measurement_sender.send((time, measurement)),
-                            Reaction::Stop(cause) => hosts.stop_cause = Some(cause),
+                            Reaction::Stop(_) if is_checking_shards => {}
+                            Reaction::Stop(cause) => {
+                                let refusal =
+                                    refusal.iter().map(|(cause, _)| format!("; no nodes were moved, because {cause}"));
+                                hosts.stop_cause = Some(cause + &String::from_iter(refusal));
+                            }
                         }
                     }
                     sleep(POLL_INTERVAL);

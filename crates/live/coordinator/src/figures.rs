@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use slotsim_clock::ClockMode;
-use slotsim_control::plan::ClockFigures;
-use slotsim_control::plan::HostState;
+use slotsim_control::host_state::ClockFigures;
+use slotsim_control::host_state::HostState;
 use slotsim_control::resources::CpuTime;
 use slotsim_results::EngineReport;
 use slotsim_types::{Config, MILLISECOND, Nanos};

@@ -14,6 +14,7 @@ extern crate slotsim_console;
 mod check_loop;
 mod checking;
 mod coordinator;
+mod fault_model;
 mod fault_socket;
 mod figures;
 mod hosts;
@@ -21,8 +22,12 @@ mod injection;
 mod migration;
 mod probe;
 mod recheck;
+mod recovery;
 mod remote;
 mod resume;
+mod shard_audit;
+mod shared_plan;
+mod start_files;
 mod supervision;
 
 use std::path::{Path, PathBuf};
@@ -45,12 +50,12 @@ use slotsim_results::{Findings, Progress, Recorder, RunDirectory, Summary};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Backend, Slot};
 
-use crate::checking::{StreamingCheck, create_backend, create_recorder_options};
+use crate::checking::{create_backend, create_recorder_options};
 pub use crate::coordinator::start_read_timer;
-use crate::coordinator::{Coordinator, start_disk_probe};
+use crate::coordinator::{OpenRun, start_disk_probe};
 pub use crate::injection::send_fault_change;
 pub use crate::recheck::check;
-use crate::remote::{ClusterClient, Launcher};
+use crate::remote::Launcher;
 pub use crate::resume::{DeploymentChanges, resume};
 pub use crate::supervision::ExitTimer;
 pub use slotsim_clock::ClockMode;
@@ -228,19 +233,27 @@ impl PreparedRun {
         let (genesis, secrets) = create_genesis(&scenario, addresses)?;
         let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
         write_node_files(&layout, &genesis, own_nodes)?;
-        let mut cluster_client = None;
-        if let Some(cluster) = cluster {
-            cluster_client =
-                Some(ClusterClient::new(cluster.clone(), &plan, &genesis.config, options.interrupt.clone())?);
+        if let Some(cluster) = cluster.clone() {
             Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets }.write_file(&layout)?;
             let launcher = launcher.as_ref().map(|launcher| launcher.command.clone());
             (options.on_notification)(Notification::StartingHosts { launcher });
         }
         let faults = scenario.create_shared_fault_schedule();
-        let recorder = Recorder::create(directory, create_recorder_options(&scenario, &genesis, faults.clone())?)?;
-        let check = StreamingCheck::open(directory, recorder, cluster_client.as_ref())?;
-        Coordinator { layout, scenario, genesis: Arc::new(genesis), faults, check, cluster_client, options, started_at }
-            .run_plan(plan, launcher.as_ref())
+        let recorder = Recorder::create(directory, create_recorder_options(&scenario, &genesis, faults)?)?;
+        let (has_running_hosts, declared_lost_hosts) = Default::default();
+        OpenRun {
+            directory,
+            scenario,
+            genesis,
+            plan,
+            recorder,
+            cluster,
+            launcher,
+            has_running_hosts,
+            declared_lost_hosts,
+            started_at,
+        }
+        .run_to_end(options)
     }
 }
 

@@ -12,7 +12,7 @@ use slotsim_node::Genesis;
 use slotsim_results::{Audit, Measurement, RetrievalResult};
 use slotsim_types::{Backend, MILLISECOND, Nanos, NodeId, PayloadId, Slot, derive_index};
 
-use crate::injection::SharedPlan;
+use crate::shared_plan::SharedPlan;
 
 /// A retrieval times out after both of these on the run's clock, which is longer than the API's own timeout.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(11);
@@ -502,7 +502,7 @@ mod tests {
         let mut client = Client {
             backend: create_backend(&genesis).unwrap(),
             audit: StoreAudit::new(&genesis.config, Arc::new(LocalStores::open(&genesis.config, |_| &layout))),
-            plan: SharedPlan::create(layout, Plan::default(), None).unwrap(),
+            plan: SharedPlan::new(layout, Plan::default()),
             agent: create_agent(),
             timeout: Duration::from_secs(600),
             genesis,

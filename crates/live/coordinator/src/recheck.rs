@@ -6,8 +6,9 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use slotsim_agent::audit::{LocalStores, StoreAudit};
 use slotsim_agent::host::Endpoint;
+use slotsim_control::host_state::HostState;
 use slotsim_control::layout::{Layout, get_host_root, read_json};
-use slotsim_control::plan::{HostState, Plan};
+use slotsim_control::plan::Plan;
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, CheckSources, RunDirectory, Summary};
 
@@ -48,7 +49,8 @@ fn find_host_layout(layout: &Layout, genesis: &Genesis, index: usize) -> Result<
     let chain_id = Genesis::read_file(&host_layout.get_genesis_path())?.config.chain_id;
     ensure!(chain_id == genesis.config.chain_id, "{} belongs to another run", root.display());
     // A `resume` with another --host-directory leaves this one behind.
-    if Plan::read(&host_layout)?.attempt < HostState::read(layout, index).unwrap_or_default().attempt {
+    let read_generation = |layout| HostState::read(layout, index).unwrap_or_default().generation;
+    if read_generation(&host_layout) < read_generation(layout) {
         return Ok(Err(format!("{} predates the last `resume`", root.display())));
     }
     if has_continued_elsewhere(layout, &host_layout, index) {

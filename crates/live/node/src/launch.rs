@@ -8,6 +8,7 @@
 //! 4. The node exits with status 0 at the end of its standard input, and otherwise as [`NodeError`] describes.
 
 use serde::{Deserialize, Serialize};
+use slotsim_api::GenerationStart;
 use slotsim_scenario::FaultCommand;
 use slotsim_store::ExternalPaths;
 use slotsim_types::Slot;
@@ -93,6 +94,8 @@ pub enum Command {
     /// Lists every change to the scenario's fault schedule so far, so each list extends the previous one. A restarted
     /// node needs it again, before `Start`.
     SetFaults { commands: Vec<FaultCommand> },
+    /// Lists the generations of the run for the API, the current one last.
+    SetGenerations { generations: Vec<GenerationStart> },
 }
 
 impl Command {

@@ -23,7 +23,6 @@ mod protocol_loop;
 mod prover;
 mod queue;
 mod startup;
-mod store_fingerprint;
 mod sys;
 mod urgency;
 mod wall;
@@ -36,5 +35,5 @@ pub use launch::{
     CORRUPT_CHAIN_EXIT_STATUS, Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX,
 };
 pub use ports::{NodeAddress, PortReservation, wait_for_ports};
+pub use slotsim_api::GenerationStart;
 pub use startup::{BUFFERED_PAYLOAD_COUNT, run_node};
-pub use store_fingerprint::{is_store_replaced, mark_store_replaced, may_store_lack_data};

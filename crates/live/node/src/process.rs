@@ -4,10 +4,9 @@ use crate::api_addresses::read_api_addresses;
 use crate::clock::{self, Clock};
 use crate::environment::Environment;
 use crate::network::Network;
-use crate::store_fingerprint::StoreFingerprint;
 use crate::sys::Notifier;
 use crate::{Command, DecodedGenesis, EventLogWriter, NodeArguments, NodeError, Secrets};
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
 use slotsim_store::Reader;
@@ -37,7 +36,6 @@ pub struct Process {
     pub log: EventLogWriter,
     /// Whether the node is one of the [`SYNCED_LOG_COUNT`].
     pub is_log_synced: bool,
-    pub store_fingerprint: StoreFingerprint,
 }
 
 impl Process {
@@ -89,7 +87,6 @@ impl Process {
             api,
             client_inputs,
             notifier,
-            store_fingerprint: StoreFingerprint::read(arguments).context("cannot read the fingerprint of the store")?,
         })
     }
 
@@ -109,6 +106,7 @@ impl Process {
         match command {
             Command::Start { .. } => bail!("received a second Start command"),
             Command::CorrectClock { genesis_monotonic_time } => clock::set_genesis(genesis_monotonic_time),
+            Command::SetGenerations { generations } => self.api.set_generations(generations),
             Command::SetFaults { commands } => self.environment.apply_fault_commands(&commands)?,
         }
         Ok(())

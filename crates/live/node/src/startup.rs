@@ -5,7 +5,6 @@ use crate::driver::Driver;
 use crate::event_loop::EventLoop;
 use crate::process::Process;
 use crate::protocol_loop::ProtocolLoop;
-use crate::store_fingerprint::StoreFingerprint;
 use crate::wall::WallLoop;
 use crate::{Command, DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
 use anyhow::{Context, Result, anyhow};
@@ -44,7 +43,6 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     }
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(api_address).with_context(|| format!("cannot listen on {api_address}"))?;
-    StoreFingerprint::record_replacement(arguments).context("cannot record the fingerprint of the store")?;
     let (store, recovered) =
         Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.get_external_store_paths())
             .map_err(|error| NodeError::Disk(error.into()))?;

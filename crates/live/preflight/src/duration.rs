@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use slotsim_clock::ClockMode;
-use slotsim_control::plan::HostState;
+use slotsim_control::host_state::HostState;
 use slotsim_scenario::Scenario;
 use slotsim_switch::count_round_hops;
 use slotsim_types::{Config, Nanos, SECOND, Slot};

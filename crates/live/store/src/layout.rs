@@ -21,6 +21,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const FORMAT_VERSION: u32 = 3;
 /// The lowest version whose files are valid. It enters every checksum.
 const MIN_FORMAT_VERSION: u32 = 1;
+/// Begins the name of the file in which a host records the generation of a store. No disk fault damages that file.
+pub const STAMP_FILE_PREFIX: &str = "generation-";
 pub(crate) const PAGE_BYTES: u64 = 4096;
 pub(crate) const CHECKSUM_BYTES: usize = 8;
 
@@ -156,7 +158,9 @@ impl Layout {
         let paths = fs::read_dir(&self.directory)
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>());
         let mut paths = allow_missing(paths).add_context("list", &self.directory)?.unwrap_or_default();
-        paths.retain(|path| path.is_file());
+        let is_stamp =
+            |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().starts_with(STAMP_FILE_PREFIX);
+        paths.retain(|path| path.is_file() && !is_stamp(path));
         paths.sort();
         Ok(paths)
     }

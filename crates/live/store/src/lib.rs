@@ -38,7 +38,7 @@ pub use disk_fault::{DamagePlanFile, DiskFault, apply_disk_fault};
 pub use error::StoreError;
 pub use estimate::estimate_disk_bytes;
 pub use flusher::Flusher;
-pub use layout::{ExternalPaths, is_custody_expired};
+pub use layout::{ExternalPaths, STAMP_FILE_PREFIX, is_custody_expired};
 pub use log::StorePosition;
 pub use loss::{has_lost_flushed_data, read_latest_flush};
 pub use progress::{StoreProgress, read_store_progress};

@@ -75,7 +75,7 @@ impl FailureDetector {
 
 /// Returns few hosts without which none of the `broken_links` remains. Of two hosts with equally many, it prefers the one
 /// that is silent more often, and then the higher index.
-fn select_cut_hosts(mut broken_links: Vec<Link>) -> Vec<HostIndex> {
+pub fn select_cut_hosts(mut broken_links: Vec<Link>) -> Vec<HostIndex> {
     let select_host = || {
         let mut link_counts = BTreeMap::<_, (usize, usize)>::new();
         broken_links.iter().flatten().for_each(|&host| link_counts.entry(host).or_default().0 += 1);

@@ -29,6 +29,7 @@ use slotsim_types::NodeId;
 
 pub use crate::cause::{Cause, HostLosses};
 use crate::coordinator::Coordinator;
+pub use crate::detector::select_cut_hosts;
 use crate::entry::Entry;
 pub use crate::entry::{Address, Generation, GenerationId, InputEntry, LossCause, NodeMove, Restart};
 use crate::host::Host;

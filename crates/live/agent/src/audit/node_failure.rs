@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use slotsim_control::stored_data::iter_log_entries;
 use slotsim_node::LogItem;
 use slotsim_results::{FailureKind, Measurement};
+
+use crate::log_entries::iter_log_entries;
 
 pub struct NodeFailureDetector {
     event_log: PathBuf,

@@ -1,6 +1,6 @@
 //! A host's protocol clock: its table, its switch and its connections to the other hosts.
 
-use std::sync::mpsc::Sender;
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
@@ -10,13 +10,10 @@ use slotsim_channel::{Mesh, Peer};
 use slotsim_clock::{ClockMode, ClockTable, Window};
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::layout::iter_nodes;
-use slotsim_control::membership::Membership;
 use slotsim_control::plan::Plan;
 use slotsim_scenario::Scenario;
 use slotsim_switch::{RemoteHosts, Switch, SwitchSettings};
 use slotsim_types::{Config, Nanos};
-
-use super::agent::AgentEvent;
 
 /// The window's tolerance is the smaller of the mean round trip and the slot length, each divided by its value here
 /// (`journal/decisions/switch.md`).
@@ -52,7 +49,7 @@ impl ProtocolClock {
         (config, scenario, plan): (&Config, &Scenario, &Plan),
         (host_index, process_id): (usize, u64),
         cluster: Option<&ClusterSettings>,
-        events: Sender<AgentEvent>,
+        on_barrier: Box<dyn Fn() + Send + Sync>,
     ) -> Result<Option<ProtocolClock>> {
         if plan.clock == ClockMode::Wall {
             return Ok(None);
@@ -66,7 +63,7 @@ impl ProtocolClock {
             core_count: thread::available_parallelism()?.get(),
             host_index,
             table: table.clone(),
-            on_barrier: Box::new(move || _ = events.send(AgentEvent::BarrierReached)),
+            on_barrier,
         };
         let receiver = Arc::new(OnceLock::<Arc<Switch>>::new());
         let start_mesh = |cluster: &ClusterSettings| {
@@ -83,10 +80,10 @@ impl ProtocolClock {
     }
 
     /// Connects host `host_index` to the other members, and refuses every other process from now on.
-    pub fn connect_members(&self, membership: &Membership, host_index: usize) {
+    pub fn connect_members(&self, members: &BTreeMap<usize, u64>, host_index: usize) {
         let Some((mesh, cluster)) = &self.mesh else { return };
         let create_peer = |(index, &address)| {
-            let &process_id = membership.process_ids.get(&index).filter(|_| index != host_index)?;
+            let &process_id = members.get(&index).filter(|_| index != host_index)?;
             Some(Peer { address, process_id })
         };
         mesh.set_peers(&cluster.host_addresses.iter().enumerate().map(create_peer).collect::<Vec<_>>());

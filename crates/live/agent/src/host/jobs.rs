@@ -1,28 +1,32 @@
 //! The blocking steps of a node's life cycle. They run on a thread pool, so that they never delay a signal.
 
 use std::fs::{self, OpenOptions};
-use std::io::{self, ErrorKind, PipeWriter};
+use std::io::{self, PipeWriter};
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Child;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use slotsim_control::bundle::Bundle;
 use slotsim_control::layout::{Durability, Layout, write_number};
 use slotsim_control::process::create_child_command;
 use slotsim_control::setup::write_node_files;
-use slotsim_node::{Command, EventLogWriter, LogEntry, LogItem};
+use slotsim_node::{Command, DecodedGenesis, EventLogWriter, Genesis, LogEntry, LogItem};
+use slotsim_replication::SupervisorHandle;
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_store::{DamagePlanFile, DiskFault, apply_disk_fault};
+use slotsim_supervisor::LossCause;
 use slotsim_switch::Switch;
 use slotsim_types::{Config, Nanos, NodeId};
 
 use super::clock::ProtocolClock;
+use super::directory::{has_other_run, lock_directory};
+use super::stores::HostedStores;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
 const STDERR_EXCERPT_BYTES: usize = 2000;
@@ -57,8 +61,6 @@ pub struct Outage {
     pub time: Nanos,
     /// What ended it if no fault did, and the wall time that this has cost.
     pub failure: Option<(FailureKind, Nanos)>,
-    /// The lost host on which the process ran, if the node has just moved.
-    pub previous_host: Option<usize>,
 }
 
 /// A node process that has not been reaped.
@@ -75,7 +77,11 @@ pub struct JobContext {
     pub host_index: usize,
     /// `None` in a run on one machine.
     pub bundle: Option<Arc<Bundle>>,
-    pub genesis_cache_path: PathBuf,
+    pub genesis: Arc<Genesis>,
+    pub supervisor: SupervisorHandle,
+    pub stores: HostedStores,
+    /// Keeps other host processes out of the directory, from the admission on.
+    pub lock: OnceLock<fs::File>,
     /// The standard output that all nodes share.
     pub ready_pipe: PipeWriter,
     /// `None` on the wall clock.
@@ -85,16 +91,55 @@ pub struct JobContext {
 }
 
 impl JobContext {
-    /// Writes the keys of those of `nodes` that have moved here.
-    pub fn write_missing_secrets(&self, nodes: &[NodeId]) -> Result<()> {
-        let is_missing = |&&node: &&NodeId| !self.layout.get_node_arguments(&self.config, node).secrets.exists();
-        let nodes: Vec<_> = nodes.iter().filter(is_missing).collect();
+    /// Fails if the directory of another run has appeared since the start of this process.
+    pub fn check_directory(&self) -> Result<()> {
+        let is_other = has_other_run(&self.layout, &self.genesis, self.host_index)?;
+        ensure!(!is_other, "{} belongs to another run", self.layout.get_root().display());
+        Ok(())
+    }
+
+    /// Locks the directory, and writes what all nodes share.
+    pub fn claim_directory(&self) -> Result<()> {
+        let lock = lock_directory(&self.layout, self.host_index)?;
+        self.lock.get_or_init(|| lock);
+        let path = self.layout.get_flush_position_directory();
+        fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        // Every process writes it again, so neither a power loss nor another version can leave an invalid one.
+        DecodedGenesis::decode(Genesis::clone(&self.genesis))?
+            .write_cache(&self.layout.get_genesis_cache_path(self.host_index))
+    }
+
+    /// On several hosts: writes the genesis file and the keys of `nodes` from the bundle.
+    pub fn write_node_files(&self, nodes: &[NodeId]) -> Result<()> {
         let Some(bundle) = self.bundle.as_ref().filter(|_| !nodes.is_empty()) else { return Ok(()) };
         write_node_files(
             &self.layout,
             &bundle.genesis,
-            nodes.into_iter().map(|&node| (node, &bundle.secrets[node.as_usize()])),
+            nodes.iter().map(|&node| (node, &bundle.secrets[node.as_usize()])),
         )
+    }
+
+    /// Returns why the store of `node`, which is down, counts as lost. The node itself refuses the store of another node.
+    pub fn validate_store(&self, node: NodeId) -> Option<LossCause> {
+        self.supervisor.validate_store(node, self.stores.read_store(node).ok()?.map(|(report, _)| report).as_ref())
+    }
+
+    /// Appends to the event log of a node that is down, where it is ordered between the node's last event and its next start.
+    pub fn log_measurements(
+        &self,
+        node: NodeId,
+        time: Nanos,
+        measurements: impl IntoIterator<Item = Measurement>,
+    ) -> Result<()> {
+        let mut log = EventLogWriter::open(&self.layout.get_node_arguments(&self.config, node).event_log)?;
+        for measurement in measurements {
+            log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
+            // A power loss must not keep the damage and erase its cause.
+            if matches!(measurement, Measurement::DiskLost(_)) {
+                log.request_sync();
+            }
+        }
+        Ok(log.write_frames()?)
     }
 
     pub fn spawn_node(&self, node: NodeId, api_address: Option<SocketAddr>) -> Result<NodeProcess> {
@@ -110,11 +155,8 @@ impl JobContext {
                 (CommandChannel::Socket(socket), stdin)
             }
         };
-        let position_directory = self.layout.get_flush_position_directory();
-        fs::create_dir_all(&position_directory)
-            .with_context(|| format!("cannot create {}", position_directory.display()))?;
         let mut arguments = self.layout.get_node_arguments(&self.config, node);
-        arguments.genesis_cache = Some(self.genesis_cache_path.clone());
+        arguments.genesis_cache = Some(self.layout.get_genesis_cache_path(self.host_index));
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
         let _guard = slotsim_control::job_control::defer_suspension();
         arguments.api_address = api_address;
@@ -128,8 +170,7 @@ impl JobContext {
         Ok(NodeProcess { child, commands, stderr_offset })
     }
 
-    /// Applies `disk_faults` to a node that is down, and records the outage in the node's own event log, where it is
-    /// ordered between the node's last event and its next start.
+    /// Applies `disk_faults` to a node that is down, and records the outage in its event log.
     pub fn record_outage(
         &self,
         node: NodeId,
@@ -139,8 +180,7 @@ impl JobContext {
     ) -> Result<()> {
         let arguments = self.layout.get_node_arguments(&self.config, node);
         let is_data_lost = disk_faults.iter().any(|&(fault, _)| fault != DiskFault::DropUnsynced);
-        let mut log = EventLogWriter::open(&arguments.event_log)?;
-        let host = Some(outage.and_then(|outage| outage.previous_host).unwrap_or(self.host_index) as u32);
+        let host = Some(self.host_index as u32);
         let describe_failure =
             |(kind, wall_time_lost)| Measurement::UnplannedFailure { kind, node: Some(node), host, wall_time_lost };
         let measurements = [
@@ -148,14 +188,14 @@ impl JobContext {
             is_data_lost.then_some(Measurement::DiskLost(node)),
             outage.and_then(|outage| outage.failure).map(describe_failure),
         ];
-        for measurement in measurements.into_iter().flatten() {
-            log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
+        self.log_measurements(node, time, measurements.into_iter().flatten())?;
+        if let Some(report) = self.stores.get_report(node).filter(|_| is_data_lost) {
+            // The fault makes the store count as lost in any case, so a loss that precedes it needs no generation.
+            if let Some(cause) = self.validate_store(node) {
+                self.stores.isolate_store(node, cause, report.version.generation)?;
+            }
+            self.stores.mark_unrepaired(node, report.version.generation)?;
         }
-        // A power loss must not keep the damage and erase its cause.
-        if is_data_lost {
-            log.request_sync();
-        }
-        log.write_frames()?;
         let path = &self.layout.get_disk_damage_path(&self.config, node);
         for &(fault, fault_time) in disk_faults {
             let plan_file = fault_time.map(|fault_time| DamagePlanFile { path, fault_time });
@@ -176,23 +216,11 @@ impl JobContext {
         })
     }
 
-    /// Returns true if the data directory of `node` is absent or empty.
-    pub fn is_store_missing(&self, node: NodeId) -> bool {
-        is_store_missing(&self.layout, &self.config, node)
-    }
-
     /// Returns the end of what `node` wrote to its standard error after `stderr_offset`.
     pub fn read_stderr(&self, node: NodeId, stderr_offset: usize) -> String {
         let bytes = fs::read(self.layout.get_stderr_path(&self.config, node)).unwrap_or_default();
         let offset = bytes.len().saturating_sub(STDERR_EXCERPT_BYTES).max(stderr_offset);
         String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).trim().to_owned()
-    }
-}
-
-pub fn is_store_missing(layout: &Layout, config: &Config, node: NodeId) -> bool {
-    match fs::read_dir(layout.get_node_arguments(config, node).data_directory) {
-        Ok(mut entries) => entries.next().is_none(),
-        Err(error) => error.kind() == ErrorKind::NotFound,
     }
 }
 

@@ -8,9 +8,10 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
 use slotsim_control::plan::Plan;
-use slotsim_node::{Command, DISK_FAILURE_EXIT_STATUS};
+use slotsim_node::{Command, DISK_FAILURE_EXIT_STATUS, GenerationStart};
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction, count_stale_slots, derive_disk_seed};
 use slotsim_store::DiskFault;
+use slotsim_supervisor::GenerationId;
 use slotsim_switch::Switch;
 use slotsim_types::{Config, Nanos, NodeId};
 
@@ -47,6 +48,8 @@ pub enum RestartBlocker {
     DiskFull,
     /// On the wall clock. It lasts until a later `crash` fault ends.
     UnexpectedExit,
+    /// It lasts until the next generation starts, and the protocol clock waits meanwhile.
+    Recovery,
 }
 
 /// What the protocol clock knows of a node.
@@ -69,6 +72,7 @@ pub struct RunningNode {
     /// The start of slot 0 that the process was last given.
     genesis_monotonic_time: Option<i64>,
     fault_command_count: usize,
+    generation: GenerationId,
 }
 
 pub enum NodeState {
@@ -181,7 +185,10 @@ impl HostedNode {
             NodeState::Running(running) => {
                 running.is_listening && !running.is_killed && running.genesis_monotonic_time.is_some()
             }
-            _ => self.is_idle() && (self.faults.is_crashed || self.restart_blocker.is_some()),
+            _ => {
+                self.is_idle()
+                    && (self.faults.is_crashed || self.restart_blocker.is_some_and(|it| it != RestartBlocker::Recovery))
+            }
         }
     }
 
@@ -227,6 +234,11 @@ impl HostedNode {
         }
     }
 
+    pub fn stop_for_recovery(&mut self) {
+        self.is_kill_due |= !self.is_idle();
+        self.restart_blocker.get_or_insert(RestartBlocker::Recovery);
+    }
+
     pub fn end_hung_process(&mut self) {
         if let NodeState::Running(running @ RunningNode { is_killed: false, .. }) = &mut self.state {
             (running.is_killed, running.has_timed_out) = (true, true);
@@ -250,6 +262,12 @@ impl HostedNode {
         // A paused process reads nothing, so its commands wait here instead of filling the socket's buffer.
         if running.is_paused {
             return;
+        }
+        if std::mem::replace(&mut running.generation, plan.generation) != plan.generation {
+            let lineage = plan.log.iter().flat_map(|log| &log.lineage.generations);
+            let generations =
+                lineage.map(|(it, restart)| GenerationStart { number: it.id.number, id: it.id.id, time: restart.time });
+            running.send_command(&Command::SetGenerations { generations: generations.collect() });
         }
         if running.fault_command_count != plan.fault_commands.len() {
             running.fault_command_count = plan.fault_commands.len();
@@ -289,6 +307,7 @@ impl RunningNode {
             is_paused: false,
             genesis_monotonic_time: None,
             fault_command_count: 0,
+            generation: GenerationId::default(),
         }
     }
 

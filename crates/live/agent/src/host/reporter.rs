@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -10,9 +11,9 @@ use anyhow::Result;
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::{Durability, Layout, get_role_and_index, read_json, write_checked_json, write_json};
 use slotsim_control::membership::Membership;
-use slotsim_control::plan::{HostPhase, HostState};
 use slotsim_control::resources::{self, ResourceSample, SampledProcess};
 use slotsim_node::Genesis;
 use slotsim_types::NodeId;
@@ -50,6 +51,8 @@ pub struct Reporter {
     pub host_index: usize,
     /// Where one of several hosts publishes its reports, from which the coordinator writes `endpoints.json`.
     pub published_report: Option<Arc<Mutex<HostReport>>>,
+    /// Increases before and after each write of the state, so it stays odd while the disk hangs.
+    pub write_step_count: Arc<AtomicU64>,
 }
 
 impl Reporter {
@@ -61,7 +64,12 @@ impl Reporter {
         while let Ok(report) = reports.recv() {
             let Report { mut state, pids } = reports.try_iter().last().unwrap_or(report);
             let raw_pids: Vec<_> = pids.iter().map(|&(node, pid)| (node, pid.map(Pid::as_raw))).collect();
-            if self.published_report.is_none() && state.phase != HostPhase::Starting && pids != published_pids {
+            let is_admitted = state.generation.is_some();
+            if is_admitted
+                && self.published_report.is_none()
+                && state.phase != HostPhase::Starting
+                && pids != published_pids
+            {
                 write_endpoints(&self.layout, &self.genesis, &Membership::default(), &raw_pids, |_| &self.layout)?;
                 published_pids.clone_from(&pids);
             }
@@ -83,12 +91,16 @@ impl Reporter {
                     state: state.clone(),
                     pids: raw_pids,
                     sample: latest_sample.clone(),
-                    stored_data: None,
+                    latest_proofs: report.latest_proofs.drain(..).filter(|_| !is_admitted).collect(),
                     ..std::mem::take(&mut *report)
                 };
             }
-            // Event logs are not synced, so after a power loss `resume` takes the time from this file.
-            write_checked_json(&self.layout.get_host_state_path(self.host_index), &state, Durability::Synced)?;
+            if is_admitted {
+                self.write_step_count.fetch_add(1, Ordering::Relaxed);
+                // The wall clock can pass its bound, so after a power loss `resume` takes the time from this file.
+                write_checked_json(&self.layout.get_host_state_path(self.host_index), &state, Durability::Synced)?;
+                self.write_step_count.fetch_add(1, Ordering::Relaxed);
+            }
             std::thread::sleep(MIN_WRITE_INTERVAL);
         }
         Ok(())

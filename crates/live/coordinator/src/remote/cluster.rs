@@ -9,22 +9,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use slotsim_agent::host::write_endpoints;
 use slotsim_agent::messages::HostReport;
-use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::{Durability, Layout, iter_nodes, write_checked_json};
-use slotsim_control::membership::Membership;
-use slotsim_control::plan::{HostPhase, HostState, Restart};
 use slotsim_control::resources;
-use slotsim_control::volatile_views::select_latest_proofs;
 use slotsim_node::Genesis;
 use slotsim_types::{Nanos, NodeId};
 
 use super::cluster_client::ClusterClient;
 use super::launcher::Launcher;
-use super::restart::{find_interruption_time, find_running_plan};
+use super::plan_sender::send_plans;
 use super::totals::merge_totals;
-use crate::StartError;
 use crate::hosts::Hosts;
-use crate::injection::SharedPlan;
 
 const FILE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a host may be silent before the user is told, after its first answer and before it.
@@ -33,8 +28,6 @@ const STARTUP_WARNING_DELAY: Duration = Duration::from_secs(30);
 /// Time for every host to fetch the plan that releases it, and then for the launcher to end.
 const RELEASE_TIME: Duration = Duration::from_secs(1);
 const LAUNCHER_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a restart waits for the other hosts after one has failed. They may know that the run no longer needs that host.
-const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Reachability {
@@ -64,8 +57,6 @@ pub struct ClusterHosts {
     stored_times: Vec<Nanos>,
     published_pids: Vec<(NodeId, Option<i32>)>,
     files_updated_at: Instant,
-    /// When a host was first found unable to start.
-    start_failed_at: Option<Instant>,
 }
 
 impl ClusterHosts {
@@ -80,6 +71,10 @@ impl ClusterHosts {
         for directory in (0..states.len()).map(|index| layout.get_host_directory(index)) {
             fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         }
+        for index in 0..states.len() {
+            let (cluster_client, slot_duration) = (cluster_client.clone(), genesis.config.timing.slot_duration);
+            std::thread::spawn(move || send_plans(&cluster_client, index, slot_duration));
+        }
         Ok(ClusterHosts {
             launcher: launcher.map(|launcher| launcher.spawn_hosts(layout)).transpose()?,
             stored_times: states.iter().map(|state| state.time).collect(),
@@ -87,58 +82,10 @@ impl ClusterHosts {
             hosts: vec![KnownHost::default(); cluster_client.get_host_count()],
             published_pids: Vec::new(),
             files_updated_at: Instant::now(),
-            start_failed_at: None,
+
             genesis,
             cluster_client,
         })
-    }
-
-    /// Fails with the cause for which a host cannot start.
-    fn check_start(&mut self) -> Result<()> {
-        // A host reports its failure before it exits, so the launcher's status is read first.
-        let launcher_status = self.launcher.as_mut().map(Child::try_wait).transpose()?.flatten();
-        let describe_host =
-            |index: usize| format!("host {index} ({})", self.cluster_client.cluster.host_addresses[index].ip());
-        for index in self.cluster_client.get_plan().iter_remaining_hosts() {
-            let (is_lost, contact) = (self.cluster_client.has_timed_out(index), self.cluster_client.get_contact(index));
-            match (&contact.exit_cause, &contact.failure) {
-                (Some(cause), _) => bail!("{} cannot start: {cause}", describe_host(index)),
-                (None, Some((_, cause))) if is_lost && self.launcher.is_some() => {
-                    bail!("{} has not answered within --host-timeout: {cause}", describe_host(index))
-                }
-                _ => {}
-            }
-        }
-        launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
-    }
-
-    /// Fails if hosts that did not answer at first are running their clock. That is no [`StartError`], which would end them.
-    fn check_running_hosts(&self) -> Result<()> {
-        let attempt = self.cluster_client.get_plan().attempt;
-        let has_started = |index| self.cluster_client.get_contact(index).report.state.phase >= HostPhase::Running;
-        let running_plan =
-            (0..self.hosts.len()).any(has_started).then(|| find_running_plan(&self.cluster_client.cluster));
-        if running_plan.flatten().is_some_and(|plan| plan.attempt >= attempt && plan.genesis_monotonic_time.is_some()) {
-            bail!(
-                "the hosts answer again and are still running the run; the next `slotsim resume` continues beside them"
-            );
-        }
-        Ok(())
-    }
-
-    /// Returns whether a host of a restart may still bring a later membership than the run directory has.
-    fn is_membership_pending(&self) -> bool {
-        let plan = self.cluster_client.get_plan();
-        let is_pending = |index| {
-            let (has_timed_out, contact) =
-                (self.cluster_client.has_timed_out(index), self.cluster_client.get_contact(index));
-            contact.plan_version.1 > plan.membership.epoch
-                || (contact.answer_count == 0 && contact.exit_cause.is_none() && !has_timed_out)
-        };
-        let has_exit_cause = |index| self.cluster_client.get_contact(index).exit_cause.is_some();
-        plan.restart.is_some()
-            && plan.iter_remaining_hosts().any(has_exit_cause)
-            && plan.iter_remaining_hosts().any(is_pending)
     }
 
     /// Copies the latest report of a host, and merges it into `state`.
@@ -160,13 +107,14 @@ impl ClusterHosts {
             (std::mem::replace(&mut host.report, contact.report), state.unexpected_exits.len());
         // A host that has not answered this coordinator keeps the totals of its stored report.
         if host.report.state.process_id != 0 {
-            *state = merge_totals(state, &previous.state, &host.report.state);
+            let clock = contact.clock.map(|clock| clock.figures);
+            *state = HostState { clock, ..merge_totals(state, &previous.state, &host.report.state) };
         }
         if state.unexpected_exits.len() > exit_count { self.store_state(index, state) } else { Ok(()) }
     }
 
     fn store_state(&mut self, index: usize, state: &HostState) -> Result<()> {
-        if self.cluster_client.get_plan().is_validation_pending() {
+        if !self.cluster_client.get_plan().is_admitted() {
             return Ok(());
         }
         self.stored_times[index] = self.stored_times[index].max(state.time);
@@ -201,11 +149,10 @@ impl ClusterHosts {
 
     fn update_files(&mut self, states: &[HostState]) -> Result<()> {
         for (index, state) in states.iter().enumerate() {
-            if state.time > self.stored_times[index] {
+            if state.generation.is_some() && state.time > self.stored_times[index] {
                 self.store_state(index, state)?;
             }
         }
-        self.files_updated_at = Instant::now();
         let mut pids: Vec<_> = iter_nodes(&self.genesis.config).map(|node| (node, None)).collect();
         for (index, host) in self.hosts.iter_mut().enumerate() {
             for &(node, pid) in host.report.pids.iter().filter(|_| host.reachability == Reachability::Answering) {
@@ -239,45 +186,30 @@ impl Hosts for ClusterHosts {
         if self.files_updated_at.elapsed() < FILE_UPDATE_INTERVAL {
             return Ok(Vec::new());
         }
-        self.update_files(states)?;
+        self.files_updated_at = Instant::now();
+        if self.cluster_client.get_plan().is_admitted() {
+            self.update_files(states)?;
+        }
         let reachabilities = [Reachability::Silent, Reachability::Lost, Reachability::Answering];
         Ok(reachabilities.into_iter().filter_map(|reachability| self.take_warning(reachability)).collect())
     }
 
-    fn advance_start(&mut self, shared_plan: &SharedPlan, are_disks_checked: bool) -> Result<()> {
-        self.check_running_hosts()?;
-        if let Some(membership) = self.find_newer_membership(shared_plan.get_copy().membership.epoch) {
-            shared_plan.adopt_membership(membership)?;
-        }
-        if let Err(error) = self.check_start() {
-            let is_recent = self.start_failed_at.get_or_insert_with(Instant::now).elapsed() < MEMBERSHIP_TIMEOUT;
-            return if is_recent && self.is_membership_pending() {
-                Ok(())
-            } else {
-                Err(StartError::from(error).into())
-            };
-        }
-        if let Some(restart) =
-            shared_plan.get_copy().restart.filter(|restart| restart.is_interruption_time_pending && are_disks_checked)
-        {
-            let time = find_interruption_time(
-                &self.cluster_client,
-                &self.layout,
-                &self.genesis.config,
-                &restart,
-                &self.stored_times,
-            );
-            if let Some(time) = time.map_err(StartError::from)? {
-                let reports = (0..self.hosts.len())
-                    .filter_map(|index| self.cluster_client.get_contact(index).report.stored_data.clone());
-                let latest_proofs = select_latest_proofs(reports.flat_map(|data| data.latest_proofs));
-                shared_plan.update(|plan| {
-                    plan.restart = Some(Restart { latest_proofs, ..restart });
-                    Ok(plan.set_interruption_time(time))
-                })?;
+    fn check_start(&mut self) -> Result<()> {
+        // A host reports its failure before it exits, so the launcher's status is read first.
+        let launcher_status = self.launcher.as_mut().map(Child::try_wait).transpose()?.flatten();
+        let describe_host =
+            |index: usize| format!("host {index} ({})", self.cluster_client.cluster.host_addresses[index].ip());
+        for index in self.cluster_client.get_plan().iter_remaining_hosts() {
+            let (is_lost, contact) = (self.cluster_client.has_timed_out(index), self.cluster_client.get_contact(index));
+            match (&contact.exit_cause, &contact.failure) {
+                (Some(cause), _) => bail!("{} cannot start: {cause}", describe_host(index)),
+                (None, Some((_, cause))) if is_lost && self.launcher.is_some() => {
+                    bail!("{} has not answered within --host-timeout: {cause}", describe_host(index))
+                }
+                _ => {}
             }
         }
-        Ok(())
+        launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
     }
 
     fn have_stopped(&mut self) -> Result<bool> {
@@ -292,15 +224,6 @@ impl Hosts for ClusterHosts {
 
     fn get_answer_count(&self, host_index: usize) -> Option<u64> {
         Some(self.cluster_client.get_contact(host_index).answer_count)
-    }
-
-    fn get_cluster(&self) -> Option<&ClusterSettings> {
-        Some(&self.cluster_client.cluster)
-    }
-
-    fn find_newer_membership(&self, epoch: u64) -> Option<Membership> {
-        (0..self.hosts.len()).find(|&index| self.cluster_client.get_contact(index).plan_version.1 > epoch)?;
-        Some(find_running_plan(&self.cluster_client.cluster)?.membership).filter(|membership| membership.epoch > epoch)
     }
 
     fn wait_for_exit(&mut self) -> Result<()> {

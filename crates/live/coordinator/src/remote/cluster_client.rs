@@ -1,6 +1,6 @@
 //! The coordinator's view of the hosts, and its access to their stores.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,31 +13,43 @@ use parking_lot::{Condvar, Mutex};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use slotsim_agent::audit::{ShardSearch, Stores};
-use slotsim_agent::messages::{CheckerLimit, HostReport, Request};
-use slotsim_agent::observed_stores::StoreObservation;
+use slotsim_agent::messages::{HostReport, Request};
 use slotsim_channel::Client;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::host_state::ClockFigures;
 use slotsim_control::plan::{Plan, PlanVersion};
 use slotsim_control::stopwatch::ProcessStopwatch;
+use slotsim_supervisor::ProcessId;
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
+
+use crate::shared_plan::SharedPlan;
 
 const MAX_PARALLEL_REQUEST_COUNT: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub struct HostClock {
+    pub process_id: ProcessId,
+    pub figures: ClockFigures,
+    /// The start of slot 0 that the process has, on the coordinator's clock.
+    pub genesis: Option<Nanos>,
+}
 
 /// What the coordinator last learned from a host.
 #[derive(Clone)]
 pub struct HostContact {
     pub report: HostReport,
-    /// `None` on the protocol clock, and before the first report.
-    pub store_observation: Option<StoreObservation>,
+    /// `None` until the clock of a process of the host has been measured.
+    pub clock: Option<HostClock>,
     /// When the host last answered, or else when the coordinator started. Times leave out stops of the coordinator.
     pub answered_at: Duration,
     pub answer_count: u64,
     pub plan_version: PlanVersion,
+
     /// When the latest request failed, and why.
     pub failure: Option<(Duration, String)>,
-    /// The error with which the host said that it exits, or waits.
+    /// The error with which the host said that it exits.
     pub exit_cause: Option<String>,
     /// Whether the host was lost when its events were last passed to the checker.
     was_lost_at_check: bool,
@@ -58,10 +70,9 @@ pub struct ClusterClient {
     /// Gives the times of [`HostContact`].
     pub stopwatch: ProcessStopwatch,
     config: Arc<Config>,
-    /// The coordinator's plan, with the host of each node.
-    plan: Mutex<(Arc<Plan>, Vec<usize>)>,
-    /// Goes to the hosts with each request for events.
-    checker_limit: Mutex<CheckerLimit>,
+    plan: Arc<SharedPlan>,
+    /// How far the protocol clock may run. It goes to the hosts with each request for events.
+    checker_limit: Mutex<Nanos>,
     limit_change: Condvar,
     contacts: Vec<Mutex<HostContact>>,
     store_clients: Vec<Mutex<Client>>,
@@ -79,7 +90,7 @@ pub struct ClusterClient {
 impl ClusterClient {
     pub fn new(
         cluster: ClusterSettings,
-        plan: &Plan,
+        plan: Arc<SharedPlan>,
         config: &Arc<Config>,
         is_interrupted: Arc<AtomicBool>,
     ) -> Result<Arc<ClusterClient>> {
@@ -87,10 +98,11 @@ impl ClusterClient {
         let create_contact = |_| {
             Mutex::new(HostContact {
                 report: HostReport::default(),
-                store_observation: None,
+                clock: None,
                 answered_at,
                 answer_count: 0,
                 plan_version: PlanVersion::default(),
+
                 failure: None,
                 exit_cause: None,
                 was_lost_at_check: false,
@@ -101,8 +113,8 @@ impl ClusterClient {
             store_clients: addresses.iter().map(|&address| Mutex::new(Client::new(address, cluster.key))).collect(),
             pool: ThreadPoolBuilder::new().num_threads(addresses.len().min(MAX_PARALLEL_REQUEST_COUNT)).build()?,
             config: config.clone(),
-            plan: Mutex::new((Arc::new(plan.clone()), plan.list_node_hosts(config))),
-            checker_limit: Mutex::new(CheckerLimit { time: 0, fault_command_count: plan.fault_commands.len() }),
+            plan,
+            checker_limit: Mutex::new(0),
             limit_change: Condvar::new(),
             stopwatch: ProcessStopwatch::start(),
             has_failed: AtomicBool::new(false),
@@ -124,30 +136,34 @@ impl ClusterClient {
     }
 
     pub fn get_plan(&self) -> Arc<Plan> {
-        self.plan.lock().0.clone()
-    }
-
-    pub fn set_plan(&self, plan: &Plan) {
-        *self.plan.lock() = (Arc::new(plan.clone()), plan.list_node_hosts(&self.config));
+        self.plan.get_copy()
     }
 
     pub fn get_node_host(&self, node: NodeId) -> usize {
-        self.plan.lock().1[node.as_usize()]
+        let (plan, index) = (self.get_plan(), node.as_usize());
+        plan.log.as_ref().map_or_else(|| plan.list_node_hosts(&self.config)[index], |log| log.lineage.node_hosts[index])
     }
 
-    pub fn get_checker_limit(&self) -> CheckerLimit {
+    /// Returns the earliest start of slot 0 that any of `members` has. They have just answered, so the wait is short.
+    pub fn find_running_genesis(&self, members: &BTreeMap<usize, ProcessId>) -> Option<Nanos> {
+        let get_clock = |(&index, &id)| self.get_contact(index).clock.filter(|clock| clock.process_id == id);
+        let deadline = self.stopwatch.read_time() + self.get_plan().failover_timeout;
+        while members.iter().any(|member| get_clock(member).is_none()) && self.stopwatch.read_time() < deadline {
+            sleep(RETRY_INTERVAL);
+        }
+        members.iter().filter_map(|member| get_clock(member)?.genesis).min()
+    }
+
+    pub fn get_checker_limit(&self) -> Nanos {
         *self.checker_limit.lock()
     }
 
-    /// Returns the limit's time after `change`.
-    pub fn update_checker_limit(&self, change: impl FnOnce(&mut CheckerLimit)) -> Nanos {
-        let mut limit = self.checker_limit.lock();
-        change(&mut limit);
+    pub fn set_checker_limit(&self, limit: Nanos) {
+        *self.checker_limit.lock() = limit;
         self.limit_change.notify_all();
-        limit.time
     }
 
-    pub fn wait_for_other_limit(&self, known_limit: CheckerLimit, deadline: Instant) {
+    pub fn wait_for_other_limit(&self, known_limit: Nanos, deadline: Instant) {
         self.limit_change.wait_while_until(&mut self.checker_limit.lock(), |limit| *limit == known_limit, deadline);
     }
 
@@ -192,7 +208,7 @@ impl ClusterClient {
         Some(format!("{} has not answered within --host-timeout ({:?})", plan.get_host_name(index), plan.host_timeout))
     }
 
-    /// Returns a message for each host that has reported a failure since the previous call. A host that waits repeats its report.
+    /// Returns a message for each host that has reported a failure since the previous call.
     pub fn take_host_failures(&self) -> Vec<String> {
         let plan = self.get_plan();
         let take_failure = |index| {
@@ -337,7 +353,13 @@ mod tests {
         let config = Arc::new(slotsim_control::setup::create_unkeyed_config(
             &slotsim_control::setup::parse_scenario("slots = 1").unwrap(),
         ));
-        let cluster_client = ClusterClient::new(cluster, &plan, &config, Arc::new(is_interrupted.into())).unwrap();
+        let cluster_client = ClusterClient::new(
+            cluster,
+            SharedPlan::new(Default::default(), plan),
+            &config,
+            Arc::new(is_interrupted.into()),
+        )
+        .unwrap();
         for (index, seconds) in silent_seconds.into_iter().enumerate() {
             let mut contact = cluster_client.get_contact(index);
             contact.failure = Some((contact.answered_at + Duration::from_secs(seconds), String::new()));

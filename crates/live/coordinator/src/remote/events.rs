@@ -7,22 +7,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use slotsim_agent::flush_history::{FlushHistories, FlushHistory};
-use slotsim_agent::messages::{EventBatch, EventCursor, Json, PlanResponse, Request};
-use slotsim_agent::observed_stores::{ObservedStores, StoreObservation};
+use slotsim_agent::messages::{EventBatch, EventCursor, HostStatus, Json, Request};
 use slotsim_agent::tail::{EventSource, record_entry};
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_clock::ClockMode;
+use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
-use slotsim_control::plan::{HostPhase, Plan};
+use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
-use super::admitted_flushes::AdmittedFlushes;
-use super::announcement::announce_exclusion;
 use super::cluster_client::ClusterClient;
-use crate::check_loop::MAX_UNCHECKED_SLOTS;
+use super::event_gaps::{EventGapFile, EventGaps};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// While the check waits for one host, the others' entries are gathered up to this many in all.
@@ -38,7 +35,7 @@ struct HostBuffer {
     needed_time: Nanos,
     has_later_entries: bool,
     is_loss_recorded: bool,
-    flush_history: FlushHistory,
+    event_gaps: EventGaps,
 }
 
 impl HostBuffer {
@@ -117,21 +114,6 @@ impl HostBuffer {
         measurements.into_iter().map(add_loss_slot).collect()
     }
 
-    /// Records the stores that were found lost before `watermark`, each after the entries of the host's previous process.
-    /// One of those could be a start, which the checker would take for the start without the data.
-    fn record_lost_stores(&mut self, watermark: Nanos, collector: &mut EventCollector) {
-        let checked_time = self.flush_history.get_watermark();
-        for (time, node) in self.flush_history.take_losses(watermark) {
-            // A loss that the check had passed has `checked_time`, which the entries of the new process may precede.
-            if let Some(queue) = self.queues.get_mut(&node).filter(|_| time > checked_time) {
-                while let Some(entry) = queue.pop_front_if(|entry| entry.time < time) {
-                    record_entry(collector, node, entry);
-                }
-            }
-            collector.record_measurement(time, Measurement::DiskLost(node));
-        }
-    }
-
     /// Queues a measurement for every node, after all that was gathered.
     fn add_measurement(&mut self, create_measurement: fn(NodeId) -> Measurement) {
         for (&node, queue) in &mut self.queues {
@@ -144,7 +126,7 @@ pub struct RemoteEvents {
     layout: Layout,
     cluster_client: Arc<ClusterClient>,
     buffers: Vec<Arc<Mutex<HostBuffer>>>,
-    latest_time: Nanos,
+
     config: Config,
 }
 
@@ -158,7 +140,7 @@ impl RemoteEvents {
     ) -> Result<RemoteEvents> {
         let cursor = EventCursor { reader_id: generate_random_bytes()?, batch_index: 0, time: watermark };
         let plan = cluster_client.get_plan();
-        let flush_histories = FlushHistories::read_file(layout, watermark).hosts;
+        let stored_gaps = EventGapFile::read_file(layout, watermark).hosts;
         let start_host = |host_index: usize| {
             // The checker still needs to learn of the end of a host that was lost at or after the watermark.
             let is_loss_unchecked = plan
@@ -169,29 +151,22 @@ impl RemoteEvents {
             let moves = plan.membership.moves.iter().filter(|it| it.from_host == host_index && is_loss_unchecked);
             let nodes = plan.list_host_nodes(config, host_index).into_iter().chain(moves.map(|it| it.node));
             let queues = nodes.map(|node| (node, VecDeque::new()));
-            let flush_history = flush_histories.get(host_index).cloned();
-            let cursor =
-                EventCursor { time: flush_history.as_ref().map_or(watermark, FlushHistory::get_event_end), ..cursor };
+            let event_gaps = stored_gaps.get(host_index).cloned().unwrap_or_default();
+            let cursor = EventCursor { time: event_gaps.get_event_end(watermark), ..cursor };
             let buffer = Arc::new(Mutex::new(HostBuffer {
                 queues: queues.collect(),
                 end_time: cursor.time,
                 needed_time: watermark,
                 has_later_entries: true,
                 is_loss_recorded: false,
-                flush_history: flush_history.unwrap_or_default(),
+                event_gaps,
             }));
             let (cluster_client, shared_buffer) = (cluster_client.clone(), buffer.clone());
             thread::spawn(move || gather_events(&cluster_client, host_index, &shared_buffer, cursor));
             buffer
         };
         let buffers = (0..cluster_client.get_host_count()).map(start_host).collect();
-        Ok(RemoteEvents {
-            layout: layout.clone(),
-            cluster_client,
-            buffers,
-            latest_time: Nanos::MIN,
-            config: config.clone(),
-        })
+        Ok(RemoteEvents { layout: layout.clone(), cluster_client, buffers, config: config.clone() })
     }
 }
 
@@ -203,7 +178,7 @@ fn gather_events(
 ) {
     let mut client = Client::new(cluster_client.cluster.host_addresses[host_index], cluster_client.cluster.key);
     let (mut process_id, max_entry_count) = (None, MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count());
-    let mut admitted_flushes = AdmittedFlushes::default();
+
     while !cluster_client.is_closed() && !cluster_client.is_excluded(host_index) {
         let is_full = |buffer: &HostBuffer| {
             buffer.queues.values().map(VecDeque::len).sum::<usize>() > max_entry_count
@@ -211,45 +186,26 @@ fn gather_events(
         };
         // A full buffer takes no entries, but the host must still be seen to answer.
         let response = match is_full(&buffer.lock()) {
-            true => client.send_request::<PlanResponse>(&Request::Plan).map(|_| None),
+            true => client.send_request::<Json<HostStatus>>(&Request::Status { update: None }).map(|_| None),
             false => Ok(Some(())),
         };
         let (checker_limit, plan) = (cluster_client.get_checker_limit(), cluster_client.get_plan());
-        let new_plan = (cluster_client.get_contact(host_index).plan_version < plan.get_version())
-            .then(|| Box::new(Json(Plan::clone(&plan))));
-        let request_batch =
-            |()| client.send_request::<EventBatch>(&Request::Events { from: cursor, checker_limit, plan: new_plan });
+        let request = Request::Events { coordinator_id: plan.coordinator_id, from: cursor, checker_limit };
+        let request_batch = |()| client.send_request::<EventBatch>(&request);
         let (mut is_behind, requested_at) = (false, Instant::now());
         let response = response.and_then(|is_needed| is_needed.map(request_batch).transpose());
         let now = cluster_client.stopwatch.read_time();
         match response {
-            Err(error) => {
-                let mut contact = cluster_client.get_contact(host_index);
-                contact.failure = Some((now, format!("{error:#}")));
-                contact.store_observation.iter_mut().for_each(|it| it.record_failure(&error, requested_at));
-            }
+            Err(error) => cluster_client.get_contact(host_index).failure = Some((now, format!("{error:#}"))),
             Ok(None) => cluster_client.get_contact(host_index).record_answer(now),
             Ok(Some(_)) if cluster_client.is_excluded(host_index) => {}
-            Ok(Some(mut batch)) => {
-                admitted_flushes.mark_outdated_nodes(&mut batch.report.0, &batch.flush_positions);
-                let store_observation = (plan.clock == ClockMode::Wall).then(|| StoreObservation {
-                    stores: ObservedStores::new(&batch.report.0.state, batch.flush_positions.clone()),
-                    confirmed_at: requested_at,
-                });
+            Ok(Some(batch)) => {
                 plan.clock_table.iter().zip(batch.time).for_each(|(table, time)| table.raise_time(time));
                 let batch_process_id = batch.report.0.state.process_id;
                 let mut buffer = buffer.lock();
                 if process_id.replace(batch_process_id).is_some_and(|id| id != batch_process_id) && cursor.time >= 0 {
                     buffer.add_measurement(Measurement::NodeUnobserved);
                 }
-                // A host that the user has declared lost records that itself, at the time of the interruption.
-                if plan.get_pending_restart().is_some_and(|restart| restart.lost_hosts.contains(&host_index)) {
-                    buffer.flush_history.clear_positions();
-                }
-                let log_ends = &batch.report.0.initial_log_ends;
-                let process_ids = (batch_process_id, &batch.report.0.earlier_process_ids[..]);
-                buffer.flush_history.record_writers(cursor.time, process_ids, log_ends, &batch.flush_positions);
-                buffer.flush_history.record_report(cursor.time, batch_process_id, log_ends, batch.flush_positions);
                 for (node, entry) in batch.entries {
                     buffer.queues.entry(node).or_default().push_back(entry);
                 }
@@ -261,18 +217,15 @@ fn gather_events(
                 is_behind &= batch.report.0.state.phase != HostPhase::Stopped || batch.has_later_entries;
                 cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
                 let mut contact = cluster_client.get_contact(host_index);
-                (contact.report, contact.plan_version) = (batch.report.0, batch.plan_version);
-                contact.store_observation =
-                    store_observation.map(|it| it.inherit_flushes(contact.store_observation.take()));
+                contact.report = batch.report.0;
                 contact.record_answer(now);
             }
         }
-        let is_held = plan.clock_table.is_some() && cursor.time >= checker_limit.time;
+        let is_held = plan.clock_table.is_some() && cursor.time >= checker_limit;
         if is_held || !is_behind {
             cluster_client.wait_for_other_limit(checker_limit, requested_at + POLL_INTERVAL);
         }
     }
-    announce_exclusion(cluster_client, &mut client);
 }
 
 impl EventSource for RemoteEvents {
@@ -303,10 +256,9 @@ impl EventSource for RemoteEvents {
         buffers.sort_by_cached_key(|&(index, _)| !self.cluster_client.is_lost(index));
         for (index, buffer) in buffers {
             let (is_lost, mut buffer) = (self.cluster_client.sample_loss(index), buffer.lock());
-            buffer.record_lost_stores(watermark, collector);
+
             for (&node, queue) in &mut buffer.queues {
                 while let Some(entry) = queue.pop_front_if(|entry| entry.time < watermark) {
-                    self.latest_time = self.latest_time.max(entry.time);
                     record_entry(collector, node, entry);
                 }
                 has_later_entries |= !queue.is_empty();
@@ -314,7 +266,7 @@ impl EventSource for RemoteEvents {
             has_later_entries |= buffer.has_later_entries && !is_lost;
             if self.cluster_client.get_plan().clock == ClockMode::Wall {
                 let end_time = buffer.end_time;
-                buffer.flush_history.record_event_end(end_time, watermark);
+                buffer.event_gaps.record_event_end(end_time, watermark);
             }
             // The audit cannot read a lost host's disk from now on, even if the check has not reached its last entry.
             if is_lost {
@@ -325,26 +277,18 @@ impl EventSource for RemoteEvents {
             }
         }
         // This file must be ahead of the evidence.
-        let hosts = self.buffers.iter().map(|buffer| buffer.lock().flush_history.clone()).collect();
-        FlushHistories { hosts }.write_file(&self.layout)?;
+        let hosts = self.buffers.iter().map(|buffer| buffer.lock().event_gaps.clone()).collect();
+        EventGapFile { hosts }.write_file(&self.layout)?;
         Ok(has_later_entries)
-    }
-
-    fn get_latest_time(&self) -> Nanos {
-        self.latest_time
     }
 }
 
 #[cfg(test)]
 mod tests {
     use slotsim_clock::ClockTable;
-    use slotsim_results::Recorder;
-    use slotsim_types::{Event, Slot};
+    use slotsim_types::Slot;
 
     use super::*;
-    use crate::checking::create_recorder_options;
-    use slotsim_agent::audit::{LocalStores, StoreAudit};
-    use slotsim_control::setup::{create_genesis, parse_scenario};
 
     fn create_buffer() -> HostBuffer {
         HostBuffer {
@@ -353,7 +297,7 @@ mod tests {
             needed_time: 0,
             has_later_entries: true,
             is_loss_recorded: false,
-            flush_history: FlushHistory::default(),
+            event_gaps: EventGaps::default(),
         }
     }
 
@@ -425,46 +369,5 @@ mod tests {
             assert_eq!(measurements[0], expected, "{moved_at:?}, {end_slot}");
             assert_eq!(measurements.contains(&Measurement::DiskLost(node)), expected == Measurement::DiskLost(node));
         }
-    }
-
-    /// Returns the violations of order if process 2 of a host reaches slot 9 in an empty directory, and process 3 starts at
-    /// slot 8 in the directory of `earlier_process_id`. Both start within one slot, and no log ends before a reported flush.
-    fn list_order_violations(earlier_process_id: u64) -> Vec<String> {
-        let (root, node) = (tempfile::tempdir().unwrap(), NodeId(0));
-        let scenario = parse_scenario("slots = 20\nvalidators.count = 4\nbuilders.count = 1").unwrap();
-        let ((genesis, _), layout) =
-            (create_genesis(&scenario, Vec::new()).unwrap(), Layout::new(root.path()).unwrap());
-        let (config, mut buffer) = (&genesis.config, create_buffer());
-        let (slot_start, slot_end) = (config.get_slot_start(Slot(10)), config.get_slot_start(Slot(11)));
-        let create_start = |slot| LogItem::Event(Event::Started { saved_slot: Slot(slot), is_restart: true });
-        let items =
-            [(1, LogItem::Measurement(Measurement::DiskLost(node))), (1, create_start(9)), (3, create_start(8))];
-        buffer.queues.insert(node, items.map(|(offset, item)| LogEntry { time: slot_start + offset, item }).into());
-        for (id, earlier_ids, log_end, position) in
-            [(1, &[][..], None, (2, 100)), (2, &[], None, (1, 50)), (3, &[earlier_process_id], Some((2, 100)), (3, 0))]
-        {
-            let (time, log_ends) = (slot_start + id as Nanos - 1, log_end.map(|end| (0, end)).into_iter().collect());
-            buffer.flush_history.record_writers(time, (id, earlier_ids), &log_ends, &[(0, position)].into());
-            buffer.flush_history.record_report(time, id, &log_ends, [(0, position)].into());
-        }
-        let options = create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
-        let mut recorder = Recorder::new_in_memory(options);
-        let mut collector = recorder.create_collector();
-        buffer.record_lost_stores(slot_end, &mut collector);
-        buffer.queues.into_values().flatten().for_each(|entry| record_entry(&mut collector, node, entry));
-        let mut audit = StoreAudit::new(config, Arc::new(LocalStores::open(config, |_| &layout)));
-        recorder.advance([&mut collector], slot_end, &mut audit).unwrap();
-        recorder.get_findings().promises.order.violations.into_iter().map(|finding| finding.message).collect()
-    }
-
-    #[test]
-    fn return_to_the_original_directory_is_no_rollback() {
-        assert_eq!(list_order_violations(1), [""; 0]);
-    }
-
-    #[test]
-    fn same_start_in_the_latest_directory_is_a_rollback() {
-        let expected = "rollback: validator 0 had reported slot 9 and restarted at slot 8 with an intact disk";
-        assert_eq!(list_order_violations(2), [expected]);
     }
 }

@@ -1,35 +1,23 @@
 //! Runs over several hosts, which need not share a file system. `docs/guides/multi-host.md` is the manual.
 //!
-//! ```text
-//!                 plan service <---- plan and time, 4 times a second ---- plan client
-//! coordinator:                                                                        :host
-//!                 cluster client --- reports, events and shards ------> data service
-//! ```
-//!
-//! Both services refuse a peer without the run's service key. Every host also serves the plan and the time,
-//! so a host can rejoin without the coordinator.
+//! The coordinator sends the plan and the time to each host's service, and fetches reports, events and shards from it.
+//! A service refuses a peer without the run's service key.
 
-mod admitted_flushes;
-mod announcement;
 mod cluster;
 mod cluster_client;
+mod event_gaps;
 mod events;
+mod failure_service;
 mod launcher;
-mod plan_delivery;
-mod plan_service;
-mod restart;
+mod plan_sender;
 mod shard_audit_client;
-mod start_files;
+mod survey;
 mod totals;
 
 pub use cluster::ClusterHosts;
 pub use cluster_client::ClusterClient;
 pub use events::RemoteEvents;
+pub use failure_service::serve_failures;
 pub use launcher::Launcher;
-pub use plan_delivery::{check_ownership, deliver_plan, take_over_hosts};
-pub use plan_service::serve_plan;
-pub use restart::{
-    are_hosts_silent, check_lost_hosts, check_running_chain, find_resumable_plan, find_running_plan, release_hosts,
-};
 pub use shard_audit_client::ShardAuditClient;
-pub use start_files::StartFiles;
+pub use survey::{are_hosts_silent, list_admitted_hosts, release_hosts};

@@ -1,4 +1,4 @@
-//! Reads the hosts' stores before a failover, on its own connections, because the checker's connections wait for the lost host.
+//! Reads the hosts' stores after a loss, on its own connections, because the checker's connections wait for the lost host.
 
 use std::thread;
 
@@ -9,7 +9,7 @@ use slotsim_channel::Client;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_types::{Bitmap, ChainSegment, NodeId, PayloadId, Slot};
 
-use crate::supervision::AuditedStores;
+use crate::shard_audit::AuditedStores;
 
 pub struct ShardAuditClient {
     clients: Vec<Client>,
@@ -30,7 +30,7 @@ fn describe_failure(host_index: usize) -> String {
 
 impl AuditedStores for ShardAuditClient {
     fn read_chain(&mut self, node: NodeId, after_slot: Slot) -> Result<Option<ChainSegment>> {
-        let (host_index, request) = (self.node_hosts[node.as_usize()], Request::FailoverChain { node, after_slot });
+        let (host_index, request) = (self.node_hosts[node.as_usize()], Request::ValidationChain { node, after_slot });
         self.clients[host_index].send_request(&request).with_context(|| describe_failure(host_index))
     }
 

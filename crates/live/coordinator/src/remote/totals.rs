@@ -1,6 +1,6 @@
 //! Keeps a host's totals on the coordinator, because a host that starts with an empty or old directory has lost its own.
 
-use slotsim_control::plan::{HostState, UnexpectedExit};
+use slotsim_control::host_state::{HostState, UnexpectedExit};
 
 /// Returns `report` with the totals of the whole run. `known` is the result for `previous`, the host's preceding report, or
 /// else the state in the run directory.

@@ -3,18 +3,17 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::Result;
-use slotsim_control::failover::select_cut_hosts;
-use slotsim_control::plan::{Disturbance, HostState};
+use slotsim_control::host_state::{Disturbance, HostState};
+use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_results::{FailureKind, Measurement};
+use slotsim_supervisor::select_cut_hosts;
 use slotsim_types::{Config, Nanos, NodeId, Slot};
 
 use super::health::HostHealth;
-use super::{Reaction, Supervisor};
-use crate::check_loop::MAX_UNCHECKED_SLOTS;
+use super::{Monitor, Reaction};
+
 use crate::hosts::Hosts;
-use crate::injection::SharedPlan;
 
 pub struct WallMonitor {
     config: Arc<Config>,
@@ -43,13 +42,11 @@ impl WallMonitor {
     }
 }
 
-impl Supervisor for WallMonitor {
+impl Monitor for WallMonitor {
     /// The checks of availability and recovery need to know which nodes are stopped or cut off in each slot.
-    fn supervise_hosts(&mut self, hosts: &dyn Hosts, states: &[HostState], plan: &SharedPlan) -> Result<Vec<Reaction>> {
-        let (plan, now, mut reactions) = (plan.get_copy(), self.stopwatch.read_time(), Vec::new());
-        let is_replaced = hosts.find_newer_membership(plan.membership.epoch).is_some();
-        anyhow::ensure!(!is_replaced, "another coordinator has taken over the run");
-        let Some(time @ 0..) = plan.get_time() else { return Ok(reactions) };
+    fn watch_hosts(&mut self, hosts: &dyn Hosts, states: &[HostState], plan: &Plan) -> Vec<Reaction> {
+        let (now, mut reactions) = (self.stopwatch.read_time(), Vec::new());
+        let Some(time @ 0..) = plan.get_time() else { return reactions };
         if std::mem::replace(&mut self.slot, self.config.get_slot_at(time)) != self.slot {
             self.recorded_nodes.clear();
         }
@@ -78,6 +75,6 @@ impl Supervisor for WallMonitor {
                 record_failure(time, kind, Some(node));
             }
         }
-        Ok(reactions)
+        reactions
     }
 }

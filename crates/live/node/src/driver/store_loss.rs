@@ -2,7 +2,7 @@
 
 use super::Driver;
 use crate::{LogEntry, LogItem};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use slotsim_results::Measurement;
 use slotsim_types::Nanos;
 
@@ -14,7 +14,6 @@ impl Driver<'_> {
         let lost_shard_slot = self.store.take_lost_shard_slot();
         let (process, loss) = (&mut *self.process, self.store.get_loss_description());
         let findings = [
-            process.store_fingerprint.is_replaced().then_some(Measurement::DiskReplaced(process.id)),
             loss.map(|_| Measurement::DiskLost(process.id)),
             kept_shard_slot.map(|slot| Measurement::ShardsKept { node: process.id, slot }),
             lost_shard_slot.map(|slot| Measurement::ShardLost { node: process.id, slot }),
@@ -27,7 +26,6 @@ impl Driver<'_> {
             process.log.request_sync();
         }
         process.log.write_frames()?;
-        self.store.acknowledge_loss()?;
-        process.store_fingerprint.acknowledge_replacement().context("cannot record the fingerprint of the store")
+        Ok(self.store.acknowledge_loss()?)
     }
 }

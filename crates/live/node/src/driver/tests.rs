@@ -1,7 +1,7 @@
 //! A scripted validator on the protocol clock, with a real store and event log.
 
 use super::Driver;
-use crate::{clock::Clock, process::Process, store_fingerprint::StoreFingerprint, *};
+use crate::{clock::Clock, process::Process, *};
 use slotsim_backend::KeySet;
 use slotsim_clock::ClockTable;
 use slotsim_results::Measurement;
@@ -84,7 +84,6 @@ fn create_process(arguments: &NodeArguments, clock: &Clock) -> (Process, Store) 
     let KeySet { public_keys, secret_keys } = KeySet::generate(&config).unwrap();
     let signing_keys = secret_keys.into_iter().nth(node.as_usize()).unwrap();
     let secrets = Secrets { signing_keys, transport_key: TransportKey::generate().unwrap() };
-    StoreFingerprint::record_replacement(arguments).unwrap();
     let paths = arguments.get_external_store_paths();
     let (store, _) = Store::open_audited(&arguments.data_directory, config.clone(), node, paths).unwrap();
     let genesis = Genesis { config, scenario: SCENARIO.into(), public_keys, addresses: Vec::new() };
@@ -169,19 +168,7 @@ fn every_second_of_16_validators_syncs_its_event_log_with_a_frozen_view() {
 #[test]
 fn change_of_the_store_is_logged_once_although_starts_are_interrupted() {
     let delete_log: fn(&Path) = |directory| fs::remove_file(directory.join("data/log-0")).unwrap();
-    let copy_identity: fn(&Path) = |directory| {
-        let [identity, copy] = ["data/identity", "copy"].map(|name| directory.join(name));
-        fs::copy(&identity, &copy).and_then(|_| fs::rename(copy, identity)).unwrap()
-    };
-    let restore_position: fn(&Path) = |directory| {
-        fs::File::open(directory.join("host-flush-position")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap()
-    };
-    for (change_store, expected) in [
-        (delete_log, Some(Measurement::DiskLost(NodeId(1)))),
-        (copy_identity, Some(Measurement::DiskReplaced(NodeId(1)))),
-        (restore_position, Some(Measurement::DiskReplaced(NodeId(1)))),
-        (|_| (), None),
-    ] {
+    for (change_store, expected) in [(delete_log, Some(Measurement::DiskLost(NodeId(1)))), (|_| (), None)] {
         let directory = tempfile::tempdir().unwrap();
         let start_node =
             || run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
@@ -204,7 +191,7 @@ fn restore_node_directory(finish_file: fn(&Path)) -> Vec<LogItem> {
     let directory = tempfile::tempdir().unwrap();
     let start_node = || run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
     start_node();
-    let paths = ["events", "events.store", "data/log-0", "data/log-1"].map(|name| directory.path().join(name));
+    let paths = ["events", "data/log-0", "data/log-1"].map(|name| directory.path().join(name));
     let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
     run_validator(directory.path(), 1, Vec::new(), |driver| {
         let lock = BlockRef { slot: Slot(1), ..BlockRef::default() };
@@ -231,36 +218,16 @@ fn restored_node_directory_that_lacks_only_votes_counts_as_a_lost_disk() {
     assert!(items.contains(&expected), "the lost lock is not logged as a lost disk: {items:?}");
 }
 
-/// A host compares a store with those of other nodes only if `is_store_replaced` returns true.
 #[test]
-#[should_panic(expected = "a store that was restored without its identity file is not a copy")]
-fn store_that_is_restored_without_its_identity_file_counts_as_replaced() {
-    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    for directory in &directories {
-        run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
-    }
-    let [source, target] = directories.each_ref().map(|directory| create_arguments(directory.path(), 1));
-    let is_replaced_after_restore = |name| {
-        fs::remove_file(target.data_directory.join(name)).unwrap();
-        fs::copy(source.data_directory.join(name), target.data_directory.join(name)).unwrap();
-        is_store_replaced(&target).unwrap()
-    };
-    let results = ["log-0", "log-1"].map(is_replaced_after_restore);
-    assert!(results.contains(&true), "a store that was restored without its identity file is not a copy");
-}
-
-#[test]
-fn bad_sectors_in_the_event_log_and_the_fingerprint_are_corruption_and_no_error() {
+fn bad_sectors_in_the_event_log_are_corruption_and_no_error() {
     let directory = tempfile::tempdir().unwrap();
     run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
     let arguments = create_arguments(directory.path(), 1);
     let read_files = || {
         inject_read_failure(0, 4096);
-        StoreFingerprint::record_replacement(&arguments).unwrap();
         EventLogWriter::open(&arguments.event_log).unwrap();
     };
     std::thread::scope(|scope| _ = scope.spawn(read_files));
-    assert!(StoreFingerprint::read(&arguments).unwrap().is_replaced());
 }
 
 #[test]

@@ -4,13 +4,13 @@
 //! have been applied. Each node's directory therefore records the last disk mode that was.
 
 use slotsim_control::layout::read_number;
-use slotsim_control::stored_data::iter_log_entries;
 use slotsim_node::LogItem;
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction};
-use slotsim_types::{Event, Nanos, SECOND};
+use slotsim_types::{Event, Nanos, NodeId, SECOND};
 
 use super::Agent;
 use crate::host::jobs::JobContext;
+use crate::log_entries::iter_log_entries;
 
 /// An action is applied by the time that the host has stored a report from this much later: these slots plus this duration.
 const MAX_APPLICATION_SLOTS: i64 = 2;
@@ -29,17 +29,16 @@ fn is_applied(context: &JobContext, &TimedNodeAction { time, node, .. }: &TimedN
 }
 
 impl Agent {
-    /// Notes the faults that are in force after the actions up to `time`, and the disk modes that the host's nodes missed.
-    pub(super) fn skip_actions(&mut self, time: Nanos) {
+    /// Notes the faults that are in force after the actions up to `time`, and the disk modes that `nodes` missed.
+    pub(super) fn skip_actions(&mut self, time: Nanos, nodes: &[NodeId]) {
         let context = &*self.context;
         let slot_duration = context.config.timing.slot_duration;
         let applied_time = self.state.time - MAX_APPLICATION_SLOTS * slot_duration - MAX_APPLICATION_DELAY;
-        let node_hosts = self.plan.list_node_hosts(&context.config);
         for past in self.timeline.take_due_actions(time) {
             self.active_faults[past.node.as_usize()].apply_action(past.action);
             if has_disk_mode(past.action)
                 && past.time > applied_time
-                && node_hosts[past.node.as_usize()] == context.host_index
+                && nodes.contains(&past.node)
                 && !is_applied(context, &past)
             {
                 self.missed_restarts.entry(past.node).or_default().push(past);

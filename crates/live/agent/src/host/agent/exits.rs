@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use slotsim_control::host_state::{HostPhase, UnexpectedExit};
 use slotsim_control::layout::get_role_and_index;
-use slotsim_control::plan::{HostPhase, UnexpectedExit};
 use slotsim_node::CORRUPT_CHAIN_EXIT_STATUS;
 use slotsim_results::FailureKind;
 use slotsim_types::{Nanos, NodeId};
@@ -28,16 +28,17 @@ impl Agent {
             (running.is_killed, running.has_timed_out, running.process.stderr_offset);
         let (context, is_stopping) = (&*self.context, self.stop_requested_at.is_some());
         (node.state, self.is_report_due) = (NodeState::Down, true);
-        let mut time = self.plan.get_time().max(self.plan.interrupted_at).unwrap_or(0);
+        let mut time = self.plan.get_time().unwrap_or(0).max(self.start_time);
         if let Some(clock) = &context.clock {
             if clock.switch.disconnect_node(id).is_some_and(|report| report.is_caught_up) {
                 node.failure_count = 0;
             }
-            if self.epoch_number.is_some() {
+            if self.has_clock_started {
                 time = node.hold_clock(&clock.switch);
             }
         }
-        node.outage = (!is_stopping || node.is_kill_due).then_some(Outage { time, failure: None, previous_host: None });
+        let failure = (node.restart_blocker == Some(RestartBlocker::Recovery)).then_some((FailureKind::HostRestart, 0));
+        node.outage = (!is_stopping || node.is_kill_due).then_some(Outage { time, failure });
 
         let has_disk_full_fault = node.faults.is_disk_full || self.timeline.is_disk_full_near(id, time);
         let cause = ExitCause::classify(status, is_killed && !has_timed_out, is_stopping, has_disk_full_fault);

@@ -1,39 +1,38 @@
 //! The host agent's event loop. It repeatedly brings each node's process into the state that the faults require.
 
 mod disk_faults;
-mod epochs;
 mod exits;
+mod generations;
+mod protocol_clock;
 mod readiness;
 mod reports;
 mod wall_clock;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
-use std::{fs, mem};
 
 use anyhow::{Context, Result, ensure};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, getppid};
+use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use slotsim_clock::ClockTable;
-use slotsim_control::plan::ClockFigures;
-use slotsim_control::plan::{HostPhase, HostState, Plan};
+use slotsim_control::host_state::{HostPhase, HostState};
+use slotsim_control::plan::Plan;
 use slotsim_control::resources::CpuTime;
 use slotsim_control::stopwatch::Stopwatch;
-use slotsim_control::time_bound::{read_time_bound, start_bound_writer};
-use slotsim_node::may_store_lack_data;
-use slotsim_results::FailureKind;
-use slotsim_scenario::{NodeAction, Scenario, TimedNodeAction};
-use slotsim_store::DiskFault;
+use slotsim_scenario::{Scenario, TimedNodeAction};
+use slotsim_supervisor::{Input, Output};
+use slotsim_switch::Epoch;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
-use super::foreign_store::rename_foreign_store;
-use super::jobs::{JobContext, NodeProcess, Outage};
-use super::node::{ActiveFaults, HostedNode, NodeState, RunningNode};
+use self::generations::PendingFence;
+use super::jobs::{JobContext, NodeProcess};
+use super::node::{ActiveFaults, HostedNode, NodeState, RestartBlocker, RunningNode};
 use super::reporter::Report;
 use super::timeline::Timeline;
 use super::watchdog::Watchdog;
@@ -46,9 +45,11 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub enum AgentEvent {
     Spawned(NodeId, Result<NodeProcess>),
+    /// The node was not started, because its store has failed the validation.
+    StoreLost(NodeId),
     Listening(NodeId),
     OutageRecorded(NodeId, Result<()>),
-    ClockMeasured(Result<ClockFigures>),
+    Supervisor(Output),
     /// These nodes were ready, each in the start with this `start_count`.
     ReadinessPolled(Vec<(NodeId, u64)>),
     ChildChanged,
@@ -68,9 +69,9 @@ pub struct Agent {
     event_sender: Sender<AgentEvent>,
     report_sender: Sender<Report>,
     coordinator_pid: Option<Pid>,
+    /// The copy of `shared_plan` that the agent acts on.
     plan: Plan,
-    /// The inode and change time of the plan file that was read last.
-    plan_identity: (u64, i64, i64),
+    shared_plan: Arc<Mutex<Plan>>,
     scenario: Scenario,
     timeline: Timeline,
     nodes: BTreeMap<NodeId, HostedNode>,
@@ -78,16 +79,26 @@ pub struct Agent {
     active_faults: Vec<ActiveFaults>,
     /// The skipped restarts whose disk mode is not applied, until their node is added.
     missed_restarts: BTreeMap<NodeId, Vec<TimedNodeAction>>,
-    /// On the wall clock: the latest reading, which the writer of the time bound follows.
-    wall_clock_reading: Option<Arc<ClockTable>>,
-    /// Indexed by node. Empty in a run on one machine.
+    /// The protocol clock, or the latest reading of the wall clock. The requests for bounds follow it.
+    clock_reading: Arc<ClockTable>,
+    /// Indexed by node.
     api_addresses: Vec<SocketAddr>,
-    /// Whether the attempt's clock had started before this process did.
-    is_late: bool,
-    /// The latest epoch of the protocol clock that this process has begun.
-    epoch_number: Option<u64>,
+    pending_fence: Option<PendingFence>,
+    /// The generation that has started, until the switch begins it.
+    pending_epoch: Option<Epoch>,
+    /// The latest bound, until the protocol clock has it.
+    committed_bound: Option<Nanos>,
+    /// The time at which the latest generation started on this host.
+    start_time: Nanos,
+    has_clock_started: bool,
+    /// The latest reading of the clock, and when it was first seen.
+    clock_moved_at: (Option<Nanos>, Instant),
+    /// On the wall clock: the nodes that have not been ready since this process restarted them.
+    unready_nodes: BTreeSet<NodeId>,
     watchdog: Watchdog,
-    disk_write_count: Arc<AtomicU64>,
+    /// That of the reporter, and the number of times that it was found between two writes.
+    write_step_count: Arc<AtomicU64>,
+    idle_disk_count: u64,
     stopwatch: Stopwatch,
     /// The reading of `stopwatch` by which every node must listen.
     startup_deadline: Duration,
@@ -98,131 +109,76 @@ pub struct Agent {
     is_report_due: bool,
     is_polling_readiness: bool,
     stop_requested_at: Option<Instant>,
-}
-
-/// Returns whether the store of `node` is missing, unreadable, or another than that of its previous start.
-fn is_store_lost(context: &JobContext, node: NodeId) -> bool {
-    context.is_store_missing(node)
-        || may_store_lack_data(&context.layout.get_node_arguments(&context.config, node), &context.config)
-            .unwrap_or(true)
+    /// Whether the process ends with its nodes, although the check may still need it.
+    is_exit_requested: bool,
 }
 
 impl Agent {
     pub fn new(
         context: JobContext,
         scenario: Scenario,
-        plan: Plan,
+        shared_plan: Arc<Mutex<Plan>>,
         state: HostState,
-        coordinator_pid: Option<Pid>,
         event_sender: Sender<AgentEvent>,
-        report_sender: Sender<Report>,
+        (report_sender, write_step_count): (Sender<Report>, Arc<AtomicU64>),
     ) -> Result<Agent> {
-        let mut agent = Agent {
+        let plan = shared_plan.lock().clone();
+        let clock_reading = plan.clock_table.clone().map_or_else(|| ClockTable::create().map(Arc::new), Ok);
+        Ok(Agent {
+            coordinator_pid: context.bundle.is_none().then(getppid),
             context: Arc::new(context),
             pool: ThreadPoolBuilder::new().num_threads(JOB_THREAD_COUNT).build()?,
             event_sender,
             report_sender,
-            coordinator_pid,
-            plan_identity: Default::default(),
-            timeline: Timeline::new(&scenario, &plan)?,
+            timeline: Timeline::new(&scenario, &Plan::default())?,
             nodes: BTreeMap::new(),
             active_faults: vec![ActiveFaults::default(); scenario.get_topology().get_node_count()],
             missed_restarts: BTreeMap::new(),
-            wall_clock_reading: None,
+            clock_reading: clock_reading.context("cannot create the clock")?,
             api_addresses: Vec::new(),
-            is_late: plan.genesis_monotonic_time.is_some(),
-            epoch_number: None,
+            pending_fence: None,
+            pending_epoch: None,
+            committed_bound: None,
+            start_time: 0,
+            has_clock_started: false,
+            clock_moved_at: (None, Instant::now()),
+            unready_nodes: BTreeSet::new(),
             watchdog: Watchdog::default(),
-            disk_write_count: Arc::default(),
+            write_step_count,
+            idle_disk_count: 0,
             stopwatch: Stopwatch::start(),
             startup_deadline: STARTUP_TIMEOUT,
             scenario,
             state,
             plan,
+            shared_plan,
             cpu_measurement: None,
             started_at: Instant::now(),
             reported_at: Instant::now(),
             is_report_due: true,
             is_polling_readiness: false,
             stop_requested_at: None,
-        };
-        // On the protocol clock a late host learns the time with its first epoch, and adds its nodes then.
-        if !agent.is_late || agent.context.clock.is_none() {
-            agent.add_initial_nodes();
-        } else {
-            agent.state.inherited_time_bound = Some(read_time_bound(&agent.context.layout)?);
-        }
-        agent.find_lost_stores();
-        if agent.context.clock.is_none() {
-            let reading = Arc::new(ClockTable::create().context("cannot create the clock")?);
-            agent.start_bound_writer(reading.clone(), 0)?;
-            agent.wall_clock_reading = Some(reading);
-        }
-        Ok(agent)
-    }
-
-    fn start_bound_writer(&mut self, table: Arc<ClockTable>, start_time: Nanos) -> Result<()> {
-        let (slot_duration, events) = (self.context.config.timing.slot_duration, self.event_sender.clone());
-        let on_failure = move |error| _ = events.send(AgentEvent::Failed(error));
-        self.disk_write_count = start_bound_writer(&self.context.layout, table, start_time, slot_duration, on_failure)?;
-        Ok(())
-    }
-
-    /// Counts the nodes as unrepaired whose stores were erased or replaced while they were down. The coordinator needs that
-    /// for a failover, which may precede their next start.
-    fn find_lost_stores(&mut self) {
-        let is_down =
-            |id: &NodeId| self.nodes.get(id).is_none_or(|node| node.has_run && matches!(node.state, NodeState::Down));
-        let nodes = self.plan.list_host_nodes(&self.context.config, self.context.host_index);
-        self.state
-            .unrepaired_nodes
-            .extend(nodes.into_iter().filter(is_down).filter(|&id| is_store_lost(&self.context, id)));
-        self.state
-            .intact_nodes
-            .retain(|&id| self.state.unrepaired_nodes.contains(&id) && !self.context.is_store_missing(id));
-    }
-
-    fn add_initial_nodes(&mut self) {
-        let late_start_time = self.plan.get_time().filter(|&time| time >= 0);
-        let active_at = late_start_time.or(self.plan.interrupted_at);
-        self.skip_actions(active_at.unwrap_or(Nanos::MIN));
-        let restart_time = late_start_time.filter(|_| !self.plan.has_ended(&self.context.config, &self.scenario));
-        for id in self.plan.list_host_nodes(&self.context.config, self.context.host_index) {
-            self.add_node(id, active_at.is_some(), restart_time.map(|time| (time, 0)));
-        }
-    }
-
-    /// `restart` holds the time and the wall time lost, if the node ended with an earlier process of any host.
-    fn add_node(&mut self, id: NodeId, has_run: bool, restart: Option<(Nanos, Nanos)>) {
-        let mut node = HostedNode::new(id, has_run, self.active_faults[id.as_usize()]);
-        let is_lost =
-            restart.map(|(time, _)| time).or(self.plan.interrupted_at) > Some(0) && self.context.is_store_missing(id);
-        for restart in self.missed_restarts.remove(&id).unwrap_or_default() {
-            node.add_disk_fault(&self.context.config, restart);
-        }
-        node.pending_disk_faults.extend(is_lost.then_some((DiskFault::Empty, None)));
-        let kind = if is_lost { FailureKind::HostLost } else { FailureKind::HostRestart };
-        node.outage = restart.map(|(time, wall_time_lost)| {
-            let previous_host = self.plan.membership.find_previous_host(id, time);
-            Outage { time, failure: Some((kind, wall_time_lost)), previous_host }
-        });
-        self.nodes.insert(id, node);
+            is_exit_requested: false,
+        })
     }
 
     /// Returns the time from the start of this process's clock until its stop.
     fn get_running_time(&self) -> Option<Nanos> {
-        let has_started = self.context.clock.is_none() || self.epoch_number.is_some();
-        self.plan.get_time().filter(|_| has_started && self.stop_requested_at.is_none())
+        self.plan.get_time().filter(|_| self.has_clock_started && self.stop_requested_at.is_none())
     }
 
-    pub fn run_to_end(mut self, events: &Receiver<AgentEvent>) -> Result<()> {
-        while self.state.phase != HostPhase::Stopped {
+    pub fn run_to_end(mut self, events: &Receiver<AgentEvent>, mut is_needed: impl FnMut(&Plan) -> bool) -> Result<()> {
+        while self.state.phase != HostPhase::Stopped || (!self.is_exit_requested && is_needed(&self.plan)) {
             self.reload_plan()?;
             if self.plan.has_ended(&self.context.config, &self.scenario) {
                 self.begin_stop()?;
             }
             let context = self.context.clone();
-            let epoch = context.clock.as_ref().map(|clock| self.follow_membership(clock)).transpose()?.flatten();
+            self.answer_fence()?;
+            let epoch = self.start_clock()?;
+            if self.state.phase != HostPhase::Stopped {
+                self.record_clock_reading();
+            }
             self.apply_due_actions();
             self.update_nodes();
             self.update_phase()?;
@@ -232,7 +188,7 @@ impl Agent {
                 epoch.into_iter().for_each(|epoch| clock.switch.begin_epoch(epoch));
                 self.watch_nodes(clock);
             }
-            self.record_wall_clock();
+
             self.check_heartbeats();
             self.send_report()?;
 
@@ -256,29 +212,15 @@ impl Agent {
     }
 
     fn reload_plan(&mut self) -> Result<()> {
-        // The nodes outlive a failure of the file system, so the agent keeps its plan if the file is unreadable.
-        let Ok(metadata) = fs::metadata(self.context.layout.get_plan_path()) else { return Ok(()) };
-        let identity = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
-        if identity == self.plan_identity && self.plan.genesis_monotonic_time.is_some() {
-            return Ok(());
+        let get_key =
+            |plan: &Plan| (plan.get_version(), plan.genesis_monotonic_time, plan.log.as_ref().map(Arc::as_ptr));
+        let shared_plan = self.shared_plan.lock();
+        if get_key(&shared_plan) != get_key(&self.plan) {
+            self.plan = shared_plan.clone();
         }
-        let Ok(plan) = Plan::read(&self.context.layout) else { return Ok(()) };
-        // Only several hosts correct the start of slot 0. On one machine another value is from a corrupt clock file.
-        let genesis_monotonic_time = match self.plan.genesis_monotonic_time {
-            Some(time) if plan.hosts.is_empty() => Some(time),
-            known_time => plan.genesis_monotonic_time.or(known_time),
-        };
-        let plan = Plan { genesis_monotonic_time, clock_table: self.plan.clock_table.clone(), ..plan };
-        self.timeline.update_schedule(&self.scenario, &plan)?;
-        if let Some(bundle) = &self.context.bundle {
-            let addresses = plan.membership.list_api_addresses(&bundle.genesis.addresses);
-            if addresses != self.api_addresses {
-                slotsim_node::write_api_addresses(&self.context.genesis_cache_path, &addresses)?;
-                self.api_addresses = addresses;
-            }
-        }
-        (self.plan, self.plan_identity) = (plan, identity);
-        Ok(())
+        drop(shared_plan);
+        // Only the replicated log decides which fault commands apply.
+        if self.plan.is_admitted() { self.timeline.update_schedule(&self.scenario, &self.plan) } else { Ok(()) }
     }
 
     fn apply_due_actions(&mut self) {
@@ -289,26 +231,22 @@ impl Agent {
 
     fn apply_actions(&mut self, actions: &[TimedNodeAction]) {
         let config = &self.context.config;
-        let start_time = config.get_slot_start(self.plan.get_start_slot(config));
+
         for &timed_action in actions {
             let TimedNodeAction { time, node, action } = timed_action;
             self.active_faults[node.as_usize()].apply_action(action);
             let Some(node) = self.nodes.get_mut(&node) else { continue };
             node.apply_action(action);
             node.add_disk_fault(config, timed_action);
-            // An operator can erase the disk of a node that is down.
-            if matches!(action, NodeAction::Restart(_)) && self.context.is_store_missing(node.id) {
-                node.pending_disk_faults.push((DiskFault::Empty, None));
-            }
             node.update_process(&self.plan);
-            if let Some(now) = self.plan.get_time().filter(|_| time > start_time && self.context.clock.is_none()) {
+            if let Some(now) = self.plan.get_time().filter(|_| time > self.start_time && self.context.clock.is_none()) {
                 self.state.max_signal_delay = self.state.max_signal_delay.max(now - time);
             }
         }
     }
 
     fn update_nodes(&mut self) {
-        let now = self.plan.get_time().max(self.plan.interrupted_at).unwrap_or(0);
+        let now = self.plan.get_time().unwrap_or(0).max(self.start_time);
         for node in self.nodes.values_mut() {
             let (id, context, events) = (node.id, &self.context, &self.event_sender);
             match (&mut node.state, self.stop_requested_at) {
@@ -317,14 +255,7 @@ impl Agent {
                 }
                 (NodeState::Running(_), None) => node.update_process(&self.plan),
                 (NodeState::Down, _) if node.outage.is_some() || !node.pending_disk_faults.is_empty() => {
-                    let (outage, mut disk_faults) = (node.outage.take(), mem::take(&mut node.pending_disk_faults));
-                    if node.has_run && now > 0 && context.is_store_missing(id) {
-                        disk_faults = vec![(DiskFault::Empty, disk_faults.iter().filter_map(|&(_, time)| time).max())];
-                    }
-                    if disk_faults.iter().any(|&(fault, _)| fault != DiskFault::DropUnsynced) {
-                        self.state.unrepaired_nodes.insert(id);
-                        self.state.intact_nodes.remove(&id);
-                    }
+                    let (outage, disk_faults) = (node.outage.take(), mem::take(&mut node.pending_disk_faults));
                     let (context, events) = (context.clone(), events.clone());
                     node.state = NodeState::Recording;
                     self.pool.spawn_fifo(move || {
@@ -341,21 +272,12 @@ impl Agent {
                     let (context, events) = (context.clone(), events.clone());
                     (node.state, node.is_kill_due) = (NodeState::Spawning { is_listening: false }, false);
                     node.start_count += 1;
-                    let is_lost = node.has_run && is_store_lost(&context, id);
-                    if is_lost {
-                        self.state.unrepaired_nodes.insert(id);
-                    }
-                    // `intact_nodes` describes the store of the first start only.
-                    if is_lost && node.start_count > 1 {
-                        self.state.intact_nodes.remove(&id);
-                    }
                     let api_address = self.api_addresses.get(id.as_usize()).copied();
-                    // Before the clock starts, `resume` has compared the stores.
-                    let plan = (is_lost && self.plan.genesis_monotonic_time.is_some()).then(|| self.plan.clone());
                     self.pool.spawn_fifo(move || {
-                        let result = plan.map_or(Ok(()), |plan| rename_foreign_store(&context, &plan, id));
-                        let _ = events
-                            .send(AgentEvent::Spawned(id, result.and_then(|()| context.spawn_node(id, api_address))));
+                        let _ = events.send(match context.validate_store(id) {
+                            Some(_) => AgentEvent::StoreLost(id),
+                            None => AgentEvent::Spawned(id, context.spawn_node(id, api_address)),
+                        });
                     });
                 }
                 _ => {}
@@ -385,10 +307,15 @@ impl Agent {
                 result.with_context(|| format!("cannot record the outage of node {id}"))?;
                 self.nodes.entry(id).and_modify(|node| node.state = NodeState::Down);
             }
-            AgentEvent::ClockMeasured(figures) => self.state.clock = Some(figures?),
+            AgentEvent::StoreLost(id) => {
+                let node = self.nodes.get_mut(&id).context("a job reported a node of another host")?;
+                (node.state, node.restart_blocker) = (NodeState::Down, Some(RestartBlocker::Recovery));
+                self.context.supervisor.send_input(Input::RequestRecovery);
+            }
+            AgentEvent::Supervisor(output) => self.handle_supervisor_output(output)?,
             AgentEvent::ReadinessPolled(starts) => self.record_ready_nodes(&starts),
             AgentEvent::ChildChanged | AgentEvent::BarrierReached => {}
-            AgentEvent::StopRequested => self.begin_stop()?,
+            AgentEvent::StopRequested => self.request_exit()?,
             AgentEvent::Failed(error) => return Err(error),
         }
         Ok(())
@@ -396,14 +323,15 @@ impl Agent {
 
     fn update_phase(&mut self) -> Result<()> {
         let previous_phase = self.state.phase;
-        if self.state.phase == HostPhase::Starting {
+        if self.state.phase == HostPhase::Starting && self.state.generation.is_some() {
             let starting_count =
                 self.nodes.values().filter(|node| !node.faults.is_crashed && !node.is_listening()).count();
             ensure!(
                 self.stopwatch.read_time() < self.startup_deadline,
                 "{starting_count} nodes did not listen within {STARTUP_TIMEOUT:?}"
             );
-            if starting_count == 0 {
+            // A host that joins a running clock treats its starts like any other restart.
+            if starting_count == 0 || self.plan.genesis_monotonic_time.is_some() {
                 (self.state.phase, self.state.startup_seconds) =
                     (HostPhase::Listening, self.started_at.elapsed().as_secs_f64());
             }
@@ -419,10 +347,15 @@ impl Agent {
         Ok(())
     }
 
+    fn request_exit(&mut self) -> Result<()> {
+        self.is_exit_requested = true;
+        self.begin_stop()
+    }
+
     fn begin_stop(&mut self) -> Result<()> {
         if self.stop_requested_at.is_none() {
             self.measure_cpu_time()?;
-            if let Some(clock) = self.context.clock.as_ref().filter(|_| self.epoch_number.is_some()) {
+            if let Some(clock) = self.context.clock.as_ref().filter(|_| self.has_clock_started) {
                 self.state.time = self.state.time.max(clock.switch.end_epoch() - 1);
             }
             (self.stop_requested_at, self.state.phase) = (Some(Instant::now()), HostPhase::Stopping);

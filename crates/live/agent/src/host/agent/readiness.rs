@@ -1,5 +1,4 @@
-//! Finds the nodes that have repaired their stores on the wall clock, which has no switch to report that. A host that joins
-//! without its data counts the other hosts' unrepaired nodes.
+//! Finds the nodes that have become ready on the wall clock, which has no switch to report that.
 
 use std::net::SocketAddr;
 use std::thread;
@@ -30,7 +29,7 @@ impl Agent {
             let node = self.nodes.get(id).filter(|node| node.is_listening() && !node.faults.is_paused)?;
             Some((*self.api_addresses.get(id.as_usize())?, (*id, node.start_count)))
         };
-        let starts = Vec::from_iter(self.state.unrepaired_nodes.iter().filter_map(get_start));
+        let starts = Vec::from_iter(self.state.unrepaired_nodes.union(&self.unready_nodes).filter_map(get_start));
         if !starts.is_empty() {
             self.is_polling_readiness = true;
             let events = self.event_sender.clone();
@@ -47,8 +46,8 @@ impl Agent {
         self.is_polling_readiness = false;
         for (id, start_count) in starts {
             if self.nodes.get(id).is_some_and(|node| node.start_count == *start_count && node.is_listening()) {
-                self.is_report_due |= self.state.unrepaired_nodes.remove(id);
-                self.state.intact_nodes.remove(id);
+                self.unready_nodes.remove(id);
+                self.record_repairs([*id].into_iter());
             }
         }
     }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use slotsim_clock::get_monotonic_time;
+use slotsim_control::host_state::HostPhase;
 use slotsim_control::resources::CpuTime;
 
 use super::Agent;
@@ -13,7 +14,7 @@ use crate::host::reporter::Report;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Agent {
-    /// Adds the CPU time since the previous call to the totals. The first slot of an attempt counts as start-up.
+    /// Adds the CPU time since the previous call to the totals. The first slot of a run or a `resume` counts as start-up.
     pub(super) fn measure_cpu_time(&mut self) -> Result<()> {
         let Some(now) = self.get_running_time() else { return Ok(()) };
         let config = &self.context.config;
@@ -46,20 +47,23 @@ impl Agent {
         counters
     }
 
-    /// Records the reading of the wall clock for as long as any node can read it too, which includes the stop.
-    pub(super) fn record_wall_clock(&mut self) {
-        if let Some((reading, now)) = self.wall_clock_reading.as_ref().zip(self.plan.get_time()) {
-            reading.raise_time(now);
+    /// Records the reading of the clock for as long as any node can read it too, which includes the stop.
+    pub(super) fn record_clock_reading(&mut self) {
+        if self.clock_moved_at.0 != self.plan.get_time() {
+            self.clock_moved_at = (self.plan.get_time(), Instant::now());
+        }
+        if let Some(now) = self.plan.get_time().filter(|_| self.context.clock.is_none() && self.has_clock_started) {
+            self.clock_reading.raise_time(now);
             self.state.exit_time = now;
         }
     }
 
     pub(super) fn send_report(&mut self) -> Result<()> {
-        if self.reported_at.elapsed() >= REPORT_INTERVAL {
+        if self.reported_at.elapsed() >= REPORT_INTERVAL && self.state.phase != HostPhase::Stopped {
             self.update_stopped_nodes();
             self.reported_at = Instant::now();
             self.measure_cpu_time()?;
-            self.find_lost_stores();
+
             self.poll_readiness();
         } else if !self.is_report_due {
             return Ok(());
@@ -67,6 +71,10 @@ impl Agent {
         (self.is_report_due, self.state.report_count) = (false, self.state.report_count + 1);
         self.state.time = self.get_running_time().unwrap_or(self.state.time);
         self.context.clock.clone().iter().for_each(|clock| self.update_clock_state(clock));
+        if self.state.generation.is_some() {
+            let is_unrepaired = |&id: &_| self.context.stores.get_report(id).is_some_and(|report| report.is_unrepaired);
+            self.state.unrepaired_nodes = self.nodes.keys().copied().filter(is_unrepaired).collect();
+        }
         let pids = self.nodes.values().map(|node| (node.id, node.get_pid().filter(|_| node.is_listening()))).collect();
         self.report_sender.send(Report { state: self.state.clone(), pids }).ok().context("the reporter thread ended")
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use slotsim_control::plan::Disturbance;
+use slotsim_control::host_state::Disturbance;
 use slotsim_results::FailureKind;
 use slotsim_types::Nanos;
 

@@ -1,46 +1,32 @@
-//! Lets a host learn that its nodes have moved, from the coordinator or from any host that it can reach.
+//! Bounds the time for which the nodes of a host report the clock after the run has gone on without them.
 
 use std::sync::Arc;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use slotsim_channel::{Client, Mesh};
+use slotsim_channel::Mesh;
 use slotsim_clock::get_boot_time;
-use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::plan::Plan;
 use slotsim_types::{Config, Nanos, SECOND};
 
 use crate::data_service::DataService;
-use crate::messages::{Json, PlanResponse, Request};
 
-pub const EXCLUSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Below the 3 s after which the mesh reports a silent peer. It is independent of `failover_timeout`, because a `resume`
 /// can change that while a host is cut off.
-pub const LEASE_DURATION: Duration = Duration::from_millis(2500);
+const LEASE_DURATION: Duration = Duration::from_millis(2500);
+/// The lease of a lost host ends within this time after the members of a generation have fenced it.
+pub const LEASE_EXPIRY_DELAY: Duration = LEASE_DURATION.saturating_add(Duration::from_millis(500));
 const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer gap between two renewals means that this process was stopped, or its machine suspended.
 const MAX_RENEWAL_GAP: Nanos = SECOND;
 /// For this long after a stop, a received message may have waited in a socket's buffer since the start of the stop.
 const BUFFER_DRAIN_TIME: Nanos = SECOND;
 
-/// Adopts the plan of host `peer_index` if that excludes host `host_index`.
-pub fn poll_exclusion(cluster: &ClusterSettings, host_index: usize, peer_index: usize, plan: &Mutex<Plan>) {
-    let mut client = Client::new(cluster.host_addresses[peer_index], cluster.key);
-    if let Ok(PlanResponse { plan: Json(peer_plan), .. }) = client.send_request(&Request::Plan)
-        && peer_plan.membership.lost_hosts.contains_key(&host_index)
-    {
-        plan.lock().adopt_plan(peer_plan);
-    }
-}
-
-/// Returns for how much longer the run cannot have gone on without host `host_index`. The coordinator would tell an
-/// excluded host, and its peers would stop answering it. `peer_silence` is the longest of any peer.
-fn compute_lease(plan: &Plan, host_index: usize, coordinator_silence: Duration, peer_silence: Duration) -> Duration {
-    match plan.membership.lost_hosts.contains_key(&host_index) {
-        true => Duration::ZERO,
-        false => LEASE_DURATION.saturating_sub(coordinator_silence.min(peer_silence)),
-    }
+/// Returns for how much longer the run cannot have gone on without a host, whose peers would then stop answering it.
+/// `peer_silence` is the longest of any peer.
+fn compute_lease(coordinator_silence: Duration, peer_silence: Duration) -> Duration {
+    LEASE_DURATION.saturating_sub(coordinator_silence.min(peer_silence))
 }
 
 /// Returns the silences of the coordinator and of the peers for [`compute_lease`]. `peer_silences` has each peer's index.
@@ -109,7 +95,7 @@ pub fn start_lease_renewal(
                 combine_silences(&config, &node_hosts, host_index, request_silence, mesh.list_max_silences());
             let [coordinator_silence, peer_silence] = tracker.correct_silences(now, silences);
             let plan = plan.lock();
-            let lease = compute_lease(&plan, host_index, coordinator_silence, peer_silence);
+            let lease = compute_lease(coordinator_silence, peer_silence);
             let lease_end = now.saturating_add(lease.as_nanos().try_into().unwrap_or(Nanos::MAX));
             plan.clock_table.iter().for_each(|table| table.set_lease_end(lease_end));
             drop(plan);
@@ -120,67 +106,28 @@ pub fn start_lease_renewal(
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
-
-    use slotsim_channel::{ServiceKey, serve_requests};
 
     use super::*;
-    use slotsim_control::membership::Membership;
-
-    fn create_plan_without_host_0() -> Plan {
-        let membership = Membership { epoch: 2, lost_hosts: [(0, Some(5))].into(), ..Membership::default() };
-        Plan { hosts: vec![String::new(); 2], membership, ..Plan::default() }
-    }
-
-    /// Returns a cluster of two hosts, for both of which `handle_request` answers.
-    fn start_hosts(handle_request: impl Fn(Request) -> Vec<u8> + Send + Sync + 'static) -> ClusterSettings {
-        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
-        let address = listener.local_addr().unwrap();
-        serve_requests(listener, key, None, move |request| Ok(handle_request(request)));
-        ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 2] }
-    }
-
-    #[test]
-    fn host_0_learns_its_exclusion_from_a_host_with_a_higher_index() {
-        let cluster = start_hosts(|_| {
-            let plan = Json(create_plan_without_host_0());
-            borsh::to_vec(&PlanResponse { plan, genesis_monotonic_time: None, monotonic_time: 0 }).unwrap()
-        });
-        let plan = Mutex::default();
-        poll_exclusion(&cluster, 0, 1, &plan);
-        assert_eq!(plan.into_inner(), create_plan_without_host_0());
-    }
 
     #[test]
     fn lease_ends_before_a_failover_unless_the_coordinator_or_every_peer_is_heard() {
-        let plan = Plan { failover_timeout: Duration::from_secs(30), ..create_plan_without_host_0() };
-        for (host_index, milliseconds) in [
-            (1, [0, 99_000, 2500]),
-            (1, [99_000, 0, 2500]),
-            (1, [2000, 2000, 500]),
-            (1, [30_000, 2500, 0]),
-            (1, [2500, 30_000, 0]),
-            (0, [0, 0, 0]),
-        ] {
+        for milliseconds in
+            [[0, 99_000, 2500], [99_000, 0, 2500], [2000, 2000, 500], [30_000, 2500, 0], [2500, 30_000, 0]]
+        {
             let [coordinator_silence, peer_silence, expected] = milliseconds.map(Duration::from_millis);
-            assert_eq!(
-                compute_lease(&plan, host_index, coordinator_silence, peer_silence),
-                expected,
-                "{milliseconds:?}"
-            );
+            assert_eq!(compute_lease(coordinator_silence, peer_silence), expected, "{milliseconds:?}");
         }
     }
 
     #[test]
     fn continued_host_renews_its_lease_only_with_messages_that_follow_the_stop() {
-        let plan = Plan { failover_timeout: Duration::from_secs(30), ..Plan::default() };
         for (stop_seconds, expected) in [(60, [0, 0, 2500]), (2, [500, 0, 2500])] {
             let mut tracker = SilenceTracker::new(0);
             // Buffered messages arrive when the process continues, and new ones 2 s later.
             let lease_milliseconds = [(0, 0), (1, 1), (2, 0)].map(|(second, silent_seconds)| {
                 let [coordinator_silence, peer_silence] = tracker
                     .correct_silences((stop_seconds + second) * SECOND, [Duration::from_secs(silent_seconds); 2]);
-                compute_lease(&plan, 1, coordinator_silence, peer_silence).as_millis()
+                compute_lease(coordinator_silence, peer_silence).as_millis()
             });
             assert_eq!(lease_milliseconds, expected);
         }
@@ -201,7 +148,7 @@ mod tests {
             let peers = peers.filter(|&(index, _)| index != host_index).collect();
             let [coordinator_silence, peer_silence] =
                 combine_silences(&config, &node_hosts, host_index, Duration::ZERO, peers);
-            let lease = compute_lease(&Plan::default(), host_index, coordinator_silence, peer_silence);
+            let lease = compute_lease(coordinator_silence, peer_silence);
             assert_eq!(lease.as_millis(), expected, "{milliseconds:?}");
         }
     }

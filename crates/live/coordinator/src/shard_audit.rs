@@ -1,14 +1,15 @@
-//! Reads the disks that would remain after a failover, and verifies that they can rebuild every proven payload.
+//! Reads the disks that would remain after a loss, and verifies that they can rebuild every proven payload.
 
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use slotsim_agent::audit::ShardSearch;
+use slotsim_agent::audit::{LocalStores, ShardSearch, Stores};
 use slotsim_types::{Bitmap, Block, ChainSegment, Config, NodeId, PayloadId, Slot};
 
 /// A host answers a request for about this many shards or bytes of all hosts well within the request's timeout.
 const MAX_BATCH_SHARD_COUNT: usize = 16_384;
 const MAX_BATCH_BYTES: usize = 32 << 20;
+const READ_BLOCK_LIMIT: u32 = 1024;
 
 /// Unlike the checker's reads, these fail instead of waiting for a host.
 pub trait AuditedStores {
@@ -19,12 +20,31 @@ pub trait AuditedStores {
     -> Result<Vec<usize>>;
 }
 
+impl AuditedStores for LocalStores {
+    fn read_chain(&mut self, node: NodeId, after_slot: Slot) -> Result<Option<ChainSegment>> {
+        let segment = Stores::read_chain(self, node, after_slot, READ_BLOCK_LIMIT);
+        Ok(self.check_access().map(|()| segment)?)
+    }
+
+    fn count_holders(
+        &mut self,
+        validators: &Bitmap,
+        payloads: &[PayloadId],
+        search: ShardSearch,
+    ) -> Result<Vec<usize>> {
+        let counts = payloads.iter().map(|&payload| self.filter_holders(validators, payload, search).len()).collect();
+        Ok(self.check_access().map(|()| counts)?)
+    }
+}
+
+/// Fails unless the stores of `validators` can rebuild every unexpired proven payload.
+pub fn check_shards(config: &Config, stores: &mut impl AuditedStores, validators: &Bitmap) -> Result<()> {
+    let payloads = list_proven_payloads(config, stores, validators)?;
+    check_holders(config, stores, validators, &payloads)
+}
+
 /// Returns the unexpired proven payloads of the longest chain that `nodes` hold together.
-pub fn list_proven_payloads(
-    config: &Config,
-    stores: &mut impl AuditedStores,
-    nodes: &Bitmap,
-) -> Result<Vec<PayloadId>> {
+fn list_proven_payloads(config: &Config, stores: &mut impl AuditedStores, nodes: &Bitmap) -> Result<Vec<PayloadId>> {
     let (mut tip, mut payloads, mut is_extended) = (None::<Arc<Block>>, Vec::new(), true);
     let get_slot = |tip: &Option<Arc<Block>>| tip.as_ref().map_or(Slot::GENESIS, |block| block.slot);
     while std::mem::take(&mut is_extended) {
@@ -44,7 +64,7 @@ pub fn list_proven_payloads(
 }
 
 /// Fails unless W of `validators` hold their shard of each of `payloads`.
-pub fn check_holders(
+fn check_holders(
     config: &Config,
     stores: &mut impl AuditedStores,
     validators: &Bitmap,

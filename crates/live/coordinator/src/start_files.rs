@@ -1,4 +1,4 @@
-//! Takes back what `resume` has written to start several hosts, if it then refuses their data.
+//! Takes back what `resume` has written to start the hosts, if it then refuses their data.
 
 use std::fs;
 use std::io;
@@ -10,18 +10,20 @@ use nix::unistd::Uid;
 use slotsim_control::layout::{Durability, Layout, read_optional_file};
 use slotsim_control::plan::Plan;
 use slotsim_files::replace_file_with_mode;
+use slotsim_supervisor::GenerationId;
 
 /// The contents and the metadata of a file; `None` if it is absent.
 type FileCopy = Option<(Vec<u8>, fs::Metadata)>;
 
-/// The files from which hosts start, as they were before a new attempt.
+/// The files from which hosts start, as they were before `resume`.
 pub struct StartFiles {
     layout: Layout,
+    generation: GenerationId,
     copies: Vec<(PathBuf, FileCopy)>,
 }
 
 impl StartFiles {
-    pub fn read_files(layout: &Layout, next_attempt: u32) -> Result<StartFiles> {
+    pub fn read_files(layout: &Layout, plan: &Plan) -> Result<StartFiles> {
         let mut copies = Vec::new();
         // They are restored in the reverse order of their writes.
         for path in [
@@ -30,17 +32,16 @@ impl StartFiles {
             layout.get_endpoints_path(),
             layout.get_genesis_path(),
             layout.get_bundle_path(),
-            layout.get_clock_path(next_attempt),
         ] {
             let copy = read_copy(&path)?;
             copies.push((path, copy));
         }
-        Ok(StartFiles { layout: layout.clone(), copies })
+        Ok(StartFiles { layout: layout.clone(), generation: plan.generation, copies })
     }
 
     /// Restores the files, unless the hosts' data was accepted, after which they may have started nodes.
     pub fn restore_files(&self) -> Result<()> {
-        if Plan::read(&self.layout)?.is_validation_pending() {
+        if Plan::read(&self.layout)?.generation == self.generation {
             for (path, copy) in &self.copies {
                 restore_copy(path, copy).with_context(|| format!("cannot restore {}", path.display()))?;
             }

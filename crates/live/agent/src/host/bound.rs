@@ -1,0 +1,41 @@
+//! Keeps the replicated log ahead of a host's clock and stores.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use slotsim_clock::ClockTable;
+use slotsim_supervisor::Input;
+
+use super::jobs::JobContext;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The versions of the stores are recorded with each bound, and within these limits.
+const MIN_RECORD_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RECORD_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Starts the threads that request a bound at least half a slot ahead of `table`, and that record the stores' versions.
+pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>) -> Result<()> {
+    let (supervisor, slot_duration) = (context.supervisor.clone(), context.config.timing.slot_duration);
+    let (request_sender, requests) = mpsc::sync_channel(1);
+    thread::Builder::new().name("bound".into()).spawn(move || {
+        let mut requested_bound = None;
+        loop {
+            let bound = ((table.get_time() + slot_duration / 2) / slot_duration + 1) * slot_duration - 1;
+            if requested_bound.replace(bound) != Some(bound) {
+                supervisor.send_input(Input::RequestBound(bound));
+                _ = request_sender.try_send(());
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+    })?;
+    thread::Builder::new().name("store-versions".into()).spawn(move || {
+        loop {
+            _ = requests.recv_timeout(MAX_RECORD_INTERVAL - MIN_RECORD_INTERVAL);
+            context.supervisor.send_input(Input::StoreVersions(context.stores.read_versions()));
+            thread::sleep(MIN_RECORD_INTERVAL);
+        }
+    })?;
+    Ok(())
+}

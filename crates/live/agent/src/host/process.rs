@@ -1,0 +1,199 @@
+//! The threads that every host process has, on one machine or several.
+
+use std::io::{self, BufRead, BufReader};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use slotsim_channel::{Mesh, Peer, generate_random_bytes};
+use slotsim_control::bundle::{Bundle, ClusterSettings};
+use slotsim_control::host_state::HostState;
+use slotsim_control::layout::Layout;
+use slotsim_control::log_follower::LogFollower;
+use slotsim_control::plan::Plan;
+use slotsim_control::setup::parse_scenario;
+use slotsim_node::{Genesis, READY_PREFIX};
+use slotsim_preflight::raise_soft_limits;
+use slotsim_replication::{SupervisorHandle, Transport};
+use slotsim_scenario::Scenario;
+use slotsim_supervisor::Output;
+use slotsim_types::NodeId;
+
+use super::agent::{Agent, AgentEvent};
+use super::clock::ProtocolClock;
+use super::jobs::JobContext;
+use super::reporter::Reporter;
+use super::stores::HostedStores;
+use crate::messages::HostReport;
+use crate::requests::create_transport;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a host sets up before its admission.
+pub struct HostProcess {
+    layout: Layout,
+    index: usize,
+    genesis: Arc<Genesis>,
+    bundle: Option<Arc<Bundle>>,
+    pub scenario: Scenario,
+    pub plan: Arc<Mutex<Plan>>,
+    pub state: HostState,
+    clock: Option<ProtocolClock>,
+    heartbeat_mesh: Option<Arc<Mesh>>,
+    pub event_sender: Sender<AgentEvent>,
+    events: Receiver<AgentEvent>,
+}
+
+impl HostProcess {
+    pub fn new(
+        layout: Layout,
+        index: usize,
+        genesis: Genesis,
+        bundle: Option<Arc<Bundle>>,
+        mut plan: Plan,
+    ) -> Result<HostProcess> {
+        raise_soft_limits()?;
+        let ((event_sender, events), scenario) = (mpsc::channel(), parse_scenario(&genesis.get_effective_scenario())?);
+        let state = HostState {
+            process_id: u64::from_le_bytes(generate_random_bytes()?),
+            wait_cause: Some("the start".into()),
+            ..HostState::read(&layout, index)?.into_totals()
+        };
+        let (cluster, barrier_sender) = (bundle.as_ref().map(|bundle| &bundle.cluster), event_sender.clone());
+        let on_barrier = Box::new(move || _ = barrier_sender.send(AgentEvent::BarrierReached));
+        let clock =
+            ProtocolClock::start((&genesis.config, &scenario, &plan), (index, state.process_id), cluster, on_barrier)
+                .context("cannot create the clock")?;
+        plan.clock_table = clock.as_ref().map(|clock| clock.table.clone());
+        let heartbeat_mesh =
+            cluster.filter(|_| clock.is_none()).map(|cluster| start_heartbeat_mesh(cluster, index)).transpose()?;
+        let (genesis, plan) = (Arc::new(genesis), Arc::new(Mutex::new(plan)));
+        Ok(HostProcess {
+            layout,
+            index,
+            genesis,
+            bundle,
+            scenario,
+            plan,
+            state,
+            clock,
+            heartbeat_mesh,
+            event_sender,
+            events,
+        })
+    }
+
+    pub fn get_mesh(&self) -> Option<Arc<Mesh>> {
+        self.clock.as_ref().and_then(|clock| Some(clock.mesh.as_ref()?.0.clone())).or(self.heartbeat_mesh.clone())
+    }
+
+    /// Starts the supervisor, and the thread that applies its log and passes its outputs on to the agent. The plan must be
+    /// from a coordinator.
+    pub fn start_supervisor(&self) -> Result<SupervisorHandle> {
+        let plan = self.plan.lock().clone();
+        let transport = match &self.bundle {
+            Some(bundle) => create_transport(bundle.cluster.clone()),
+            None => Transport::Local(plan.get_supervisor_socket_name()),
+        };
+        let settings = plan.create_supervisor_settings(&self.genesis.config);
+        let mut follower = LogFollower::new(Some(self.layout.clone()), &self.scenario, &plan)?;
+        let (supervisor, outputs) = SupervisorHandle::start_host(
+            &self.layout.get_host_directory(self.index),
+            settings,
+            self.index,
+            self.state.process_id,
+            transport,
+        )?;
+        let (plan, events) = (self.plan.clone(), self.event_sender.clone());
+        let mut convert_output = move |output: Output| match follower.apply_output(&output) {
+            Ok(log) => {
+                log.into_iter().for_each(|log| plan.lock().apply_log(log));
+                AgentEvent::Supervisor(output)
+            }
+            Err(error) => AgentEvent::Failed(error),
+        };
+        thread::spawn(move || outputs.into_iter().try_for_each(|output| events.send(convert_output(output)).ok()));
+        Ok(supervisor)
+    }
+
+    /// Runs the nodes until they have stopped, and then answers the supervisor for as long as the host `is_needed`.
+    pub fn run_agent(
+        self,
+        supervisor: SupervisorHandle,
+        published_report: Option<Arc<Mutex<HostReport>>>,
+        is_needed: impl FnMut(&Plan) -> bool,
+    ) -> Result<()> {
+        let HostProcess {
+            layout,
+            index: host_index,
+            genesis,
+            bundle,
+            scenario,
+            plan,
+            state,
+            clock,
+            heartbeat_mesh,
+            event_sender,
+            events,
+        } = self;
+        forward_signals(event_sender.clone())?;
+        let context = JobContext {
+            config: genesis.config.clone(),
+            stores: HostedStores::new(layout.clone(), genesis.config.clone()),
+            ready_pipe: forward_ready_lines(event_sender.clone())?,
+            layout: layout.clone(),
+            genesis: genesis.clone(),
+            supervisor: supervisor.clone(),
+            lock: Default::default(),
+            host_index,
+            bundle,
+            clock,
+            heartbeat_mesh,
+        };
+        let (report_sender, reports) = mpsc::channel();
+        let reporter = Reporter { layout, genesis, host_index, published_report, write_step_count: Arc::default() };
+        let agent = Agent::new(
+            context,
+            scenario,
+            plan,
+            state,
+            event_sender,
+            (report_sender, reporter.write_step_count.clone()),
+        )?;
+        let reporter_thread = thread::spawn(move || reporter.write_reports(reports));
+        let result = agent.run_to_end(&events, is_needed);
+        supervisor.stop();
+        reporter_thread.join().map_err(|_| anyhow!("the reporter thread panicked"))?.and(result)
+    }
+}
+
+fn forward_signals(events: Sender<AgentEvent>) -> Result<()> {
+    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM]).context("cannot install signal handlers")?;
+    let convert_signal = |signal| if signal == SIGCHLD { AgentEvent::ChildChanged } else { AgentEvent::StopRequested };
+    thread::spawn(move || signals.forever().try_for_each(|signal| events.send(convert_signal(signal))));
+    Ok(())
+}
+
+/// Exchanges heartbeats with every other host. The mesh carries no frame, so any process of a host can continue its session.
+fn start_heartbeat_mesh(cluster: &ClusterSettings, host_index: usize) -> Result<Arc<Mesh>> {
+    let mesh = Mesh::start_with_heartbeats(cluster.key, host_index, 0, HEARTBEAT_INTERVAL, |_, _| {})?;
+    let create_peer = |(index, &address)| (index != host_index).then_some(Peer { address, process_id: 0 });
+    mesh.set_peers(&Vec::from_iter(cluster.host_addresses.iter().enumerate().map(create_peer)));
+    Ok(mesh)
+}
+
+/// Returns the pipe to which nodes write their ready lines.
+fn forward_ready_lines(events: Sender<AgentEvent>) -> Result<io::PipeWriter> {
+    let (reader, writer) = io::pipe()?;
+    thread::spawn(move || {
+        let lines = BufReader::new(reader).lines().map_while(Result::ok);
+        let mut ids = lines.filter_map(|line| line.strip_prefix(READY_PREFIX)?.parse().ok());
+        ids.try_for_each(|id| events.send(AgentEvent::Listening(NodeId(id))))
+    });
+    Ok(writer)
+}

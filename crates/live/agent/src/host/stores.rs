@@ -1,0 +1,254 @@
+//! The versions of a host's stores. Each store has a stamp with the generation in which a host took it over.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use slotsim_control::layout::{
+    Durability, Layout, get_role_and_index, iter_nodes, read_json, sync_path, write_checked_json,
+};
+use slotsim_store::{STAMP_FILE_PREFIX, StoreProgress, has_lost_flushed_data, read_latest_flush, read_store_progress};
+use slotsim_supervisor::{GenerationId, LossCause, StoreReport, StoreVersion, StoreVersions};
+use slotsim_types::{Config, NodeId};
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Stamp {
+    generation: GenerationId,
+    /// Increases with each loss of data.
+    incarnation: u32,
+    /// Such a store counts as lost whatever it holds, so it has no position and no damage until its node is ready.
+    is_unrepaired: bool,
+}
+
+impl Stamp {
+    fn create_report(self) -> StoreReport {
+        let Stamp { generation, incarnation, is_unrepaired } = self;
+        let version = StoreVersion { generation, incarnation, position: (0, 0) };
+        StoreReport { version, is_unrepaired, ..StoreReport::default() }
+    }
+}
+
+#[derive(Default)]
+struct HostedStore {
+    /// Held during a write of the stamp. `report` stays readable while a disk hangs.
+    write_lock: Mutex<()>,
+    /// `None` until this process has stamped the store.
+    report: Mutex<Option<StoreReport>>,
+}
+
+pub struct HostedStores {
+    layout: Layout,
+    config: Arc<Config>,
+    /// Indexed by node.
+    stores: Vec<HostedStore>,
+}
+
+impl HostedStores {
+    pub fn new(layout: Layout, config: Arc<Config>) -> HostedStores {
+        HostedStores { stores: iter_nodes(&config).map(|_| HostedStore::default()).collect(), layout, config }
+    }
+
+    fn get_directory(&self, node: NodeId) -> PathBuf {
+        self.layout.get_node_arguments(&self.config, node).data_directory
+    }
+
+    fn has_files(&self, node: NodeId) -> bool {
+        fs::read_dir(self.get_directory(node)).is_ok_and(|mut entries| entries.next().is_some())
+    }
+
+    /// The name has the generation's number, so that a restore over a later timeline leaves the stamp of that in place,
+    /// like its other files.
+    fn get_stamp_path(&self, node: NodeId, number: u64) -> PathBuf {
+        self.get_directory(node).join(format!("{STAMP_FILE_PREFIX}{number}.json"))
+    }
+
+    fn iter_stamp_numbers(&self, node: NodeId) -> impl Iterator<Item = u64> {
+        let entries = fs::read_dir(self.get_directory(node)).into_iter().flatten().flatten();
+        entries.filter_map(|entry| {
+            entry.file_name().to_str()?.strip_prefix(STAMP_FILE_PREFIX)?.strip_suffix(".json")?.parse().ok()
+        })
+    }
+
+    /// An absent or corrupt stamp is older than any other.
+    fn read_stamp(&self, node: NodeId) -> Stamp {
+        let number = self.iter_stamp_numbers(node).max();
+        number.and_then(|number| read_json(&self.get_stamp_path(node, number)).ok()?).unwrap_or_default()
+    }
+
+    fn write_stamp(&self, node: NodeId, stamp: Stamp) -> Result<()> {
+        let directory = self.get_directory(node);
+        if !directory.exists() {
+            fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+            sync_path(&self.layout.get_node_directory(&self.config, node))?;
+        }
+        write_checked_json(&self.get_stamp_path(node, stamp.generation.number), &stamp, Durability::Synced)?;
+        for number in self.iter_stamp_numbers(node).filter(|&number| number != stamp.generation.number) {
+            let path = self.get_stamp_path(node, number);
+            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        *self.stores[node.as_usize()].report.lock() = Some(stamp.create_report());
+        Ok(())
+    }
+
+    /// Reads a store that no process has open; `None` if it is absent. Fails for the store of another node or run.
+    pub fn read_store(&self, node: NodeId) -> Result<Option<(StoreReport, StoreProgress)>> {
+        let (arguments, stamp) = (self.layout.get_node_arguments(&self.config, node), self.read_stamp(node));
+        let (directory, paths) = (&arguments.data_directory, arguments.get_external_store_paths());
+        let (mut report, progress) = (stamp.create_report(), read_store_progress(directory, &self.config, node)?);
+        if !stamp.is_unrepaired {
+            report.version.position = progress.log_end.unwrap_or_default();
+            report.is_damaged = (progress.log_end.is_some() && !progress.is_intact)
+                || has_lost_flushed_data(directory, self.config.clone(), node, paths).unwrap_or(true);
+        }
+        Ok(self.has_files(node).then_some((report, progress)))
+    }
+
+    /// Returns what this process knows of a store that it has stamped.
+    pub fn get_report(&self, node: NodeId) -> Option<StoreReport> {
+        *self.stores[node.as_usize()].report.lock()
+    }
+
+    /// Returns the durable version of each store that this process has stamped.
+    pub fn read_versions(&self) -> StoreVersions {
+        let read_version = |node: NodeId| {
+            let known = self.get_report(node)?;
+            let arguments = self.layout.get_node_arguments(&self.config, node);
+            let paths = arguments.get_external_store_paths();
+            let position = read_latest_flush(&arguments.data_directory, self.config.clone(), node, paths);
+            let mut report = self.stores[node.as_usize()].report.lock();
+            let report = report.as_mut()?;
+            // Otherwise the position may be that of an earlier incarnation.
+            if *report == known && !report.is_unrepaired {
+                report.version.position = report.version.position.max(position.unwrap_or_default());
+            }
+            Some((node, report.version))
+        };
+        iter_nodes(&self.config).filter_map(read_version).collect()
+    }
+
+    pub fn read_generation(&self, node: NodeId) -> GenerationId {
+        self.read_stamp(node).generation
+    }
+
+    /// Stamps a store that has passed the validation.
+    pub fn adopt_store(&self, node: NodeId, generation: GenerationId, is_unrepaired: bool) -> Result<()> {
+        let (_guard, stamp) = (self.stores[node.as_usize()].write_lock.lock(), self.read_stamp(node));
+        self.write_stamp(node, Stamp { generation, is_unrepaired: is_unrepaired || stamp.is_unrepaired, ..stamp })
+    }
+
+    /// Records that the store has lost data, or that a fault is about to damage it.
+    pub fn mark_unrepaired(&self, node: NodeId, generation: GenerationId) -> Result<()> {
+        let _guard = self.stores[node.as_usize()].write_lock.lock();
+        let incarnation = self.get_report(node).map_or(0, |report| report.version.incarnation + 1);
+        self.write_stamp(node, Stamp { generation, incarnation, is_unrepaired: true })
+    }
+
+    /// Records that the node was ready, unless its store has lost data since `version`.
+    pub fn mark_repaired(&self, node: NodeId, version: StoreVersion) -> Result<()> {
+        let _guard = self.stores[node.as_usize()].write_lock.lock();
+        let stamp = self.read_stamp(node);
+        let is_unchanged = |report: StoreReport| report.is_unrepaired && report.version == version;
+        if self.get_report(node).is_some_and(is_unchanged) && is_unchanged(stamp.create_report()) {
+            self.write_stamp(node, Stamp { is_unrepaired: false, ..stamp })?;
+        }
+        Ok(())
+    }
+
+    /// Renames a lost store if it may hold blocks of another timeline. One that was stamped in `adopted_in`, the generation
+    /// in which its host last took it over, only lacks data, and its node repairs it.
+    pub fn isolate_store(&self, node: NodeId, cause: LossCause, adopted_in: GenerationId) -> Result<()> {
+        let generation = self.read_generation(node);
+        let is_own = self.get_report(node).is_some_and(|report| report.version.generation == generation);
+        if !self.has_files(node) || is_own || (cause != LossCause::Foreign && generation >= adopted_in) {
+            return Ok(());
+        }
+        let (source, (role, index)) = (self.get_directory(node), get_role_and_index(&self.config, node));
+        let mut targets = (1..).map(|number| source.with_extension(format!("lost-{number}")));
+        let target = targets.find(|path| !path.exists()).expect("a name is unused");
+        fs::rename(&source, &target).with_context(|| format!("cannot rename {}", source.display()))?;
+        eprintln!(
+            "warning: the store of {role} {index} is {cause}; it is now {}, and the node starts with an empty store",
+            target.display()
+        );
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_store::{DiskFault, Store, apply_disk_fault};
+    use slotsim_types::{SafetyState, Write};
+
+    use super::*;
+
+    const NODE: NodeId = NodeId(0);
+    const GENERATION: GenerationId = GenerationId { number: 2, id: 77 };
+
+    fn flush_write(stores: &HostedStores) {
+        let arguments = stores.layout.get_node_arguments(&stores.config, NODE);
+        let paths = arguments.get_external_store_paths();
+        let (mut store, _) =
+            Store::open_audited(&arguments.data_directory, stores.config.clone(), NODE, paths).unwrap();
+        store.acknowledge_loss().unwrap();
+        store.append(Write::Safety(SafetyState::default())).unwrap();
+        store.get_flusher().flush().unwrap();
+    }
+
+    fn create_stores() -> (tempfile::TempDir, HostedStores) {
+        let root = tempfile::tempdir().unwrap();
+        let stores = HostedStores::new(Layout::new(root.path()).unwrap(), Config::new_uniform(4, 1).into());
+        assert_eq!(stores.read_store(NODE).unwrap(), None);
+        fs::create_dir(stores.layout.get_flush_position_directory()).unwrap();
+        stores.adopt_store(NODE, GENERATION, false).unwrap();
+        flush_write(&stores);
+        (root, stores)
+    }
+
+    #[test]
+    fn version_never_decreases_during_an_injected_fault_and_its_repair() {
+        for fault in [DiskFault::Empty, DiskFault::Stale { slot_count: 1 }, DiskFault::Corrupt { seed: 1 }] {
+            let ((_root, stores), mut recorded_version) = (create_stores(), StoreVersion::default());
+            let mut assert_store_is_valid = |is_unrepaired| {
+                recorded_version = recorded_version.max(stores.read_versions()[&NODE]);
+                let (report, _) = stores.read_store(NODE).unwrap().unwrap();
+                assert!(report.version >= recorded_version && !report.is_damaged, "{fault:?}: {report:?}");
+                assert_eq!(report.is_unrepaired, is_unrepaired, "{fault:?}");
+                report.version
+            };
+            assert_store_is_valid(false);
+            stores.mark_unrepaired(NODE, GENERATION).unwrap();
+            let version = assert_store_is_valid(true);
+            apply_disk_fault(&stores.get_directory(NODE), &stores.config, NODE, fault, None).unwrap();
+            assert_store_is_valid(true);
+            flush_write(&stores);
+            stores.mark_repaired(NODE, version).unwrap();
+            assert_store_is_valid(false);
+        }
+    }
+
+    #[test]
+    fn readiness_before_a_second_loss_does_not_repair_it() {
+        let (_root, stores) = create_stores();
+        stores.mark_unrepaired(NODE, GENERATION).unwrap();
+        let version = stores.read_versions()[&NODE];
+        stores.mark_unrepaired(NODE, GENERATION).unwrap();
+        stores.mark_repaired(NODE, version).unwrap();
+        assert!(stores.read_store(NODE).unwrap().unwrap().0.is_unrepaired);
+    }
+
+    #[test]
+    fn lost_store_stays_only_if_it_is_of_the_latest_adoption() {
+        for (cause, number, expected) in
+            [(LossCause::Outdated, 2, true), (LossCause::Outdated, 3, false), (LossCause::Foreign, 1, false)]
+        {
+            let (_root, stores) = create_stores();
+            let stores = HostedStores::new(stores.layout, stores.config);
+            stores.isolate_store(NODE, cause, GenerationId { number, ..GENERATION }).unwrap();
+            assert_eq!(stores.has_files(NODE), expected, "{cause}, generation {number}");
+            assert_eq!(stores.get_directory(NODE).with_extension("lost-1").exists(), !expected);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The generations of the run, by which a client tells one history from another.
+
+use crate::handle::Shared;
+use axum::{Json, extract::State};
+use serde::{Deserialize, Serialize};
+use slotsim_types::Nanos;
+use std::sync::Arc;
+use utoipa::ToSchema;
+
+/// A generation, and the time on the run's clock at which it started.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GenerationStart {
+    pub number: u64,
+    pub id: u64,
+    pub time: Nanos,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(crate) struct GenerationBody {
+    /// Increases with each recovery, not always by 1.
+    number: u64,
+    /// 16 random hexadecimal digits, which differ between two histories of a run.
+    id: String,
+    first_slot: u64,
+}
+
+impl GenerationBody {
+    pub fn new(shared: &Shared, &GenerationStart { number, id, time }: &GenerationStart) -> GenerationBody {
+        GenerationBody { number, id: format!("{id:016x}"), first_slot: shared.options.config.get_slot_at(time).0 }
+    }
+}
+
+/// Returns the generations from which the node's history descends, the current one last.
+#[utoipa::path(get, path = "/v1/generations", responses(
+    (status = 200, description = "The generations", body = Vec<GenerationBody>),
+))]
+pub(crate) async fn list_generations(State(shared): State<Arc<Shared>>) -> Json<Vec<GenerationBody>> {
+    Json(shared.generations.lock().iter().map(|start| GenerationBody::new(&shared, start)).collect())
+}

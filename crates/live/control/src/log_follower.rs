@@ -1,0 +1,83 @@
+//! Applies the replicated log in one process, which is a host or the coordinator.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use slotsim_input_log::{InputEntry, InputLog, InputLogWriter, LoggedInput};
+use slotsim_scenario::{FaultSchedule, Scenario, SharedFaultSchedule};
+use slotsim_supervisor::Output;
+
+use crate::layout::Layout;
+use crate::plan::{AppliedLog, Plan};
+
+pub struct LogFollower {
+    /// The directory whose input log this process writes. On one machine that is the job of the agent alone.
+    layout: Option<Layout>,
+    log: AppliedLog,
+    schedule: SharedFaultSchedule,
+    /// `None` until the first generation of this process has started.
+    writer: Option<InputLogWriter>,
+    unwritten_entries: Vec<InputEntry>,
+}
+
+fn decode_input(entry: &slotsim_supervisor::InputEntry) -> Result<InputEntry> {
+    Ok(InputEntry { time: entry.time, input: LoggedInput::decode(&entry.data)? })
+}
+
+impl LogFollower {
+    pub fn new(layout: Option<Layout>, scenario: &Scenario, plan: &Plan) -> Result<LogFollower> {
+        let fault_commands =
+            Vec::from_iter(plan.fault_commands.iter().take(plan.get_origin().fault_command_count).cloned());
+        let schedule = scenario.create_shared_fault_schedule();
+        fault_commands.iter().try_for_each(|command| schedule.apply_command(command))?;
+        let log = AppliedLog { fault_commands, ..AppliedLog::default() };
+        Ok(LogFollower { layout, log, schedule, writer: None, unwritten_entries: Vec::new() })
+    }
+
+    /// Takes every output of the supervisor, and keeps the input log's file current. Returns the log if the plan needs it.
+    pub fn apply_output(&mut self, output: &Output) -> Result<Option<Arc<AppliedLog>>> {
+        let has_changed = match output {
+            Output::ApplyInput(entry) => {
+                let entry = decode_input(entry)?;
+                // A command that was committed too late to be valid has no effect in any process.
+                let command = entry.to_fault_command().filter(|command| self.schedule.apply_command(command).is_ok());
+                self.unwritten_entries.extend(self.layout.is_some().then_some(entry));
+                command.map(|command| self.log.fault_commands.push(command)).is_some()
+            }
+            Output::Start(lineage) => {
+                self.log.lineage.clone_from(lineage);
+                if let Some(layout) = self.layout.clone().filter(|_| self.writer.is_none()) {
+                    self.writer = Some(self.open_writer(layout.get_root())?);
+                }
+                true
+            }
+            _ => false,
+        };
+        if let Some(writer) = &mut self.writer {
+            writer.append_entries(&std::mem::take(&mut self.unwritten_entries))?;
+        }
+        Ok((has_changed && !self.log.lineage.generations.is_empty()).then(|| Arc::new(self.log.clone())))
+    }
+
+    /// Continues the file if it is a prefix of the committed inputs. A damaged one, or that of another timeline, is replaced.
+    fn open_writer(&mut self, directory: &Path) -> Result<InputLogWriter> {
+        match InputLog::read_directory(directory) {
+            Ok(stored) if self.unwritten_entries.starts_with(&stored.entries) => {
+                self.unwritten_entries.drain(..stored.entries.len());
+            }
+            _ => fs::remove_file(directory.join(slotsim_input_log::FILE_NAME))?,
+        }
+        Ok(InputLogWriter::open(directory)?)
+    }
+
+    /// Returns the fault schedule as it would be after `pending_inputs`.
+    pub fn predict_schedule(&self, pending_inputs: &[slotsim_supervisor::InputEntry]) -> Result<Arc<FaultSchedule>> {
+        let schedule = SharedFaultSchedule::new(self.schedule.load().clone());
+        for entry in pending_inputs {
+            decode_input(entry)?.to_fault_command().iter().for_each(|command| _ = schedule.apply_command(command));
+        }
+        Ok(schedule.load().clone())
+    }
+}

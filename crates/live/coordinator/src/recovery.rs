@@ -1,0 +1,231 @@
+//! The coordinator as a driver of the supervisor, which admits the hosts and decides every recovery.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use parking_lot::{Mutex, MutexGuard};
+use slotsim_agent::audit::LocalStores;
+use slotsim_agent::lease::LEASE_EXPIRY_DELAY;
+use slotsim_agent::requests::create_transport;
+use slotsim_control::log_follower::LogFollower;
+use slotsim_control::plan::AppliedLog;
+use slotsim_input_log::LoggedInput;
+use slotsim_replication::{SupervisorHandle, Transport};
+use slotsim_scenario::{Scenario, SharedFaultSchedule};
+use slotsim_supervisor::{Cause, CoordinatorSettings, HostIndex, Input, Lineage, LossCause, Output};
+use slotsim_types::{Bitmap, Config, Nanos};
+
+use crate::fault_model::list_scheduled_faulty_validators;
+use crate::remote::{ClusterClient, ShardAuditClient};
+use crate::shard_audit::check_shards;
+use crate::shared_plan::SharedPlan;
+
+/// A host may not have applied the disk faults of this many slots before a generation.
+const MAX_UNAPPLIED_SLOT_COUNT: Nanos = 2;
+
+/// What the supervisor has last decided.
+#[derive(Default)]
+pub struct RecoveryStatus {
+    /// The coordinator has every input up to this time.
+    pub bound: Nanos,
+    pub wait_cause: Option<Cause>,
+    /// Whether lost stores are being validated, which assumes that no further fault damages a disk.
+    pub has_pending_losses: bool,
+    /// The number of checks of the remaining shards that are running.
+    pub shard_check_count: usize,
+    /// Why the run must stop: a [`Cause`], or a failure of the coordinator.
+    failure: Option<anyhow::Error>,
+    /// What the user has not been told yet.
+    pub warnings: Vec<String>,
+}
+
+pub struct Recovery {
+    pub supervisor: SupervisorHandle,
+    status: Mutex<RecoveryStatus>,
+    config: Arc<Config>,
+    plan: Arc<SharedPlan>,
+    faults: SharedFaultSchedule,
+    /// `None` on one machine.
+    cluster_client: Option<Arc<ClusterClient>>,
+}
+
+/// Dropping it stops the supervisor.
+pub struct RecoveryGuard(pub Arc<Recovery>);
+
+impl Drop for RecoveryGuard {
+    fn drop(&mut self) {
+        self.0.supervisor.stop();
+    }
+}
+
+impl Recovery {
+    /// `faults` has the commands of `plan`, and gets every later one.
+    pub fn start(
+        (config, scenario): (&Arc<Config>, &Scenario),
+        (shared_plan, faults): (&Arc<SharedPlan>, &SharedFaultSchedule),
+        cluster_client: Option<Arc<ClusterClient>>,
+        declared_lost_hosts: BTreeSet<HostIndex>,
+        is_start_manual: bool,
+    ) -> Result<RecoveryGuard> {
+        let (plan, layout) = (shared_plan.get_copy(), &shared_plan.layout);
+        let coordinator_settings = CoordinatorSettings {
+            failover_timeout: plan.failover_timeout,
+            host_timeout: plan.host_timeout,
+            is_start_manual,
+            lease_duration: LEASE_EXPIRY_DELAY,
+            declared_lost_hosts,
+            reached_time: (plan.checked_time > 0).then(|| plan.checked_time - 1),
+        };
+        let transport = match &cluster_client {
+            Some(client) => create_transport(client.cluster.clone()),
+            None => Transport::Local(plan.get_supervisor_socket_name()),
+        };
+        let (settings, follower) = (
+            plan.create_supervisor_settings(config),
+            LogFollower::new(cluster_client.is_some().then(|| layout.clone()), scenario, &plan)?,
+        );
+        let (supervisor, outputs) = SupervisorHandle::start_coordinator(
+            layout.get_root(),
+            settings,
+            coordinator_settings,
+            plan.coordinator_id,
+            transport,
+        )?;
+        let (config, plan, faults) = (config.clone(), shared_plan.clone(), faults.clone());
+        let recovery =
+            Arc::new(Recovery { supervisor, status: Mutex::default(), config, plan, faults, cluster_client });
+        let guard = RecoveryGuard(recovery.clone());
+        thread::spawn(move || {
+            let result = recovery.follow_outputs(follower, outputs);
+            recovery.get_status().failure = result.err();
+        });
+        Ok(guard)
+    }
+
+    pub fn get_status(&self) -> MutexGuard<'_, RecoveryStatus> {
+        self.status.lock()
+    }
+
+    /// Returns the time of `input` once it is committed. It waits for as long as the run does.
+    pub fn commit_input(&self, min_time: Nanos, input: &LoggedInput) -> Result<Nanos> {
+        ensure!(
+            !self.get_status().has_pending_losses,
+            "the run is recovering from lost data; repeat the command later"
+        );
+        self.supervisor.commit_input(min_time, input.encode(), Duration::MAX)
+    }
+
+    /// Returns why no generation can start, once that is final. Fails if this coordinator must leave the hosts alone.
+    pub fn take_stop_cause(&self) -> Result<Option<String>> {
+        let Some(error) = self.get_status().failure.take() else { return Ok(None) };
+        match error.downcast()? {
+            Cause::Replaced => Err(Cause::Replaced.into()),
+            cause => Ok(Some(self.describe_cause(&cause))),
+        }
+    }
+
+    /// Returns `cause` with the directories of the hosts that it names.
+    pub fn describe_cause(&self, cause: &Cause) -> String {
+        let describe_host = |index| {
+            let root = self.cluster_client.as_ref()?.get_contact(index).report.layout.get_root().to_owned();
+            root.is_absolute()
+                .then(|| format!("; {} last ran in {}", self.plan.get_copy().get_host_name(index), root.display()))
+        };
+        cause.to_string() + &String::from_iter(cause.list_hosts().into_iter().filter_map(describe_host))
+    }
+
+    fn follow_outputs(self: &Arc<Self>, mut follower: LogFollower, outputs: Receiver<Output>) -> Result<()> {
+        for output in outputs {
+            if let (Output::Start(lineage), Some(client)) = (&output, &self.cluster_client) {
+                self.adopt_clock(lineage, client);
+            }
+            follower.apply_output(&output)?.into_iter().try_for_each(|log| self.apply_log(log))?;
+            match output {
+                Output::RaiseBound(bound) => self.get_status().bound = bound,
+                Output::Start(lineage) => self.record_start(&lineage),
+                Output::Wait(cause) => self.get_status().wait_cause = Some(cause),
+                Output::Stop(cause) => return Err(cause.into()),
+                Output::ListFaultyValidators { generation, time, pending_inputs } => {
+                    self.get_status().has_pending_losses = true;
+                    let time = time - MAX_UNAPPLIED_SLOT_COUNT * self.config.timing.slot_duration;
+                    let validators = list_scheduled_faulty_validators(
+                        &self.config,
+                        &follower.predict_schedule(&pending_inputs)?,
+                        time,
+                    );
+                    self.supervisor
+                        .send_input(Input::FaultyValidators { generation, validators: validators.iter().collect() });
+                }
+                Output::CheckShards { generation, holders, node_hosts } => {
+                    self.get_status().shard_check_count += 1;
+                    let recovery = self.clone();
+                    thread::spawn(move || {
+                        let result = recovery.check_remaining_shards(&holders.into_iter().collect(), node_hosts);
+                        let result = result.map_err(|error| format!("{error:#}"));
+                        recovery.supervisor.send_input(Input::ShardsChecked { generation, result });
+                        recovery.get_status().shard_check_count -= 1;
+                    });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Continues the clock of the hosts that already run, and starts the mirror of the protocol clock.
+    fn adopt_clock(&self, lineage: &Lineage, client: &ClusterClient) {
+        let Some((generation, restart)) = lineage.generations.last() else { return };
+        let plan = self.plan.get_copy();
+        plan.clock_table.iter().for_each(|table| table.raise_time(restart.time));
+        if !plan.is_admitted()
+            && let Some(genesis) = client.find_running_genesis(&generation.members)
+        {
+            self.plan.start_clock(genesis);
+        }
+    }
+
+    /// The file must have a command before the evidence has its effects.
+    fn apply_log(&self, log: Arc<AppliedLog>) -> Result<()> {
+        let known_plan = self.plan.get_copy();
+        let new_commands = log.fault_commands.strip_prefix(known_plan.fault_commands.as_slice());
+        ensure!(
+            new_commands.is_some(),
+            "plan.json has a fault command that the run's log lacks; restore both from one copy"
+        );
+        self.plan.update(|plan| plan.apply_log(log.clone()))?;
+        Ok(new_commands.into_iter().flatten().try_for_each(|command| self.faults.apply_command(command))?)
+    }
+
+    fn record_start(&self, lineage: &Lineage) {
+        let (plan, mut status) = (self.plan.get_copy(), self.get_status());
+        (status.wait_cause, status.has_pending_losses) = (None, false);
+        let Some((_, restart)) = lineage.generations.last() else { return };
+        status.bound = status.bound.max(restart.time - 1);
+        for index in BTreeSet::from_iter(restart.moves.iter().map(|node_move| node_move.from_host)) {
+            status.warnings.push(format!("{} is lost; its nodes start on the other hosts", plan.get_host_name(index)));
+        }
+        let losses = restart.losses.iter().filter(|(_, cause)| **cause != LossCause::HostSilent);
+        for (index, cause) in
+            BTreeSet::from_iter(losses.map(|(node, cause)| (lineage.node_hosts[node.as_usize()], cause)))
+        {
+            status
+                .warnings
+                .push(format!("data of {} is {cause}, and counts as a lost disk", plan.get_host_name(index)));
+        }
+    }
+
+    fn check_remaining_shards(&self, holders: &Bitmap, node_hosts: Vec<HostIndex>) -> Result<()> {
+        // No node would repair the lost stores any more.
+        ensure!(!self.plan.get_copy().is_stop_requested, "the nodes have stopped");
+        match &self.cluster_client {
+            Some(client) => {
+                check_shards(&self.config, &mut ShardAuditClient::new(&client.cluster, node_hosts), holders)
+            }
+            None => check_shards(&self.config, &mut LocalStores::open(&self.config, |_| &self.plan.layout), holders),
+        }
+    }
+}

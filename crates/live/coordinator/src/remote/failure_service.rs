@@ -1,0 +1,23 @@
+//! The coordinator's service, through which a host that cannot start reports its cause.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use slotsim_agent::data_service::bind_listener;
+use slotsim_agent::messages::Request;
+use slotsim_channel::serve_requests;
+
+use super::cluster_client::ClusterClient;
+
+/// Accepts the hosts' failures until the process ends.
+pub fn serve_failures(cluster_client: Arc<ClusterClient>) -> Result<()> {
+    let listener = bind_listener(cluster_client.cluster.coordinator_address)?;
+    serve_requests(listener, cluster_client.cluster.key, None, move |request| match request {
+        Request::Failure { host_index, cause } if host_index < cluster_client.get_host_count() => {
+            cluster_client.get_contact(host_index).exit_cause = Some(cause);
+            Ok(Vec::new())
+        }
+        _ => bail!("the coordinator accepts only the failure of a host"),
+    });
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! Tells `resume` whether it has to launch the hosts.
+
+use std::io::{self, ErrorKind};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use slotsim_agent::messages::{HostStatus, Json, Request};
+use slotsim_agent::requests::call_hosts;
+use slotsim_channel::Client;
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::plan::Plan;
+
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+fn request_status(client: &mut Client) -> Result<HostStatus> {
+    client.send_request(&Request::Status { update: None }).map(|Json(status)| status)
+}
+
+/// Returns the status of each host that has been in a generation.
+pub fn list_admitted_hosts(cluster: &ClusterSettings) -> Vec<HostStatus> {
+    let statuses = call_hosts(cluster, |mut client| request_status(&mut client));
+    statuses.into_iter().flatten().filter(|status| status.is_admitted).collect()
+}
+
+/// Returns whether every remaining host of `plan` neither answers nor refuses a connection, so that all may still be running.
+pub fn are_hosts_silent(cluster: &ClusterSettings, plan: &Plan) -> bool {
+    let responses = call_hosts(cluster, |mut client| request_status(&mut client));
+    plan.iter_remaining_hosts().all(|index| {
+        let kind = responses[index].as_ref().err().and_then(|error| error.downcast_ref()).map(io::Error::kind);
+        matches!(
+            kind,
+            Some(
+                ErrorKind::TimedOut
+                    | ErrorKind::WouldBlock
+                    | ErrorKind::HostUnreachable
+                    | ErrorKind::NetworkUnreachable
+            )
+        )
+    })
+}
+
+/// Makes the hosts that `is_selected` exit, and waits for that.
+pub fn release_hosts(cluster: &ClusterSettings, is_selected: impl Fn(&HostStatus) -> bool + Sync) -> Result<()> {
+    let started_at = Instant::now();
+    let release_host = |mut client| {
+        while request_status(&mut client).is_ok_and(|status| is_selected(&status)) {
+            if started_at.elapsed() > RELEASE_TIMEOUT {
+                return false;
+            }
+            _ = client.send_request::<()>(&Request::Release);
+            sleep(POLL_INTERVAL);
+        }
+        true
+    };
+    for (index, has_exited) in call_hosts(cluster, release_host).into_iter().enumerate() {
+        ensure!(
+            has_exited,
+            "the previous process of host {index} has not exited within {RELEASE_TIMEOUT:?}; end its `slotsim host`"
+        );
+    }
+    Ok(())
+}

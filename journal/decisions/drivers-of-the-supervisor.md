@@ -1,0 +1,48 @@
+# The coordinator, the agents and `resume` only drive the supervisor
+
+**Problem.** A start, a `resume` on one machine, a `resume` of several hosts, a returning host and a failover each had their own rules, in the coordinator or in the host.
+They guessed the age of a store from inodes, file times, event logs and other stores. [Each fix](../bugs/restored-copies/) left a case in which a restore forked or stopped the chain.
+
+**Decision.** There is one sequence: fence, report the stores, validate, commit, start. The agent stamps each store with its generation, and changes no file before its admission.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who writes the stamp | The node, in `identity`, or the agent | The agent. A node that a fault holds down would keep an old stamp, and the store's format stays as it is. |
+| The stamp's name | `generation.json`, or one with the number | With the number. The fixed name came first. A backup that is extracted over a resumed run would overwrite it, and leave the other later files unnoticed. |
+| The position of a wiped store | Reset the flush position, or ignore it until `ready` | Ignore it. The node needs the old position to report its loss, and an unrepaired store counts as lost anyway. |
+| A kill between a disk fault and its stamp | Stamp before or after | Before, and no fault deletes the stamp. Otherwise a fault that wipes a third of the disks could make `resume` refuse the run for good. |
+| A lost store | Always empty it, or keep it | Keep it if it was stamped at the latest takeover, because it then only lacks data. Otherwise rename it. |
+| The start time beside running hosts | The bound, or the time of their clocks | Their clocks. The bound is up to 1.5 slots later, and the outage would be marked too late. |
+| How a host gets the plan and the time | Pull with other hosts as fallback, or push | Push. A host needs a coordinator for its admission anyway, and one that has moved has no service at the old address. |
+
+A run without a replicated log has no stamps. `agent/src/host/migration.rs` derives its losses from the event logs, and its time from `time-bound.json`.
+
+## Replaced tests
+
+The limit for lost stores fell from a quorum to a third, and the coordinator refuses instead of the host. Tests whose only change is the text of a message are not listed.
+
+| Test | Old expectation | New expectation |
+|---|---|---|
+| `quorum_of_old_copies_waits_on_the_wall_clock`, `quorum_of_foreign_stores_waits_if_the_only_other_host_starts_last`, `host_with_one_lost_store_joins_complete_copies_on_the_wall_clock`, `host_with_one_lost_store_joins_resumed_copies_of_a_killed_run` | Expected to fail | They pass. The hosts start together, because none is admitted alone. |
+| `quorum_of_hosts_without_data_waits_*` | The hosts wait beside `resume`. | `resume` exits with 2 and names them, twice. The third one keeps the records. |
+| `hosts_that_lose_their_stores_in_turn_*`, `hosts_that_lose_their_node_directories_in_turn_*` | The fourth host is refused. | The second, third and fourth are refused. |
+| `empty_host_waits_beside_*` | The old copies start, and the empty host waits. | No host starts. |
+| `hosts_rejoin_on_the_wall_clock` | The hosts rejoin without a coordinator. | They rejoin at `resume`. |
+| `failover_counts_stores_that_were_replaced_while_their_nodes_are_down` | A complete copy counts as lost. | It does not, so the copy now lacks its logs. |
+| `resume_refuses_absent_foreign_and_old_host_data_*` | One old or absent host needs `--lost-hosts`. | It counts as a lost disk, and the promises hold. |
+| `old_host_data_is_refused_*`, `refusal_on_several_hosts_keeps_*` | An old `time-bound.json` of one host is refused. | Old files of three hosts are refused. |
+| `refusal_names_its_cause_and_changes_no_file` | A stray `clock-3.json` is refused. | That step is gone with the clock files. |
+| `store_of_an_abandoned_continuation_is_refused` | `resume` refuses. | It renames the store, and the node serves the run's records. |
+| `..._is_renamed_during_a_run_and_an_older_copy_is_kept` | A store from before the latest `resume` stays. | It is renamed too. |
+| `old_run_directory_that_lacks_an_injected_fault_*` | The user copies a host's plan. | The command comes from the hosts' log. |
+| `copy_that_predates_a_failover_*` | The lost host exits with 2. | It exits with 0, because its nodes have moved. |
+| `host_that_is_lost_during_a_failover_*` | Host 3 hangs before it accepts the move. | It hangs before it starts the moved nodes. |
+| `node_that_is_killed_before_the_clock_starts_*` | Absent hosts hold the start. | A blocked node holds it. |
+| `resume_beside_running_hosts_does_not_need_its_clock_file` | An empty clock file | An empty `supervisor.log` |
+| `disk_mode_*_applied_once*` | The test edits the bound. | It also removes the log and the stamps to do so. |
+| `fault_after_a_resume_*`, `fault_after_a_restart_*` | Two tests of the command's time | One, with the log's bound |
+| `wall_clock_command_reaches_every_host_*`, `command_is_kept_and_written_again_*` | Delivery through the plan | Deleted. The log commits a command. |
+
+The unit tests of the deleted modules went with them: `consistency`, `clock_history`, `foreign_stores`, `stored_data`, `store_fingerprint`, `rejoin`, `rejoin_check`, `failover_check`, `observed_stores`,
+`admitted_flushes`, `flush_history`, `announcement`, `restart`, `directory`, and the detection of lost hosts, which is now in the supervisor. Eight of them were expected to fail. The supervisor's simulation
+covers their restores, and `store_that_has_run_on_after_a_backup_is_refused` covers a store that differs only after the last saved row.
