@@ -215,9 +215,8 @@ impl Attempt {
             }
         }
         let records = &replica.recorded_versions;
-        self.assessment =
-            Assessment::new(&replica.settings, &state, &self.sealed_hosts, records, settings.reached_time)
-                .map_err(Abort::Refused)?;
+        self.assessment = Assessment::new(&replica.settings, &state, &self.sealed_hosts, records, settings)
+            .map_err(Abort::Refused)?;
         self.phase = Phase::AwaitingLeaseExpiry;
         if self.assessment.needs_count() {
             let get_input = |entry: &Entry| if let Entry::Input(input) = entry { Some(input.clone()) } else { None };

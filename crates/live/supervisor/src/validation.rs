@@ -8,7 +8,7 @@ use slotsim_types::{Nanos, NodeId};
 use crate::cause::{Cause, HostLosses};
 use crate::entry::{LossCause, NodeMove, Restart};
 use crate::message::SealedHost;
-use crate::settings::{HostIndex, Settings};
+use crate::settings::{CoordinatorSettings, HostIndex, Settings};
 use crate::state::LogState;
 use crate::store::{StoreReport, StoreVersions};
 
@@ -61,7 +61,7 @@ impl Assessment {
         state: &LogState,
         hosts: &BTreeMap<HostIndex, Arc<SealedHost>>,
         own_records: &StoreVersions,
-        evidence_time: Option<Nanos>,
+        &CoordinatorSettings { reached_time: evidence_time, ref declared_lost_hosts, .. }: &CoordinatorSettings,
     ) -> Result<Assessment, Cause> {
         let mut assessment = Assessment {
             node_hosts: state.lineage.node_hosts.clone(),
@@ -79,7 +79,7 @@ impl Assessment {
         let mut hosts_past_bound = BTreeSet::new();
         for (node, &host_index) in (0..).map(NodeId).zip(&state.lineage.node_hosts) {
             let Some(host) = hosts.get(&host_index) else {
-                if !is_wall_clock_running {
+                if !is_wall_clock_running || declared_lost_hosts.contains(&host_index) {
                     assessment.losses.entry(host_index).or_default().insert(node, LossCause::HostSilent);
                 }
                 continue;

@@ -30,6 +30,13 @@ pub struct AttemptRecord {
     pub shard_holders: Option<BTreeSet<NodeId>>,
 }
 
+/// An attempt that may begin another timeline.
+struct Fork<'a> {
+    hosts: &'a BTreeMap<usize, Snapshot>,
+    coordinator: &'a Snapshot,
+    declared_lost_hosts: &'a BTreeSet<usize>,
+}
+
 /// Why a history has left the fault model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Excess {
@@ -56,6 +63,8 @@ pub struct Checker {
     /// The highest record that each validator has ever flushed.
     pub flushed_heights: BTreeMap<NodeId, usize>,
     pub attempts: BTreeMap<GenerationId, AttemptRecord>,
+    /// The attempts since the last generation whose log some host has written.
+    pub installed_attempts: BTreeSet<GenerationId>,
     pub declared_lost_hosts: BTreeMap<u64, BTreeSet<usize>>,
     /// A generation has started although most voters of its predecessor were restored or declared lost.
     has_lost_majority: bool,
@@ -78,6 +87,7 @@ impl Checker {
             latest_stores: BTreeMap::new(),
             flushed_heights: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            installed_attempts: BTreeSet::new(),
             declared_lost_hosts: BTreeMap::new(),
             has_lost_majority: false,
             inherited: Vec::new(),
@@ -101,15 +111,13 @@ impl Checker {
         let generation = process.generation.as_ref().expect("an entry took effect before any generation started");
         let is_new = lineage.is_some() && self.lineage.generations.iter().all(|(it, _)| it.id != generation.id);
         let (knowledge, known) = (process.knowledge, self.get_knowledge());
-        if is_new {
-            self.has_lost_majority |= self.is_majority_lost(generation);
-        }
+        self.has_lost_majority |= is_new && !self.list_forks(generation).is_empty();
         let generations = lineage.map_or(&[][..], |lineage| &lineage.generations);
         let common_count =
             generations.iter().zip(&self.lineage.generations).take_while(|(own, other)| own == other).count();
         if generations.iter().any(|(it, _)| !self.attempts.contains_key(&it.id)) {
             let has_diverged = self.iter_snapshots(generation).any(|it| it.knowledge.generation_count > common_count);
-            let is_copy_resumed = self.has_lost_majority && self.iter_snapshots(generation).last().unwrap().is_restored;
+            let is_copy_resumed = self.list_forks(generation).iter().any(|fork| fork.coordinator.is_restored);
             assert!(!has_diverged || is_copy_resumed, "the run has changed to another timeline");
             self.excess = Some(Excess::OtherTimelineAdopted);
             return;
@@ -128,13 +136,18 @@ impl Checker {
             assert!(self.has_lost_majority, "{violation}");
             if is_new {
                 let kept = Knowledge { generation_count: common_count, ..knowledge };
-                let is_kept = |snapshot: &Snapshot| kept.includes(&snapshot.knowledge);
-                let (first, _) = &generations[common_count];
-                let is_accounted_for = |host| {
-                    first.members.contains_key(host) || self.declared_lost_hosts[&first.coordinator].contains(host)
-                };
-                assert!(self.lineage.node_hosts.iter().all(is_accounted_for), "{violation}, and a host was not asked");
-                assert!(self.iter_snapshots(generation).all(is_kept), "{violation}, although a member had seen it");
+                let mut forks = self.list_forks(generation);
+                forks.retain(|fork| {
+                    self.lineage
+                        .node_hosts
+                        .iter()
+                        .all(|host| fork.hosts.contains_key(host) || fork.declared_lost_hosts.contains(host))
+                });
+                assert!(!forks.is_empty(), "{violation}, and a host was not asked");
+                forks.retain(|fork| {
+                    fork.hosts.values().chain([fork.coordinator]).all(|it| kept.includes(&it.knowledge))
+                });
+                assert!(!forks.is_empty(), "{violation}, although a member had seen it");
             }
             self.excess = Some(Excess::LogLost);
             return;
@@ -154,6 +167,7 @@ impl Checker {
             }
             assert_eq!(lineage.node_hosts, self.lineage.node_hosts);
             self.lineage = lineage.clone();
+            self.installed_attempts.retain(|&id| id > generation.id);
         }
     }
 
@@ -174,19 +188,28 @@ impl Checker {
         attempt.hosts.values().chain([&attempt.coordinators[&generation.coordinator]])
     }
 
-    fn is_majority_lost(&self, generation: &Generation) -> bool {
-        let Some((previous, _)) = self.lineage.generations.last() else { return false };
-        let attempt = &self.attempts[&generation.id];
-        let is_lost = |voter: &&Address| match voter.get_host() {
-            Some(host) => (attempt.hosts.get(&host).map(|snapshot| snapshot.is_restored))
-                .unwrap_or(self.declared_lost_hosts[&generation.coordinator].contains(&host)),
-            None => {
-                let snapshot = &attempt.coordinators[&generation.coordinator];
-                snapshot.is_restored || snapshot.knowledge.generation_count < self.lineage.generations.len()
+    /// Returns the attempts up to `generation` in which most voters of the last one were restored or declared lost.
+    fn list_forks(&self, generation: &Generation) -> Vec<Fork<'_>> {
+        let voters = self.lineage.generations.last().map(|(previous, _)| previous.list_voters()).unwrap_or_default();
+        let mut forks = Vec::new();
+        for id in &self.installed_attempts {
+            let AttemptRecord { hosts, coordinators, .. } = &self.attempts[id];
+            for (process, coordinator) in coordinators {
+                let declared_lost_hosts = &self.declared_lost_hosts[process];
+                let is_lost = |voter: &&Address| match voter.get_host() {
+                    Some(host) => hosts.get(&host).map_or(declared_lost_hosts.contains(&host), |it| it.is_restored),
+                    None => {
+                        coordinator.is_restored
+                            || coordinator.knowledge.generation_count < self.lineage.generations.len()
+                    }
+                };
+                let may_have_led = *id != generation.id || *process == generation.coordinator;
+                if may_have_led && 2 * voters.iter().filter(is_lost).count() > voters.len() {
+                    forks.push(Fork { hosts, coordinator, declared_lost_hosts });
+                }
             }
-        };
-        let voters = previous.list_voters();
-        2 * voters.iter().filter(is_lost).count() > voters.len()
+        }
+        forks
     }
 
     fn check_restart(&mut self, generation: &Generation, restart: &Restart, step: u64) {

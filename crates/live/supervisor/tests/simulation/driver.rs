@@ -71,6 +71,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
             Output::WriteLog(write) => {
                 let needs_sync = write.needs_sync();
                 process.has_written = true;
+                world.checker.installed_attempts.extend(process.fenced_for.take());
                 disk.writes.push(Rc::new(write));
                 disk.versions.clone_from(process.supervisor.get_recorded_versions());
                 if needs_sync {
@@ -93,6 +94,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
             }
             Output::Fence { generation, members, must_stop_nodes } => {
                 (process.is_active, process.peers) = (false, members.into_keys().collect());
+                process.fenced_for = Some(generation);
                 process.running_nodes.retain(|_| !must_stop_nodes);
                 answer_fence(world, index, generation);
             }

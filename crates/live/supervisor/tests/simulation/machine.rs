@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use slotsim_supervisor::{
-    Generation, Input, InputEntry, LogWrite, Output, StoreReport, StoreVersions, StoredState, Supervisor,
+    Generation, GenerationId, Input, InputEntry, LogWrite, Output, StoreReport, StoreVersions, StoredState, Supervisor,
 };
 use slotsim_types::{Nanos, NodeId};
 
@@ -70,6 +70,8 @@ pub struct Process {
     pub generation: Option<Arc<Generation>>,
     /// It has not been fenced since.
     pub is_active: bool,
+    /// The generation of the last fence, until the next write.
+    pub fenced_for: Option<GenerationId>,
     pub peers: Vec<usize>,
     pub knowledge: Knowledge,
     /// The next slot of the protocol clock.
@@ -90,6 +92,7 @@ impl Process {
             has_written: false,
             generation: None,
             is_active: false,
+            fenced_for: None,
             peers: Vec::new(),
             knowledge: Knowledge::default(),
             time: 0,

@@ -333,3 +333,12 @@ fn coordinator_continues_if_its_successor_is_lost_before_its_generation() {
     world.machines[COORDINATOR + 1].process = None;
     assert_eq!(assert_running(&mut world).restarted_hosts, BTreeSet::new());
 }
+
+#[test]
+fn hosts_that_are_declared_lost_count_while_the_wall_clock_runs() {
+    let mut world = start_run(true);
+    (1..4).for_each(|host| world.machines[host].process = None);
+    world.start_process_with_lost_hosts(COORDINATOR, (1..4).collect());
+    run_until(&mut world, |world| world.machines[COORDINATOR].process.is_none());
+    assert!(matches!(world.cause, Some(Cause::TooManyLosses { count: 9, .. })));
+}
