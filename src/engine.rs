@@ -13,7 +13,6 @@ use signal_hook::iterator::Signals;
 use slotsim_results::{RunDirectory, RunState, Summary};
 
 use crate::INVALID_INPUT;
-use crate::live;
 use crate::progress::ProgressDisplay;
 
 /// Exit status of a run that did not finish, or whose data is missing.
@@ -94,7 +93,7 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
         }
         Err(error) => {
             eprintln!("error: {error:#}");
-            if live::is_start_error(&error) { INVALID_INPUT } else { INCOMPLETE }
+            if is_start_error(&error) { INVALID_INPUT } else { INCOMPLETE }
         }
     };
     if is_resumable && !directory.read_manifest().is_ok_and(|manifest| manifest.state == RunState::Complete) {
@@ -111,4 +110,12 @@ pub fn finish_run(directory: &RunDirectory, result: Result<Summary>) -> Result<E
         Err(error) => eprintln!("warning: cannot write the report: {error:#}"),
     }
     Ok(exit_code)
+}
+
+/// Returns whether `error` occurred before any slot of a live run.
+pub fn is_start_error(_error: &anyhow::Error) -> bool {
+    cfg_select! {
+        all(feature = "live", target_os = "linux") => _error.is::<slotsim_live::StartError>(),
+        _ => false,
+    }
 }

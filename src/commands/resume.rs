@@ -8,7 +8,7 @@ use anyhow::Result;
 use slotsim_results::{RunDirectory, RunState, Summary, lock_directory};
 use slotsim_virtual::EarlierResults;
 
-use crate::engine::{Engine, drive_virtual, finish_run, print_result};
+use crate::engine::{Engine, drive_virtual, finish_run, is_start_error, print_result};
 use crate::live;
 
 #[derive(clap::Args)]
@@ -43,7 +43,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     };
     match result {
         // A refusal changes no file, the report included.
-        Err(error) if live::is_start_error(&error) => print_result(&directory, Err(error)),
+        Err(error) if is_start_error(&error) => print_result(&directory, Err(error)),
         result => finish_run(&directory, result),
     }
 }

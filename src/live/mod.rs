@@ -48,8 +48,3 @@ pub fn set_up_process() -> std::io::Result<()> {
     slotsim_live::limit_allocator_arenas();
     slotsim_live::install_job_control()
 }
-
-/// Returns whether `error` occurred before any slot ran.
-pub fn is_start_error(error: &anyhow::Error) -> bool {
-    error.is::<slotsim_live::StartError>()
-}

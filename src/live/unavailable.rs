@@ -91,7 +91,3 @@ pub fn execute_sweep_run(
 pub fn set_up_process() -> std::io::Result<()> {
     signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::default()).map(drop)
 }
-
-pub fn is_start_error(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(LiveEngineUnavailable))
-}

@@ -1,9 +1,8 @@
 //! The secret of a run.
 
 use anyhow::{Result, anyhow};
+use rustls::crypto::CryptoProvider;
 use serde::{Deserialize, Serialize};
-
-use crate::tls::build_provider;
 
 /// The key with which the coordinator and the hosts of one run authenticate each other.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,4 +22,9 @@ pub fn generate_random_bytes<const LENGTH: usize>() -> Result<[u8; LENGTH]> {
     let mut bytes = [0; LENGTH];
     build_provider().secure_random.fill(&mut bytes).map_err(|_| anyhow!("the system's random source failed"))?;
     Ok(bytes)
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, which the traffic of a simulation does not need")]
+pub(crate) fn build_provider() -> CryptoProvider {
+    rustls::crypto::ring::default_provider()
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::ring::sign::any_eddsa_type;
-use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
+use rustls::crypto::verify_tls13_signature_with_raw_key;
 use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -16,15 +16,10 @@ use rustls::{
     ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig, SignatureScheme,
 };
 
-use crate::ServiceKey;
+use crate::key::{ServiceKey, build_provider};
 
 /// The DER bytes that precede the seed in the PKCS #8 encoding of an Ed25519 private key (RFC 8410, section 7).
 const ED25519_PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
-#[allow(deprecated, reason = "ring lacks post-quantum key exchange, which the traffic of a simulation does not need")]
-pub(crate) fn build_provider() -> CryptoProvider {
-    rustls::crypto::ring::default_provider()
-}
 
 pub(crate) fn build_client_config(key: ServiceKey) -> Arc<ClientConfig> {
     let (key_pair, verifier) = derive_credentials(key);

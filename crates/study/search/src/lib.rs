@@ -9,6 +9,7 @@
 mod constraint;
 mod evaluator;
 mod extreme;
+mod goal;
 mod limit;
 mod range;
 mod search;
@@ -19,7 +20,8 @@ mod trial;
 pub use constraint::{Constraint, Verdict};
 pub use evaluator::{ExecutionOptions, Progress};
 pub use extreme::{ExtremePlan, find_extreme};
+pub use goal::Goal;
 pub use limit::{LimitPlan, find_limit};
 pub use range::Variable;
-pub use search::{Goal, Search, SearchOptions};
+pub use search::{Search, SearchOptions};
 pub use trial::{Direction, Evaluator, Phase, Trials};

@@ -1,7 +1,7 @@
 //! One `slotsim search`: its validation, its files and its exit status.
 
 use crate::{
-    Constraint, Direction, ExecutionOptions, ExtremePlan, LimitPlan, Variable,
+    Constraint, Direction, ExecutionOptions, ExtremePlan, Goal, LimitPlan, Variable,
     evaluator::{EngineEvaluator, TRIALS_FILE},
     find_extreme, find_limit,
     limit::MAX_SEED_COUNT,
@@ -19,21 +19,6 @@ use std::path::Path;
 const RESULT_FILE: &str = "search.json";
 const FORMAT_VERSION: u32 = 1;
 const DEFAULT_EXTREME_SEED_COUNT: u64 = 16;
-
-#[derive(Clone, Copy)]
-pub enum Goal {
-    /// The lowest or highest value of the only variable that satisfies the constraint.
-    Limit(Constraint),
-    /// The values of the variables with the lowest or highest mean of `metric`.
-    Extreme { metric: &'static Metric, candidate_count: usize },
-}
-
-impl Goal {
-    pub(crate) fn get_metric(self) -> &'static Metric {
-        let (Goal::Limit(Constraint { metric, .. }) | Goal::Extreme { metric, .. }) = self;
-        metric
-    }
-}
 
 pub struct SearchOptions {
     /// A TOML file or a built-in name.

@@ -1,6 +1,6 @@
 //! The points and runs of a sweep.
 
-use crate::{Dimension, list_fixed_assignments, tables::is_reserved_column};
+use crate::{Dimension, columns::is_reserved_column, list_fixed_assignments};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use slotsim_scenario::{FileCache, Overrides, Scenario, Settings};

@@ -10,6 +10,7 @@
 #![forbid(unsafe_code)]
 
 mod array;
+mod columns;
 mod difference;
 mod dimension;
 mod directory;

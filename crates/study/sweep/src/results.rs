@@ -1,5 +1,6 @@
 //! The metrics of the finished runs, and their means and paired differences over seeds.
 
+use crate::directory::EXIT_VIOLATED;
 use crate::metrics::{Measurement, PairSample, Sample, estimate_difference};
 use crate::{AxisType, Difference, Estimate, METRICS, Run, SweepDirectory};
 use anyhow::Result;
@@ -7,7 +8,6 @@ use serde::{Serialize, Serializer};
 use slotsim_results::{EXIT_INCOMPLETE, Finding, PromiseStatus, RunDirectory, Summary};
 use slotsim_types::Digest;
 
-pub(crate) const EXIT_VIOLATED: u8 = 1;
 /// The slot length to which the report's "12 s terms" scale protocol times. `page/time-scale.js` must have the same value.
 const REAL_SLOT_MS: f64 = 12_000.0;
 

@@ -1,55 +1,14 @@
 //! Writes the tables `runs`, `means` and `differences`, each as CSV and Parquet.
 
+use crate::columns::{Column, MEAN_COLUMNS, QUANTITY_SUFFIXES, UNIT_COLUMN, list_difference_columns, list_run_columns};
 use crate::directory::RUNS_DIRECTORY;
 use crate::{Axis, AxisType, Estimate, METRICS, PointResult, SweepDirectory, SweepResults, Unit};
 use anyhow::{Context, Result};
-use slotsim_results::{ColumnType, Promises, convert_csv_to_parquet, escape_formula, replace_file};
+use slotsim_results::{ColumnType, convert_csv_to_parquet, escape_formula, replace_file};
 use std::{borrow::Cow, fs, path::Path};
-
-/// A name and a type.
-type Column<'a> = (&'a str, ColumnType);
-
-const MEAN_COLUMNS: [Column; 5] = [
-    ("metric", ColumnType::Text),
-    ("run_count", ColumnType::Integer),
-    ("mean", ColumnType::Float),
-    ("ci_low", ColumnType::Float),
-    ("ci_high", ColumnType::Float),
-];
-
-const UNIT_COLUMN: Column = ("unit", ColumnType::Text);
-
-const COMPARISON_COLUMNS: [Column; 2] = [("compared_key", ColumnType::Text), ("baseline_label", ColumnType::Text)];
-
-const PAIR_COLUMNS: [Column; 4] = [
-    ("all_seeds_ci_low", ColumnType::Float),
-    ("all_seeds_ci_high", ColumnType::Float),
-    ("higher_count", ColumnType::Integer),
-    ("lower_count", ColumnType::Integer),
-];
-
-/// Name the Parquet columns that accompany a varied key with a unit.
-const QUANTITY_SUFFIXES: [&str; 2] = ["_label", "_unit"];
 
 /// A point, and the cells that follow its varied keys.
 type Row<'a> = (&'a PointResult, Vec<String>);
-
-fn list_run_columns() -> Vec<Column<'static>> {
-    let mut columns = vec![("seed", ColumnType::Integer), ("exit_status", ColumnType::Integer)];
-    columns.extend(Promises::default().iter().map(|(name, _)| (name, ColumnType::Text)));
-    columns.extend(METRICS.iter().map(|metric| (metric.name, ColumnType::Float)));
-    columns.extend([("run", ColumnType::Text), ("digest", ColumnType::Text)]);
-    columns
-}
-
-fn list_difference_columns() -> Vec<Column<'static>> {
-    [&COMPARISON_COLUMNS[..], &MEAN_COLUMNS, &PAIR_COLUMNS, &[UNIT_COLUMN]].concat()
-}
-
-pub(crate) fn is_reserved_column<'a>(name: &str, varied_keys: impl Iterator<Item = &'a str>) -> bool {
-    list_run_columns().iter().chain(&list_difference_columns()).any(|column| column.0 == name)
-        || varied_keys.filter_map(|key| name.strip_prefix(key)).any(|suffix| QUANTITY_SUFFIXES.contains(&suffix))
-}
 
 fn format_number(value: Option<f64>) -> String {
     value.map_or(String::new(), |value| value.to_string())
