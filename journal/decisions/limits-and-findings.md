@@ -36,6 +36,18 @@ The builders' peaks stopped growing by slot 165.
 
 **Disk.** After one missed snapshot, shards go back 2K slots plus the time to certify the next one. An estimate of max(R, 2K) slots is therefore too low, and max(R, 3K) suffices.
 
+## Check of the replaced tests
+
+A second model, which had written neither the code nor the tests, compared the ten old tests with their replacements and ran those.
+
+- Every replacement has the old faults, workload and seed. The five case files are unchanged.
+- Nine assert the checker's verdicts and the behaviour in the table. The test of the snapshot has no checker, and asserts what is listed above.
+- The five fuzz cases had lost their requirement of progress after the faults, so a chain that halted there would have passed the four of false observers.
+  `limits.rs` now requires the last seven slots to be proven, every validator to vote in the last one, and every node to be ready. All cases pass.
+- Those cases still omit the fuzzer's checks of the other slots during the faults, of the last retrievals, and of a second run under a weaker rule.
+- After a later change of the protocol, the seed of `evidence-follows-proposal.toml` loses no slot. Its test still checks the promises and the controls
+  with that seed, and shows the limit with the first of seeds 0 to 99 that loses the slot.
+
 ## Refuted
 
 A slow root of a stripe was thought to be outside the assumption of progress. It is not. In `slow-root-delays-stripe.toml`, four of six validators

@@ -5,15 +5,24 @@ use slotsim_results::{LossCause, PromiseStatus, Reason, RowOutcome, SlotRow};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 
-/// Runs `case`, and asserts the five promises.
+/// Each case ends with 12 fault-free slots, of which the fuzzer allows 5 for recovery.
+const RECOVERED_SLOT_COUNT: usize = 7;
+
+/// Runs `case`, and asserts the five promises and progress after its faults.
 fn run_case(case: &toml::Table) -> Vec<SlotRow> {
     let rule_names = slotsim_core::voting::list_rule_names();
     let scenario = Scenario::parse("case", &case.to_string(), &Overrides::default(), &rule_names).unwrap();
     let options = RunOptions { thread_count: Some(1), ..RunOptions::default() };
-    let RunOutcome { summary, rows, .. } = run_in_memory(&scenario, options).unwrap();
+    let RunOutcome { summary, rows, statuses, .. } = run_in_memory(&scenario, options).unwrap();
     assert!(summary.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Holds), "{summary}");
     check_completeness(&summary).unwrap();
     assert_eq!(find_contradiction(&summary, &rows), None);
+    for row in rows.iter().rev().take(RECOVERED_SLOT_COUNT) {
+        assert_eq!(row.outcome, RowOutcome::Proven, "{row:?}");
+    }
+    let last_row = rows.last().unwrap();
+    assert_eq!([last_row.vote_count, last_row.timely_count], [summary.validator_count; 2]);
+    assert!(statuses.iter().all(|status| status.is_some_and(|status| status.is_ready)), "{statuses:?}");
     rows
 }
 
