@@ -4,6 +4,7 @@
 //! timing. No test asserts on speed, and tests wait for conditions rather than for durations.
 
 mod check;
+mod clients;
 mod clock;
 mod cluster;
 mod compatibility;

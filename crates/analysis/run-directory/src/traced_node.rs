@@ -4,8 +4,8 @@ use crate::TraceFilter;
 use slotsim_scenario::IndexRanges;
 use slotsim_state::{LoadResult, Loader, Saver};
 use slotsim_types::{
-    Context, Event, Input, MessageSummary, Nanos, Node, NodeId, Output, Payload, PayloadId, SavedNode,
-    SharedTransferPool, Snapshot, Status, Timer,
+    Context, Event, Input, MessageSummary, Nanos, Node, NodeId, Output, Payload, PayloadId, SavedNode, Snapshot,
+    Status, Timer,
 };
 
 /// Wraps `node` if `filter` selects `id`. Apply it after the fault wrappers, so that it sees what is really sent.
@@ -69,10 +69,6 @@ impl Node for TracedNode {
 
     fn find_payload(&self, id: &PayloadId) -> Option<Payload> {
         self.node.find_payload(id)
-    }
-
-    fn get_transfer_pool(&self) -> Option<SharedTransferPool> {
-        self.node.get_transfer_pool()
     }
 
     fn get_saved_state(&self) -> Option<Snapshot> {

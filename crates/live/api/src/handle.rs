@@ -5,27 +5,35 @@ use crate::{
     generations::GenerationStart,
     ledger::Ledger,
     payload_cache::{PayloadCache, ShardJob},
+    transfer_pool::TransferPool,
 };
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use slotsim_backend::PublicKeys;
 use slotsim_store::{Reader, StoreError};
-use slotsim_types::{
-    Backend, Bitmap, Config, Input, Nanos, NodeId, Payload, PayloadId, SharedTransferPool, Slot, Snapshot, Status,
-};
+use slotsim_types::{Backend, Bitmap, Config, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status, Transfer};
 use std::{
     convert::Infallible,
     net::SocketAddr,
     path::PathBuf,
-    sync::{Arc, OnceLock, atomic::AtomicUsize},
-    time::Duration,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// The timeout of a download is this many slots or [`MIN_PAYLOAD_TIMEOUT`], whichever is longer.
 const PAYLOAD_TIMEOUT_SLOTS: u32 = 8;
 const MIN_PAYLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long a node that stops lets its downloads end.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+type CommitTransfers = dyn Fn(&[Transfer]) -> bool + Send + Sync;
+type ReadTransfers = dyn Fn() -> Option<Arc<[Transfer]>> + Send + Sync;
 
 /// What the server needs from its node.
 pub struct ApiOptions {
@@ -51,8 +59,10 @@ pub struct ApiOptions {
     pub list_shard_sources: Box<dyn Fn(Nanos) -> Bitmap + Send + Sync>,
     /// Returns the current address of each node's API, by node id.
     pub list_api_addresses: Box<dyn Fn() -> Arc<[SocketAddr]> + Send + Sync>,
-    /// Queues a client's input for the node without blocking. Returns false if the queue is full.
-    pub submit_input: Box<dyn Fn(Input) -> bool + Send + Sync>,
+    /// Blocks until the transfers are in the input log. If it returns false, they may or may not get there.
+    pub commit_transfers: Box<CommitTransfers>,
+    /// Returns the next transfers of the input log, from its start; `None` at its current end.
+    pub read_logged_transfers: Box<ReadTransfers>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
     pub wake_node: Box<dyn Fn() + Send + Sync>,
 }
@@ -78,6 +88,12 @@ pub(crate) struct Progress {
     pub is_started: bool,
 }
 
+/// An admitted transfer on its way to the input log.
+pub(crate) struct Submission {
+    pub transfer: Transfer,
+    pub is_committed: oneshot::Sender<bool>,
+}
+
 pub(crate) struct Shared {
     pub options: ApiOptions,
     /// Notifies only when the saved slot changes.
@@ -86,6 +102,10 @@ pub(crate) struct Shared {
     pub is_paused: watch::Sender<bool>,
     pub payloads: PayloadCache,
     pub ledger: Mutex<Ledger>,
+    transfer_pool: Mutex<TransferPool>,
+    pub submissions: mpsc::Sender<Submission>,
+    /// Each download holds a receiver.
+    pub is_stopping: watch::Sender<bool>,
     pub counters: Counters,
     pub connection_count: AtomicUsize,
     pub genesis_body: OnceLock<Bytes>,
@@ -93,13 +113,20 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(options: ApiOptions, jobs: mpsc::UnboundedSender<ShardJob>) -> Shared {
+    pub fn new(
+        options: ApiOptions,
+        jobs: mpsc::UnboundedSender<ShardJob>,
+        submissions: mpsc::Sender<Submission>,
+    ) -> Shared {
         Shared {
             payloads: PayloadCache::new(options.spill_directory.clone(), &options.config, jobs),
             options,
             progress: watch::Sender::default(),
             is_paused: watch::Sender::default(),
             ledger: Mutex::default(),
+            transfer_pool: Mutex::default(),
+            submissions,
+            is_stopping: watch::Sender::default(),
             counters: Counters::default(),
             connection_count: AtomicUsize::default(),
             genesis_body: OnceLock::new(),
@@ -130,13 +157,18 @@ impl Shared {
         result.map_err(|error| ApiError::new(ErrorCode::DiskError, error.to_string()))
     }
 
-    pub fn submit_input(&self, input: Input) -> ApiResult<()> {
-        let is_queued = (self.options.submit_input)(input);
-        is_queued.then_some(()).ok_or_else(|| ApiError::new(ErrorCode::Overloaded, "the node's request queue is full"))
+    /// Returns the pool as of `saved`, with every transfer that this host's input log has.
+    pub fn lock_transfer_pool(&self, saved: &Snapshot) -> MutexGuard<'_, TransferPool> {
+        let mut pool = self.transfer_pool.lock();
+        pool.update_state(saved);
+        while let Some(transfers) = (self.options.read_logged_transfers)() {
+            transfers.iter().for_each(|&transfer| pool.insert_transfer(transfer, Slot::GENESIS, saved));
+        }
+        pool
     }
 }
 
-/// The node's side of the API. No method blocks. Dropping it stops the server.
+/// The node's side of the API. Only [`Self::finish_downloads`] blocks. Dropping it stops the server.
 pub struct ApiHandle {
     pub(crate) shared: Arc<Shared>,
     pub(crate) _stop_sender: oneshot::Sender<Infallible>,
@@ -160,9 +192,17 @@ impl ApiHandle {
         self.shared.ledger.lock().update_state(snapshot);
     }
 
-    /// Sets the pool that admits clients' transfers and gives their status. Call it before [`Self::publish_saved_state`].
-    pub fn publish_transfer_pool(&self, pool: SharedTransferPool) {
-        self.shared.ledger.lock().pool = pool;
+    /// Answers the downloads that still wait with `not_ready`. If there are any downloads, it blocks until their clients
+    /// have disconnected, or for `STOP_TIMEOUT`.
+    pub fn finish_downloads(&self) {
+        let (has_downloads, started_at) = (!self.shared.is_stopping.is_closed(), Instant::now());
+        self.shared.is_stopping.send_replace(true);
+        while has_downloads
+            && self.shared.connection_count.load(Ordering::Relaxed) > 0
+            && started_at.elapsed() < STOP_TIMEOUT
+        {
+            std::thread::sleep(STOP_TIMEOUT / 200);
+        }
     }
 
     /// Holds new requests while `is_paused`, as a stopped process would.

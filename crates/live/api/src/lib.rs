@@ -26,13 +26,17 @@ mod server;
 mod shard_fetcher;
 mod shard_service;
 mod spill;
+mod submissions;
 #[cfg(test)]
 #[path = "../../store/tests/common/mod.rs"]
 mod test_chain;
 mod throttle;
 mod timeout;
 mod transactions;
+mod transfer_pool;
 
 pub use generations::GenerationStart;
 pub use handle::{ApiHandle, ApiOptions, Counters};
 pub use server::start_server;
+pub use submissions::MAX_BATCH_SIZE;
+pub use transfer_pool::MAX_PENDING_TRANSFERS;

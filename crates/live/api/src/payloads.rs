@@ -55,6 +55,8 @@ struct Source {
     buffer: Arc<Buffer>,
     /// Lets other requests find the buffer.
     retrieval: Arc<Retrieval>,
+    /// Makes a node that stops wait for this response.
+    _is_stopping: tokio::sync::watch::Receiver<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -67,10 +69,17 @@ enum QueueTimeout {
 async fn wait_for_buffer(shared: &Arc<Shared>, id: PayloadId, queue_timeout: QueueTimeout) -> ApiResult<Source> {
     let retrieval =
         shared.payloads.join_retrieval(id, |task| drop(tokio::spawn(run_retrieval(shared.clone(), id, task))));
+    let mut is_stopping = shared.is_stopping.subscribe();
+    let result = tokio::select! {
+        biased;
+        result = wait_for_result(shared, &retrieval, id, queue_timeout) => result,
+        _ = is_stopping.wait_for(|&is_stopping| is_stopping) => {
+            Err(ApiError::new(ErrorCode::NotReady, "the node is stopping"))
+        }
+    };
     // A retry cannot help if the payload has expired during the retrieval.
-    let result = wait_for_result(shared, &retrieval, id, queue_timeout).await;
     let buffer = result.or_else(|error| check_custody(shared, id.slot).and(Err(error)))?;
-    Ok(Source { buffer, retrieval })
+    Ok(Source { buffer, retrieval, _is_stopping: is_stopping })
 }
 
 async fn wait_for_result(

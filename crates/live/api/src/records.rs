@@ -257,10 +257,12 @@ mod tests {
             get_time: Box::new(|| 0),
             get_clock_offset: Box::new(|_| 0),
             is_time_current: Box::new(|| true),
-            submit_input: Box::new(|_| false),
+            commit_transfers: Box::new(|_| false),
+            read_logged_transfers: Box::new(|| None),
             wake_node: Box::new(|| {}),
         };
-        let shared = Arc::new(Shared::new(options, tokio::sync::mpsc::unbounded_channel().0));
+        let shared =
+            Arc::new(Shared::new(options, tokio::sync::mpsc::unbounded_channel().0, tokio::sync::mpsc::channel(1).0));
         shared.progress.send_modify(|progress| progress.status.saved_slot = saved_slot);
         (shared, directory)
     }

@@ -9,6 +9,7 @@ use crate::{
     routes::create_router,
     shard_fetcher::run_shard_fetcher,
     shard_service::{self, serve_shard},
+    submissions::{MAX_BATCH_SIZE, commit_submissions, follow_saved_slots},
 };
 use axum::{Router, http::header::CONTENT_TYPE, middleware::map_response, response::Response, routing::get};
 use hyper::{
@@ -63,7 +64,12 @@ pub fn start_server(listener: std::net::TcpListener, options: ApiOptions) -> io:
         TcpListener::from_std(listener)?
     };
     let (job_sender, jobs) = mpsc::unbounded_channel();
-    let shared = Arc::new(Shared::new(options, job_sender));
+    let (submission_sender, submissions) = mpsc::channel(MAX_BATCH_SIZE);
+    let shared = Arc::new(Shared::new(options, job_sender, submission_sender));
+    if shared.options.config.is_builder(shared.options.node) {
+        runtime.spawn(commit_submissions(shared.clone(), submissions));
+        runtime.spawn(follow_saved_slots(shared.clone()));
+    }
     runtime.spawn(run_shard_fetcher(shared.clone(), jobs));
     let (stop_sender, stop_receiver) = oneshot::channel();
     let server = accept_connections(listener, shared.clone());

@@ -2,9 +2,10 @@
 
 use crate::{
     error::{ApiError, ApiResult, ErrorCode, Path},
-    handle::Shared,
+    handle::{Shared, Submission},
     origin::check_post_headers,
     records::create_not_ready_error,
+    transfer_pool::{MAX_PENDING_TRANSFERS, PoolStatus},
 };
 use axum::{
     Json,
@@ -14,13 +15,12 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use slotsim_backend::{ACCOUNT_COUNT, CLIENT_ACCOUNT_COUNT, MAX_RECEIPT_COUNT};
-use slotsim_types::{
-    Account, Digest, Input, MAX_PENDING_TRANSFERS, PoolStatus, Slot, Snapshot, Transfer, TransferOrigin,
-};
+use slotsim_types::{Account, Digest, Slot, Snapshot, Transfer};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::sync::oneshot;
 use utoipa::ToSchema;
 
 const MAX_BODY_BYTES: usize = 1024;
@@ -115,7 +115,7 @@ async fn read_transfer(body: Body) -> ApiResult<Transfer> {
 /// Submits a transfer to a builder. Submitting it again, to any builder, is safe.
 #[utoipa::path(post, path = "/v1/transactions", request_body = TransferBody, responses(
     (status = 200, description = "The transfer has already executed", body = ReceiptBody),
-    (status = 202, description = "The transfer is pending, in memory only", body = ReceiptBody),
+    (status = 202, description = "The transfer is pending, and durable in the input log", body = ReceiptBody),
     (status = 400, description = "The body is invalid", body = ApiError),
     (status = 403, description = "The sender is not a client account, or `Origin` is foreign", body = ApiError),
     (status = 404, description = "The node is not a builder", body = ApiError),
@@ -124,7 +124,7 @@ async fn read_transfer(body: Body) -> ApiResult<Transfer> {
     (status = 413, description = "The body exceeds 1,024 bytes", body = ApiError),
     (status = 415, description = "`Content-Type` is not `application/json`", body = ApiError),
     (status = 429, description = "More than 500 transfers a second", body = ApiError),
-    (status = 503, description = "The builder is recovering, or its pool is full", body = ApiError),
+    (status = 503, description = "The builder is recovering, the pool is full, or the input log does not answer", body = ApiError),
 ))]
 pub(crate) async fn submit_transfer(
     State(shared): State<Arc<Shared>>,
@@ -149,19 +149,36 @@ pub(crate) async fn submit_transfer(
         let message = format!("amount is {amount}; the saved balance of account {from} is {}", sender.balance);
         return Err(ApiError::new(ErrorCode::InsufficientBalance, message));
     }
-    shared.ledger.lock().check_rate(Instant::now(), (shared.options.get_time)())?;
-    let pool = shared.ledger.lock().pool.clone();
-    if !pool.lock().insert_transfer(transfer, TransferOrigin::Client, &snapshot) {
+    if admit_transfer(&shared, &transfer, &snapshot)? {
+        commit_transfer(&shared, transfer).await?;
+        // This host's copy of the log may not have the transfer yet.
+        let saved = get_saved_state(&shared)?;
+        shared.lock_transfer_pool(&saved).insert_transfer(transfer, snapshot.slot, &saved);
+    }
+    Ok((StatusCode::ACCEPTED, ReceiptBody::new(id, None)))
+}
+
+/// Fails if a limit refuses `transfer`. Returns false if the input log has it already.
+fn admit_transfer(shared: &Shared, transfer: &Transfer, saved: &Snapshot) -> ApiResult<bool> {
+    let pool = shared.lock_transfer_pool(saved);
+    let is_new = !pool.is_pending(&transfer.get_id());
+    if is_new && !pool.has_capacity(transfer, saved) {
         let message = format!(
             "the builder has reached its limit of {MAX_PENDING_TRANSFERS} pending transfers; submit any missing lower \
-             nonce of account {from}, and then this transfer again"
+             nonce of account {}, and then this transfer again",
+            transfer.from
         );
         return Err(ApiError::new(ErrorCode::Overloaded, message));
     }
-    shared.ledger.lock().add_submission(Instant::now(), (shared.options.get_time)());
-    // If the node's queue is full, the pool's next retransmission forwards the transfer.
-    let _ = shared.submit_input(Input::TransferSubmitted(transfer));
-    Ok((StatusCode::ACCEPTED, ReceiptBody::new(id, None)))
+    shared.ledger.lock().add_submission(Instant::now()).map(|()| is_new)
+}
+
+async fn commit_transfer(shared: &Shared, transfer: Transfer) -> ApiResult<()> {
+    let (is_committed, receiver) = oneshot::channel();
+    (shared.submissions.try_send(Submission { transfer, is_committed }))
+        .map_err(|_| ApiError::new(ErrorCode::Overloaded, "too many transfers wait for the input log"))?;
+    let message = "the input log has not confirmed the transfer, which may still execute; submit it again";
+    (receiver.await == Ok(true)).then_some(()).ok_or_else(|| ApiError::new(ErrorCode::NotReady, message))
 }
 
 /// Returns the saved slot that executed a transfer.
@@ -183,8 +200,8 @@ pub(crate) async fn get_transfer(
     if let Some(slot) = snapshot.state.get_execution_slot(&id) {
         return Ok(ReceiptBody::new(id, Some(slot)));
     }
-    let pool = shared.ledger.lock().pool.clone();
-    match pool.lock().get_status(&id, snapshot.slot) {
+    let status = shared.lock_transfer_pool(&snapshot).get_status(&id);
+    match status {
         Some(PoolStatus::Pending) => Ok(ReceiptBody::new(id, None)),
         Some(PoolStatus::Replaced) => {
             Err(ApiError::new(ErrorCode::NonceUsed, format!("another transfer has used the nonce of transfer {id}")))

@@ -7,7 +7,7 @@ mod mock_validators;
 use common::*;
 use mock_validators::{MockResponse, MockValidators};
 use serde_json::{Value, json};
-use slotsim_api::{ApiHandle, ApiOptions, start_server};
+use slotsim_api::{ApiHandle, ApiOptions, MAX_PENDING_TRANSFERS, start_server};
 use slotsim_backend::{GENESIS_BALANCE, KeySet, RealBackend};
 use slotsim_store::Store;
 use slotsim_types::{Write, *};
@@ -31,7 +31,8 @@ const LARGE_PAYLOAD_COUNT: u64 = 12;
 struct TestNode {
     api: ApiHandle,
     address: SocketAddr,
-    inputs: mpsc::Receiver<Input>,
+    commits: mpsc::Receiver<Vec<Transfer>>,
+    logged_transfers: mpsc::Sender<Arc<[Transfer]>>,
     validators: MockValidators,
     backend: Arc<RealBackend>,
     chain: Vec<Arc<Block>>,
@@ -67,7 +68,9 @@ impl TestNode {
         let commits: [Write; 3] = [1..5, 5..6, 6..200].map(|range| create_commit(&config, &chain[range]));
         commits.into_iter().for_each(|commit| store.append(commit).unwrap());
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (address, (sender, inputs)) = (listener.local_addr().unwrap(), mpsc::channel());
+        let (address, (sender, commits)) = (listener.local_addr().unwrap(), mpsc::channel());
+        let (logged_transfers, log_reader) = mpsc::channel();
+        let log_reader = parking_lot::Mutex::new(log_reader);
         let public_keys = KeySet::derive(&config, config.seed).public_keys;
         let validators = MockValidators::start();
         let (validator_address, sources) = (validators.address, Bitmap::from_iter(config.iter_validators()));
@@ -85,7 +88,8 @@ impl TestNode {
             is_time_current: Box::new(|| true),
             list_shard_sources: Box::new(move |_| sources.clone()),
             list_api_addresses: Box::new(move || [validator_address; 5].into()),
-            submit_input: Box::new(move |input| sender.send(input).is_ok()),
+            commit_transfers: Box::new(move |transfers| sender.send(transfers.to_vec()).is_ok()),
+            read_logged_transfers: Box::new(move || log_reader.lock().try_recv().ok()),
             wake_node: Box::new(|| {}),
         };
         edit_options(&mut options);
@@ -93,7 +97,8 @@ impl TestNode {
         TestNode {
             api,
             address,
-            inputs,
+            commits,
+            logged_transfers,
             validators,
             backend,
             chain,
@@ -408,7 +413,6 @@ fn refuses_a_post_from_a_foreign_origin_or_of_another_media_type() {
     let node = TestNode::start(BUILDER);
     node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
     node.publish_status(true, 0);
-    let body = json!(Transfer { from: 1, to: 2, amount: 5, nonce: 0 }).to_string();
     for (headers, expected_status) in [
         ("Host: 127.0.0.1:80\r\nOrigin: http://example.com\r\nContent-Type: text/plain", 403),
         ("Host: 127.0.0.1:80\r\nOrigin: http://example.com\r\nContent-Type: application/json", 403),
@@ -422,8 +426,9 @@ fn refuses_a_post_from_a_foreign_origin_or_of_another_media_type() {
         ("Host: 127.0.0.1:80\r\nOrigin: http://127.0.0.1:80\r\nContent-Type: application/json", 202),
         ("Host: node-7.cluster:80", 202),
     ] {
+        let body = json!(Transfer { from: 1, to: 2, amount: headers.len() as u64, nonce: 0 }).to_string();
         let status = read_json(node.send_request("POST", "/v1/transactions", &format!("{headers}\r\n"), &body)).0;
-        assert_eq!((status, node.inputs.try_recv().is_ok()), (expected_status, expected_status == 202), "{headers}");
+        assert_eq!((status, node.commits.try_recv().is_ok()), (expected_status, expected_status == 202), "{headers}");
     }
 }
 
@@ -692,7 +697,8 @@ fn transfer_is_visible_only_once_its_slot_is_saved() {
         assert_eq!(node.post_transfer(&invalid).0, status, "{invalid}");
     }
     assert_eq!(node.post_transfer(&json!(transfer)).0, 202);
-    assert!(matches!(node.inputs.try_recv(), Ok(Input::TransferSubmitted(submitted)) if submitted == transfer));
+    assert_eq!(node.post_transfer(&json!(transfer)).0, 202);
+    assert_eq!(Vec::from_iter(node.commits.try_iter()), [[transfer]]);
 
     let state =
         genesis.execute(&node.backend.build_payload(&*genesis, Slot(1), BUILDER, 1000, &[transfer]).get_payload());
@@ -715,26 +721,20 @@ fn transfer_is_visible_only_once_its_slot_is_saved() {
 }
 
 #[test]
-fn pool_of_the_builder_decides_admission_and_status_of_a_transfer() {
+fn input_log_decides_admission_and_status_of_a_transfer() {
     let node = TestNode::start(BUILDER);
-    let (pool, mut saved) =
-        (SharedTransferPool::default(), Snapshot { slot: Slot(1), state: node.backend.create_genesis_state() });
-    node.api.publish_transfer_pool(pool.clone());
+    let mut saved = Snapshot { slot: Slot(1), state: node.backend.create_genesis_state() };
     node.api.publish_saved_state(saved.clone());
     node.publish_status(true, 0);
     let create_transfer = |from, nonce| Transfer { from, to: 7, amount: 1, nonce };
     let get_path = |from, nonce| format!("/v1/transactions/{}", create_transfer(from, nonce).get_id());
     let submit_transfer = |from, nonce| node.post_transfer(&json!(create_transfer(from, nonce)));
     assert_eq!(submit_transfer(1, 0).0, 202);
-    for nonce in 1..=MAX_PENDING_TRANSFERS as u64 {
-        assert!(pool.lock().insert_transfer(
-            create_transfer(3, nonce),
-            TransferOrigin::Builder { age_slots: 0 },
-            &saved
-        ));
-    }
-    assert_eq!(submit_transfer(2, 1).1["error"], "overloaded");
-    node.assert_error(&get_path(2, 1), 404, "not_found");
+    node.logged_transfers
+        .send((1..=MAX_PENDING_TRANSFERS as u64).map(|nonce| create_transfer(3, nonce)).collect())
+        .unwrap();
+    assert_eq!(submit_transfer(3, 20_000).1["error"], "overloaded");
+    node.assert_error(&get_path(3, 20_000), 404, "not_found");
     assert_eq!([submit_transfer(2, 0).0, submit_transfer(3, 1).0], [202, 202]);
     for (from, nonce) in [(1, 0), (2, 0), (3, 2)] {
         assert_eq!(node.get_json(&get_path(from, nonce)).1["status"], "pending");
@@ -746,11 +746,11 @@ fn pool_of_the_builder_decides_admission_and_status_of_a_transfer() {
     for batch in [first_batch, create_batch(4), create_batch(5)] {
         let payload = node.backend.build_payload(&*saved.state, saved.slot, BUILDER, 2_000_000, &batch).get_payload();
         saved = Snapshot { slot: saved.slot + 1, state: saved.state.execute(&payload) };
-        pool.lock().update_state(&saved);
+        node.api.publish_saved_state(saved.clone());
+        let expected_status = if saved.slot == Slot(2) { "pending" } else { "executed" };
+        assert_eq!(node.get_json(&get_path(1, 0)).1["status"], expected_status);
+        node.publish_status(true, saved.slot.0 - 1);
     }
-    assert_eq!(node.get_json(&get_path(1, 0)).1["status"], "pending");
-    node.api.publish_saved_state(saved);
-    node.publish_status(true, 3);
     node.assert_error(&get_path(1, 0), 404, "not_found");
     node.assert_error(&get_path(2, 0), 409, "nonce_used");
 }
@@ -867,21 +867,50 @@ fn other_request_is_handled_before_a_backlog_of_event_streams() {
 #[test]
 fn transfer_submitted_during_a_state_update_is_replaced_once_that_state_is_visible() {
     let node = TestNode::start(BUILDER);
-    let (pool, genesis) = (SharedTransferPool::default(), node.backend.create_genesis_state());
-    node.api.publish_transfer_pool(pool.clone());
+    let genesis = node.backend.create_genesis_state();
     node.api.publish_saved_state(Snapshot { slot: Slot(1), state: genesis.clone() });
     node.publish_status(true, 0);
     let [executed, replaced] = [1, 2].map(|amount| Transfer { from: 1, to: 2, amount, nonce: 0 });
     let payload = node.backend.build_payload(&*genesis, Slot(1), BUILDER, 1000, &[executed]).get_payload();
     let saved = Snapshot { slot: Slot(2), state: genesis.execute(&payload) };
-    pool.lock().update_state(&saved);
+    node.api.publish_saved_state(saved);
     let get_path = |transfer: Transfer| format!("/v1/transactions/{}", transfer.get_id());
     for transfer in [executed, replaced] {
         assert_eq!(node.post_transfer(&json!(transfer)).0, 202);
         assert_eq!(node.get_json(&get_path(transfer)).1["status"], "pending");
     }
-    node.api.publish_saved_state(saved);
     node.publish_status(true, 1);
     assert_eq!(node.get_json(&get_path(executed)).1["status"], "executed");
     node.assert_error(&get_path(replaced), 409, "nonce_used");
+}
+
+#[test]
+fn transfer_is_neither_acknowledged_nor_pending_until_it_is_committed() {
+    let (results, receiver) = mpsc::channel();
+    let receiver = parking_lot::Mutex::new(receiver);
+    let node = TestNode::start_with(BUILDER, |options| {
+        let record_commit = std::mem::replace(&mut options.commit_transfers, Box::new(|_| false));
+        options.commit_transfers = Box::new(move |batch| record_commit(batch) && receiver.lock().recv().unwrap());
+    });
+    node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+    node.publish_status(true, 0);
+    let transfer = Transfer { from: 1, to: 2, amount: 5, nonce: 0 };
+    let path = format!("/v1/transactions/{}", transfer.get_id());
+    for (is_committed, expected_statuses) in [(false, [503, 404]), (true, [202, 200])] {
+        let client = node.send_request("POST", "/v1/transactions", "", &json!(transfer).to_string());
+        node.commits.recv_timeout(TIMEOUT).unwrap();
+        node.assert_error(&path, 404, "not_found");
+        results.send(is_committed).unwrap();
+        assert_eq!([read_json(client).0, node.get_json(&path).0], expected_statuses);
+    }
+}
+
+#[test]
+fn node_that_stops_answers_the_downloads_that_wait() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(true, 10);
+    let client = node.start_retrieval(&node.payload);
+    node.api.finish_downloads();
+    drop(node);
+    assert_eq!(read_json(client).1["error"], "not_ready");
 }

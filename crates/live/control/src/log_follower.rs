@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use slotsim_input_log::{InputEntry, InputLog, InputLogWriter, LoggedInput};
 use slotsim_scenario::{FaultSchedule, Scenario, SharedFaultSchedule};
-use slotsim_supervisor::Output;
+use slotsim_supervisor::{Lineage, Output, Restart};
 
 use crate::layout::Layout;
 use crate::plan::{AppliedLog, Plan};
@@ -20,10 +20,21 @@ pub struct LogFollower {
     /// `None` until the first generation of this process has started.
     writer: Option<InputLogWriter>,
     unwritten_entries: Vec<InputEntry>,
+    /// The failures of the lineage that the file has.
+    written_failure_count: usize,
 }
 
 fn decode_input(entry: &slotsim_supervisor::InputEntry) -> Result<InputEntry> {
     Ok(InputEntry { time: entry.time, input: LoggedInput::decode(&entry.data)? })
+}
+
+/// Returns an entry for each generation that has restarted nodes after the start of the run.
+fn list_failures(lineage: &Lineage) -> Vec<InputEntry> {
+    let create_entry = |Restart { time, restarted_hosts, losses, .. }: &Restart| {
+        let input = LoggedInput::Failure { lost_nodes: losses.keys().copied().collect() };
+        (*time > 0 && !(restarted_hosts.is_empty() && losses.is_empty())).then_some(InputEntry { time: *time, input })
+    };
+    lineage.generations.iter().filter_map(|(_, restart)| create_entry(restart)).collect()
 }
 
 impl LogFollower {
@@ -33,7 +44,7 @@ impl LogFollower {
         let schedule = scenario.create_shared_fault_schedule();
         fault_commands.iter().try_for_each(|command| schedule.apply_command(command))?;
         let log = AppliedLog { fault_commands, ..AppliedLog::default() };
-        Ok(LogFollower { layout, log, schedule, writer: None, unwritten_entries: Vec::new() })
+        Ok(LogFollower { layout, log, schedule, writer: None, unwritten_entries: Vec::new(), written_failure_count: 0 })
     }
 
     /// Takes every output of the supervisor, and keeps the input log's file current. Returns the log if the plan needs it.
@@ -51,6 +62,11 @@ impl LogFollower {
                 if let Some(layout) = self.layout.clone().filter(|_| self.writer.is_none()) {
                     self.writer = Some(self.open_writer(layout.get_root())?);
                 }
+                if self.writer.is_some() {
+                    let failures = list_failures(lineage);
+                    let written_count = std::mem::replace(&mut self.written_failure_count, failures.len());
+                    self.unwritten_entries.extend(failures.into_iter().skip(written_count));
+                }
                 true
             }
             _ => false,
@@ -63,9 +79,14 @@ impl LogFollower {
 
     /// Continues the file if it is a prefix of the committed inputs. A damaged one, or that of another timeline, is replaced.
     fn open_writer(&mut self, directory: &Path) -> Result<InputLogWriter> {
-        match InputLog::read_directory(directory) {
-            Ok(stored) if self.unwritten_entries.starts_with(&stored.entries) => {
-                self.unwritten_entries.drain(..stored.entries.len());
+        let stored = InputLog::read_directory(directory);
+        match stored.map(|log| log.entries.into_iter().partition::<Vec<_>, _>(InputEntry::is_failure)) {
+            Ok((failures, inputs))
+                if self.unwritten_entries.starts_with(&inputs)
+                    && list_failures(&self.log.lineage).starts_with(&failures) =>
+            {
+                self.unwritten_entries.drain(..inputs.len());
+                self.written_failure_count = failures.len();
             }
             _ => fs::remove_file(directory.join(slotsim_input_log::FILE_NAME))?,
         }

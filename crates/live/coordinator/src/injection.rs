@@ -73,8 +73,7 @@ pub fn serve_fault_changes(
         let (plan, schedule) = (shared_plan.get_copy(), faults.load().clone());
         let now = plan.get_time().filter(|_| !plan.is_stop_requested).context("the cluster is starting or stopping")?;
         let delivery_time = if plan.hosts.is_empty() { DELIVERY_TIME } else { REMOTE_DELIVERY_TIME };
-        // Builders read the faults of a slot when they bid for it.
-        let delay = config.timing.bid_cutoff;
+        let delay = schedule.get_command_delay(&change, now + delivery_time);
         let min_time = (now + delivery_time).max(config.timing.slot_duration - delay);
         let mut command = FaultCommand { time: min_time + delay, change: change.clone() };
         let changed_schedule = Arc::new(schedule.apply_new_command(&command)?);

@@ -1,13 +1,16 @@
 //! What a node process derives from the scenario: its node, the topology, and the faults that it applies to itself.
 
+use crate::logged_inputs::follow_input_log;
 use anyhow::Result;
 use slotsim_backend::{FSYNC_DURATION, scale_duration};
 use slotsim_core::{Protocol, voting::list_rule_names};
+use slotsim_input_log::add_transfer_feed;
 use slotsim_link::{NetworkConditions, Topology};
 use slotsim_scenario::{
     FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule, TraceFilter,
 };
 use slotsim_types::{Backend, Config, Nanos, Node, NodeId};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Every method takes a true time.
@@ -15,6 +18,8 @@ pub struct Environment {
     /// Multiplies CPU and disk time in the model.
     pub work_time_factor: f64,
     node: NodeId,
+    /// It holds the input log.
+    run_directory: PathBuf,
     protocol: Arc<Protocol>,
     topology: Arc<Topology>,
     clock_skew: Nanos,
@@ -28,13 +33,20 @@ pub struct Environment {
 }
 
 impl Environment {
-    pub fn new(scenario_text: &str, config: Arc<Config>, backend: &dyn Backend, node: NodeId) -> Result<Environment> {
+    pub fn new(
+        scenario_text: &str,
+        config: Arc<Config>,
+        backend: &dyn Backend,
+        node: NodeId,
+        run_directory: &Path,
+    ) -> Result<Environment> {
         let scenario = Scenario::parse("genesis file", scenario_text, &Overrides::default(), &list_rule_names())?;
         let shared_schedule = scenario.create_shared_fault_schedule();
         let schedule = scenario.get_fault_schedule().clone();
         Ok(Environment {
             work_time_factor: scenario.get_settings().get_work_time_factor(),
             node,
+            run_directory: run_directory.into(),
             protocol: Protocol::new(config, backend, Arc::new(scenario.create_workload(&shared_schedule)))?,
             topology: scenario.get_topology().clone(),
             clock_skew: scenario.get_clock_skew(node),
@@ -49,7 +61,11 @@ impl Environment {
 
     pub fn create_node(&self) -> Box<dyn Node> {
         let node = slotsim_faults::create_node(&self.protocol, &self.shared_schedule, self.node);
-        slotsim_results::add_message_tracing(node, self.node, self.trace_filter.as_ref())
+        let node = slotsim_results::add_message_tracing(node, self.node, self.trace_filter.as_ref());
+        match self.protocol.config.is_builder(self.node) {
+            true => add_transfer_feed(node, follow_input_log(&self.run_directory)),
+            false => node,
+        }
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {

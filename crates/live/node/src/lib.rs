@@ -16,6 +16,7 @@ mod handler_time;
 mod host_delay;
 mod jobs;
 pub mod launch;
+mod logged_inputs;
 mod network;
 mod ports;
 mod process;
@@ -24,6 +25,7 @@ mod prover;
 mod queue;
 mod startup;
 mod sys;
+mod transfer_socket;
 mod urgency;
 mod wall;
 
@@ -37,3 +39,4 @@ pub use launch::{
 pub use ports::{NodeAddress, PortReservation, wait_for_ports};
 pub use slotsim_api::GenerationStart;
 pub use startup::{BUFFERED_PAYLOAD_COUNT, run_node};
+pub use transfer_socket::serve_transfers;

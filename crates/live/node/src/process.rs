@@ -3,19 +3,18 @@
 use crate::api_addresses::read_api_addresses;
 use crate::clock::{self, Clock};
 use crate::environment::Environment;
+use crate::logged_inputs::create_transfer_reader;
 use crate::network::Network;
 use crate::sys::Notifier;
+use crate::transfer_socket::commit_transfers;
 use crate::{Command, DecodedGenesis, EventLogWriter, NodeArguments, NodeError, Secrets};
 use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
 use slotsim_store::Reader;
-use slotsim_types::{Backend, Config, Input, Nanos, Node, NodeId, Status};
+use slotsim_types::{Backend, Config, Nanos, Node, NodeId, Status};
 use std::net::TcpListener;
-use std::sync::{Arc, mpsc};
-
-/// Client requests that may wait for the event loop. The API refuses further ones.
-const MAX_QUEUED_CLIENT_INPUTS: usize = 1024;
+use std::sync::Arc;
 
 /// Bulk data may wait for the slot length divided by this, so that one wake-up handles several chunks.
 const BULK_SLACK_DIVISOR: Nanos = 300;
@@ -31,7 +30,6 @@ pub struct Process {
     pub environment: Environment,
     pub network: Network,
     pub api: Arc<ApiHandle>,
-    pub client_inputs: mpsc::Receiver<Input>,
     pub notifier: Arc<Notifier>,
     pub log: EventLogWriter,
     /// Whether the node is one of the [`SYNCED_LOG_COUNT`].
@@ -49,11 +47,12 @@ impl Process {
         let (id, config) = (NodeId(arguments.id), genesis.config.clone());
         let backend: Arc<dyn Backend> =
             Arc::new(RealBackend::from_key_table(config.clone(), genesis.keys.clone(), [(id, secrets.signing_keys)])?);
-        let environment = Environment::new(genesis.get_scenario_text(id)?, config.clone(), &*backend, id)?;
+        let run_directory = arguments.genesis.with_file_name(".");
+        let environment =
+            Environment::new(genesis.get_scenario_text(id)?, config.clone(), &*backend, id, &run_directory)?;
 
         let notifier = Arc::new(Notifier::new()?);
-        let (input_sender, client_inputs) = mpsc::sync_channel(MAX_QUEUED_CLIENT_INPUTS);
-        let (api_notifier, lookup_notifier, api_clock) = (notifier.clone(), notifier.clone(), clock.clone());
+        let (lookup_notifier, api_clock) = (notifier.clone(), clock.clone());
         let (keys, addresses, cache_path) = (genesis.keys, genesis.addresses, arguments.genesis_cache.clone());
         let leased_clock = api_clock.clone();
         let options = ApiOptions {
@@ -70,9 +69,8 @@ impl Process {
             is_time_current: Box::new(move || leased_clock.is_current()),
             list_shard_sources: Box::new(environment.create_shard_source_reader()),
             list_api_addresses: Box::new(move || read_api_addresses(cache_path.as_deref(), &addresses)),
-            submit_input: Box::new(move |input| {
-                input_sender.try_send(input).inspect(|()| api_notifier.set_readable()).is_ok()
-            }),
+            read_logged_transfers: Box::new(create_transfer_reader(&run_directory)),
+            commit_transfers: Box::new(move |transfers| commit_transfers(&run_directory, transfers).is_ok()),
             wake_node: Box::new(move || lookup_notifier.set_readable()),
         };
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
@@ -85,15 +83,13 @@ impl Process {
             backend,
             environment,
             api,
-            client_inputs,
             notifier,
         })
     }
 
     /// Shows clients the status and the saved state of `node`, and returns that status.
     pub fn publish_state(&self, node: &dyn Node, is_custody_verified: bool) -> Status {
-        if let Some((snapshot, pool)) = node.get_saved_state().zip(node.get_transfer_pool()) {
-            self.api.publish_transfer_pool(pool);
+        if let Some(snapshot) = node.get_saved_state() {
             self.api.publish_saved_state(snapshot);
         }
         let mut status = node.get_status();

@@ -53,7 +53,6 @@ impl EventLoop for ProtocolLoop {
             for packet in packets {
                 driver.queue_arrival(decode_packet(&packet)?, packet.route.arrival, 0);
             }
-            driver.queue_client_inputs(grant.input_time);
             let result = self.handle_due_items(driver, grant).and_then(|()| driver.run_maintenance());
             // The messages that precede a failed write still leave, and that failure matters more than a later one.
             result.and(self.send_report(driver, grant.tolerance))?;

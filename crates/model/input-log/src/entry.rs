@@ -7,7 +7,8 @@ use std::{io, sync::Arc};
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct InputEntry {
-    /// The true time from which the nodes have the input. It is at least that of the previous entry.
+    /// The true time from which the nodes have the input. It never decreases from one entry to the next, except at
+    /// a failure, which can precede inputs that were committed before it.
     pub time: Nanos,
     pub input: LoggedInput,
 }
@@ -23,7 +24,7 @@ pub enum LoggedInput {
     },
     /// Transfers that builders have admitted. Every builder gets them.
     Transfers(Arc<[Transfer]>),
-    /// A failure that could not be replayed. Every node restarts from its disk, and `lost_nodes` from an empty one.
+    /// A failure that could not be replayed. The nodes of a host or more restart from their disks, and `lost_nodes` from empty ones.
     Failure { lost_nodes: Bitmap },
 }
 
@@ -47,6 +48,10 @@ impl LoggedInput {
 }
 
 impl InputEntry {
+    pub fn is_failure(&self) -> bool {
+        matches!(self.input, LoggedInput::Failure { .. })
+    }
+
     pub fn to_fault_command(&self) -> Option<FaultCommand> {
         let LoggedInput::Fault { change, delay } = &self.input else { return None };
         Some(FaultCommand { time: self.time + delay, change: change.clone() })

@@ -10,6 +10,7 @@ mod error;
 mod frame;
 mod log;
 mod reader;
+mod transfer_feed;
 mod writer;
 
 pub use entry::{InputEntry, LoggedInput};
@@ -17,4 +18,5 @@ pub use error::InputLogError;
 pub use frame::{FILE_NAME, FORMAT_VERSION};
 pub use log::InputLog;
 pub use reader::InputLogReader;
+pub use transfer_feed::add_transfer_feed;
 pub use writer::InputLogWriter;

@@ -1,6 +1,6 @@
 //! A whole log in memory.
 
-use crate::entry::{InputEntry, LoggedInput};
+use crate::entry::InputEntry;
 use crate::error::InputLogError;
 use crate::reader::InputLogReader;
 use crate::writer::InputLogWriter;
@@ -10,7 +10,7 @@ use std::path::Path;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct InputLog {
-    /// In the order of their times.
+    /// In the order of their commits.
     pub entries: Vec<InputEntry>,
 }
 
@@ -43,7 +43,7 @@ impl InputLog {
 
     /// Returns the time of the first recorded failure. No engine can reproduce the run from then on.
     pub fn find_failure_time(&self) -> Option<Nanos> {
-        self.entries.iter().find(|entry| matches!(entry.input, LoggedInput::Failure { .. })).map(|entry| entry.time)
+        self.entries.iter().filter(|entry| entry.is_failure()).map(|entry| entry.time).min()
     }
 
     /// Removes the entries from `time` on.

@@ -5,7 +5,6 @@ use crate::error::InputLogError;
 use crate::frame::{FILE_HEADER_BYTES, FILE_NAME, MARKER_BYTES, encode_file_header, encode_frame, encode_marker};
 use crate::reader::InputLogReader;
 use slotsim_files::{Durability, replace_file, rewrite_pages};
-use slotsim_types::Nanos;
 use std::{
     fs::File,
     io,
@@ -21,40 +20,34 @@ pub struct InputLogWriter {
     /// The start of the next frame.
     offset: u64,
     entry_count: u64,
-    last_time: Option<Nanos>,
 }
 
 impl InputLogWriter {
     /// Opens or creates the log in `directory`. It commits an interrupted append that is complete, and removes any other.
     pub fn open(directory: &Path) -> Result<InputLogWriter, InputLogError> {
         let (mut reader, path) = (InputLogReader::open(directory), directory.join(FILE_NAME));
-        let (mut entry_count, mut last_time, mut last_frame) = (0, None, reader.offset..reader.offset);
+        let (mut entry_count, mut last_frame) = (0, reader.offset..reader.offset);
         while let Some(entries) = reader.read_entries()? {
             entry_count += entries.len() as u64;
-            last_time = last_time.max(entries.last().map(|entry| entry.time));
             last_frame = last_frame.end..reader.offset;
         }
         let file = open_for_append(&path, last_frame).map_err(|cause| InputLogError::new(&path, cause))?;
-        Ok(InputLogWriter { path, file, offset: reader.offset, entry_count, last_time })
+        Ok(InputLogWriter { path, file, offset: reader.offset, entry_count })
     }
 
     pub fn get_entry_count(&self) -> u64 {
         self.entry_count
     }
 
-    pub fn get_last_time(&self) -> Option<Nanos> {
-        self.last_time
-    }
-
     /// Makes `entries` durable, and then visible to followers.
     ///
     /// After an error the file may or may not have them, as after a crash. Repeat the call, or append nothing more.
     pub fn append_entries(&mut self, entries: &[InputEntry]) -> Result<(), InputLogError> {
-        let times = self.last_time.into_iter().chain(entries.iter().map(|entry| entry.time));
-        assert!(times.is_sorted(), "the times of the entries decrease; the log ends at {:?}", self.last_time);
-        let Some(last_entry) = entries.last() else { return Ok(()) };
+        if entries.is_empty() {
+            return Ok(());
+        }
         self.offset = self.write_frame(entries).map_err(|cause| InputLogError::new(&self.path, cause))?;
-        (self.entry_count, self.last_time) = (self.entry_count + entries.len() as u64, Some(last_entry.time));
+        self.entry_count += entries.len() as u64;
         Ok(())
     }
 

@@ -24,7 +24,6 @@ mod repair;
 mod retention;
 mod shard_range;
 mod store;
-mod transfer_pool;
 mod transport;
 
 pub use attestation::*;
@@ -48,5 +47,4 @@ pub use repair::*;
 pub use retention::*;
 pub use shard_range::*;
 pub use store::*;
-pub use transfer_pool::*;
 pub use transport::*;

@@ -3,7 +3,7 @@
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
     GossipMessage, GossipMode, Header, Nanos, NodeId, PayloadId, Proof, ProofGossipMessage, RepairMessage, Slot,
-    SnapshotCertificate, SnapshotPage, Statement, Transfer, VerificationHint,
+    SnapshotCertificate, SnapshotPage, Statement, VerificationHint,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
@@ -97,11 +97,6 @@ pub enum Message {
         page_index: u32,
     },
     Snapshot(Box<SnapshotPage>),
-    /// From the builder that a client called to the other builders. `age_slots` counts from the latest submission.
-    Transfer {
-        transfer: Transfer,
-        age_slots: u32,
-    },
     /// From a candidate for proposer of this slot to the later candidates, which then do not take over (S3).
     /// Also from a recovering builder to the builders with higher indices, which then delay their recovery (C6).
     /// The slot is then that of its saved state.
@@ -251,7 +246,6 @@ impl Message {
                 }
                 Message::SnapshotCertificateRequest => 0,
                 Message::SnapshotCertificate(certificate) => certificate.as_ref().map_or(0, |it| it.get_wire_size()),
-                Message::Transfer { .. } => size_of::<Transfer>() + size_of::<u32>(),
                 Message::Heartbeat(_) | Message::ObservationDemand(_) => size_of::<Slot>(),
                 Message::ShardPushRequest { validators, .. } => PayloadId::WIRE_SIZE + validators.get_wire_size(),
                 Message::Repair(message) => message.get_wire_size(config),

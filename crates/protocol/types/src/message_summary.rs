@@ -79,7 +79,6 @@ fn summarize_message(message: &Message) -> MessageSummary {
         | Message::SnapshotAttestation(_)
         | Message::SnapshotCertificateRequest
         | Message::SnapshotCertificate(_) => create_summary("snapshot", None),
-        Message::Transfer { .. } => create_summary("transfer", None),
         Message::Heartbeat(slot) => create_summary("heartbeat", *slot),
         Message::ObservationDemand(slot) => create_summary("observation_demand", *slot),
         Message::Repair(_) => create_summary("repair", None),

@@ -2,8 +2,7 @@
 
 use crate::{
     BackgroundJob, BackgroundResult, BlockRef, BroadcastId, Context, Event, GossipTimer, Message, Nanos, NodeId,
-    Payload, PayloadId, PrefetchStage, Read, ReadResult, SharedTransferPool, Slot, Snapshot, StoredState, Transfer,
-    Write,
+    Payload, PayloadId, PrefetchStage, Read, ReadResult, Slot, Snapshot, StoredState, Transfer, Write,
 };
 use slotsim_state::{LoadResult, Loader, Saveable, Saver, Section};
 
@@ -46,13 +45,7 @@ pub trait Node: Send {
         None
     }
 
-    /// Returns a builder's pending transfers. An engine may insert a client's transfer at any time, to learn whether it is
-    /// accepted. The builder forwards it at [`Input::TransferSubmitted`], or else a few slots later.
-    fn get_transfer_pool(&self) -> Option<SharedTransferPool> {
-        None
-    }
-
-    /// Tells a tracing wrapper how far the node's clock is ahead of true time. An engine calls it before the first input and
+    /// Tells the wrappers how far the node's clock is ahead of true time. An engine calls it before the first input and
     /// after each step. The protocol must not use it.
     fn set_trace_offset(&mut self, _clock_offset: Nanos) {}
 
@@ -124,8 +117,8 @@ pub enum Input {
     /// One of the run's seeded retrievals asks for the payload of a proven record. The answer is one
     /// [`Output::PayloadRetrieved`], which may serve several requests.
     PayloadRequested(PayloadId),
-    /// A client submits a transfer to a builder.
-    TransferSubmitted(Transfer),
+    /// Transfers from the input log, for a builder. It causes no output, and may repeat earlier transfers.
+    TransfersLogged(std::sync::Arc<[Transfer]>),
     /// The disk found that its shard of a proven block fails its checksum.
     ShardLost(PayloadId),
     /// The disk has its shard of a block that the latest commit proved. It kept the shard when its chain was damaged.

@@ -8,8 +8,8 @@ use std::{
     path::Path,
 };
 
-/// Version 1 has neither `custody_retention_slots` nor checkpoints.
-pub const FORMAT_VERSION: u32 = 2;
+/// Version 1 has neither `custody_retention_slots` nor checkpoints. Before version 3, an acknowledged transfer was not durable.
+pub const FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);

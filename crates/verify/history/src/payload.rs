@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 pub const ACCOUNT_COUNT: u32 = 100_000;
 pub const CLIENT_ACCOUNT_COUNT: u32 = 1000;
 pub const INITIAL_BALANCE: u64 = 1_000_000_000_000;
-const TRANSFER_BYTES: usize = 104;
+pub const TRANSFER_BYTES: usize = 104;
 const MAX_RECEIPT_COUNT: usize = 32_768;
 const STATE_PAGE_BYTES: usize = 65_536;
 

@@ -364,8 +364,8 @@ fn appends_after_a_torn_line_and_refuses_another_version() {
     std::fs::write(&path, format!("{line}\n{}", &line[..40])).unwrap();
     HistoryWriter::open(&path, genesis).unwrap().flush().unwrap();
     assert_eq!(read_history(&path).unwrap(), [session.clone(), session]);
-    std::fs::write(&path, line.replace("\"format_version\":2", "\"format_version\":3")).unwrap();
-    assert!(read_history(&path).unwrap_err().to_string().contains("format_version 3"));
+    std::fs::write(&path, line.replace("\"format_version\":3", "\"format_version\":4")).unwrap();
+    assert!(read_history(&path).unwrap_err().to_string().contains("format_version 4"));
 }
 
 #[test]
@@ -450,5 +450,22 @@ fn node_that_catches_up_as_the_run_ends_is_missing_data() {
         let report = check_default(&entries);
         assert_eq!(report.get_exit_status(), expected_status, "{answers:?}: {report}");
         assert_eq!(report.verdicts[&Recovery].violation_count > 0, expected_status == 1, "{answers:?}: {report}");
+    }
+}
+
+#[test]
+fn rejects_the_loss_of_an_acknowledged_transfer_if_payloads_had_room_for_it() {
+    for (length, nonce, version, expected_count) in [(1000, 1, 3, 1), (100, 1, 3, 0), (1000, 2, 3, 0), (1000, 1, 2, 0)]
+    {
+        let mut entries = create_history();
+        let Entry::Session { format_version, .. } = &mut entries[0] else { panic!("expected a session") };
+        *format_version = version;
+        let submission = Request::Submit(Transfer { nonce, ..TRANSFER });
+        entries.insert(1, create_operation(0, 3, submission, Response::Receipt { slot: None }));
+        for slot in [1].into_iter().chain(4..=LAST_SLOT) {
+            let payload = Response::Payload { length, commitment: create_digest(2, slot) };
+            entries.push(create_operation(11, 2, Request::Payload { slot }, payload));
+        }
+        assert_eq!(check_default(&entries).verdicts[&Transfers].violation_count, expected_count);
     }
 }

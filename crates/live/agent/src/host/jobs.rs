@@ -16,6 +16,7 @@ use slotsim_control::bundle::Bundle;
 use slotsim_control::layout::{Durability, Layout, write_number};
 use slotsim_control::process::create_child_command;
 use slotsim_control::setup::write_node_files;
+use slotsim_input_log::LoggedInput;
 use slotsim_node::{Command, DecodedGenesis, EventLogWriter, Genesis, LogEntry, LogItem};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{FailureKind, Measurement};
@@ -29,6 +30,7 @@ use super::directory::{has_other_run, lock_directory};
 use super::stores::HostedStores;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const STDERR_EXCERPT_BYTES: usize = 2000;
 
 /// A node's standard input.
@@ -98,12 +100,16 @@ impl JobContext {
         Ok(())
     }
 
-    /// Locks the directory, and writes what all nodes share.
+    /// Locks the directory, writes what all nodes share, and starts to commit the builders' transfers.
     pub fn claim_directory(&self) -> Result<()> {
         let lock = lock_directory(&self.layout, self.host_index)?;
         self.lock.get_or_init(|| lock);
         let path = self.layout.get_flush_position_directory();
         fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        let supervisor = self.supervisor.clone();
+        slotsim_node::serve_transfers(self.layout.get_root(), move |transfers| {
+            supervisor.commit_input(0, LoggedInput::Transfers(transfers.into()).encode(), COMMIT_TIMEOUT).map(drop)
+        })?;
         // Every process writes it again, so neither a power loss nor another version can leave an invalid one.
         DecodedGenesis::decode(Genesis::clone(&self.genesis))?
             .write_cache(&self.layout.get_genesis_cache_path(self.host_index))

@@ -80,8 +80,6 @@ pub struct Driver<'process> {
     prover: Prover,
     /// The latest timestamp of a handled input.
     latest_due: Nanos,
-    /// The timestamp of the last queued input of a client.
-    client_input_time: Nanos,
     pub node: Box<dyn Node>,
     outputs: Vec<Output>,
     /// When the latest handler finished on the modelled core.
@@ -115,7 +113,6 @@ impl<'process> Driver<'process> {
             maintenance_slot: Slot::GENESIS,
             has_rebuilt: false,
             latest_due: Nanos::MIN,
-            client_input_time: Nanos::MIN,
             host_delays: HostDelays::default(),
             start_slot: Slot::GENESIS,
             outputs: Vec::new(),
@@ -141,15 +138,6 @@ impl<'process> Driver<'process> {
         in_flight
             .map(|in_flight| self.queue.push(in_flight.envelope.stamp.arrival, urgency, Item::Arrival(in_flight)))
             .is_some()
-    }
-
-    /// Queues what clients have submitted at `time`.
-    /// On several hosts `time` can decrease. An input then gets the timestamp of the previous one, to keep their order.
-    pub fn queue_client_inputs(&mut self, time: Nanos) {
-        while let Ok(input) = self.process.client_inputs.try_recv() {
-            self.client_input_time = self.client_input_time.max(time);
-            self.queue_input(self.client_input_time, input);
-        }
     }
 
     /// Removes the earliest item if it is due by `horizon`, and a gated one also by `gate`.

@@ -64,7 +64,6 @@ impl EventLoop for WallLoop {
                     .try_iter()
                     .try_for_each(|(result, finished_at)| driver.queue_completion(result, finished_at))?;
                 driver.queue_finished_proofs();
-                driver.queue_client_inputs(horizon);
             }
             let start = get_monotonic_time();
             while let Some((due, item)) = driver.pop_due_item(horizon, gate) {

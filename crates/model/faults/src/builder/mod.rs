@@ -15,7 +15,7 @@ use slotsim_scenario::{BuilderFaults, SharedFaultSchedule};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
     Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof, SavedNode,
-    SharedTransferPool, Slot, Snapshot, Status, Timer, Workload,
+    Slot, Snapshot, Status, Timer, Workload,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -232,10 +232,6 @@ impl Node for BuilderWrapper {
 
     fn get_status(&self) -> Status {
         self.honest_node.get_status()
-    }
-
-    fn get_transfer_pool(&self) -> Option<SharedTransferPool> {
-        self.honest_node.get_transfer_pool()
     }
 
     fn get_saved_state(&self) -> Option<Snapshot> {

@@ -45,6 +45,25 @@ impl FaultChange {
     }
 }
 
+/// A command does not wait for a clock that is further ahead than this.
+const MAX_CLOCK_LEAD_SLOTS: Nanos = 4;
+
+impl FaultSchedule {
+    /// Returns how long `change` must follow `time`, so that no node has read the faults that it changes by then.
+    pub fn get_command_delay(&self, change: &FaultChange, time: Nanos) -> Nanos {
+        let (config, timing) = (&self.context.config, &self.context.config.timing);
+        let kind = match change {
+            FaultChange::Add(settings) => settings.kind,
+            FaultChange::End(kind) => *kind,
+        };
+        // A builder reads the faults of a slot when it bids, and a proposer that equivocates throughout the slot before.
+        let lookahead = if kind == FaultKind::Equivocate { timing.slot_duration } else { timing.bid_cutoff };
+        let nodes = config.iter_validators().chain(config.iter_builders());
+        let max_offset = nodes.map(|node| self.get_local_faults(node, time).clock_offset).fold(0, Nanos::max);
+        lookahead + self.context.max_clock_skew + max_offset.min(MAX_CLOCK_LEAD_SLOTS * timing.slot_duration)
+    }
+}
+
 /// A cloneable handle to the current schedule. Reading takes no lock.
 #[derive(Clone, Debug)]
 pub struct SharedFaultSchedule(Arc<ArcSwap<FaultSchedule>>);
@@ -74,5 +93,24 @@ impl SharedFaultSchedule {
             }
         });
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Overrides, Scenario};
+    use slotsim_types::{MILLISECOND, SECOND};
+
+    #[test]
+    fn command_waits_for_the_fastest_clock_and_for_the_lookahead_of_its_kind() {
+        let text = "slots = 10\nfaults = [{ kind = 'clock-offset', builders = '0', slots = '2', amount = '300ms' }]";
+        let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+        let get_delay = |(kind, seconds): (_, Nanos)| {
+            scenario.get_fault_schedule().get_command_delay(&FaultChange::End(kind), seconds * SECOND) / MILLISECOND
+        };
+        let commands = [(FaultKind::OmitProof, 1), (FaultKind::OmitProof, 3), (FaultKind::Equivocate, 1)];
+        // The default skew adds 2 ms.
+        assert_eq!(commands.map(get_delay), [122, 422, 1202]);
     }
 }

@@ -16,7 +16,7 @@ use crate::validator::head_certificate;
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
     Announcement, Context, Event, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, ReadPurpose, ReadResult,
-    RepairMessage, SavedNode, SharedTransferPool, Snapshot, Status, Timer,
+    RepairMessage, SavedNode, Snapshot, Status, Timer,
 };
 use std::sync::Arc;
 
@@ -86,9 +86,6 @@ impl Builder {
             }
             Message::Heartbeat(slot) => return follower.chain.recovery_order.handle_heartbeat(context, from, slot),
             Message::Snapshot(page) => self.executor.import_snapshot_page(context, from, *page),
-            Message::Transfer { transfer, age_slots } if context.config.is_builder(from) => {
-                return self.mempool.add_transfer(context, transfer, age_slots, self.executor.get_saved_state());
-            }
             message => follower.handle_input(context, Input::Message { from, received_at, message }),
         }
         self.advance(context);
@@ -139,10 +136,9 @@ impl Node for Builder {
                 self.executor.start(context, follower, stored.and_then(|stored| stored.snapshot));
                 self.bidder.handle_timer(context);
             }
-            Input::ClockStepped(step) => {
+            Input::ClockStepped(_) => {
                 follower.set_deadline_timer(context);
                 self.bidder.set_timer(context);
-                self.mempool.handle_clock_step(context, step);
             }
             Input::Timer(Timer::Bid(slot)) if !self.bidder.is_timer_pending(slot) => return,
             Input::Timer(Timer::Deadline(slot)) if !follower.is_deadline_pending(slot) => return,
@@ -153,7 +149,6 @@ impl Node for Builder {
                 self.publisher.handle_deadline(context);
                 self.executor.handle_deadline(context);
                 self.shard_supply.handle_deadline();
-                self.mempool.handle_deadline(context);
             }
             Input::Timer(Timer::Broadcast(id)) => return self.publisher.handle_broadcast_timer(context, follower, id),
             Input::Timer(Timer::EarlyRequests(slot)) => {
@@ -168,8 +163,8 @@ impl Node for Builder {
             Input::ReadCompleted { purpose: ReadPurpose::Replay, result: ReadResult::Chain(segment) } => {
                 self.executor.handle_replay_read(segment)
             }
-            Input::TransferSubmitted(transfer) => {
-                return self.mempool.submit_transfer(context, transfer, self.executor.get_saved_state());
+            Input::TransfersLogged(transfers) => {
+                return self.mempool.add_transfers(&transfers, self.executor.get_saved_state());
             }
             input => follower.handle_input(context, input),
         }
@@ -198,10 +193,6 @@ impl Node for Builder {
 
     fn get_status(&self) -> Status {
         self.follower.get_status()
-    }
-
-    fn get_transfer_pool(&self) -> Option<SharedTransferPool> {
-        Some(self.mempool.pool.clone())
     }
 
     fn get_saved_state(&self) -> Option<Snapshot> {

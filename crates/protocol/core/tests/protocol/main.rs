@@ -21,4 +21,3 @@ mod slow_disk;
 mod stalls;
 mod successors;
 mod support;
-mod transfers;

@@ -89,7 +89,9 @@ fn transfer_in_a_noop_executes_later_exactly_once() {
     let get_state =
         |cluster: &slotsim_core::testing::Cluster| cluster.get_node(NodeId(5)).get_saved_state().unwrap().state;
     let balance = get_state(&cluster).get_account(1).unwrap().balance;
-    cluster.deliver_input(NodeId(4), Input::TransferSubmitted(transfer));
+    for builder in [4, 5] {
+        cluster.deliver_input(NodeId(builder), Input::TransfersLogged([transfer].into()));
+    }
     cluster.run_until_slot(9);
     assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 7), "PPNNPPP");
     let state = get_state(&cluster);

@@ -1,8 +1,10 @@
 //! How long a client's retrieval lasts, and how many copies it requests.
 
-use crate::support::create_cluster;
+use crate::support::{create_cluster, create_configured_cluster};
 use slotsim_core::testing::Cluster;
-use slotsim_types::{Input, MILLISECOND, Message, Nanos, NodeId, PayloadId, RetrievalError};
+use slotsim_types::{
+    Availability, Config, Input, MILLISECOND, Message, Nanos, NodeId, PayloadId, RetrievalError, SECOND, Slot,
+};
 use std::{
     cell::{Cell, RefCell},
     rc::Rc,
@@ -100,6 +102,45 @@ fn late_acknowledgement_stops_the_requests_to_further_rebuilders() {
     cluster.restart_node(CLIENT_NODE);
     cluster.run_until_slot(REQUEST_SLOT + 12);
     assert_eq!(requested_slots.borrow().iter().filter(|&&slot| slot == 1).count(), 2, "{requested_slots:?}");
+}
+
+#[test]
+fn clock_steps_before_genesis_do_not_shorten_a_retrieval() {
+    let (mut cluster, ..) =
+        start_retrieval(|slot, message| drop_shards(slot, message).or((slot >= REQUEST_SLOT + 5).then_some(0)));
+    for step_index in 0..8 {
+        cluster.set_clock_offset(CLIENT_NODE, -100 * SECOND + step_index * MILLISECOND);
+        cluster.run_until(cluster.now + 130 * MILLISECOND);
+    }
+    cluster.run_until_slot(REQUEST_SLOT + 8);
+    assert_eq!(list_successes(&cluster), [true]);
+}
+
+#[test]
+fn samples_that_would_be_late_leave_the_uplink_to_a_retrieval() {
+    let mut config = Config { availability: Availability::Sampling { sample_count: 1 }, ..Config::new_uniform(4, 5) };
+    // Validator 0 sends 12 shards a slot.
+    config.placements[0].uplink_bits_per_second = 4_000_000;
+    let mut cluster = create_configured_cluster(config.clone());
+    let payloads = Rc::new(RefCell::new(Vec::new()));
+    let sent_payloads = payloads.clone();
+    cluster.filter = Box::new(move |_, _, _, message| {
+        if let Message::Shard(shard) = message {
+            sent_payloads.borrow_mut().push(shard.payload);
+        }
+        Some(0)
+    });
+    cluster.run_until(config.get_slot_start(Slot(REQUEST_SLOT)) + 600 * MILLISECOND);
+    let earlier_payloads = payloads.take();
+    let [retrieved, sampled] =
+        [2, REQUEST_SLOT].map(|slot| *earlier_payloads.iter().find(|id| id.slot.0 == slot).unwrap());
+    for payload in std::iter::repeat_n(sampled, 200).chain([retrieved]) {
+        let input =
+            Input::Message { from: NodeId(1), received_at: cluster.now, message: Message::ShardRequest(payload) };
+        cluster.deliver_input(NodeId(0), input);
+    }
+    cluster.run_until_slot(REQUEST_SLOT + 8);
+    assert!(payloads.borrow().contains(&retrieved));
 }
 
 /// Runs 4 retrievals at a time, and returns the number of failures in 60. Each connection to

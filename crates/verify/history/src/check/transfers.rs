@@ -1,11 +1,14 @@
-//! Transfers execute exactly once, and receipts and accounts agree with the clients' own execution.
+//! Transfers execute exactly once, no acknowledged one is lost, and receipts and accounts agree with the clients' own execution.
 
 use super::{History, Verdict, iter_operations, records::RunningMaximum};
 use crate::{
     Entry, Operation, Request, Response, Transfer,
-    payload::{Account, State},
+    payload::{Account, State, TRANSFER_BYTES},
 };
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+/// An executable transfer is lost if this many later payloads had room for it. Its logged time is a few slots ahead.
+const MAX_MISSED_PAYLOAD_COUNT: usize = 8;
 
 pub fn check_transfers(history: &History, verdict: &mut Verdict) {
     let mut executions: BTreeMap<u64, &[Transfer]> = BTreeMap::new();
@@ -47,9 +50,42 @@ pub fn check_transfers(history: &History, verdict: &mut Verdict) {
             _ => {}
         }
     }
+    check_acknowledged_transfers(history, &executions, &state, verdict);
     check_denied_executions(history, &execution_slots, verdict);
     if !submitted.iter().any(|transfer| execution_slots.contains_key(transfer)) {
         verdict.report_missing_data("no submitted transfer executed".into());
+    }
+}
+
+/// No transfer that a builder has called pending stays executable in `final_state` while payloads have room for it.
+fn check_acknowledged_transfers(
+    history: &History,
+    executions: &BTreeMap<u64, &[Transfer]>,
+    final_state: &State,
+    verdict: &mut Verdict,
+) {
+    let mut slots_with_room = BTreeSet::new();
+    for operation in iter_operations(history.entries) {
+        if let (Request::Payload { slot }, Response::Payload { length, .. }) = (&operation.request, &operation.response)
+            && executions.get(slot).is_some_and(|transfers| (transfers.len() + 2) * TRANSFER_BYTES <= *length)
+        {
+            slots_with_room.insert(*slot);
+        }
+    }
+    let first_index =
+        history.entries.iter().position(|entry| matches!(entry, Entry::Session { format_version: 3.., .. }));
+    for operation in iter_operations(&history.entries[first_index.unwrap_or(history.entries.len())..]) {
+        if let (Request::Submit(transfer) | Request::Receipt(transfer), Response::Receipt { slot: None }) =
+            (&operation.request, &operation.response)
+        {
+            let is_executable = (final_state.get_account(transfer.from))
+                .is_some_and(|sender| sender.nonce == transfer.nonce && sender.balance >= transfer.amount);
+            let acknowledged_slot = history.clock.get_slot_bounds(operation.end_us).1 as u64;
+            let last_missed_slot = slots_with_room.range(acknowledged_slot..).nth(MAX_MISSED_PAYLOAD_COUNT - 1);
+            verdict.require(!is_executable || last_missed_slot.is_none(), || {
+                format!("{}; it never executed", operation.describe())
+            });
+        }
     }
 }
 

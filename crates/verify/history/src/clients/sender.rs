@@ -4,8 +4,9 @@ use super::Client;
 use crate::{Request, Response, Transfer, payload::CLIENT_ACCOUNT_COUNT};
 
 impl Client {
-    /// Sends one transfer at a time from its own account. It submits each to several builders, and again after it
-    /// has executed, so that a second execution would show.
+    /// Sends one transfer at a time from its own account. It submits each again after it has executed, so that a second
+    /// execution would show. It submits half of them to several builders, and the others only until one acknowledges them, so that a
+    /// loss would show.
     pub(super) async fn send_transfers(mut self) {
         let from = self.id % CLIENT_ACCOUNT_COUNT;
         'transfers: loop {
@@ -17,12 +18,16 @@ impl Client {
             };
             let to = self.draw_skewed_index(CLIENT_ACCOUNT_COUNT as usize) as u32;
             let transfer = Transfer { from, to, amount: self.random.u64(1..1000), nonce };
+            let (is_repeated, mut is_acknowledged) = (self.random.bool(), false);
             loop {
                 let builder = self.draw_builder();
-                // The nonce may come from a builder that is behind. No builder then holds the transfer, so its receipt is a 404.
-                if let Response::Error { status: 409, .. } = self.send_request(builder, Request::Submit(transfer)).await
-                {
-                    continue 'transfers;
+                if is_repeated || !is_acknowledged {
+                    match self.send_request(builder, Request::Submit(transfer)).await {
+                        // The nonce may come from a builder that is behind. The transfer's receipt is then a 404.
+                        Response::Error { status: 409, .. } => continue 'transfers,
+                        Response::Receipt { .. } => is_acknowledged = true,
+                        _ => {}
+                    }
                 }
                 self.sleep_slots(1.0).await;
                 match self.send_request(builder, Request::Receipt(transfer)).await {

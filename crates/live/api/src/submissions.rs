@@ -1,0 +1,31 @@
+//! Commits the admitted transfers to the input log, in batches.
+
+use crate::handle::{Shared, Submission};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// The most transfers in one call of [`crate::ApiOptions::commit_transfers`], and the most that wait for the next call.
+pub const MAX_BATCH_SIZE: usize = 2048;
+
+/// Commits one batch at a time, so a slow commit makes the next batch larger.
+pub(crate) async fn commit_submissions(shared: Arc<Shared>, mut submissions: mpsc::Receiver<Submission>) {
+    let mut batch = Vec::new();
+    while submissions.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
+        let (transfers, shared) = (Vec::from_iter(batch.iter().map(|submission| submission.transfer)), shared.clone());
+        let commit = tokio::task::spawn_blocking(move || (shared.options.commit_transfers)(&transfers));
+        let is_committed = commit.await.expect("a commit does not panic");
+        for submission in batch.drain(..) {
+            // It fails only if the client has left.
+            let _ = submission.is_committed.send(is_committed);
+        }
+    }
+}
+
+/// Keeps a builder's pending transfers current also while no client asks for them, because receipts expire.
+pub(crate) async fn follow_saved_slots(shared: Arc<Shared>) {
+    let mut progress = shared.progress.subscribe();
+    while progress.changed().await.is_ok() {
+        let saved_state = shared.ledger.lock().get_saved_state();
+        saved_state.iter().for_each(|saved| drop(shared.lock_transfer_pool(saved)));
+    }
+}

@@ -1,0 +1,109 @@
+//! The Unix socket through which a builder's API has its host commit transfers to the input log.
+//!
+//! A connection carries one `Vec<Transfer>`, and one byte back once that is committed. The socket takes no other kind of
+//! input, so the public API cannot reach fault control through it.
+
+use anyhow::{Context, Result};
+use slotsim_api::MAX_BATCH_SIZE;
+use slotsim_types::Transfer;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// In the host's run directory. Only its owner can enter it.
+const DIRECTORY_NAME: &str = "transfers";
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Each entry of the log costs a flush on every host.
+const MIN_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
+/// The most batches in one entry of the log.
+const MAX_BATCH_COUNT: usize = 64;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Returns a path that fits the 108 bytes of `sockaddr_un`, however long the directory's path is.
+fn get_short_path(directory: &File) -> PathBuf {
+    format!("/proc/self/fd/{}/commit.sock", directory.as_raw_fd()).into()
+}
+
+/// Returns once `transfers` are committed. After an error they may still be.
+pub(crate) fn commit_transfers(run_directory: &Path, transfers: &[Transfer]) -> io::Result<()> {
+    let mut stream = UnixStream::connect(get_short_path(&File::open(run_directory.join(DIRECTORY_NAME))?))?;
+    stream.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
+    stream.write_all(&borsh::to_vec(transfers)?)?;
+    stream.shutdown(Shutdown::Write)?;
+    stream.read_exact(&mut [0])
+}
+
+/// Passes the transfers of the host's builders to `commit` until the process ends, merging those that wait.
+pub fn serve_transfers(
+    run_directory: &Path,
+    commit: impl Fn(Vec<Transfer>) -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let directory = run_directory.join(DIRECTORY_NAME);
+    let listener = bind_listener(&directory).with_context(|| format!("cannot listen in {}", directory.display()))?;
+    let (sender, requests) = mpsc::sync_channel(MAX_BATCH_COUNT);
+    thread::Builder::new().name("transfer-socket".into()).spawn(move || {
+        loop {
+            match listener.accept().and_then(|(stream, _)| read_request(stream)) {
+                Ok(request) => sender.send(request).expect("the other thread never ends"),
+                Err(_) => thread::sleep(ACCEPT_RETRY_INTERVAL),
+            }
+        }
+    })?;
+    thread::Builder::new().name("transfer-commit".into()).spawn(move || {
+        while let Ok(first_request) = requests.recv() {
+            let started_at = Instant::now();
+            let (streams, batches): (Vec<_>, Vec<_>) =
+                [first_request].into_iter().chain(requests.try_iter()).take(MAX_BATCH_COUNT).unzip();
+            if commit(batches.concat()).is_ok() {
+                // It fails only if the builder has stopped waiting.
+                streams.into_iter().for_each(|mut stream| _ = stream.write_all(&[0]));
+            }
+            thread::sleep(MIN_COMMIT_INTERVAL.saturating_sub(started_at.elapsed()));
+        }
+    })?;
+    Ok(())
+}
+
+fn bind_listener(directory: &Path) -> io::Result<UnixListener> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+        _ => DirBuilder::new().mode(0o700).create(directory)?,
+    }
+    UnixListener::bind(get_short_path(&File::open(directory)?))
+}
+
+fn read_request(stream: UnixStream) -> io::Result<(UnixStream, Vec<Transfer>)> {
+    stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
+    let mut bytes = Vec::new();
+    (&stream).take((size_of::<u32>() + MAX_BATCH_SIZE * size_of::<Transfer>()) as u64).read_to_end(&mut bytes)?;
+    Ok((stream, borsh::from_slice(&bytes)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transfers_are_acknowledged_only_if_their_commit_succeeds() {
+        let (directory, (sender, commits)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        let [accepted, refused] = [0, 1].map(|nonce| Transfer { from: 1, to: 2, amount: 3, nonce });
+        assert!(commit_transfers(directory.path(), &[accepted]).is_err());
+        let commit = move |transfers: Vec<Transfer>| {
+            anyhow::ensure!(!transfers.contains(&refused), "no majority");
+            Ok(sender.send(transfers)?)
+        };
+        serve_transfers(directory.path(), commit).unwrap();
+        assert!(commit_transfers(directory.path(), &[refused]).is_err());
+        assert!(commit_transfers(directory.path(), &[accepted; MAX_BATCH_SIZE + 1]).is_err());
+        commit_transfers(directory.path(), &[accepted; MAX_BATCH_SIZE]).unwrap();
+        assert_eq!(Vec::from_iter(commits.try_iter()), [[accepted; MAX_BATCH_SIZE]]);
+    }
+}

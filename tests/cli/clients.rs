@@ -1,0 +1,79 @@
+//! Clients' downloads and transfers in live runs.
+
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::cluster::{Workspace, assert_output, wait_until};
+
+const BUILDER_INDICES: [usize; 2] = [7, 8];
+
+/// Returns the status and the body; `None` if the node does not answer.
+fn send_request(workspace: &Workspace, node_index: usize, path: &str, body: Option<Value>) -> Option<(u16, Value)> {
+    let url = format!("{}{path}", workspace.read_endpoints().get(node_index)?.url);
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+    let agent = config.timeout_global(Some(Duration::from_secs(60))).build().new_agent();
+    let mut response = match body {
+        Some(body) => agent.post(url).content_type("application/json").send(body.to_string()).ok()?,
+        None => agent.get(url).call().ok()?,
+    };
+    let body = response.body_mut().read_to_vec().ok()?;
+    Some((response.status().as_u16(), serde_json::from_slice(&body).unwrap_or_default()))
+}
+
+/// Returns the path of the receipt.
+fn submit_transfer(workspace: &Workspace, nonce: u64) -> String {
+    let (transfer, mut id) = (json!({"from": 1, "to": 2, "amount": 5, "nonce": nonce}), None);
+    wait_until("a builder acknowledges the transfer", || {
+        let response = send_request(workspace, BUILDER_INDICES[0], "/v1/transactions", Some(transfer.clone()));
+        id = response.filter(|(status, _)| *status == 202).map(|(_, body)| body["id"].clone());
+        id.is_some()
+    });
+    format!("/v1/transactions/{}", id.unwrap().as_str().unwrap())
+}
+
+fn wait_for_transfer_status(workspace: &Workspace, path: &str, expected_status: &str) {
+    wait_until(&format!("every builder calls the transfer {expected_status}"), || {
+        let fetch_status = |index| Some(workspace.fetch_json(index, path)?["status"].clone());
+        BUILDER_INDICES.into_iter().all(|index| fetch_status(index) == Some(expected_status.into()))
+    });
+}
+
+#[test]
+fn acknowledged_transfer_survives_a_killed_run() {
+    let workspace = Workspace::new(30, "");
+    let run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(BUILDER_INDICES[0], 1);
+    // It cannot execute before nonce 0.
+    let path = submit_transfer(&workspace, 1);
+    run.send_signal(Signal::SIGKILL);
+    run.wait_for_output();
+    wait_until("the builder has ended", || workspace.fetch_json(BUILDER_INDICES[0], "/v1/status").is_none());
+    let run = workspace.spawn("resume out");
+    wait_for_transfer_status(&workspace, &path, "pending");
+    submit_transfer(&workspace, 0);
+    wait_for_transfer_status(&workspace, &path, "executed");
+    workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+    let log = slotsim_input_log::InputLog::read_directory(&workspace.get_path("out")).unwrap();
+    assert!(log.find_failure_time().is_some(), "{log:?}");
+}
+
+#[test]
+fn download_needs_w_validators_that_are_up_and_reachable() {
+    let workspace = Workspace::new(1000, "");
+    let _run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(0, 8);
+    let download = |slot| send_request(&workspace, 0, &format!("/v1/slots/{slot}/payload"), None).unwrap();
+    // W is 3. Commands take effect in their order.
+    for arguments in ["partition groups.0.validators=5-6", "crash --validators 3-4"] {
+        assert_output(&workspace.execute(&format!("fault out {arguments}")), 0, "accepted");
+    }
+    wait_until("validator 3 is down", || workspace.read_pid(3).is_none());
+    assert_eq!(download(1).0, 200);
+    assert_output(&workspace.execute("fault out crash --validators 2"), 0, "accepted");
+    wait_until("validator 2 is down", || workspace.read_pid(2).is_none());
+    // The run's own retrievals leave a few payloads in the node's memory.
+    let failure = (2..=6).map(download).find(|(status, _)| *status != 200);
+    assert_eq!(failure.unwrap().1["error"], "payload_timeout");
+}
