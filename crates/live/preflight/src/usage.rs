@@ -111,8 +111,10 @@ impl HostWorkload {
         let cores = cpu_seconds_per_slot * SECOND as f64 / config.timing.slot_duration as f64;
 
         let estimate_disk_bytes = |Slot(slot_count)| {
-            let estimate_store =
-                |node| slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32) as f64;
+            let estimate_store = |node| {
+                slotsim_store::estimate_disk_bytes(&config, node, slot_count, payload_bytes as u32) as f64
+                    + slotsim_store::estimate_reserve_bytes(&config, node, slot_count, payload_bytes as u32) as f64
+            };
             validator_count * estimate_store(NodeId(0))
                 + builder_count * estimate_store(config.get_builder_id(0))
                 + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT

@@ -6,28 +6,27 @@ use crate::{
 };
 use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, SNAPSHOT_BYTES, Slot};
 
+const ENTRY_OVERHEAD_BYTES: u64 = INDEX_ENTRY_BYTES + CHECKSUM_BYTES as u64;
+
 /// Returns the bytes that the store of `node` occupies after `slot_count` slots, if every slot is proven and
 /// payloads have a mean length of `mean_payload_bytes`.
 pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_payload_bytes: u32) -> u64 {
     /// A compact block with its evidence and two certificates, without their signers (journal/decisions/disk-use.md).
     const BLOCK_FIXED_BYTES: u64 = 495;
-    let entry_overhead = INDEX_ENTRY_BYTES + CHECKSUM_BYTES as u64;
     // The runs of signers of the three aggregates take about a byte for each group.
-    let chain_entry_bytes = entry_overhead + BLOCK_FIXED_BYTES + config.get_group_count() as u64;
+    let chain_entry_bytes = ENTRY_OVERHEAD_BYTES + BLOCK_FIXED_BYTES + config.get_group_count() as u64;
     let role_bytes = if config.is_validator(node) {
-        let payload = PayloadId { slot: Slot::GENESIS, commitment: Digest::default(), length: mean_payload_bytes };
-        let shard_bytes = Fragment { payload, index: 0, data: Blob::default() }.get_shard_wire_size(config) as u64;
+        let shard_bytes = get_shard_entry_bytes(config, mean_payload_bytes);
         let slots_per_file = TableKind::Shards.get_slots_per_file(config);
         let snapshot_shard_bytes = u64::from(config.get_shard_length(SNAPSHOT_BYTES));
         // A snapshot is replaced within half an interval of the next snapshot block, and deleted at the next
         // checkpoint. With few validators its shard is large, and a log file that holds two of them is doubled.
         let interval = config.get_snapshot_interval();
-        // The third interval is that of a snapshot which is not certified.
         let retained_slots =
-            config.custody_retention_slots.unwrap_or(u64::MAX).max(3 * interval).saturating_add(slots_per_file);
+            config.custody_retention_slots.unwrap_or(u64::MAX).max(2 * interval).saturating_add(slots_per_file);
         let log_growth_bytes = 2 * (5 * snapshot_shard_bytes).saturating_sub(get_log_capacity(config, node));
         let snapshot_bytes = if slot_count < interval { 0 } else { 3 * snapshot_shard_bytes + log_growth_bytes };
-        slot_count.min(retained_slots).saturating_mul(entry_overhead + shard_bytes).saturating_add(snapshot_bytes)
+        slot_count.min(retained_slots).saturating_mul(shard_bytes).saturating_add(snapshot_bytes)
     } else {
         SNAPSHOT_BYTES.into()
     };
@@ -35,15 +34,29 @@ pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_
     slot_count.saturating_mul(chain_entry_bytes).saturating_add(role_bytes).saturating_add(fixed_bytes)
 }
 
+/// Returns what that store needs besides, if one snapshot is not certified and its shards stay for a third interval.
+pub fn estimate_reserve_bytes(config: &Config, node: NodeId, slot_count: u64, mean_payload_bytes: u32) -> u64 {
+    let interval = config.get_snapshot_interval();
+    let retained_slots = config.custody_retention_slots.unwrap_or(u64::MAX).max(2 * interval);
+    let extra_slots = slot_count.min(3 * interval).saturating_sub(retained_slots);
+    if config.is_validator(node) { extra_slots * get_shard_entry_bytes(config, mean_payload_bytes) } else { 0 }
+}
+
+fn get_shard_entry_bytes(config: &Config, payload_bytes: u32) -> u64 {
+    let payload = PayloadId { slot: Slot::GENESIS, commitment: Digest::default(), length: payload_bytes };
+    ENTRY_OVERHEAD_BYTES + Fragment { payload, index: 0, data: Blob::default() }.get_shard_wire_size(config) as u64
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn shards_accumulate_for_three_snapshot_intervals() {
-        let config = Config { custody_retention_slots: Some(256), ..Config::new_uniform(7, 1) };
-        let [first, last] = [3 * config.get_snapshot_interval() - 1, 3 * config.get_snapshot_interval()]
-            .map(|slot_count| estimate_disk_bytes(&config, NodeId(0), slot_count, 1_000_000));
-        assert!(last - first > u64::from(config.get_shard_length(1_000_000)));
+    fn reserve_covers_a_third_snapshot_interval() {
+        for (custody_retention_slots, expected_slot_count) in [(Some(60), 30), (Some(1000), 0), (None, 0)] {
+            let config = Config { custody_retention_slots, ..Config::new_uniform(7, 1) };
+            let expected = expected_slot_count * get_shard_entry_bytes(&config, 9000);
+            assert_eq!(estimate_reserve_bytes(&config, NodeId(0), 5000, 9000), expected);
+        }
     }
 }

@@ -36,7 +36,7 @@ mod table;
 pub use bad_sector::{SectorReader, read_file, read_range, write_range};
 pub use disk_fault::{DamagePlanFile, DiskFault, apply_disk_fault};
 pub use error::StoreError;
-pub use estimate::estimate_disk_bytes;
+pub use estimate::{estimate_disk_bytes, estimate_reserve_bytes};
 pub use flusher::Flusher;
 pub use layout::{ExternalPaths, STAMP_FILE_PREFIX, is_custody_expired};
 pub use log::StorePosition;

@@ -494,12 +494,8 @@ impl Settings {
         Duration((REAL_WORLD_SLOT.0 as f64 / self.get_speedup()).round() as Nanos)
     }
 
-    /// Resolves a time that hardware decides. Unlike in a deadline, a ratio such as `3s/12s` follows the speedup there.
     pub(crate) fn resolve_physical_time(&self, time: SlotTime) -> Duration {
-        match time {
-            SlotTime::Ratio { .. } => time.to_duration(self.get_scaled_real_world_slot().0),
-            _ => time.to_duration(self.timing.slot.0),
-        }
+        time.to_physical_duration(self.timing.slot.0, self.get_scaled_real_world_slot())
     }
 
     /// Returns `network.time_scale`, or its default.

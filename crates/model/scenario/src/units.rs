@@ -171,6 +171,11 @@ impl SlotTime {
         SlotTime::Ratio { time: Duration(time), slot: REAL_WORLD_SLOT }
     }
 
+    /// Resolves a time that hardware decides. Unlike in a deadline, a ratio such as `3s/12s` follows the speedup there.
+    pub(crate) fn to_physical_duration(self, slot_duration: Nanos, scaled_real_world_slot: Duration) -> Duration {
+        self.to_duration(if matches!(self, SlotTime::Ratio { .. }) { scaled_real_world_slot.0 } else { slot_duration })
+    }
+
     pub fn to_duration(self, slot_duration: Nanos) -> Duration {
         match self {
             SlotTime::Share(share) => Duration(share.multiply(slot_duration)),

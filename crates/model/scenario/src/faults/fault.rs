@@ -31,6 +31,7 @@ pub(super) struct FaultContext {
     pub labels: Arc<NodeLabels>,
     pub slot_count: u64,
     pub median_cost: f64,
+    pub scaled_real_world_slot: Duration,
     pub topology: Arc<Topology>,
     pub max_clock_skew: Nanos,
 }
@@ -193,6 +194,7 @@ impl Fault {
 }
 
 struct Resolver<'a> {
+    scaled_real_world_slot: Duration,
     settings: &'a FaultSettings,
     config: &'a Config,
     timing: &'a FaultTiming,
@@ -207,6 +209,7 @@ impl<'a> Resolver<'a> {
         let (config, slot) = (&*context.config, Some(Slot(if timing.is_per_slot { draw_index } else { 0 })));
         let repetition = if timing.is_per_slot { timing.get_repetition(draw_index) } else { draw_index };
         Resolver {
+            scaled_real_world_slot: context.scaled_real_world_slot,
             settings,
             config,
             timing,
@@ -271,7 +274,7 @@ impl<'a> Resolver<'a> {
                 return Err(SettingError::new("cost_base", "has no effect with `cost`; set `cost_factor` instead"));
             }
             (Some(cost), None) => {
-                let cost = cost.to_duration(self.config.timing.slot_duration);
+                let cost = cost.to_physical_duration(self.config.timing.slot_duration, self.scaled_real_world_slot);
                 (check_range("cost", cost, COST_RANGE)?.0 as f64, Share::ZERO)
             }
             (None, factor) => {

@@ -51,6 +51,7 @@ impl FaultSchedule {
                 labels: Arc::new(labels),
                 slot_count: settings.slots,
                 median_cost,
+                scaled_real_world_slot: settings.get_scaled_real_world_slot(),
                 topology,
                 max_clock_skew,
             },

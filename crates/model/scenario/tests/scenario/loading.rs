@@ -230,6 +230,8 @@ fn speedup_decides_the_speed_of_the_network_and_the_nodes_and_no_deadline() {
         assert_eq!(get_scaled_values(&parse_scenario(&scenario.to_toml())), expected);
         assert_eq!(create_config(&scenario).timing.observation_deadline, 4500 * MILLISECOND);
     }
+    let text = "timing = { slot = '6s', speedup = 1 }\nfaults = [{ kind = 'prover-killer', cost = '5s/12s' }]";
+    assert_eq!(get_scaled_values(&parse_scenario(text)).2, 5000);
     assert!(try_parse_scenario("timing.speedup = 0", &[]).unwrap_err().to_string().contains("no speedup"));
 }
 
