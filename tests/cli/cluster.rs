@@ -209,6 +209,13 @@ impl Workspace {
         config.new_agent().get(url).call().ok()?.body_mut().read_to_vec().ok()
     }
 
+    /// Returns whether a node accepts a request and holds it, as it does under a `pause` fault.
+    pub fn is_paused(&self, node_index: usize) -> bool {
+        let url = format!("{}/v1/status", self.read_endpoints()[node_index].url);
+        let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_millis(500))).build();
+        matches!(config.new_agent().get(url).call(), Err(ureq::Error::Timeout(_)))
+    }
+
     pub fn fetch_json(&self, node_index: usize, path: &str) -> Option<serde_json::Value> {
         serde_json::from_slice(&self.fetch_bytes(node_index, path)?).ok()
     }

@@ -1,6 +1,59 @@
-//! Faults whose outcomes depend on timing are the same on both engines.
+//! A live run has the same rows as a virtual one.
 
-use crate::cluster::Workspace;
+use crate::cluster::{Workspace, assert_output};
+use crate::hosts::{create_host_options, spawn_cluster};
+use slotsim_fuzz::find_row_difference;
+use slotsim_results::RunDirectory;
+use std::process::Output;
+
+/// Every node fault and disk mode, most of them beginning while the slot's block is voted on.
+const NODE_FAULTS: &str = r#"protocol.custody_retention_slots = 8
+faults = [
+    { kind = "slow-disk", validators = "0-1", slots = "2-4", amount = "40ms" },
+    { kind = "crash", validators = "0", slots = "3", offset = "20ms", disk = "keep" },
+    { kind = "crash", validators = "1", slots = "3", offset = "20ms", disk = "drop-unsynced" },
+    { kind = "clock-offset", validators = "6", slots = "5-7", amount = "60ms" },
+    { kind = "disk-full", validators = "2", builders = "0", slots = "9-10" },
+    { kind = "pause", validators = "3", slots = "12-15", offset = "2ms" },
+    { kind = "crash", validators = "3", slots = "14", duration = "1ms" },
+    { kind = "crash", validators = "4", builders = "1", slots = "19", offset = "1ms", disk = "corrupt" },
+    { kind = "crash", validators = "5", slots = "24", offset = "3ms", disk = "stale" },
+    { kind = "crash", validators = "6", builders = "0", slots = "30", disk = "empty" },
+]"#;
+
+/// Compares the live run in `out`, which has ended with `output`, with a virtual run of the same scenario.
+fn assert_equals_virtual_run(workspace: &Workspace, output: &Output) {
+    let live_rows = workspace.assert_promises_hold(output);
+    assert_output(&workspace.execute("run small.toml --output virtual --engine virtual"), 0, "proven");
+    let virtual_run = RunDirectory::open(&workspace.get_path("virtual")).unwrap();
+    assert_eq!(find_row_difference(&virtual_run.read_rows().unwrap(), &live_rows), None);
+    let [expected, digest] =
+        [virtual_run, workspace.open_run()].map(|run| run.read_summary().unwrap().model_digest.unwrap());
+    assert_eq!(digest, expected);
+}
+
+pub fn assert_engines_agree(workspace: &Workspace, live_options: &str) {
+    assert_equals_virtual_run(workspace, &workspace.execute(&format!("run small.toml --output out {live_options}")));
+}
+
+#[test]
+fn node_faults_give_the_virtual_rows_on_the_fast_clock() {
+    assert_engines_agree(&Workspace::new(40, NODE_FAULTS), "--clock fast");
+}
+
+#[test]
+#[ignore = "runs in real time"]
+fn node_faults_give_the_virtual_rows_on_the_paced_clock() {
+    assert_engines_agree(&Workspace::new(40, NODE_FAULTS), "--clock paced");
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn node_faults_give_the_virtual_rows_on_five_hosts() {
+    let (workspace, (options, _ports)) = (Workspace::new(40, NODE_FAULTS), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock fast"));
+    assert_equals_virtual_run(&workspace, &run.wait_for_output());
+}
 
 /// Runs 8 slots with `settings` on each engine, and compares the `timely_count` of each slot with `expected`.
 fn assert_timely_counts(settings: &str, expected: [u32; 8]) {

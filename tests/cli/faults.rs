@@ -50,12 +50,13 @@ fn injects_and_ends_faults() {
         assert_output(&workspace.execute(&format!("fault out {arguments}")), 0, "accepted");
     }
     wait_until("validator 5 is down", || workspace.read_pid(5).is_none() && get_process_state(crashed_pid).is_none());
-    wait_until("validator 6 is stopped", || get_process_state(paused_pid) == Some('T'));
+    wait_until("validator 6 is paused", || workspace.is_paused(6));
     for kind in ["crash", "pause"] {
         assert_output(&workspace.execute(&format!("fault out {kind} --end")), 0, "accepted");
     }
     wait_until("validator 5 is up", || workspace.read_pid(5).is_some_and(|pid| pid != crashed_pid));
-    wait_until("validator 6 continues", || get_process_state(paused_pid) != Some('T'));
+    wait_until("validator 6 continues", || workspace.fetch_json(6, "/v1/status").is_some());
+    assert_eq!(workspace.read_pid(6), Some(paused_pid));
 
     let rows = workspace.assert_promises_hold(&run.wait_for_output());
     assert!(rows[25..27].iter().all(|row| row.fault.contains("withhold-proof") && row.outcome != RowOutcome::Proven));

@@ -1,6 +1,6 @@
 //! `slotsim fuzz`.
 
-use crate::cluster::assert_output;
+use crate::cluster::{Workspace, assert_output};
 use std::process::Command;
 
 /// The kernel sends SIGKILL at the limit of CPU time, as it does for lack of memory.
@@ -10,4 +10,11 @@ fn killed_fuzzer_names_its_running_seeds() {
     let output = Command::new("sh").args(["-c", script, env!("CARGO_BIN_EXE_slotsim")]).output().unwrap();
     assert_output(&output, 1, "it was running when the process ended with signal");
     assert_output(&output, 1, "slotsim fuzz --first-seed");
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn both_engines_give_the_same_results_for_a_sample_of_seeds() {
+    let output = Workspace::new(1, "").create_command("fuzz --engine live --seeds 8 --threads 2").output().unwrap();
+    assert_output(&output, 0, "0 of 8 seeds failed");
 }

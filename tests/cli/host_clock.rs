@@ -114,8 +114,8 @@ fn retrievals_that_fail_in_partitions_that_begin_inside_a_slot_are_excused_on_th
     assert!(examined.get("excused_retrievals") > Some(&0), "no retrieval failed: {examined:?}");
 }
 
-/// A node of the region `far` fails each retrieval at its ninth deadline. Together with the preceding slot, each therefore
-/// overlaps a partition, and some only by their last 2 ms, which the coordinator's copy of the clock would miss.
+/// A node of the region `far` fails each seeded retrieval, because its round trip exceeds the timeout. Most of them overlap
+/// a partition, some only at their end. The virtual engine, which has one exact clock, decides which are excused.
 #[test]
 fn partition_in_the_last_slot_of_a_failed_retrieval_excuses_it_on_the_fast_clock() {
     let settings = r#"seed = 5
@@ -132,7 +132,18 @@ fn partition_in_the_last_slot_of_a_failed_retrieval_excuses_it_on_the_fast_clock
         duration = "10ms""#;
     let (workspace, (options, _ports)) = (Workspace::new(80, settings), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock fast"));
-    workspace.assert_promises_hold(&run.wait_for_output());
-    let examined = workspace.open_run().read_summary().unwrap().promises.availability.examined;
+    run.wait_for_output();
+    workspace.execute("run small.toml --output virtual --engine virtual");
+    let [expected, summary] = ["virtual", "out"]
+        .map(|name| slotsim_results::RunDirectory::open(&workspace.get_path(name)).unwrap().read_summary().unwrap());
+    let get_verdict = |summary: &slotsim_results::Summary| {
+        (
+            summary.get_exit_status(),
+            summary.model_digest,
+            Vec::from_iter(summary.promises.iter().map(|(_, it)| it.violation_count)),
+        )
+    };
+    assert_eq!(get_verdict(&summary), get_verdict(&expected));
+    let examined = summary.promises.availability.examined;
     assert!(examined.get("excused_retrievals") > Some(&0), "no retrieval failed: {examined:?}");
 }

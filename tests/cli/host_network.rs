@@ -1,6 +1,7 @@
 //! `network.transport = "host"`, and the modelled algorithms on both engines.
 
 use crate::cluster::{Workspace, assert_output, reserve_cores};
+use crate::engine_agreement::assert_engines_agree;
 
 #[test]
 fn host_transport_needs_the_wall_clock_and_no_time_scale() {
@@ -35,12 +36,6 @@ fn engines_agree_on_gossiped_proofs_under_cubic_and_bbr() {
             "network.congestion_control = '{algorithm}'\nnetwork.gossip = '{gossip}'\nprover.proof_wire_size = '300kB'\n\
              network.classes = [{{ name = 'slow', share = '100%', uplink = '5Mbit/s', downlink = '1Gbit/s' }}]"
         );
-        let [virtual_delay, live_delay] = ["--engine virtual", "--clock fast"].map(|option| {
-            let workspace = Workspace::new(8, &settings);
-            let rows =
-                workspace.assert_promises_hold(&workspace.execute(&format!("run small.toml --output out {option}")));
-            rows.iter().map(|row| row.proof_p50_ms.unwrap() - row.proof_release_ms.unwrap()).sum::<f64>()
-        });
-        assert!((0.9..1.1).contains(&(live_delay / virtual_delay)), "{algorithm}: {live_delay}, {virtual_delay}");
+        assert_engines_agree(&Workspace::new(8, &settings), "--clock fast");
     }
 }

@@ -19,7 +19,7 @@ fn resumes_after_sigkill_and_after_ctrl_c() {
     assert_output(&workspace.execute("resume out"), 2, "in use by another slotsim process");
     assert_output(&workspace.execute("fault out pause --validators 6 --duration 3s"), 0, "accepted");
     let pids: Vec<i32> = workspace.read_endpoints().iter().map(|endpoint| endpoint.pid.unwrap()).collect();
-    wait_until("validator 6 is stopped", || get_process_state(pids[6]) == Some('T'));
+    wait_until("validator 6 is paused", || workspace.is_paused(6));
     let served_records = workspace.fetch_json(0, "/v1/slots?from=1&limit=100").unwrap();
 
     run.send_signal(Signal::SIGKILL);

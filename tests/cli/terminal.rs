@@ -34,7 +34,7 @@ fn pause_validator(workspace: &Workspace, index: usize) -> i32 {
     wait_until("every pid is known", || workspace.read_endpoints().iter().all(|endpoint| endpoint.pid.is_some()));
     let pid = workspace.read_pid(index).unwrap();
     assert_output(&workspace.execute(&format!("fault out pause --validators {index} --duration 4s")), 0, "accepted");
-    wait_until("the validator is paused", || is_stopped(pid));
+    wait_until("the validator is paused", || workspace.is_paused(index));
     pid
 }
 
@@ -93,19 +93,19 @@ fn coordinator_and_launcher_survive_sighup_and_a_closed_pipe() {
 }
 
 #[test]
-fn ctrl_z_stops_every_process_and_sigcont_leaves_a_paused_node_stopped() {
+fn ctrl_z_stops_every_process_and_sigcont_ends_no_pause_fault() {
     let workspace = Workspace::new(16, "");
     let run = workspace.spawn_run();
     let paused_pid = pause_validator(&workspace, 6);
     let agent_pid = get_parent_pid(paused_pid);
     let mut pids = vec![agent_pid, get_parent_pid(agent_pid)];
-    pids.extend(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid).filter(|&pid| pid != paused_pid));
+    pids.extend(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid));
     for _ in 0..3 {
         run.send_signal(Signal::SIGTSTP);
         wait_until("every process is stopped", || pids.iter().copied().all(is_stopped));
         run.send_signal(Signal::SIGCONT);
         wait_until("every process continues", || !pids.iter().copied().any(is_stopped));
-        assert!(is_stopped(paused_pid));
+        assert!(workspace.is_paused(6));
     }
     let rows = workspace.assert_promises_hold(&run.wait_for_output());
     assert!(rows[12..].iter().any(|row| row.outcome == RowOutcome::Proven));
@@ -125,6 +125,6 @@ fn ctrl_z_of_a_host_stops_its_own_nodes() {
     hosts[1].send_signal(Signal::SIGHUP);
     hosts[1].send_signal(Signal::SIGCONT);
     wait_until("the host and validator 1 continue", || !pids.into_iter().any(is_stopped));
-    assert!(is_stopped(paused_pid));
+    assert!(workspace.is_paused(6));
     workspace.assert_promises_hold(&run.wait_for_output());
 }

@@ -104,6 +104,11 @@ impl EventQueue {
         std::mem::take(&mut self.postponed_keys).into_iter().for_each(|key| self.push(key));
     }
 
+    #[inline(always)]
+    pub fn get_interval_end(&self) -> Nanos {
+        self.interval.end
+    }
+
     /// Adds `key`. Its window must not have started, unless it is that of the current visit or `key` is after the interval.
     #[inline(always)]
     pub fn push(&mut self, key: EventKey) {

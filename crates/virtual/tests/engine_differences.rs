@@ -24,7 +24,7 @@ fn slot_after_the_restart_of_the_only_builder_does_not_depend_on_cpu_time() {
     assert!(modelled == slower, "the outcomes depend on the CPU time");
 }
 
-/// Only the virtual engine delivers the timer of a finished broadcast, so that timer must not end the collection.
+/// The end of a broadcast must not end the collection.
 #[test]
 fn proposer_collects_prevotes_after_its_broadcast_has_ended() {
     let rows = list_rows(

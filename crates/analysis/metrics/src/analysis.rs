@@ -76,6 +76,7 @@ impl Analysis {
             has_violation: self.checker.has_violation(),
             has_down_node: run.timeline.nodes.iter().any(|state| state.is_down),
             is_settled: run.is_settled(),
+            is_disturbed: self.failure_log.disturbed_from_slot.is_some(),
         }
     }
 

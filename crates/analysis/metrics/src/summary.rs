@@ -133,4 +133,6 @@ pub struct Progress {
     pub has_down_node: bool,
     /// Every honest node that is up has saved the run's last slot and has finished recovering, so the run may end.
     pub is_settled: bool,
+    /// An unplanned failure has changed the run.
+    pub is_disturbed: bool,
 }

@@ -13,9 +13,9 @@ mod table;
 mod window;
 
 pub use rounds::{RoundMessage, RoundResult, Rounds};
-pub use scheduler::{Grant, NodeTimes, Scheduler};
+pub use scheduler::{Grant, Scheduler};
 pub use table::ClockTable;
-pub use window::{Impact, Minima, Window};
+pub use window::{Minima, Window};
 
 use nix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};

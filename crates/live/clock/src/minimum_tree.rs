@@ -6,30 +6,27 @@ use slotsim_types::{Nanos, NodeId};
 #[derive(Clone, Copy, PartialEq)]
 pub struct Keys {
     pub minima: Minima,
-    /// An idle node can run once the clock reads `due_time`, and the horizon or the gate has reached its value here.
+    /// An idle node can run once the clock reads `due_time`, and the horizon has reached `horizon`.
     pub due_time: Nanos,
     pub horizon: Nanos,
-    pub gate: Nanos,
     /// The due node with the least rank runs first.
     pub rank: Nanos,
 }
 
 impl Keys {
-    pub const NONE: Keys =
-        Keys { minima: Minima::NONE, due_time: Nanos::MAX, horizon: Nanos::MAX, gate: Nanos::MAX, rank: Nanos::MAX };
+    pub const NONE: Keys = Keys { minima: Minima::NONE, due_time: Nanos::MAX, horizon: Nanos::MAX, rank: Nanos::MAX };
 
     fn merge(self, other: Keys) -> Keys {
         Keys {
             minima: self.minima.merge(other.minima),
             due_time: self.due_time.min(other.due_time),
             horizon: self.horizon.min(other.horizon),
-            gate: self.gate.min(other.gate),
             rank: self.rank.min(other.rank),
         }
     }
 
     fn is_due(&self, position: &Position) -> bool {
-        self.due_time <= position.time && (self.horizon <= position.horizon || self.gate <= position.gate)
+        self.due_time <= position.time && self.horizon <= position.horizon
     }
 }
 

@@ -2,60 +2,26 @@
 
 use crate::inbox::Inbox;
 use crate::minimum_tree::{Keys, MinimumTree};
-use crate::window::{Impact, Minima, Position, Window};
+use crate::window::{Minima, Position, Window};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{Nanos, NodeId};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// The permission for a node to run once. The node answers with its [`NodeTimes`].
+/// The permission for a node to run once. The node answers with the time of its next input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
-    /// The node may handle inputs up to this time.
+    /// The node may handle inputs up to this time, because it has every message that arrives by then.
     pub horizon: Nanos,
-    /// Deadlines up to this time may fire, because the node has every message that precedes them (O1).
-    pub gate: Nanos,
-    /// The timestamp of what clients have submitted.
-    pub input_time: Nanos,
-    /// When the node last started or continued. Whatever fell due before happens then.
-    pub resume_time: Nanos,
-    pub tolerance: Nanos,
-}
-
-/// What a node has not finished.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct NodeTimes {
-    pub next_time: Nanos,
-    /// The least [`Impact::get_hold_time`].
-    pub hold_time: Nanos,
-    /// The earliest input that can lead to a message on which a frozen view depends.
-    pub active_time: Nanos,
-    /// Whether the input at `next_time` waits for the gate.
-    pub is_gated: bool,
-}
-
-impl NodeTimes {
-    pub const NONE: NodeTimes =
-        NodeTimes { next_time: Nanos::MAX, hold_time: Nanos::MAX, active_time: Nanos::MAX, is_gated: false };
-
-    /// Adds an input of high impact.
-    pub fn with_input(self, time: Nanos) -> NodeTimes {
-        NodeTimes {
-            next_time: self.next_time.min(time),
-            hold_time: self.hold_time.min(time),
-            active_time: self.active_time.min(time),
-            is_gated: self.is_gated && self.next_time <= time,
-        }
-    }
+    /// When the node's current process starts.
+    pub start_time: Nanos,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Attachment {
     /// The node holds nothing, and loses the messages that arrive.
     Down,
-    /// The node holds nothing, and its messages wait.
-    Paused,
-    /// The node has no process that could run, and holds the clock at its `resume_time`.
+    /// The node has no process that could run, and holds the clock at its `start_time`.
     Starting,
     Attached,
 }
@@ -71,8 +37,11 @@ enum Activity {
 struct Entry<M> {
     attachment: Attachment,
     activity: Activity,
-    times: NodeTimes,
-    resume_time: Nanos,
+    /// The earliest unfinished input that is not in `inbox`.
+    next_time: Nanos,
+    /// The node needs a further grant by this time, even without an input.
+    report_time: Nanos,
+    start_time: Nanos,
     inbox: Inbox<M>,
     /// Increases whenever the node shows that it is not stuck.
     answer_count: u64,
@@ -100,8 +69,9 @@ impl<M> Scheduler<M> {
         let create_entry = |_| Entry {
             attachment: Attachment::Down,
             activity: Activity::Idle,
-            times: NodeTimes::NONE,
-            resume_time: 0,
+            next_time: Nanos::MAX,
+            report_time: Nanos::MAX,
+            start_time: 0,
             inbox: Inbox::new(),
             answer_count: 0,
         };
@@ -164,23 +134,17 @@ impl<M> Scheduler<M> {
         self.set_activity(node, Activity::Idle);
         self.update_entry(node, |entry| {
             if entry.attachment != Attachment::Starting {
-                (entry.attachment, entry.resume_time) = (Attachment::Starting, time);
-                entry.times = NodeTimes::NONE.with_input(time);
+                (entry.attachment, entry.start_time) = (Attachment::Starting, time);
+                (entry.next_time, entry.report_time) = (time, Nanos::MAX);
                 entry.inbox.take_messages_before(time);
             }
-            entry.resume_time
+            entry.start_time
         })
     }
 
-    /// Lets `node` run, after [`Scheduler::hold_node`] or a pause.
+    /// Lets `node` run, after [`Scheduler::hold_node`].
     pub fn attach_node(&mut self, node: NodeId) {
-        let time = self.get_input_time();
-        self.update_entry(node, |entry| {
-            if std::mem::replace(&mut entry.attachment, Attachment::Attached) == Attachment::Paused {
-                (entry.resume_time, entry.times) = (time, entry.times.with_input(time));
-                entry.inbox.truncate_before(time);
-            }
-        });
+        self.update_entry(node, |entry| entry.attachment = Attachment::Attached);
     }
 
     /// Stops waiting for `node`, which a fault holds down.
@@ -189,23 +153,22 @@ impl<M> Scheduler<M> {
         self.update_entry(node, |entry| entry.attachment = Attachment::Down);
     }
 
-    /// Stops waiting for `node`, and keeps the first messages that arrive until it continues.
-    pub fn pause_node(&mut self, node: NodeId) {
-        self.update_entry(node, |entry| entry.attachment = Attachment::Paused);
-    }
-
-    pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, impact: Impact, message: M, byte_count: usize) {
-        let (tolerance, watermark) = (self.window.get_tolerance(), self.position.watermark);
+    pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, message: M) {
+        let watermark = self.position.watermark;
         self.update_entry(recipient, |entry| {
             if entry.attachment == Attachment::Down {
                 entry.inbox.take_messages_before(watermark);
-            } else if entry.attachment == Attachment::Paused {
-                entry.inbox.truncate_before(watermark);
             }
-            if entry.attachment != Attachment::Starting || arrival >= entry.resume_time {
-                entry.inbox.insert_message(arrival, impact, tolerance, message, byte_count);
+            if arrival >= entry.start_time {
+                entry.inbox.insert_message(arrival, message);
             }
         });
+    }
+
+    /// Holds the clock until `node` has answered a further grant, because its next input may have become earlier.
+    pub fn request_report(&mut self, node: NodeId) {
+        let time = self.get_input_time();
+        self.update_entry(node, |entry| entry.report_time = entry.report_time.min(time));
     }
 
     /// Gives `node` a grant even if it has no input that is due.
@@ -247,17 +210,12 @@ impl<M> Scheduler<M> {
         let woken =
             std::iter::from_fn(|| self.woken_nodes.pop_front()).find(|node| can_run(&self.entries[node.as_usize()]));
         let node = woken.or_else(|| self.find_due_node())?;
-        let (Position { time, horizon, gate, .. }, lookahead) = (self.position, self.window.get_lookahead(node));
-        let [horizon, gate] = [horizon, gate].map(|limit| (limit + lookahead).min(time));
-        let (input_time, tolerance) = (self.get_input_time(), self.window.get_tolerance());
+        let horizon = (self.position.horizon + self.window.get_lookahead(node)).min(self.position.time);
         self.set_activity(node, Activity::Running);
+        let input_time = self.get_input_time();
         Some(self.update_entry(node, |entry| {
-            entry.times = entry.get_times().with_input(input_time);
-            (
-                node,
-                Grant { horizon, gate, input_time, resume_time: entry.resume_time, tolerance },
-                entry.inbox.take_messages_before(horizon + 1),
-            )
+            (entry.next_time, entry.report_time) = (entry.get_next_time().min(input_time), Nanos::MAX);
+            (node, Grant { horizon, start_time: entry.start_time }, entry.inbox.take_messages_before(horizon + 1))
         }))
     }
 
@@ -270,10 +228,10 @@ impl<M> Scheduler<M> {
     }
 
     /// Records the answer to a grant. The messages that the node sent must be queued first.
-    pub fn finish_grant(&mut self, node: NodeId, times: NodeTimes) {
+    pub fn finish_grant(&mut self, node: NodeId, next_time: Nanos) {
         if self.is_busy(node) {
             self.set_activity(node, Activity::Idle);
-            self.update_entry(node, |entry| entry.times = times);
+            self.update_entry(node, |entry| entry.next_time = next_time);
         }
     }
 
@@ -297,30 +255,19 @@ impl<M> Scheduler<M> {
 }
 
 impl<M> Entry<M> {
-    /// Returns the node's own times, merged with those of its inbox.
-    fn get_times(&self) -> NodeTimes {
-        let times = self.inbox.get_first_arrival().map_or(self.times, |arrival| self.times.with_input(arrival));
-        let hold_time = self.inbox.get_hold_time().min(self.times.hold_time);
-        let [next_time, hold_time, active_time] =
-            [times.next_time, hold_time, times.active_time].map(|time| time.max(self.resume_time));
-        NodeTimes { next_time, hold_time, active_time, ..times }
+    fn get_next_time(&self) -> Nanos {
+        self.next_time.min(self.report_time).min(self.inbox.get_first_arrival()).max(self.start_time)
     }
 
     fn get_keys(&self, lookahead: Nanos) -> Keys {
-        if matches!(self.attachment, Attachment::Down | Attachment::Paused) {
-            return Keys::NONE;
-        }
-        let NodeTimes { next_time, hold_time, active_time, is_gated } = self.get_times();
-        let [send_time, active_send_time] = [hold_time, active_time].map(|time| time.saturating_add(lookahead));
-        let keys = Keys { minima: Minima { next_time, send_time, active_send_time }, ..Keys::NONE };
-        match (self.attachment, self.activity, is_gated) {
-            (Attachment::Attached, Activity::Idle, true) => {
-                Keys { rank: send_time, due_time: next_time, gate: next_time - lookahead, ..keys }
+        let next_time = self.get_next_time();
+        let minima = Minima { next_time, send_time: next_time.saturating_add(lookahead) };
+        match (self.attachment, self.activity) {
+            (Attachment::Down, _) => Keys::NONE,
+            (Attachment::Attached, Activity::Idle) => {
+                Keys { minima, rank: minima.send_time, due_time: next_time, horizon: next_time - lookahead }
             }
-            (Attachment::Attached, Activity::Idle, false) => {
-                Keys { rank: send_time, due_time: next_time, horizon: next_time - lookahead, ..keys }
-            }
-            _ => keys,
+            _ => Keys { minima, ..Keys::NONE },
         }
     }
 }

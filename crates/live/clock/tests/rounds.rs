@@ -6,7 +6,7 @@ use slotsim_types::{Nanos, derive_index};
 const HOST_COUNT: usize = 7;
 
 fn create_minima(time: Nanos) -> Minima {
-    Minima { next_time: time, send_time: time, active_send_time: time }
+    Minima { next_time: time, send_time: time }
 }
 
 /// Returns the most messages that one host has sent.

@@ -1,79 +1,68 @@
 //! The scheduler of one host, with messages that are their own arrival times.
 
-use slotsim_clock::{Grant, Impact, NodeTimes, Scheduler, Window};
-use slotsim_types::{MAX_HELD_BYTES, MAX_HELD_INPUT_COUNT, Nanos, NodeId};
+use slotsim_clock::{Grant, Scheduler, Window};
+use slotsim_types::{Nanos, NodeId, derive_index};
 use std::sync::Arc;
 
-const TOLERANCE: Nanos = 20;
-const LOOKAHEAD: Nanos = 3;
+const LOOKAHEAD: Nanos = 5;
 const LIMIT: Nanos = 9999;
 const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
-
-fn create_times(time: Nanos) -> NodeTimes {
-    NodeTimes::NONE.with_input(time)
-}
 
 fn take_grants(scheduler: &mut Scheduler<Nanos>, limit: Nanos) -> Vec<(NodeId, Grant, Vec<Nanos>)> {
     scheduler.advance_clock(scheduler.get_minima(), limit);
     std::iter::from_fn(|| scheduler.take_grant()).collect()
 }
 
-/// Returns a scheduler whose nodes have started and reported `times`.
-fn start_nodes(times: [NodeTimes; 2]) -> Scheduler<Nanos> {
-    let mut scheduler = Scheduler::new(Arc::new(Window::new(TOLERANCE, vec![LOOKAHEAD; 2])), 2);
+/// Returns a scheduler whose nodes have started and reported `next_times`.
+fn start_nodes(next_times: [Nanos; 2]) -> Scheduler<Nanos> {
+    let mut scheduler = Scheduler::new(Arc::new(Window::new(vec![LOOKAHEAD; 2])), 2);
     for node in NODES {
         assert_eq!(scheduler.hold_node(node), 0);
         scheduler.attach_node(node);
     }
     assert_eq!(take_grants(&mut scheduler, 0).len(), 2);
-    NODES.into_iter().zip(times).for_each(|(node, times)| scheduler.finish_grant(node, times));
+    NODES.into_iter().zip(next_times).for_each(|(node, time)| scheduler.finish_grant(node, time));
     scheduler
 }
 
 #[test]
 fn clock_never_passes_a_node_that_has_not_answered() {
-    let mut scheduler = start_nodes([100, 200].map(create_times));
+    let mut scheduler = start_nodes([100, 200]);
     let [(node, grant, _)] = take_grants(&mut scheduler, LIMIT).try_into().unwrap();
-    assert!((100..=100 + 2 * LOOKAHEAD + TOLERANCE).contains(&grant.horizon));
+    assert!((100..100 + 2 * LOOKAHEAD).contains(&grant.horizon));
     scheduler.block_node(node);
     assert_eq!((take_grants(&mut scheduler, LIMIT), scheduler.get_watermark()), (vec![], 100));
-    scheduler.finish_grant(node, create_times(500));
+    scheduler.finish_grant(node, 500);
     assert_eq!(take_grants(&mut scheduler, LIMIT)[0].0, NODES[1]);
 }
 
 #[test]
-fn deadline_waits_for_every_message_that_precedes_it() {
-    let deadline = NodeTimes { next_time: 110, hold_time: 110, active_time: Nanos::MAX, is_gated: true };
-    let mut scheduler = start_nodes([create_times(100), deadline]);
+fn input_waits_for_every_message_that_precedes_it_or_is_simultaneous() {
+    let mut scheduler = start_nodes([100, 110]);
     assert_eq!(take_grants(&mut scheduler, LIMIT).len(), 1);
-    [110, 300].into_iter().for_each(|arrival| scheduler.queue_message(NODES[1], arrival, Impact::High, arrival, 0));
-    scheduler.finish_grant(NODES[0], create_times(500));
-    let [(node, grant, messages)] = take_grants(&mut scheduler, LIMIT).try_into().unwrap();
+    [110, 300].into_iter().for_each(|arrival| scheduler.queue_message(NODES[1], arrival, arrival));
+    scheduler.finish_grant(NODES[0], 500);
+    let [(node, _, messages)] = take_grants(&mut scheduler, LIMIT).try_into().unwrap();
     assert_eq!((node, messages), (NODES[1], vec![110]));
-    assert!(grant.gate >= 110);
 }
 
 #[test]
-fn paused_node_keeps_its_messages_and_a_crashed_one_only_those_still_in_flight() {
-    let mut scheduler = start_nodes([100, 100].map(create_times));
-    scheduler.pause_node(NODES[0]);
+fn crashed_node_gets_only_the_messages_that_arrive_from_its_restart_on() {
+    let mut scheduler = start_nodes([Nanos::MAX, 100]);
     scheduler.detach_node(NODES[1]);
-    for (node, arrival) in NODES.into_iter().flat_map(|node| [(node, 300), (node, 505)]) {
-        scheduler.queue_message(node, arrival, Impact::High, arrival, 0);
-    }
+    [300, 499, 500].into_iter().for_each(|arrival| scheduler.queue_message(NODES[1], arrival, arrival));
     assert_eq!((take_grants(&mut scheduler, 499), scheduler.get_watermark()), (vec![], 500));
     assert_eq!(scheduler.hold_node(NODES[1]), 500);
-    NODES.into_iter().for_each(|node| scheduler.attach_node(node));
-    let grants =
-        take_grants(&mut scheduler, LIMIT).into_iter().map(|(_, grant, messages)| (grant.resume_time, messages));
-    assert_eq!(grants.collect::<Vec<_>>(), [(500, vec![300, 505]), (500, vec![505])]);
+    scheduler.attach_node(NODES[1]);
+    let [(_, grant, messages)] = take_grants(&mut scheduler, LIMIT).try_into().unwrap();
+    assert_eq!((grant.start_time, messages), (500, vec![500]));
 }
 
 #[test]
 fn node_that_exits_restarts_after_every_time_that_any_host_can_have_reached() {
-    let mut scheduler = start_nodes([100, 700].map(create_times));
+    let mut scheduler = start_nodes([100, 700]);
     take_grants(&mut scheduler, LIMIT);
-    scheduler.finish_grant(NODES[0], create_times(900));
+    scheduler.finish_grant(NODES[0], 900);
     scheduler.promise_minima(LIMIT);
     let remote_time = scheduler.predict_time(scheduler.get_minima(), LIMIT);
     let restart_time = scheduler.hold_node(NODES[1]);
@@ -81,35 +70,45 @@ fn node_that_exits_restarts_after_every_time_that_any_host_can_have_reached() {
     assert_eq!((take_grants(&mut scheduler, LIMIT), scheduler.get_watermark()), (vec![], restart_time));
 }
 
+/// The answer to a grant that preceded a fault command does not cover the command's events.
 #[test]
-fn input_of_low_impact_holds_the_horizon_less_and_the_gate_as_much() {
-    for (impact, is_gated, expected_count) in
-        [(Impact::High, false, 1), (Impact::Low, false, 2), (Impact::Low, true, 1)]
-    {
-        let mut scheduler = start_nodes([NodeTimes::NONE, NodeTimes { is_gated, ..create_times(100 + 3 * TOLERANCE) }]);
-        scheduler.queue_message(NODES[0], 100, impact, 100, 0);
-        assert_eq!(take_grants(&mut scheduler, LIMIT).len(), expected_count);
-    }
+fn requested_report_holds_the_clock_until_a_later_grant_is_answered() {
+    let mut scheduler = start_nodes([100, 900]);
+    assert_eq!(take_grants(&mut scheduler, LIMIT).len(), 1);
+    let request_time = scheduler.get_input_time();
+    scheduler.request_report(NODES[0]);
+    scheduler.finish_grant(NODES[0], Nanos::MAX);
+    let [(node, ..)] = take_grants(&mut scheduler, LIMIT).try_into().unwrap();
+    assert_eq!((node, scheduler.get_watermark()), (NODES[0], request_time));
+    scheduler.finish_grant(node, Nanos::MAX);
+    assert_eq!(take_grants(&mut scheduler, LIMIT)[0].0, NODES[1]);
 }
 
+/// Each message causes another, at the least latency or slightly above it. The nodes answer in a seeded order.
 #[test]
-fn paused_node_holds_a_bounded_number_of_messages_and_loses_none_that_arrives_after_the_pause() {
-    assert_held_count(1, MAX_HELD_INPUT_COUNT);
-    assert_held_count(MAX_HELD_BYTES / 8, 8);
-}
-
-fn assert_held_count(byte_count: usize, expected_count: usize) {
-    let mut scheduler = Scheduler::new(Arc::new(Window::new(TOLERANCE, vec![LOOKAHEAD; 2])), 2);
-    let (node, data) = (NODES[0], Arc::new(()));
-    scheduler.pause_node(node);
-    for time in 0..LIMIT {
-        scheduler.advance_clock(scheduler.get_minima(), time);
-        let impact = [Impact::Low, Impact::High][time as usize % 2];
-        scheduler.queue_message(node, time + 2, impact, (time + 2, data.clone()), byte_count);
-        assert!(Arc::strong_count(&data) <= expected_count + 3, "at time {time}");
+fn no_message_arrives_at_or_before_a_horizon_that_its_recipient_was_granted() {
+    const NODE_COUNT: usize = 9;
+    for seed in 0..50 {
+        let draw = |stream, step, bound| derive_index(seed, stream, &[step], bound);
+        let lookaheads = Vec::from_iter((0..NODE_COUNT as u64).map(|node| 1 + draw("lookahead", node, 20) as Nanos));
+        let mut scheduler = Scheduler::new(Arc::new(Window::new(lookaheads.clone())), 4);
+        for node in (0..NODE_COUNT as u32).map(NodeId) {
+            scheduler.hold_node(node);
+            scheduler.attach_node(node);
+            scheduler.queue_message(node, 0, 0);
+        }
+        let (mut grants, mut horizons) = (Vec::new(), [-1; NODE_COUNT]);
+        for step in 0..2000 {
+            grants.extend(take_grants(&mut scheduler, Nanos::MAX / 2));
+            grants.iter().for_each(|(node, grant, _)| horizons[node.as_usize()] = grant.horizon);
+            let (node, _, arrivals) = grants.swap_remove(draw("grant", step, grants.len()));
+            for arrival in arrivals {
+                let to = draw("recipient", step + arrival as u64, NODE_COUNT);
+                let arrival = arrival + lookaheads[node.as_usize()] + lookaheads[to] + draw("delay", step, 3) as Nanos;
+                assert!(arrival > horizons[to], "seed {seed}, step {step}");
+                scheduler.queue_message(NodeId(to as u32), arrival, arrival);
+            }
+            scheduler.finish_grant(node, Nanos::MAX);
+        }
     }
-    scheduler.attach_node(node);
-    scheduler.advance_clock(scheduler.get_minima(), 2 * LIMIT);
-    let arrivals = scheduler.take_grant().unwrap().2.into_iter().map(|(arrival, _)| arrival);
-    assert!(arrivals.eq((2..).take(expected_count).chain([LIMIT, LIMIT + 1])));
 }

@@ -87,7 +87,9 @@ impl CheckLoop<'_> {
             check.check_open_slot()?;
             let (results, findings) = (check.get_progress(), Box::new(check.get_findings()));
             let are_restarts_checked = slot_end >= min_end_time || stop_time < Nanos::MAX;
-            let has_ended = slot_end >= end_time || (slot >= final_slot && results.is_settled && are_restarts_checked);
+            // A run that is a function of its inputs ends where the virtual engine does.
+            let is_settled = results.is_settled || (plan.clock != ClockMode::Wall && !results.is_disturbed);
+            let has_ended = slot_end >= end_time || (slot >= final_slot && is_settled && are_restarts_checked);
             if self.notifications.send(Notification::Progress { slot, final_slot, results, findings }).is_err()
                 || has_ended
             {

@@ -47,14 +47,6 @@ impl Clock {
             Clock::Protocol(table) => table.find_slot_start(slot).map(|start| get_monotonic_time() - start),
         }
     }
-
-    /// Returns when something happened that the model puts at `modelled_time`, and `get_actual_time` on the wall clock.
-    pub fn select_time(&self, modelled_time: Nanos, get_actual_time: impl FnOnce() -> Nanos) -> Nanos {
-        match self {
-            Clock::Wall => get_actual_time(),
-            Clock::Protocol(_) => modelled_time,
-        }
-    }
 }
 
 /// Starts or corrects the wall clock.

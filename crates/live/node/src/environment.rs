@@ -6,6 +6,7 @@ use slotsim_backend::{FSYNC_DURATION, scale_duration};
 use slotsim_core::{Protocol, voting::list_rule_names};
 use slotsim_input_log::add_transfer_feed;
 use slotsim_link::{NetworkConditions, Topology};
+use slotsim_machine::Model;
 use slotsim_scenario::{
     FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule, TraceFilter,
 };
@@ -21,7 +22,7 @@ pub struct Environment {
     /// It holds the input log.
     run_directory: PathBuf,
     protocol: Arc<Protocol>,
-    topology: Arc<Topology>,
+    model: Arc<Model>,
     clock_skew: Nanos,
     trace_filter: Option<TraceFilter>,
     shared_schedule: SharedFaultSchedule,
@@ -36,7 +37,7 @@ impl Environment {
     pub fn new(
         scenario_text: &str,
         config: Arc<Config>,
-        backend: &dyn Backend,
+        backend: Arc<dyn Backend>,
         node: NodeId,
         run_directory: &Path,
     ) -> Result<Environment> {
@@ -47,8 +48,8 @@ impl Environment {
             work_time_factor: scenario.get_settings().get_work_time_factor(),
             node,
             run_directory: run_directory.into(),
-            protocol: Protocol::new(config, backend, Arc::new(scenario.create_workload(&shared_schedule)))?,
-            topology: scenario.get_topology().clone(),
+            protocol: Protocol::new(config.clone(), &*backend, Arc::new(scenario.create_workload(&shared_schedule)))?,
+            model: Arc::new(Model::new(&scenario, config, backend)),
             clock_skew: scenario.get_clock_skew(node),
             trace_filter: scenario.get_trace_filter().cloned(),
             shared_schedule,
@@ -69,7 +70,19 @@ impl Environment {
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {
-        self.topology.clone()
+        self.model.topology.clone()
+    }
+
+    pub fn get_model(&self) -> Arc<Model> {
+        self.model.clone()
+    }
+
+    pub fn get_schedule(&self) -> Arc<FaultSchedule> {
+        self.schedule.clone()
+    }
+
+    pub fn get_clock_skew(&self) -> Nanos {
+        self.clock_skew
     }
 
     /// Applies those of `commands` that earlier calls did not list.

@@ -10,7 +10,7 @@
 use serde::{Deserialize, Serialize};
 use slotsim_api::GenerationStart;
 use slotsim_scenario::FaultCommand;
-use slotsim_store::ExternalPaths;
+use slotsim_store::{ExternalPaths, StoreError};
 use slotsim_types::Slot;
 use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
@@ -115,6 +115,12 @@ pub enum NodeError {
     CorruptChain(Slot),
     #[error("{0:#}")]
     Other(#[from] anyhow::Error),
+}
+
+impl From<StoreError> for NodeError {
+    fn from(error: StoreError) -> NodeError {
+        NodeError::Disk(error.into())
+    }
 }
 
 impl NodeError {

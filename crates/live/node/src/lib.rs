@@ -4,29 +4,24 @@
 
 mod api_addresses;
 mod clock;
-mod disk;
-mod driver;
 mod encoding;
 mod environment;
 mod event_log;
 mod event_loop;
 mod genesis;
 mod genesis_cache;
-mod handler_time;
-mod host_delay;
-mod jobs;
 pub mod launch;
 mod logged_inputs;
-mod network;
+mod maintenance;
+mod modelled;
 mod ports;
 mod process;
-mod protocol_loop;
 mod prover;
-mod queue;
+mod reporting;
 mod startup;
+mod store_loss;
 mod sys;
 mod transfer_socket;
-mod urgency;
 mod wall;
 
 pub use api_addresses::write_api_addresses;

@@ -4,7 +4,6 @@ use crate::api_addresses::read_api_addresses;
 use crate::clock::{self, Clock};
 use crate::environment::Environment;
 use crate::logged_inputs::create_transfer_reader;
-use crate::network::Network;
 use crate::sys::Notifier;
 use crate::transfer_socket::commit_transfers;
 use crate::{Command, DecodedGenesis, EventLogWriter, NodeArguments, NodeError, Secrets};
@@ -12,7 +11,7 @@ use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
 use slotsim_store::Reader;
-use slotsim_types::{Backend, Config, Nanos, Node, NodeId, Status};
+use slotsim_types::{Backend, Config, Nanos, Node, NodeId, Slot, Status};
 use std::net::TcpListener;
 use std::sync::Arc;
 
@@ -28,12 +27,20 @@ pub struct Process {
     pub config: Arc<Config>,
     pub backend: Arc<dyn Backend>,
     pub environment: Environment,
-    pub network: Network,
+    pub clock: Clock,
     pub api: Arc<ApiHandle>,
     pub notifier: Arc<Notifier>,
     pub log: EventLogWriter,
     /// Whether the node is one of the [`SYNCED_LOG_COUNT`].
     pub is_log_synced: bool,
+    /// Earlier records are catch-up, and have no time to save.
+    pub start_slot: Slot,
+    /// Whether the log has this start's `Measurement::CaughtUp`.
+    pub is_caught_up: bool,
+    /// What clients were last told.
+    pub published_status: Status,
+    /// The buffers of a rebuild may have been freed since the last release of memory.
+    pub has_rebuilt: bool,
 }
 
 impl Process {
@@ -49,7 +56,7 @@ impl Process {
             Arc::new(RealBackend::from_key_table(config.clone(), genesis.keys.clone(), [(id, secrets.signing_keys)])?);
         let run_directory = arguments.genesis.with_file_name(".");
         let environment =
-            Environment::new(genesis.get_scenario_text(id)?, config.clone(), &*backend, id, &run_directory)?;
+            Environment::new(genesis.get_scenario_text(id)?, config.clone(), backend.clone(), id, &run_directory)?;
 
         let notifier = Arc::new(Notifier::new()?);
         let (lookup_notifier, api_clock) = (notifier.clone(), clock.clone());
@@ -75,7 +82,11 @@ impl Process {
         };
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
         Ok(Process {
-            network: Network::new(config.clone(), environment.get_topology(), id, api.clone()),
+            clock: clock.clone(),
+            start_slot: Slot::GENESIS,
+            is_caught_up: false,
+            published_status: Status::default(),
+            has_rebuilt: false,
             log: EventLogWriter::open(&arguments.event_log)?,
             is_log_synced: id.0.is_multiple_of(config.validator_count.div_ceil(SYNCED_LOG_COUNT)),
             id,

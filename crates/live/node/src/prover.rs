@@ -6,7 +6,7 @@ use slotsim_types::{BlockRef, MILLISECOND, Nanos, TransportModel};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::{io, thread};
+use std::{io, thread, time::Duration};
 
 /// A proof gets no further thread that would have less than this to burn.
 const MIN_THREAD_CPU_TIME: Nanos = 5 * MILLISECOND;
@@ -55,6 +55,11 @@ impl Prover {
     /// Returns the block of a finished proof, and the CPU time that it used.
     pub fn take_finished_proof(&self) -> Option<(BlockRef, Nanos)> {
         self.finished_proofs.try_recv().ok()
+    }
+
+    /// Like [`Prover::take_finished_proof`], but waits up to `timeout`.
+    pub fn wait_for_proof(&self, timeout: Duration) -> Option<(BlockRef, Nanos)> {
+        self.finished_proofs.recv_timeout(timeout).ok()
     }
 }
 

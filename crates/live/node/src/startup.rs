@@ -1,10 +1,9 @@
 //! The start and the lifetime of a node process.
 
 use crate::clock::{self, Clock};
-use crate::driver::Driver;
 use crate::event_loop::EventLoop;
+use crate::modelled::ModelledLoop;
 use crate::process::Process;
-use crate::protocol_loop::ProtocolLoop;
 use crate::wall::WallLoop;
 use crate::{Command, DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
 use anyhow::{Context, Result, anyhow};
@@ -44,22 +43,20 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(api_address).with_context(|| format!("cannot listen on {api_address}"))?;
     let (store, recovered) =
-        Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.get_external_store_paths())
-            .map_err(|error| NodeError::Disk(error.into()))?;
+        Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.get_external_store_paths())?;
     let secrets = Secrets::read_file(&arguments.secrets)?;
     let mut event_loop: Box<dyn EventLoop> = match clock {
         Clock::Wall => Box::new(WallLoop::bind(&config, id, &genesis.addresses, secrets.transport_key)?),
-        Clock::Protocol(_) => Box::new(ProtocolLoop::new(&config)),
+        Clock::Protocol(_) => Box::new(ModelledLoop::open(&config)?),
     };
     let mut process = Process::create(arguments, (genesis, secrets), listener, store.get_reader(), &clock)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
     let Some(is_restart) = wait_for_start(&mut process, &mut *event_loop)? else { return Ok(()) };
 
     let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
-    let mut driver = Driver::new(&mut process, clock, store);
-    let result = event_loop.run_node(&mut driver, stored_state);
+    let result = event_loop.run_node(&mut process, store, stored_state);
     // Events of the last batch remain after an error, and that error matters more than one from here.
-    let _ = driver.process.log.write_frames();
+    let _ = process.log.write_frames();
     result
 }
 

@@ -7,7 +7,7 @@ use crate::{
     layout::{Layout, sync_path},
     table::{Table, TableKind, sync_table_file},
 };
-use slotsim_types::{Fragment, PayloadId, Slot};
+use slotsim_types::{ChainSegment, Fragment, PayloadId, Slot};
 use std::{fs, path::PathBuf, sync::Arc};
 
 /// What verifying one slot found.
@@ -22,12 +22,50 @@ pub(crate) struct Archive {
     pub chain: ChainTable,
     shards: Table,
     pub snapshots: CodedSnapshots,
+    /// The chain has the commits up to this slot, also those that are not in the log yet.
+    staged_tip_slot: Slot,
+    /// The shards that were inserted for those commits.
+    staged_shards: Vec<PayloadId>,
 }
 
 impl Archive {
     pub fn new(layout: &Arc<Layout>) -> Archive {
         let (chain, shards) = (ChainTable::new(layout), Table::new(layout, TableKind::Shards));
-        Archive { layout: layout.clone(), chain, shards, snapshots: CodedSnapshots::new(layout) }
+        Archive {
+            layout: layout.clone(),
+            chain,
+            shards,
+            snapshots: CodedSnapshots::new(layout),
+            staged_tip_slot: Slot::GENESIS,
+            staged_shards: Vec::new(),
+        }
+    }
+
+    /// Inserts `segment`, and the `shards` that it moves to custody, before its commit is in the log.
+    pub fn stage_commit<'a>(
+        &mut self,
+        segment: &ChainSegment,
+        shards: impl Iterator<Item = &'a Fragment>,
+    ) -> Result<()> {
+        self.chain.insert_blocks(segment)?;
+        self.staged_tip_slot = segment.blocks.last().map_or(self.staged_tip_slot, |block| block.slot);
+        for shard in shards {
+            self.insert_shard(shard)?;
+            self.staged_shards.push(shard.payload);
+        }
+        Ok(())
+    }
+
+    /// Removes what was staged above `tip_slot`.
+    pub fn discard_staged_commits(&mut self, tip_slot: Slot) -> Result<()> {
+        let slots = tip_slot.0 + 1..=std::mem::take(&mut self.staged_tip_slot).0;
+        slots.rev().try_for_each(|slot| self.chain.table.remove(Slot(slot)))?;
+        self.staged_shards.drain(..).try_for_each(|payload| self.shards.remove(payload.slot))
+    }
+
+    pub fn insert_commit(&mut self, segment: &ChainSegment) -> Result<()> {
+        let is_staged = segment.blocks.last().is_some_and(|block| block.slot <= self.staged_tip_slot);
+        if is_staged { Ok(()) } else { self.chain.insert_blocks(segment) }
     }
 
     /// Returns the shard of a proven payload or of a coded snapshot.
@@ -73,7 +111,22 @@ impl Archive {
     }
 
     pub fn insert_shard(&mut self, shard: &Fragment) -> Result<()> {
+        if self.staged_shards.extract_if(.., |payload| *payload == shard.payload).next().is_some() {
+            return Ok(());
+        }
         self.shards.insert(shard.payload.slot, shard, |existing| existing == *shard)
+    }
+
+    pub fn remove_shard(&mut self, slot: Slot) -> Result<()> {
+        // A removal would create the file of an expired slot again.
+        self.get_slot_shard(slot)?.map_or(Ok(()), |_| self.shards.remove(slot))
+    }
+
+    /// Returns the payload of the block of `slot` if the chain has its proof.
+    pub fn find_proven_payload(&mut self, slot: Slot) -> Result<Option<PayloadId>> {
+        let payload = self.chain.get_block(slot)?.map(|committed| committed.block.get_payload_id());
+        let is_proven = self.chain.get_next_block(slot)?.is_some_and(|child| child.block.parent_proof.is_some());
+        Ok(payload.filter(|_| is_proven))
     }
 
     /// Removes the blocks above `new_tip_slot` and the shards from that slot on, up to `old_tip_slot`.

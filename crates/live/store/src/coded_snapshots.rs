@@ -97,10 +97,12 @@ fn list_files(layout: &Layout, kind: TableKind) -> Result<Vec<(Slot, PathBuf)>> 
 
 /// Deletes the shards and certificates of the snapshots whose slot satisfies `is_deleted`.
 pub(crate) fn delete_coded_snapshots(layout: &Layout, is_deleted: impl Fn(Slot) -> bool) -> Result<()> {
-    for kind in TABLE_KINDS {
-        for (_, path) in list_files(layout, kind)?.into_iter().filter(|(slot, _)| is_deleted(*slot)) {
-            fs::remove_file(&path).add_context("delete", &path)?;
-        }
+    TABLE_KINDS.into_iter().try_for_each(|kind| delete_snapshot_files(layout, kind, &is_deleted))
+}
+
+pub(crate) fn delete_snapshot_files(layout: &Layout, kind: TableKind, is_deleted: impl Fn(Slot) -> bool) -> Result<()> {
+    for (_, path) in list_files(layout, kind)?.into_iter().filter(|(slot, _)| is_deleted(*slot)) {
+        fs::remove_file(&path).add_context("delete", &path)?;
     }
     Ok(())
 }

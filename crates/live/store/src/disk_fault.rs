@@ -2,27 +2,27 @@
 
 use crate::{
     archive::sync_archive,
-    bad_sector::{read_file, read_range, write_range},
-    coded_snapshots::delete_coded_snapshots,
+    bad_sector::read_file,
+    coded_snapshots::delete_snapshot_files,
     error::{IoContext, Result, allow_missing},
-    layout::{Layout, decode_checked, encode_checked, open_writable},
-    recovery::{Recovery, write_damage_hint},
+    layout::{Layout, decode_checked, encode, encode_checked},
+    recovery::Recovery,
+    snapshot::read_snapshot,
     table::{TableKind, drop_unsynced_values},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_files::{Durability, replace_file, sync_directory_files};
-use slotsim_types::{Config, Nanos, NodeId, SafetyState, Slot, WorkingSet, derive_index};
-use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
-
-const CORRUPTED_BYTES_PER_FILE: u64 = 4;
+use slotsim_machine::DiskDamage;
+use slotsim_types::{Config, Nanos, NodeId, Slot, WorkingSet};
+use std::{fs, path::Path, sync::Arc};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
     /// Deletes every file.
     Empty,
-    /// Moves the tip back by at least `slot_count` slots and discards all later data, votes included.
+    /// Removes the items of [`DiskDamage::Stale`].
     Stale { slot_count: u64 },
-    /// Inverts four non-zero bytes of every file, chosen by `seed`.
+    /// Removes the items of [`DiskDamage::Corrupt`].
     Corrupt { seed: u64 },
     /// Discards what no completed sync covered, as a power loss may.
     DropUnsynced,
@@ -38,9 +38,6 @@ pub struct DamagePlanFile<'a> {
     pub fault_time: Nanos,
 }
 
-/// The new bytes of a file, by offset.
-type ByteChanges = BTreeMap<u64, u8>;
-
 /// Applies `fault` durably to the store of `node` in `directory`. It fails if a process has that store open.
 pub fn apply_disk_fault(
     directory: &Path,
@@ -53,8 +50,8 @@ pub fn apply_disk_fault(
     let _lock = layout.acquire_lock()?;
     match fault {
         DiskFault::Empty => layout.list_files()?.iter().try_for_each(|path| delete_file(path))?,
-        DiskFault::Stale { slot_count } => roll_back(&layout, slot_count, plan_file)?,
-        DiskFault::Corrupt { seed } => corrupt_files(&layout, seed, plan_file)?,
+        DiskFault::Stale { slot_count } => remove_items(&layout, DiskDamage::Stale { slot_count }, plan_file)?,
+        DiskFault::Corrupt { seed } => remove_items(&layout, DiskDamage::Corrupt { seed }, plan_file)?,
         DiskFault::DropUnsynced => drop_unsynced(&layout)?,
     }
     sync_directory_files(directory).add_context("sync", directory)
@@ -80,63 +77,51 @@ fn delete_file(path: &Path) -> Result<()> {
     allow_missing(fs::remove_file(path)).add_context("delete", path).map(drop)
 }
 
-fn roll_back(layout: &Arc<Layout>, slot_count: u64, plan_file: Option<DamagePlanFile>) -> Result<()> {
+/// The new checkpoint lists every lost shard, so what the next start finds does not depend on the scrub.
+fn remove_items(layout: &Arc<Layout>, damage: DiskDamage, plan_file: Option<DamagePlanFile>) -> Result<()> {
     let mut recovery = Recovery::run(layout)?;
-    let old_tip_slot: Slot = read_or_create_plan(layout, plan_file, || Ok(recovery.state.get_tip_slot()))?;
-    let tip = recovery.archive.chain.find_tip(recovery.state.get_tip_slot().min(old_tip_slot - slot_count))?;
-    let lock = tip.as_ref().map(|tip| tip.blocks[0].get_ref()).unwrap_or_default();
-    let safety = SafetyState { lease_slot: lock.slot, lock };
-    recovery.state.working_set = WorkingSet { tip, safety, ..WorkingSet::default() };
-    recovery.state.missing_shards.retain(|payload| payload.slot < lock.slot);
-    // Replaying the old generations would put the removed blocks back into the archive. One checkpoint exists throughout.
-    sync_archive(layout, &recovery.archive.take_unsynced_paths())?;
-    delete_file(&layout.get_log_path(recovery.checkpoint_file_index ^ 1))?;
-    recovery.write_checkpoint()?;
-    delete_file(&layout.get_log_path(recovery.checkpoint_file_index))?;
-    recovery.archive.roll_back(old_tip_slot, lock.slot)?;
-    if crate::snapshot::read_snapshot(layout, lock.slot)?.is_none() {
+    let Recovery { state, archive, .. } = &mut recovery;
+    let (old_tip_slot, old_snapshot_slot) =
+        read_or_create_plan(layout, plan_file, || Ok((state.get_tip_slot(), layout.get_snapshot_slot())))?;
+    let old_checkpoint = encode(&*state);
+    let max_tip_slot = damage.get_max_tip_slot(old_tip_slot);
+    if let Some(max_tip_slot) = max_tip_slot {
+        let tip = archive.chain.find_tip(state.get_tip_slot().min(max_tip_slot))?;
+        state.working_set = WorkingSet { tip, safety: state.working_set.safety, ..WorkingSet::default() };
+    }
+    damage.apply_to_working_set(&mut state.working_set);
+    let tip_slot = state.get_tip_slot();
+    let is_truncated = |slot| max_tip_slot.is_some() && slot > tip_slot;
+    let is_certificate_lost = |slot| is_truncated(slot) || damage.is_snapshot_certificate_lost(slot);
+
+    // An expired shard counts as deleted, also if its file is still there and the damage lowers the start of custody.
+    let snapshot_slot = if is_certificate_lost(old_snapshot_slot) { Slot::GENESIS } else { old_snapshot_slot };
+    let custody_start = layout.config.get_custody_start(tip_slot, snapshot_slot);
+    let expired_slots = custody_start.0..layout.config.get_custody_start(old_tip_slot, old_snapshot_slot).0;
+    let mut lost_slots = damage.list_lost_shard_slots(tip_slot);
+    lost_slots.extend(expired_slots.map(Slot));
+    lost_slots.retain(|slot| layout.config.is_validator(layout.node) && (custody_start..tip_slot).contains(slot));
+    state.missing_shards.retain(|payload| payload.slot < tip_slot);
+    for &slot in &lost_slots {
+        state.missing_shards.extend(archive.find_proven_payload(slot)?);
+    }
+
+    // Replaying the old generations would put the removed items back into the archive. One checkpoint exists throughout.
+    if recovery.has_writes || encode(&recovery.state) != old_checkpoint {
+        sync_archive(layout, &recovery.archive.take_unsynced_paths())?;
+        delete_file(&layout.get_log_path(recovery.checkpoint_file_index ^ 1))?;
+        recovery.write_checkpoint()?;
+        delete_file(&layout.get_log_path(recovery.checkpoint_file_index))?;
+    }
+    recovery.archive.roll_back(old_tip_slot, tip_slot)?;
+    lost_slots.into_iter().try_for_each(|slot| recovery.archive.remove_shard(slot))?;
+    if damage.is_snapshot_lost() || (max_tip_slot.is_some() && read_snapshot(layout, tip_slot)?.is_none()) {
         delete_file(&layout.get_snapshot_path())?;
     }
-    delete_coded_snapshots(layout, |slot| slot > lock.slot)
-}
-
-fn corrupt_files(layout: &Layout, seed: u64, plan_file: Option<DamagePlanFile>) -> Result<()> {
-    let create_plan = || {
-        let mut plan = BTreeMap::new();
-        for (path, file_index) in layout.list_files()?.iter().zip(0..) {
-            let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            plan.insert(name, select_corrupt_bytes(path, [seed, layout.node.0.into(), file_index])?);
-        }
-        Ok(plan)
-    };
-    for (name, changes) in read_or_create_plan(layout, plan_file, create_plan)? {
-        let path = layout.directory.join(name);
-        let file = open_writable(&path)?;
-        changes
-            .into_iter()
-            .try_for_each(|(offset, byte)| write_range(&file, &[byte], offset))
-            .add_context("corrupt", &path)?;
-    }
-    // A hole that the next start missed would later end the node, as an unplanned failure.
-    write_damage_hint(layout)
-}
-
-/// Zero bytes are spared because most of them are unused space of a log or an index.
-fn select_corrupt_bytes(path: &Path, [seed, node, file_index]: [u64; 3]) -> Result<ByteChanges> {
-    const MAX_ATTEMPTS: u64 = 4096;
-    let select_bytes = |file: fs::File| {
-        let (length, mut changes, mut byte) = (file.metadata()?.len(), ByteChanges::new(), [0]);
-        for attempt in 0..MAX_ATTEMPTS {
-            if length == 0 || changes.len() as u64 == CORRUPTED_BYTES_PER_FILE {
-                break;
-            }
-            let offset = derive_index(seed, "corrupt", &[node, file_index, attempt], length as usize) as u64;
-            read_range(&file, &mut byte, offset)?;
-            changes.extend((byte != [0]).then_some((offset, !byte[0])));
-        }
-        Ok(changes)
-    };
-    fs::File::open(path).and_then(select_bytes).add_context("read", path)
+    delete_snapshot_files(layout, TableKind::SnapshotCertificates, is_certificate_lost)?;
+    delete_snapshot_files(layout, TableKind::SnapshotShards, |slot| {
+        is_truncated(slot) || damage.is_snapshot_shard_lost(slot)
+    })
 }
 
 /// The log needs no change, because its frames stay in the process's memory until the flush that syncs them.

@@ -27,6 +27,8 @@ pub(crate) struct Recovery {
     loss_causes: Vec<String>,
     /// The lowest slot whose shard this recovery was the first to find missing.
     pub lost_shard_slot: Option<Slot>,
+    /// Whether the log holds writes beside its checkpoints.
+    pub has_writes: bool,
     latest_generation: u64,
     /// The log file with the latest intact checkpoint, which the next generation must not overwrite.
     pub checkpoint_file_index: usize,
@@ -52,6 +54,7 @@ impl Recovery {
             archive,
             loss_causes,
             lost_shard_slot: None,
+            has_writes: generations.iter().any(|(_, generation)| !generation.writes.is_empty()),
             latest_generation,
             checkpoint_file_index: 1,
         };

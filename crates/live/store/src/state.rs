@@ -27,7 +27,7 @@ impl State {
             Write::Commit(segment) if !self.is_extension(segment) => {
                 return Err(StoreError::InvalidCommit { tip_slot: self.get_tip_slot() });
             }
-            Write::Commit(segment) => archive.chain.insert_blocks(segment)?,
+            Write::Commit(segment) => archive.insert_commit(segment)?,
             Write::Snapshot(write) => archive.snapshots.apply(write)?,
             Write::Shard(shard)
                 if shard.payload.slot < self.get_tip_slot() && archive.has_other_payload(shard.payload)? =>

@@ -14,8 +14,8 @@ use crate::{
     state::State,
 };
 use slotsim_types::{
-    Backend, Blob, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Slot, Snapshot, SnapshotCustody,
-    SnapshotWrite, StoredState, WorkingSet, Write,
+    Backend, Blob, ChainSegment, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Slot, Snapshot,
+    SnapshotCustody, SnapshotWrite, StoredState, WorkingSet, Write,
 };
 use std::{fs::File, path::Path, sync::Arc};
 
@@ -164,6 +164,23 @@ impl Store {
         Ok(())
     }
 
+    /// Shows readers a commit that [`Store::append`] gets later, because clients may see its records already (V5).
+    pub fn stage_commit(&mut self, segment: &ChainSegment) -> Result<()> {
+        let (layout, tip_slot) = (self.archive.layout.clone(), segment.blocks.last().map(|block| block.slot));
+        let claims = segment.blocks.iter().filter_map(|block| Some(&block.parent_proof.as_ref()?.claim));
+        let shards = claims.filter_map(|claim| {
+            let mut shards = self.state.working_set.shards.iter();
+            shards.find(|shard| (shard.payload.slot, shard.payload.commitment) == (claim.block.slot, claim.commitment))
+        });
+        let shards = shards.filter(|shard| layout.has_custody(shard.payload.slot, tip_slot.unwrap_or_default()));
+        self.archive.stage_commit(segment, shards).inspect_err(|error| self.flusher.record_failure(error))
+    }
+
+    /// Removes the staged commits that [`Store::append`] has not got.
+    pub fn discard_staged_commits(&mut self) -> Result<()> {
+        self.archive.discard_staged_commits(self.state.get_tip_slot())
+    }
+
     /// Returns the payloads, new since the previous call, whose shards need no repair: the archive kept them when the
     /// tip fell back, or [`Store::take_damage`] restored them from the log.
     pub fn take_found_shards(&mut self) -> Vec<PayloadId> {
@@ -197,8 +214,23 @@ impl Store {
         Reader { layout: self.archive.layout.clone(), monitor: Some(self.monitor.clone()) }
     }
 
+    /// Reads what the appended writes contain. Unlike a [`Reader`], it sees neither staged commits nor the expired
+    /// shards that wait for their deletion, so its result does not depend on the host's timing.
     pub fn read(&self, read: Read) -> Result<ReadResult> {
-        self.get_reader().read(read)
+        let Read::Shard(payload) = read else { return self.get_reader().read(read) };
+        let (layout, tip_slot) = (&self.archive.layout, self.state.get_tip_slot());
+        let (mut archive, is_match) = (Archive::new(layout), |shard: &Fragment| shard.payload == payload);
+        let mut shard = self.state.working_set.shards.iter().find(|shard| is_match(shard)).cloned();
+        if shard.is_none() && payload.slot < tip_slot && layout.has_custody(payload.slot, tip_slot) {
+            shard = archive.get_slot_shard(payload.slot)?.filter(is_match);
+        }
+        if shard.is_none() && payload.slot >= layout.get_snapshot_slot() {
+            shard = archive.snapshots.get_shard(payload.slot)?.filter(is_match);
+        }
+        if shard.is_none() {
+            self.monitor.add_suspect(payload.slot);
+        }
+        Ok(ReadResult::Shard(shard))
     }
 
     /// Replaces the stored snapshot in the background.

@@ -263,13 +263,30 @@ fn flush_torn_at_any_offset_recovers_a_prefix_of_its_writes() {
     assert_eq!(seen_indices.len(), prefixes.len());
 }
 
+/// Inverts four non-zero bytes of every file. Most zero bytes are unused space of a log or an index.
+fn invert_bytes(disk: &Disk, seed: u64) {
+    let paths = BTreeSet::from_iter(fs::read_dir(&disk.directory).unwrap().map(|entry| entry.unwrap().path()));
+    for (path, file_index) in paths.iter().zip(0..) {
+        let (mut bytes, mut offsets) = (fs::read(path).unwrap(), BTreeSet::new());
+        for attempt in 0..4096 {
+            let offset = derive_index(seed, "corrupt", &[NODE.0.into(), file_index, attempt], bytes.len());
+            if offsets.len() < 4 && bytes.get(offset).is_some_and(|&byte| byte != 0) {
+                offsets.insert(offset);
+            }
+        }
+        offsets.into_iter().for_each(|offset| bytes[offset] = !bytes[offset]);
+        fs::write(path, bytes).unwrap();
+    }
+    fs::write(paths.first().unwrap().with_file_name("damage"), []).unwrap();
+}
+
 #[test]
 fn corrupt_disk_serves_nothing_wrong_and_heals_by_syncing() {
     let mut fallback_count = 0;
     for seed in 0..24 {
         let disk = Disk::new(None);
         let mut model = disk.write_random_history(seed, 30);
-        (0..=seed % 3).for_each(|round| disk.apply_fault(DiskFault::Corrupt { seed: seed * 3 + round }));
+        (0..=seed % 3).for_each(|round| invert_bytes(&disk, seed * 3 + round));
         let (mut store, recovered) = disk.open_store();
         let kept_count = model.chain.iter().filter(|block| block.slot <= get_tip_slot(&recovered)).count();
         assert_eq!(recovered.working_set.get_tip(), model.chain[..kept_count].last(), "seed {seed}");

@@ -129,7 +129,7 @@ impl HostBridge {
             epoch: epoch.clone(),
             rounds: Rounds::new(members, host_index, leader_count),
             started_member_count: 1,
-            minima: Minima { next_time: Nanos::MIN, send_time: Nanos::MIN, active_send_time: Nanos::MIN },
+            minima: Minima { next_time: Nanos::MIN, send_time: Nanos::MIN },
             round_started_at: Instant::now(),
         });
         // The sender of a frame of an epoch that this host has skipped may have failed since.
@@ -199,12 +199,10 @@ impl HostBridge {
         for packet in packets {
             let (host_index, route) = (epoch.node_hosts[packet.route.to.as_usize()], packet.route);
             let minima = batch_minima.entry(host_index).or_insert(Minima::NONE);
-            *minima = minima.merge(window.get_input_minima(route.to, route.arrival, route.impact));
+            *minima = minima.merge(window.get_input_minima(route.to, route.arrival));
             self.outgoing.entry(host_index).or_default().1.push(packet);
         }
         for (host_index, minima) in batch_minima {
-            // Their recipients handle these packets first in the next round, so the horizon need not wait for that.
-            let minima = Minima { send_time: minima.send_time + window.get_tolerance(), ..minima };
             let round = current.rounds.record_sent_batch(host_index, minima);
             self.outgoing.entry(host_index).or_default().0.push(Item::Batch(round));
             self.batch_sent_at = Instant::now();
@@ -212,13 +210,10 @@ impl HostBridge {
         limit.inspect(|&limit| current.rounds.report_minima(minima, limit)).is_some()
     }
 
-    /// Returns the minima of the packets that wait for their data. The gate must stay below them.
+    /// Returns the minima of the packets that wait for their data. Their recipients must stay below them.
     fn get_waiting_minima(&self) -> Minima {
         let window = &self.switch.settings.window;
-        let get_minima = |Packet { route, .. }: &Packet| Minima {
-            active_send_time: route.arrival - window.get_lookahead(route.to),
-            ..window.get_input_minima(route.to, route.arrival, route.impact)
-        };
+        let get_minima = |Packet { route, .. }: &Packet| window.get_blocking_minima(route.to, route.arrival);
         self.cache.iter_waiting_packets().map(get_minima).fold(Minima::NONE, Minima::merge)
     }
 
@@ -255,8 +250,7 @@ impl CurrentEpoch {
         } else if state.scheduler.is_idle() || minima.next_time > time {
             minima.next_time != self.minima.next_time || self.round_started_at.elapsed() >= EARLY_REPORT_DELAY
         } else {
-            minima.send_time >= self.minima.send_time + settings.window.get_tolerance() / 2
-                && self.round_started_at.elapsed() >= EARLY_REPORT_DELAY
+            minima.send_time > self.minima.send_time && self.round_started_at.elapsed() >= EARLY_REPORT_DELAY
         };
         is_due.then_some(table_limit.min(pace).max(time))
     }
@@ -266,7 +260,7 @@ impl CurrentEpoch {
 mod tests {
     use super::*;
     use crate::{Body, Route, Sharing, SwitchSettings};
-    use slotsim_clock::{ClockTable, Impact, Window};
+    use slotsim_clock::{ClockTable, Window};
     use slotsim_types::{Digest, NodeId};
 
     struct SilentHosts;
@@ -279,7 +273,7 @@ mod tests {
     fn packet_of_a_skipped_epoch_holds_the_clock_only_if_its_host_is_still_a_member() {
         for (members, expected_count) in [(vec![0, 1, 2], 1), (vec![0, 1], 0)] {
             let settings = SwitchSettings {
-                window: Arc::new(Window::new(10, vec![50; 3])),
+                window: Arc::new(Window::new(vec![50; 3])),
                 slot_duration: 1000,
                 is_paced: false,
                 core_count: 1,
@@ -293,7 +287,7 @@ mod tests {
                 Arc::new(Epoch { number, members, node_hosts: [0, 1, 1].into() })
             };
             bridge.begin_epoch(create_epoch(1, &[0, 1, 2]));
-            let route = Route { from: NodeId(2), to: NodeId(0), arrival: 100, host_delay: 0, impact: Impact::High };
+            let route = Route { from: NodeId(2), to: NodeId(0), arrival: 100, order: 0 };
             let mut body = Body::new(vec![0], Bytes::new(), Sharing::OnDemand);
             body.reference = Some(Digest([1; 32]));
             bridge.handle_frame(2, ((2, Vec::new()), vec![Packet { route, body: Arc::new(body) }]));

@@ -165,14 +165,13 @@ impl DataCache {
 mod tests {
     use super::*;
     use crate::Route;
-    use slotsim_clock::Impact;
 
     #[test]
     fn reference_that_overtakes_the_original_is_requested_and_delivered_once() {
         let data = Bytes::from_static(b"chunk");
         let digest = Digest(blake3::hash(&data).into());
         let create_packet = |from, data| {
-            let route = Route { from: NodeId(from), to: NodeId(2), arrival: 100, host_delay: 0, impact: Impact::High };
+            let route = Route { from: NodeId(from), to: NodeId(2), arrival: 100, order: 0 };
             let mut body = Body::new(vec![0], data, Sharing::OnDemand);
             body.reference = Some(digest);
             Packet { route, body: Arc::new(body) }

@@ -62,14 +62,10 @@ impl DeliveredBodies {
 mod tests {
     use super::*;
     use crate::packet::Route;
-    use slotsim_clock::Impact;
     use slotsim_types::NodeId;
 
     fn create_packet(body: Body) -> Packet {
-        Packet {
-            route: Route { from: NodeId(0), to: NodeId(1), arrival: 0, host_delay: 0, impact: Impact::Low },
-            body: Arc::new(body),
-        }
+        Packet { route: Route { from: NodeId(0), to: NodeId(1), arrival: 0, order: 0 }, body: Arc::new(body) }
     }
 
     #[test]

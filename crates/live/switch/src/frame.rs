@@ -163,13 +163,12 @@ mod tests {
     use super::*;
     use crate::packet::{Route, Sharing};
     use rustix::net::sockopt::set_socket_send_buffer_size;
-    use slotsim_clock::Impact;
     use slotsim_types::NodeId;
     use std::os::unix::net::UnixStream;
 
     #[test]
     fn data_in_files_and_in_memory_passes_a_socket_that_is_often_full() {
-        let route = Route { from: NodeId(0), to: NodeId(1), arrival: 0, host_delay: 0, impact: Impact::Low };
+        let route = Route { from: NodeId(0), to: NodeId(1), arrival: 0, order: 0 };
         let packets = [(241, true), (251, false), (239, true)].map(|(period, has_file)| {
             let data: Bytes = (0..100_001).map(|index| (index % period) as u8).collect();
             let body = Body::new(Vec::new(), data, Sharing::Broadcast);

@@ -3,7 +3,7 @@
 use crate::memory_file::MemoryFile;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use slotsim_clock::{Grant, Impact, NodeTimes, Scheduler};
+use slotsim_clock::{Grant, Scheduler};
 use slotsim_types::{Digest, Nanos, NodeId};
 use std::sync::{Arc, OnceLock};
 
@@ -13,9 +13,8 @@ pub struct Route {
     pub to: NodeId,
     /// The modelled arrival at the recipient's downlink.
     pub arrival: Nanos,
-    /// The delay that hosts added to this message and to those that caused it.
-    pub host_delay: Nanos,
-    pub impact: Impact,
+    /// Orders the simultaneous inputs of the recipient.
+    pub order: u64,
 }
 
 /// How the data of a message reaches other hosts.
@@ -76,8 +75,7 @@ pub struct Packet {
 
 impl Packet {
     pub(crate) fn queue_in(self, scheduler: &mut Scheduler<Packet>) {
-        let byte_count = self.body.encoding.len() + self.body.data.len();
-        scheduler.queue_message(self.route.to, self.route.arrival, self.route.impact, self, byte_count);
+        scheduler.queue_message(self.route.to, self.route.arrival, self);
     }
 }
 
@@ -97,13 +95,14 @@ pub enum FromNode {
     Report(NodeReport),
     /// The node is alive, and waits for its disk or its prover.
     Blocked,
-    /// A client has submitted an input, which needs a timestamp.
-    GrantRequest,
 }
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct NodeReport {
-    pub times: NodeTimes,
+    /// The earliest input that the node has not handled.
+    pub next_time: Nanos,
+    /// A `disk-full` fault has stopped the node, which has logged that and exits.
+    pub has_failed_write: bool,
     /// These two are those of [`slotsim_types::Status`].
     pub is_caught_up: bool,
     pub is_ready: bool,

@@ -141,11 +141,12 @@ impl Switch {
         self.state.lock().reports[node.as_usize()].take()
     }
 
-    /// The node gets `command` before any later grant.
+    /// The node gets `command` before any later grant, and the clock waits until it has answered one.
     pub fn send_command(&self, node: NodeId, command: Vec<u8>) {
         if let Some(connection) = &mut *self.ports[node.as_usize()].connection.lock() {
             connection.send_frame(&ToNode::Command(command), &[], &self.poller);
         }
+        self.update_scheduler(|scheduler| scheduler.request_report(node));
     }
 
     pub fn request_exit(&self, node: NodeId) {

@@ -57,11 +57,10 @@ impl Switch {
         }
         match header {
             FromNode::Report(report) => {
-                state.scheduler.finish_grant(node, report.times);
+                state.scheduler.finish_grant(node, report.next_time);
                 state.reports[node.as_usize()] = Some(report);
             }
             FromNode::Blocked => state.scheduler.block_node(node),
-            FromNode::GrantRequest => state.scheduler.wake_node(node),
         }
         if self.bridge.is_some() && (was_outbox_empty != state.outbox.is_empty() || state.scheduler.is_idle()) {
             self.send_event(BridgeEvent::Changed);

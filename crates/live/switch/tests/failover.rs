@@ -1,7 +1,7 @@
 //! A switch whose node sends a message between two epochs.
 
 use bytes::Bytes;
-use slotsim_clock::{ClockTable, Impact, NodeTimes, Window};
+use slotsim_clock::{ClockTable, Window};
 use slotsim_switch::*;
 use slotsim_types::{Nanos, NodeId};
 use std::os::unix::net::UnixStream;
@@ -19,8 +19,8 @@ impl RemoteHosts for LostHost {
 }
 
 fn send_report(socket: &UnixStream, packets: &[Packet]) {
-    let (mut writer, times) = (FrameWriter::default(), NodeTimes::NONE);
-    writer.queue_frame(&FromNode::Report(NodeReport { times, is_caught_up: true, is_ready: true }), packets);
+    let mut writer = FrameWriter::default();
+    writer.queue_frame(&FromNode::Report(NodeReport { next_time: Nanos::MAX, ..Default::default() }), packets);
     writer.write_frames(socket).unwrap();
 }
 
@@ -31,7 +31,7 @@ fn message_that_is_sent_between_two_epochs_reaches_a_node_that_moves_to_the_same
     table.set_durable_bound(END_TIME);
     table.set_barrier(END_TIME);
     let settings = SwitchSettings {
-        window: Arc::new(Window::new(10, vec![ARRIVAL / 2; 2])),
+        window: Arc::new(Window::new(vec![ARRIVAL / 2; 2])),
         slot_duration: END_TIME,
         is_paced: false,
         core_count: 1,
@@ -48,7 +48,7 @@ fn message_that_is_sent_between_two_epochs_reaches_a_node_that_moves_to_the_same
     assert!(matches!(FrameReader::default().read_frame(&sender_socket), Ok((ToNode::Grant(_), _))));
 
     switch.end_epoch();
-    let route = Route { from: NODES[0], to: NODES[1], arrival: ARRIVAL, host_delay: 0, impact: Impact::High };
+    let route = Route { from: NODES[0], to: NODES[1], arrival: ARRIVAL, order: 0 };
     send_report(&sender_socket, &[Packet { route, body: Arc::new(Body::new(vec![0], Bytes::new(), Sharing::None)) }]);
     while switch.list_reports()[0].is_none() {
         thread::sleep(Duration::from_millis(1));

@@ -1,7 +1,7 @@
 //! Three switches in one process, whose nodes are threads that forward data.
 
 use bytes::Bytes;
-use slotsim_clock::{ClockTable, Impact, NodeTimes, Window};
+use slotsim_clock::{ClockTable, Window};
 use slotsim_switch::*;
 use slotsim_types::{Nanos, NodeId};
 use std::os::unix::net::UnixStream;
@@ -56,14 +56,10 @@ fn run_node(id: NodeId, socket: UnixStream, sharing: Sharing, network: &Network)
             }
             let body = Arc::new(Body::new(vec![0], vec![u8::from(id == ALTERING_NODE); DATA_BYTES].into(), sharing));
             let arrival = received.first().map_or(0, |&(.., time)| time) + LATENCY;
-            let create_packet = |to| Packet {
-                route: Route { from: id, to, arrival, host_delay: 0, impact: Impact::High },
-                body: body.clone(),
-            };
+            let create_packet = |to| Packet { route: Route { from: id, to, arrival, order: 0 }, body: body.clone() };
             packets.extend((0..NODE_COUNT).map(NodeId).filter(|&to| to != id).map(create_packet));
         }
-        let times = NodeTimes::NONE;
-        writer.queue_frame(&FromNode::Report(NodeReport { times, is_caught_up: true, is_ready: true }), &packets);
+        writer.queue_frame(&FromNode::Report(NodeReport { next_time: Nanos::MAX, ..Default::default() }), &packets);
         writer.write_frames(&socket).unwrap();
     }
     received.sort();
@@ -82,7 +78,7 @@ fn assert_copies_arrive(sharing: Sharing) {
         table.set_checker_limit(END_TIME);
         table.set_durable_bound(END_TIME);
         table.set_barrier(END_TIME);
-        let window = Arc::new(Window::new(10, vec![LATENCY / 2; NODE_COUNT as usize]));
+        let window = Arc::new(Window::new(vec![LATENCY / 2; NODE_COUNT as usize]));
         let on_barrier = Box::new(move || sender.send(()).unwrap());
         let settings = SwitchSettings {
             window,

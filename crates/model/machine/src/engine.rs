@@ -83,12 +83,13 @@ pub trait Engine: Storage {
         Ok(modelled_cpu_time)
     }
 
+    /// The times that one process of a node passes to the `record` methods never decrease.
     fn record_event(&mut self, node: NodeId, time: Nanos, event: &Event);
 
     fn record_measurement(&mut self, time: Nanos, measurement: Measurement);
 
-    /// Counts a message of the current machine toward the slot of the current event.
-    fn record_sent_message(&mut self, wire_size: usize);
+    /// Counts a message toward the slot of `time`.
+    fn record_sent_message(&mut self, node: NodeId, time: Nanos, wire_size: usize);
 
     /// Counts a message that a fault or a full queue has dropped.
     fn record_dropped_message(&mut self) {}

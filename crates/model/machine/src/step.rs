@@ -33,6 +33,17 @@ impl<C> Machine<C> {
     ) -> Result<(), E::Error> {
         Step { machine: self, model, engine, now: time }.handle_event(order)
     }
+
+    /// Delivers an input that a failure of the host has caused, after the event at `time`.
+    pub fn handle_unplanned_input<E: Engine<Contents = C>>(
+        &mut self,
+        model: &Model,
+        engine: &mut E,
+        time: Nanos,
+        input: Input,
+    ) -> Result<(), E::Error> {
+        Step { machine: self, model, engine, now: time }.deliver_input(|_| input)
+    }
 }
 
 impl<E: Engine> Step<'_, E> {
@@ -86,6 +97,7 @@ impl<E: Engine> Step<'_, E> {
                     true
                 }
                 Input::ProofComputed(block) => self.finish_proof(block)?,
+                Input::Timer(timer) => machine.process.as_ref().is_some_and(|node| !node.is_timer_obsolete(timer)),
                 _ => true,
             },
             EventKind::UplinkTurn { .. } => {
@@ -107,12 +119,19 @@ impl<E: Engine> Step<'_, E> {
         Ok(())
     }
 
+    /// Returns the timestamp of a measurement. It follows those of the outputs that the core has still to reach.
+    fn get_record_time(&mut self) -> Nanos {
+        let time = self.now.max(self.machine.busy_until);
+        if self.has_crash_by(time) { self.machine.min_crash_time - 1 } else { time }
+    }
+
     /// Returns whether the prover finishes `block` now. It does not if the job was cancelled.
     fn finish_proof(&mut self, block: BlockRef) -> Result<bool, E::Error> {
         let is_due = |job: &mut ProverJob| job.block == block && job.finish_time == self.now;
         let Some(job) = self.machine.cold.prover_jobs.extract_if(.., is_due).next() else { return Ok(false) };
         let cpu_time = self.engine.finish_proof(block, job.cpu_time)?;
-        self.engine.record_measurement(self.now, Measurement::ProverCpu { slot: block.slot, cpu_time });
+        let time = self.get_record_time();
+        self.engine.record_measurement(time, Measurement::ProverCpu { slot: block.slot, cpu_time });
         Ok(true)
     }
 

@@ -30,7 +30,8 @@ pub trait Node: Send {
         panic!("{} does not implement `restore_node`", std::any::type_name::<Self>())
     }
 
-    /// Returns whether `timer` will have no effect, whatever inputs precede it. An engine need not deliver it then.
+    /// Returns whether the node no longer needs `timer`, which is then not delivered. No later input may make the result false
+    /// again, because an engine may ask before the timer is due.
     fn is_timer_obsolete(&self, _timer: Timer) -> bool {
         false
     }

@@ -46,6 +46,12 @@ pub enum Failure {
     Incomplete(String),
     #[error("the saved state is incomplete: {0}")]
     ReloadDifference(String),
+    #[error("the live run left no results: {0}")]
+    LiveRun(String),
+    #[error("the engines differ: {0}")]
+    RowDifference(String),
+    #[error("the engines differ: {0}")]
+    SummaryDifference(String),
     #[error("with {rule}: {cause}")]
     WeakerRule { rule: String, cause: Box<Failure> },
 }

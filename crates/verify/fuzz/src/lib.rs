@@ -1,4 +1,5 @@
-//! Draws scenarios from seeds, runs them on the virtual engine, and checks the five promises and progress.
+//! Draws scenarios from seeds, runs them on the virtual engine, and checks the five promises and progress. It
+//! also compares the two engines.
 //!
 //! A *case* is the text of an ordinary scenario file. Comments that start with `#fuzz` state in which slots it must make
 //! progress, so a stored case does not depend on the generator. `docs/internals/fuzzing.md` describes both.
@@ -7,6 +8,7 @@
 
 mod check;
 mod consistency;
+mod engines;
 mod generator;
 mod honest_blocks;
 mod reload;
@@ -16,5 +18,6 @@ mod weaker_rules;
 
 pub use check::{Failure, check_case, check_completeness, check_results};
 pub use consistency::find_contradiction;
+pub use engines::{compare_engines, find_row_difference};
 pub use generator::generate_case;
 pub use shrink::shrink_case;

@@ -3,8 +3,9 @@
 //! Every step keeps a drawn case inside the fault model and the delay bound, so the result passes once the bug is fixed.
 //! Node counts, deadlines and the workload are therefore left as they are.
 
-use crate::check::{Failure, check_case, reject_case};
+use crate::check::{Failure, reject_case};
 use crate::requirement::Requirement;
+use slotsim_results::Summary;
 use std::fmt;
 use toml::{Table, Value};
 
@@ -28,8 +29,11 @@ const OPTIONAL_SETTINGS: [(&str, &[&str]); 14] = [
 
 const OPTIONAL_FAULT_KEYS: [&[&str]; 4] = [&["every", "until"], &["offset"], &["one_way"], &["disk"]];
 
-/// Returns a minimal case that fails the same check as the case in `text`, or `None` if that passes.
-pub fn shrink_case(text: &str) -> Result<Option<String>, Failure> {
+/// Returns a minimal case that fails `check_case` in the same way as the case in `text`, or `None` if that passes.
+pub fn shrink_case(
+    text: &str,
+    check_case: impl Fn(&str) -> Result<Summary, Failure>,
+) -> Result<Option<String>, Failure> {
     let failure = match check_case(text) {
         Ok(_) => return Ok(None),
         Err(failure @ Failure::InvalidCase(_)) => return Err(failure),

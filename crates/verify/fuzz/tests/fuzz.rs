@@ -176,13 +176,13 @@ fn shrinking_keeps_only_what_the_failure_needs() {
              {{ kind = 'pause', validators = '3-3', slots = '14' }},
          ]\n{SMALL_CLUSTER}"
     );
-    let shrunk = shrink_case(&text).unwrap().unwrap();
+    let shrunk = shrink_case(&text, check_case).unwrap().unwrap();
     assert!(shrunk.ends_with("faults = [\n    { kind = \"withhold-proof\", slots = \"6-6\" },\n]\n"), "{shrunk}");
     assert!(shrunk.contains("\nslots = 12\n") && !shrunk.contains("protocol"), "{shrunk}");
     assert!(matches!(check_case(&shrunk), Err(Failure::LostSlot { slot: 6, .. })));
-    assert_eq!(shrink_case(&shrunk).unwrap(), Some(shrunk));
-    assert_eq!(shrink_case(SMALL_CLUSTER).unwrap(), None);
-    assert!(matches!(shrink_case("slots = -1"), Err(Failure::InvalidCase(_))));
+    assert_eq!(shrink_case(&shrunk, check_case).unwrap(), Some(shrunk));
+    assert_eq!(shrink_case(SMALL_CLUSTER, check_case).unwrap(), None);
+    assert!(matches!(shrink_case("slots = -1", check_case), Err(Failure::InvalidCase(_))));
 }
 
 #[test]

@@ -20,6 +20,7 @@ impl Worker<'_> {
             setup: _,
             locations: _,
             index: _,
+            end_time: _,
             current_key: _,
             outputs: _,
             calendar: _,

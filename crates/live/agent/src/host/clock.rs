@@ -13,12 +13,7 @@ use slotsim_control::layout::iter_nodes;
 use slotsim_control::plan::Plan;
 use slotsim_scenario::Scenario;
 use slotsim_switch::{RemoteHosts, Switch, SwitchSettings};
-use slotsim_types::{Config, Nanos};
-
-/// The window's tolerance is the smaller of the mean round trip and the slot length, each divided by its value here
-/// (`journal/decisions/switch.md`).
-const ROUND_TRIP_DIVISOR: Nanos = 5;
-const SLOT_DIVISOR: Nanos = 400;
+use slotsim_types::Config;
 
 #[derive(Clone)]
 pub struct ProtocolClock {
@@ -38,9 +33,7 @@ impl RemoteHosts for MeshSender {
 
 fn create_window(config: &Config, scenario: &Scenario) -> Window {
     let topology = scenario.get_topology();
-    let tolerance =
-        (topology.estimate_round_trip_time() / ROUND_TRIP_DIVISOR).min(config.timing.slot_duration / SLOT_DIVISOR);
-    Window::new(tolerance, iter_nodes(config).map(|node| topology.get_lookahead(node)).collect())
+    Window::new(iter_nodes(config).map(|node| topology.get_lookahead(node)).collect())
 }
 
 impl ProtocolClock {

@@ -57,9 +57,6 @@ pub enum RestartBlocker {
 enum Attachment {
     Detached,
     Held,
-    /// A `pause` fault has begun, and the node has not answered its last grant.
-    Pausing,
-    Paused,
     Attached,
 }
 
@@ -192,15 +189,9 @@ impl HostedNode {
         }
     }
 
-    /// Returns whether the clock may pass the barrier, as far as this node is concerned.
-    pub fn can_pass_barrier(&self) -> bool {
-        self.is_settled() && self.attachment != Attachment::Pausing
-    }
-
     /// Returns whether the clock waits for the node to start, or to answer a grant that it `is_busy` with.
     pub fn is_awaited(&self, is_busy: bool) -> bool {
-        matches!(self.attachment, Attachment::Held | Attachment::Pausing)
-            || (self.attachment == Attachment::Attached && is_busy)
+        self.attachment == Attachment::Held || (self.attachment == Attachment::Attached && is_busy)
     }
 
     /// Makes the clock wait until the node is settled, and returns the time at which it waits.
@@ -213,8 +204,6 @@ impl HostedNode {
     pub fn update_attachment(&mut self, switch: &Switch) {
         let attachment = match &self.state {
             _ if !self.is_settled() => Attachment::Held,
-            NodeState::Running(running) if running.is_paused => Attachment::Paused,
-            NodeState::Running(_) if self.faults.is_paused => Attachment::Pausing,
             NodeState::Running(_) => Attachment::Attached,
             _ => Attachment::Detached,
         };
@@ -227,7 +216,6 @@ impl HostedNode {
                 match attachment {
                     Attachment::Detached => scheduler.detach_node(self.id),
                     Attachment::Held => _ = scheduler.hold_node(self.id),
-                    Attachment::Pausing | Attachment::Paused => scheduler.pause_node(self.id),
                     Attachment::Attached => scheduler.attach_node(self.id),
                 }
             });
@@ -281,17 +269,9 @@ impl HostedNode {
             }
             self.has_run = true;
         }
-        if self.faults.is_paused && running.genesis_monotonic_time.is_some() && running.is_listening {
-            // A client's request gets a grant even at the barrier. A stopped process would keep that grant and its core.
-            if let CommandChannel::Switch(switch, _) = &running.process.commands
-                && matches!(self.attachment, Attachment::Attached | Attachment::Pausing)
-            {
-                self.attachment = Attachment::Pausing;
-                switch.update_scheduler(|scheduler| scheduler.pause_node(self.id));
-                if switch.read_scheduler(|scheduler| scheduler.is_busy(self.id)) {
-                    return;
-                }
-            }
+        // On the protocol clock the machine model pauses the node, because its link and its disk keep working.
+        let is_wall_clock = matches!(running.process.commands, CommandChannel::Socket(_));
+        if is_wall_clock && self.faults.is_paused && running.genesis_monotonic_time.is_some() && running.is_listening {
             running.set_paused(true);
         }
     }
@@ -383,10 +363,6 @@ impl ExitCause {
 mod tests {
     use std::os::unix::net::UnixStream;
     use std::process::Stdio;
-    use std::sync::Arc;
-
-    use slotsim_clock::{ClockTable, NodeTimes, Window};
-    use slotsim_switch::{FrameReader, SwitchSettings, ToNode};
 
     use super::*;
 
@@ -428,41 +404,5 @@ mod tests {
         let NodeState::Running(mut running) = node.state else { unreachable!() };
         running.process.child.kill().and_then(|()| running.process.child.wait()).unwrap();
         assert_eq!((after_stop, after_pause), ([false, true, false], false));
-    }
-
-    #[test]
-    fn pause_stops_the_process_and_releases_the_barrier_only_after_the_last_grant_is_answered() {
-        let settings = SwitchSettings {
-            window: Arc::new(Window::new(1, vec![1])),
-            slot_duration: 1000,
-            is_paced: false,
-            core_count: 1,
-            host_index: 0,
-            table: Arc::new(ClockTable::create().unwrap()),
-            on_barrier: Box::new(|| {}),
-        };
-        let (id, switch) = (NodeId(0), Switch::start(settings, None).unwrap());
-        let (socket, mut reader) = (switch.connect_node(id).unwrap(), FrameReader::default());
-        let child = std::process::Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
-        let process = NodeProcess { child, commands: CommandChannel::Switch(switch.clone(), id), stderr_offset: 0 };
-        let mut node = HostedNode::new(id, false, ActiveFaults::default());
-        node.state = NodeState::Running(RunningNode::new(process, true));
-        // Returns whether the process is stopped, and whether the clock may go on.
-        let update_node = |node: &mut HostedNode| {
-            node.update_process(&Plan { genesis_monotonic_time: Some(0), ..Plan::default() });
-            node.update_attachment(&switch);
-            (matches!(&node.state, NodeState::Running(running) if running.is_paused), node.can_pass_barrier())
-        };
-        update_node(&mut node);
-        switch.update_scheduler(|scheduler| scheduler.wake_node(id));
-        while !matches!(reader.read_frame(&socket).unwrap(), (ToNode::Grant(_), _)) {}
-
-        node.apply_action(NodeAction::Pause);
-        let state_during_grant = update_node(&mut node);
-        switch.update_scheduler(|scheduler| scheduler.finish_grant(id, NodeTimes::NONE));
-        let state_after_grant = update_node(&mut node);
-        let NodeState::Running(mut running) = node.state else { unreachable!() };
-        running.process.child.kill().and_then(|()| running.process.child.wait()).unwrap();
-        assert_eq!([state_during_grant, state_after_grant], [(false, false), (true, true)]);
     }
 }

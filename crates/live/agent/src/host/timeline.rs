@@ -7,7 +7,7 @@ use slotsim_control::plan::Plan;
 use slotsim_scenario::{FaultSchedule, NodeActionCursor, Scenario, TimedNodeAction};
 use slotsim_types::{Nanos, NodeId, SECOND};
 
-/// How far from a `disk-full` fault the agent may learn of the exit that it caused.
+/// On the wall clock: how far from a `disk-full` fault the agent may learn of the exit that it caused.
 const DISK_FULL_TOLERANCE: Nanos = 2 * SECOND;
 
 pub struct Timeline {

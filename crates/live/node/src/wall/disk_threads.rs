@@ -1,8 +1,8 @@
 //! On the wall clock, flushes, reads and background jobs each have a thread, which starts with its first task.
 
 use crate::clock::Clock;
-use crate::disk::{Completion, DiskTask};
 use crate::sys::Notifier;
+use crate::wall::disk::{Completion, DiskTask};
 use slotsim_store::StoreError;
 use slotsim_types::Nanos;
 use std::sync::Arc;

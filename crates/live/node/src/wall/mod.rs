@@ -1,20 +1,30 @@
 //! The event loop on the wall clock. Nodes connect to each other directly, and nothing waits for a slow one.
 
 mod control;
+mod disk;
 mod disk_threads;
+mod driver;
+mod handler_time;
+mod host_delay;
+mod jobs;
+mod network;
+mod queue;
 mod transport;
+mod urgency;
 
 use self::control::ControlPipe;
 use self::disk_threads::DiskThread;
+use self::driver::Driver;
 use self::transport::{Received, Transport};
-use crate::driver::Driver;
 use crate::event_loop::{EventLoop, MAX_BATCH_DURATION};
+use crate::process::Process;
 use crate::sys::{self, WakeTimer};
-use crate::{Command, LogEntry, LogItem, NodeAddress, NodeError, TransportKey, clock};
+use crate::{Command, NodeAddress, NodeError, TransportKey, clock};
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::{FailureKind, Measurement};
+use slotsim_store::Store;
 use slotsim_types::{Config, Nanos, NodeId, StoredState};
 use std::os::fd::AsFd;
 use std::{io, sync::mpsc, thread::sleep, time::Duration};
@@ -40,20 +50,26 @@ impl EventLoop for WallLoop {
         self.control.read_command()
     }
 
-    fn run_node(&mut self, driver: &mut Driver, stored_state: Option<Box<StoredState>>) -> Result<(), NodeError> {
+    fn run_node(
+        &mut self,
+        process: &mut Process,
+        store: Store,
+        stored_state: Option<Box<StoredState>>,
+    ) -> Result<(), NodeError> {
+        let driver = &mut Driver::new(process, store);
         let (sender, results) = mpsc::channel();
         let threads: [(_, fn()); 3] = [("flusher", || ()), ("reader", || ()), ("background", sys::use_idle_scheduling)];
         let mut threads = threads
             .map(|(name, configure)| DiskThread::new(name, configure, sender.clone(), driver.process.notifier.clone()));
-        let start_time = driver.clock.get_time();
+        let start_time = driver.process.clock.get_time();
         driver.start_node(stored_state, start_time)?;
         loop {
             self.send_messages(driver)?;
             start_disk_tasks(driver, &mut threads).context("cannot start a disk thread")?;
             // The sockets are read after this time, so every message that precedes it is queued before a deadline (O1).
-            let gate = driver.clock.get_time();
+            let gate = driver.process.clock.get_time();
             let readiness = self.wait_for_work(driver, gate).context("cannot poll the sockets")?;
-            let horizon = driver.clock.get_time();
+            let horizon = driver.process.clock.get_time();
             if readiness[CONTROL_INDEX] || self.control.has_buffered_command() {
                 let Some(command) = self.control.read_command()? else { return Ok(()) };
                 driver.process.apply_command(command)?;
@@ -77,7 +93,7 @@ impl EventLoop for WallLoop {
                 self.queue_received_messages(driver);
                 self.transport.loss_detector.expire_counts(horizon);
                 if self.transport.take_host_drop() {
-                    log_message_loss(driver, driver.clock.get_time());
+                    log_message_loss(driver, driver.process.clock.get_time());
                 }
             }
             if let Some(time) = self.transport.loss_detector.take_loss_time(start_time.max(driver.resume_time)) {
@@ -102,7 +118,7 @@ impl WallLoop {
     }
 
     fn send_messages(&mut self, driver: &mut Driver) -> Result<(), NodeError> {
-        let now = driver.clock.get_time();
+        let now = driver.process.clock.get_time();
         for message in driver.release_effects()? {
             if !self.transport.queue_message(message, now) {
                 driver.process.api.get_counters().dropped_messages.inc_by(1);
@@ -136,7 +152,7 @@ impl WallLoop {
         self.transport.receive_messages(
             &readiness[TRANSPORT_INDEX..],
             should_watch_streams,
-            driver.clock.get_time(),
+            driver.process.clock.get_time(),
             &mut self.received,
         )?;
         driver.resume_time = clock::convert_from_monotonic(sys::get_resume_time());
@@ -160,13 +176,14 @@ impl WallLoop {
 fn log_message_loss(driver: &mut Driver, time: Nanos) {
     let (kind, node) = (FailureKind::MessageLoss, Some(driver.process.id));
     let failure = Measurement::UnplannedFailure { kind, node, host: None, wall_time_lost: 0 };
-    driver.process.log.append_entry(&LogEntry { time, item: LogItem::Measurement(failure) });
+    driver.process.log_measurement(time, failure);
 }
 
 fn start_disk_tasks(driver: &mut Driver, [flusher, reader, background]: &mut [DiskThread; 3]) -> io::Result<()> {
     if let Some(task) = driver.take_flush_task() {
         // A `slow-disk` fault makes the flush last until its modelled finish.
-        let (clock, is_slow) = (driver.clock.clone(), driver.process.environment.get_flush_delay(driver.now) > 0);
+        let (clock, is_slow) =
+            (driver.process.clock.clone(), driver.process.environment.get_flush_delay(driver.now) > 0);
         let finish = driver.jobs.flushes.back().filter(|_| is_slow).map_or(Nanos::MIN, |job| job.modelled_finish);
         flusher.start_task(Box::new(move || {
             sleep(Duration::from_nanos(finish.saturating_sub(clock.get_time()).max(0) as u64));

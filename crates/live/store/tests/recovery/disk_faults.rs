@@ -17,19 +17,28 @@ fn apply_planned_fault(disk: &Disk, fault: DiskFault, directory: &Path, fault_ti
 }
 
 #[test]
-fn repeated_corruption_changes_each_byte_once() {
-    let (disk, directory, fault) = (Disk::new(None), tempfile::tempdir().unwrap(), DiskFault::Corrupt { seed: 1 });
-    disk.write_proven_history(20, 1000);
-    let intact_files = read_files(&disk);
-    apply_planned_fault(&disk, fault, directory.path(), 1);
-    let expected = read_files(&disk);
-    for corrupted_file_count in 0..=intact_files.len() {
-        for (path, bytes) in intact_files.iter().skip(corrupted_file_count) {
-            assert_eq!(bytes.iter().zip(&expected[path]).filter(|(old, new)| old != new).count(), 4);
-            fs::write(path, bytes).unwrap();
-        }
+fn repeated_corruption_loses_each_item_once() {
+    for seed in 0..8 {
+        let (disk, directory, fault) = (Disk::new(None), tempfile::tempdir().unwrap(), DiskFault::Corrupt { seed });
+        disk.write_proven_history(20, 1000);
+        let (intact_state, intact_files) = (disk.open_store().1, read_files(&disk));
         apply_planned_fault(&disk, fault, directory.path(), 1);
-        assert!(read_files(&disk) == expected, "interrupted after {corrupted_file_count} files");
+        let (damaged_files, expected) = (read_files(&disk), disk.open_store().1);
+        assert_ne!(expected, intact_state, "seed {seed}");
+        // The fault changes the log first and the archive last.
+        for changed_prefixes in [&[][..], &["log"], &["log", "chain"], &["log", "chain", "shards"]] {
+            for (path, bytes) in &intact_files {
+                let name = path.file_name().unwrap().to_str().unwrap();
+                let is_changed = changed_prefixes.iter().any(|prefix| name.starts_with(prefix));
+                fs::write(
+                    path,
+                    if is_changed { damaged_files.get(path).map_or(&[][..], Vec::as_slice) } else { bytes },
+                )
+                .unwrap();
+            }
+            apply_planned_fault(&disk, fault, directory.path(), 1);
+            assert_eq!(disk.open_store().1, expected, "seed {seed}, interrupted after {changed_prefixes:?}");
+        }
     }
 }
 

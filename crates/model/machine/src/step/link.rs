@@ -25,7 +25,7 @@ impl<E: Engine> Step<'_, E> {
             self.engine.schedule_event(send_time, order, EventKind::Completion { incarnation: machine.incarnation })
         } else {
             let (wire_size, priority) = (message.get_wire_size(config), message.get_priority(config));
-            self.engine.record_sent_message(wire_size);
+            self.engine.record_sent_message(from, send_time, wire_size);
             let conditions = self.engine.get_calendar().get_network_conditions(send_time);
             if topology.uses_socket_queue(from, to, wire_size, priority) {
                 let (network, route, message) =
@@ -107,8 +107,8 @@ impl<E: Engine> Step<'_, E> {
         self.engine.record_dropped_message();
         if cause == DropCause::QueueFull {
             let (node, retrieval_slot) = (self.machine.id, message.get_retrieval_slot());
-            self.engine
-                .record_measurement(self.now, Measurement::QueueDrops { node, retrieval_slot, message_count: 1 });
+            let time = self.get_record_time();
+            self.engine.record_measurement(time, Measurement::QueueDrops { node, retrieval_slot, message_count: 1 });
         }
     }
 }

@@ -61,7 +61,8 @@ impl<E: Engine> Step<'_, E> {
     #[cold]
     pub(super) fn expire_retrievals(&mut self) {
         let (config, now) = (&*self.model.config, self.now);
-        self.record_retrievals(now, RetrievalResult::TimedOut, |_, requested_at| {
+        let time = self.get_record_time();
+        self.record_retrievals(time, RetrievalResult::TimedOut, |_, requested_at| {
             get_expiry(config, requested_at) <= now
         });
     }

@@ -29,8 +29,11 @@ impl Agent {
         let (context, is_stopping) = (&*self.context, self.stop_requested_at.is_some());
         (node.state, self.is_report_due) = (NodeState::Down, true);
         let mut time = self.plan.get_time().unwrap_or(0).max(self.start_time);
+        let mut has_failed_write = false;
         if let Some(clock) = &context.clock {
-            if clock.switch.disconnect_node(id).is_some_and(|report| report.is_caught_up) {
+            let report = clock.switch.disconnect_node(id).unwrap_or_default();
+            has_failed_write = report.has_failed_write;
+            if report.is_caught_up {
                 node.failure_count = 0;
             }
             if self.has_clock_started {
@@ -38,9 +41,13 @@ impl Agent {
             }
         }
         let failure = (node.restart_blocker == Some(RestartBlocker::Recovery)).then_some((FailureKind::HostRestart, 0));
-        node.outage = (!is_stopping || node.is_kill_due).then_some(Outage { time, failure });
+        // After a failed write the node has logged its outage itself, at the modelled time.
+        node.outage = ((!is_stopping || node.is_kill_due) && !has_failed_write).then_some(Outage { time, failure });
 
-        let has_disk_full_fault = node.faults.is_disk_full || self.timeline.is_disk_full_near(id, time);
+        let has_disk_full_fault = match context.clock {
+            Some(_) => has_failed_write,
+            None => node.faults.is_disk_full || self.timeline.is_disk_full_near(id, time),
+        };
         let cause = ExitCause::classify(status, is_killed && !has_timed_out, is_stopping, has_disk_full_fault);
         if cause == ExitCause::InjectedDiskFull {
             node.restart_blocker = node.faults.is_disk_full.then_some(RestartBlocker::DiskFull);

@@ -16,7 +16,7 @@ impl Agent {
         let (table, end_time) = (&clock.table, self.plan.get_end_time(&self.context.config, &self.scenario));
         let action_time = self.timeline.get_next_time().map_or(end_time, |time| time.min(end_time));
         let barrier = table.get_barrier();
-        if action_time < barrier || (action_time > barrier && self.nodes.values().all(HostedNode::can_pass_barrier)) {
+        if action_time < barrier || (action_time > barrier && self.nodes.values().all(HostedNode::is_settled)) {
             table.set_barrier(action_time);
             clock.switch.notify_change();
         }

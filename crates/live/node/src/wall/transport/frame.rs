@@ -6,7 +6,7 @@
 
 use crate::TransportKey;
 use crate::encoding::{create_proof_padding, get_fragment_data};
-use crate::network::{Envelope, Stamp};
+use crate::wall::network::{Envelope, Stamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use slotsim_types::{Config, Message, Nanos, NodeId, SECOND};

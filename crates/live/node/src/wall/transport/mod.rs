@@ -12,7 +12,7 @@ mod stream;
 mod tests;
 
 use crate::TransportKey;
-use crate::network::{Envelope, Outgoing};
+use crate::wall::network::{Envelope, Outgoing};
 use datagram::{DatagramSockets, MAX_DATAGRAM_BYTES};
 use frame::Codec;
 use loss::LossDetector;

@@ -3,7 +3,7 @@
 use super::frame::{Frame, PREFIX_BYTES};
 use super::stream::{MAX_CONNECTION_COUNT, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT};
 use super::*;
-use crate::network::Stamp;
+use crate::wall::network::Stamp;
 use crate::{PortReservation, sys};
 use slotsim_types::*;
 use std::io::Write;

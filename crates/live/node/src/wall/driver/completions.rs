@@ -2,8 +2,8 @@
 
 use super::{Driver, TimedInput};
 use crate::NodeError;
-use crate::disk::{Completion, DiskTask, create_flush_task};
-use crate::jobs::Job;
+use crate::wall::disk::{Completion, DiskTask, create_flush_task};
+use crate::wall::jobs::Job;
 use slotsim_results::Measurement;
 use slotsim_store::StoreError;
 use slotsim_types::{BackgroundResult, Input, Nanos};
@@ -16,13 +16,13 @@ impl Driver<'_> {
         (flush_count > 0).then(|| create_flush_task(&self.store, flush_count))
     }
 
-    /// Takes the result of a [`DiskTask`]. `finished_at` matters only on the wall clock.
+    /// Takes the result of a [`DiskTask`].
     pub fn queue_completion(
         &mut self,
         result: Result<Completion, StoreError>,
         finished_at: Nanos,
     ) -> Result<(), NodeError> {
-        match result.map_err(|error| NodeError::Disk(error.into()))? {
+        match result? {
             Completion::Flushed { flush_count } => {
                 for _ in 0..flush_count {
                     let job = self.jobs.flushes.pop_front().expect("a flush is pending");
@@ -34,7 +34,7 @@ impl Driver<'_> {
                 self.finish_job(job, finished_at, Input::ReadCompleted { purpose, result });
             }
             Completion::Background(result) => {
-                self.has_rebuilt |= matches!(result, BackgroundResult::Rebuilt { .. });
+                self.process.has_rebuilt |= matches!(result, BackgroundResult::Rebuilt { .. });
                 let job = self.jobs.background.pop_front().expect("a background job is pending");
                 self.finish_job(job, finished_at, Input::BackgroundCompleted(result));
             }
@@ -42,8 +42,7 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn finish_job(&mut self, job: Job, finished_at: Nanos, input: Input) {
-        let due = self.clock.select_time(job.modelled_finish, || finished_at);
+    fn finish_job(&mut self, job: Job, due: Nanos, input: Input) {
         let host_delay = job.host_delay.saturating_add((due - job.modelled_finish).max(0));
         self.queue_timed_input(due, TimedInput { input, host_delay });
     }

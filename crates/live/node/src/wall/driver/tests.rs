@@ -1,4 +1,4 @@
-//! A scripted validator on the protocol clock, with a real store and event log.
+//! A scripted validator whose clock stands still, with a real store and event log.
 
 use super::Driver;
 use crate::{clock::Clock, process::Process, *};
@@ -10,7 +10,7 @@ use slotsim_store::Store;
 use slotsim_types::*;
 use std::{fs, net::TcpListener, path::Path, sync::Arc};
 
-#[path = "../../../store/tests/common/mod.rs"]
+#[path = "../../../../store/tests/common/mod.rs"]
 mod chains;
 
 const SCENARIO: &str = r#"
@@ -69,7 +69,7 @@ fn run_validator(
     let run_driver = || {
         let clock = Clock::Protocol(Arc::new(ClockTable::create().unwrap()));
         let (mut process, store) = create_process(&arguments, &clock);
-        let mut driver = Driver::new(&mut process, clock, store);
+        let mut driver = Driver::new(&mut process, store);
         driver.node = Box::new(ScriptedNode { outputs, ..Default::default() });
         run_steps(&mut driver);
     };
@@ -137,7 +137,7 @@ fn status_is_not_published_after_a_failed_write() {
             let time = driver.process.config.get_observation_deadline(slot);
             assert_eq!(driver.start_node(None, time).is_err(), is_disk_full);
             driver.release_effects().unwrap();
-            assert_eq!(driver.published_status.saved_slot, Slot(u64::from(!is_disk_full)));
+            assert_eq!(driver.process.published_status.saved_slot, Slot(u64::from(!is_disk_full)));
         });
     }
 }
@@ -291,7 +291,7 @@ fn second_loss_of_a_shard_is_reported_only_once_the_node_knows_of_its_repair() {
         driver.node = Box::new(ScriptedNode { outputs: vec![Output::Background(job)], ..Default::default() });
         driver.handle_input(0, super::TimedInput { input: Input::Flushed, host_delay: 0 }).unwrap();
         let completion = driver.jobs.unstarted_background.pop().unwrap()().unwrap();
-        let disk::Completion::Background(result) = &completion else { panic!("expected a background result") };
+        let wall::disk::Completion::Background(result) = &completion else { panic!("expected a background result") };
         let input = Input::BackgroundCompleted(result.clone());
         driver.queue_completion(Ok(completion), 0).unwrap();
 

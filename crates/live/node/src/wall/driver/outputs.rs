@@ -1,17 +1,16 @@
 //! Carries out a handler's outputs.
 
 use super::{Driver, Item, TimedInput};
-use crate::clock::Clock;
-use crate::disk::{create_background_task, create_read_task};
-use crate::jobs::Job;
-use crate::network::Outgoing;
+use crate::NodeError;
 use crate::process::Process;
-use crate::urgency::Urgency;
-use crate::{LogEntry, LogItem, NodeError};
+use crate::wall::disk::{create_background_task, create_read_task};
+use crate::wall::jobs::Job;
+use crate::wall::network::Outgoing;
+use crate::wall::urgency::Urgency;
 use anyhow::Context as _;
 use slotsim_backend::{READ_DURATION, get_background_duration, scale_duration};
 use slotsim_results::Measurement;
-use slotsim_types::{BackgroundJob, Event, Input, Nanos, Outcome, Output, Write};
+use slotsim_types::{BackgroundJob, Input, Nanos, Output, Write};
 use std::mem;
 
 /// A message enters the modelled uplink at most the slot length divided by this before it is really sent.
@@ -32,7 +31,7 @@ impl Driver<'_> {
                 let departure = self.modelled_finish.max(now - credit);
                 let host_delay = timing.host_delay.saturating_add(departure - self.modelled_finish);
                 let conditions = process.environment.get_network_conditions(now);
-                process.network.queue_message(conditions, (to, message), departure, host_delay);
+                self.network.queue_message(conditions, (to, message), departure, host_delay);
             }
             Output::SetTimer { at, timer } => {
                 // A timer for a time that had passed before the handler's input was due is not late.
@@ -42,7 +41,7 @@ impl Driver<'_> {
             Output::Write(write) => {
                 let written_shard = if let Write::Shard(shard) = &write { Some(shard.payload) } else { None };
                 self.store.set_disk_full(process.environment.is_disk_full(now));
-                self.store.append(write).map_err(|error| NodeError::Disk(error.into()))?;
+                self.store.append(write)?;
                 if let Some(payload) = written_shard {
                     self.log_measurement(Measurement::ShardWritten { node: self.process.id, payload });
                 }
@@ -75,24 +74,7 @@ impl Driver<'_> {
             }
             Output::Background(job) => self.start_background_job(job)?,
             Output::PayloadRetrieved { .. } | Output::Work(_) => {}
-            Output::Report(event) => {
-                if process.is_log_synced && matches!(event, Event::ViewFrozen(_)) {
-                    match self.clock {
-                        Clock::Protocol(_) => process.log.request_sync(),
-                        // The wall clock does not wait for the sync, which would make the node late.
-                        _ => process.log.request_background_sync(),
-                    }
-                }
-                if let Event::Saved(record) = &event
-                    && record.outcome != Outcome::Empty
-                    && record.slot >= self.start_slot
-                    && let Some(duration) = self.clock.measure_wall_time_since(&process.config, record.slot + 1)
-                {
-                    let item = LogItem::Measurement(Measurement::WallTimeToSave { slot: record.slot, duration });
-                    process.log.append_entry(&LogEntry { time: now, item });
-                }
-                process.log.append_entry(&LogEntry { time: now, item: LogItem::Event(event) })
-            }
+            Output::Report(event) => process.log_event(now, event),
         }
         Ok(())
     }
@@ -106,7 +88,7 @@ impl Driver<'_> {
         }
         let start = self.jobs.background.back().map_or(self.now, |job| job.modelled_finish.max(self.now));
         self.jobs.background.push_back(Job { modelled_finish: start + duration, host_delay: 0 });
-        let task = create_background_task(&self.store, backend, job).map_err(|error| NodeError::Disk(error.into()))?;
+        let task = create_background_task(&self.store, backend, job)?;
         self.jobs.unstarted_background.push(task);
         Ok(())
     }
@@ -121,21 +103,10 @@ impl Driver<'_> {
     pub fn release_effects(&mut self) -> Result<Vec<Outgoing>, NodeError> {
         self.stopwatch.finish_batch();
         self.discard_obsolete_timers();
-        if !self.is_caught_up
-            && self.has_handled_input
-            && let status = self.node.get_status()
-            && status.is_caught_up
-        {
-            self.is_caught_up = true;
-            self.log_measurement(Measurement::CaughtUp { node: self.process.id, saved_slot: status.saved_slot });
-        }
-        let process = &mut *self.process;
-        process.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;
-        if mem::take(&mut self.has_handled_input) {
-            self.published_status = process.publish_state(&*self.node, self.store.is_custody_verified());
-        }
-        process.api.answer_lookups(|id| self.node.find_payload(id));
-        Ok(mem::take(&mut process.network.outbox))
+        let changed_node = mem::take(&mut self.has_handled_input).then_some(&*self.node);
+        self.process.finish_batch(self.get_time(), changed_node, &self.store)?;
+        self.process.api.answer_lookups(|id| self.node.find_payload(id));
+        Ok(mem::take(&mut self.network.outbox))
     }
 }
 

@@ -12,9 +12,7 @@ const MAX_BLOCK_COUNT: usize = 64;
 pub struct Receipt {
     /// The message's timestamp.
     pub due: Nanos,
-    /// How much later the latest timestamp was that the node had handled before.
-    pub order_delay: Nanos,
-    /// The total that hosts added to the message and to those that caused it, `order_delay` included.
+    /// The total that hosts added to the message and to those that caused it.
     pub host_delay: Nanos,
 }
 
@@ -60,11 +58,10 @@ impl HostDelays {
         self.has_input_after_deadline |= Some(receipt.due) < self.latest_deadline;
     }
 
-    fn record_proof(&mut self, block: BlockRef, Receipt { due, order_delay, host_delay }: Receipt) {
+    fn record_proof(&mut self, block: BlockRef, Receipt { due, host_delay }: Receipt) {
         if self.proof_arrivals.len() < MAX_BLOCK_COUNT {
-            let time = due + order_delay;
             let (actual, modelled) = self.proof_arrivals.entry(block).or_insert((Nanos::MAX, Nanos::MAX));
-            (*actual, *modelled) = (time.min(*actual), time.saturating_sub(host_delay).min(*modelled));
+            (*actual, *modelled) = (due.min(*actual), due.saturating_sub(host_delay).min(*modelled));
         }
     }
 
@@ -92,8 +89,8 @@ mod tests {
     #[test]
     fn compares_first_actual_arrival_of_a_proof_with_first_modelled_one() {
         let mut delays = HostDelays::default();
-        delays.record_proof(BlockRef::default(), Receipt { due: 100, order_delay: 0, host_delay: 1 });
-        delays.record_proof(BlockRef::default(), Receipt { due: 130, order_delay: 10, host_delay: 45 });
+        delays.record_proof(BlockRef::default(), Receipt { due: 100, host_delay: 1 });
+        delays.record_proof(BlockRef::default(), Receipt { due: 140, host_delay: 45 });
         assert_eq!(delays.take_measurements().collect::<Vec<_>>(), [Measurement::ProofHostDelay(5)]);
         assert_eq!(delays.take_measurements().count(), 0);
     }
@@ -103,10 +100,10 @@ mod tests {
         let mut delays = HostDelays::default();
         delays.record_deadline(900);
         for (slot, due, host_delay) in [(5, 900, 7), (5, 950, 3), (4, 800, 99)] {
-            delays.record_message(&create_shard(slot), Slot(5), Receipt { due, order_delay: 0, host_delay });
+            delays.record_message(&create_shard(slot), Slot(5), Receipt { due, host_delay });
         }
         assert_eq!(delays.take_measurements().collect::<Vec<_>>(), [Measurement::PayloadHostDelay(7)]);
-        delays.record_message(&create_shard(5), Slot(5), Receipt { due: 899, order_delay: 1, host_delay: 1 });
+        delays.record_message(&create_shard(5), Slot(5), Receipt { due: 899, host_delay: 1 });
         assert_eq!(delays.take_measurements().last(), Some(Measurement::InputAfterDeadline));
     }
 }

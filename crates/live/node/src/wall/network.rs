@@ -1,8 +1,8 @@
-//! The link model of one live node.
+//! The link model of one node on the wall clock.
 //!
 //! A sender runs its uplink, stamps the modelled arrival in the frame and sends it at once. The recipient holds the
-//! message until that arrival, runs its downlink, and delivers at the result. On the wall clock a
-//! later actual receipt delays that; the protocol clock waits for the receipt instead. Under the transport `host`, the
+//! message until that arrival, runs its downlink, and delivers at the result. A
+//! later actual receipt delays that. Under the transport `host`, the
 //! stamp holds only the delay of faults, which the recipient adds to the time of receipt.
 
 use borsh::{BorshDeserialize, BorshSerialize};

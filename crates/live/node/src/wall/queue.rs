@@ -1,6 +1,6 @@
 //! The time-ordered queue of a node's messages, timers and completions.
 
-use crate::urgency::Urgency;
+use crate::wall::urgency::Urgency;
 use slotsim_types::Nanos;
 use std::collections::BTreeMap;
 
@@ -29,38 +29,11 @@ impl<T> TimeQueue<T> {
         is_ready(due, entry.get()).then(|| (due, entry.remove()))
     }
 
-    /// Returns the earliest item with its due time.
-    pub fn peek(&self) -> Option<(Nanos, &T)> {
-        let entries = self.lanes.iter().filter_map(BTreeMap::first_key_value);
-        entries.min_by_key(|&(key, _)| key).map(|(key, item)| (key.0, item))
-    }
-
-    /// Returns the minimum of `get_time` over the earliest due time of each urgency.
-    fn find_min_time(&self, get_time: impl Fn(Urgency, Nanos) -> Nanos) -> Nanos {
-        let get_lane_time = |urgency| Some(get_time(urgency, self.lanes[urgency as usize].keys().next()?.0));
-        Urgency::ALL.into_iter().filter_map(get_lane_time).min().unwrap_or(Nanos::MAX)
-    }
-
-    pub fn get_next_time(&self) -> Nanos {
-        self.find_min_time(|_, due| due)
-    }
-
-    /// Returns the earliest due time. A passive item counts only if `is_active` selects it.
-    pub fn get_active_time(&self, is_active: impl Fn(&T) -> bool) -> Nanos {
-        let selected_entry = self.lanes[Urgency::Passive as usize].iter().find(|(_, item)| is_active(item));
-        let selected_time = selected_entry.map_or(Nanos::MAX, |(key, _)| key.0);
-        self.find_min_time(|urgency, due| if urgency == Urgency::Passive { selected_time } else { due })
-    }
-
-    pub fn get_hold_time(&self, tolerance: Nanos) -> Nanos {
-        self.find_min_time(|urgency, due| urgency.get_impact().get_hold_time(due, tolerance))
-    }
-
     /// Returns the latest time at which the event loop may wake.
     pub fn get_wake_time(&self) -> Nanos {
-        self.find_min_time(|urgency, due| {
-            due.saturating_add(if urgency == Urgency::Deferrable { self.slack } else { 0 })
-        })
+        let get_due_time =
+            |urgency: Urgency| self.lanes[urgency as usize].keys().next().map_or(Nanos::MAX, |key| key.0);
+        get_due_time(Urgency::Prompt).min(get_due_time(Urgency::Deferrable).saturating_add(self.slack))
     }
 }
 
@@ -73,7 +46,7 @@ mod tests {
         let mut queue = TimeQueue::new(10);
         queue.push(5, Urgency::Deferrable, "chunk");
         assert_eq!(queue.get_wake_time(), 15);
-        queue.push(8, Urgency::Passive, "deadline");
+        queue.push(8, Urgency::Prompt, "deadline");
         queue.push(5, Urgency::Prompt, "proof");
         queue.push(9, Urgency::Deferrable, "late chunk");
         assert_eq!(queue.get_wake_time(), 5);

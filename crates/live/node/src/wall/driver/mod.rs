@@ -2,31 +2,29 @@
 //!
 //! A node has a modelled core of its own: a handler starts when its input is due and the previous handler has
 //! finished, and takes the CPU time that it really used. Its messages enter the modelled uplink when it finishes there.
-//! On the protocol clock that is the node's time, and the time scale applies to the CPU time. On the wall clock the
-//! modelled core only lets modelled latency absorb short waits for a real core.
+//! The modelled core only lets modelled latency absorb short waits for a real core.
 
 mod completions;
 mod maintenance;
 mod outputs;
-mod store_loss;
 #[cfg(test)]
 mod tests;
 
 use self::outputs::HandlerTiming;
-use crate::handler_time::HandlerStopwatch;
-use crate::host_delay::{HostDelays, Receipt};
-use crate::jobs::PendingJobs;
-use crate::network::{Delivery, Envelope, InFlight};
+use crate::NodeError;
 use crate::process::Process;
 use crate::prover::{Prover, select_thread_count};
-use crate::queue::TimeQueue;
-use crate::urgency::Urgency;
-use crate::{LogEntry, LogItem, NodeError, clock::Clock};
-use slotsim_backend::{get_thread_cpu_time, scale_duration};
+use crate::wall::handler_time::HandlerStopwatch;
+use crate::wall::host_delay::{HostDelays, Receipt};
+use crate::wall::jobs::PendingJobs;
+use crate::wall::network::{Delivery, Envelope, InFlight, Network};
+use crate::wall::queue::TimeQueue;
+use crate::wall::urgency::Urgency;
+use slotsim_backend::get_thread_cpu_time;
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{BackgroundResult, Context, Input, Nanos, Node, Output, Slot, Status, StoredState, Timer};
+use slotsim_types::{BackgroundResult, Context, Input, Nanos, Node, Output, Slot, StoredState, Timer};
 use std::{mem, thread};
 
 /// An entry of the queue.
@@ -59,13 +57,11 @@ pub struct TimedInput {
 /// One start of a node, with its disk and workers.
 pub struct Driver<'process> {
     pub process: &'process mut Process,
-    pub clock: Clock,
+    network: Network,
     store: Store,
     pub jobs: PendingJobs,
     pub queue: TimeQueue<Item>,
     host_delays: HostDelays,
-    /// Earlier records are catch-up, and have no time to save.
-    start_slot: Slot,
     /// When the latest handler finished.
     pub now: Nanos,
     /// When the node last started or continued. Whatever fell due before happens then.
@@ -73,13 +69,7 @@ pub struct Driver<'process> {
     pub has_handled_deadline: bool,
     /// The true slot in which the work after a deadline last ran.
     maintenance_slot: Slot,
-    /// The buffers of a rebuild may have been freed since the last release of memory.
-    has_rebuilt: bool,
-    /// What clients were last told.
-    pub published_status: Status,
     prover: Prover,
-    /// The latest timestamp of a handled input.
-    latest_due: Nanos,
     pub node: Box<dyn Node>,
     outputs: Vec<Output>,
     /// When the latest handler finished on the modelled core.
@@ -89,52 +79,48 @@ pub struct Driver<'process> {
     clock_step_time: Option<Nanos>,
     stopwatch: HandlerStopwatch,
     has_handled_input: bool,
-    /// Whether the log has this start's `Measurement::CaughtUp`.
-    is_caught_up: bool,
 }
 
 impl<'process> Driver<'process> {
-    pub fn new(process: &'process mut Process, clock: Clock, store: Store) -> Self {
-        let is_parallel = matches!(clock, Clock::Protocol(_)) && !process.config.is_validator(process.id);
+    pub fn new(process: &'process mut Process, store: Store) -> Self {
         let get_core_count = || thread::available_parallelism().map_or(1, usize::from);
-        let prover_thread_count = select_thread_count(is_parallel, process.config.transport, get_core_count);
+        let prover_thread_count = select_thread_count(false, process.config.transport, get_core_count);
         Driver {
             prover: Prover::new(prover_thread_count, process.notifier.clone()),
             queue: TimeQueue::new(process.get_bulk_slack()),
             node: process.environment.create_node(),
+            network: Network::new(
+                process.config.clone(),
+                process.environment.get_topology(),
+                process.id,
+                process.api.clone(),
+            ),
             process,
-            clock,
             store,
-            published_status: Status::default(),
             jobs: PendingJobs::default(),
             now: Nanos::MIN,
             resume_time: Nanos::MIN,
             has_handled_deadline: false,
             maintenance_slot: Slot::GENESIS,
-            has_rebuilt: false,
-            latest_due: Nanos::MIN,
             host_delays: HostDelays::default(),
-            start_slot: Slot::GENESIS,
             outputs: Vec::new(),
             modelled_finish: Nanos::MIN,
             clock_offset: None,
             clock_step_time: None,
             stopwatch: HandlerStopwatch::default(),
             has_handled_input: false,
-            is_caught_up: false,
         }
     }
 
     pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>, time: Nanos) -> Result<(), NodeError> {
-        self.start_slot = self.process.config.get_slot_at(time);
-        self.log_store_loss(time).map_err(NodeError::Disk)?;
+        self.process.record_start(time, &mut self.store).map_err(NodeError::Disk)?;
         self.handle_input(time, TimedInput { input: Input::Start(stored_state), host_delay: 0 })
     }
 
-    /// Queues a message for the modelled downlink. Returns false if [`crate::network::Network::hold_message`] dropped it.
+    /// Queues a message for the modelled downlink. Returns false if [`crate::wall::network::Network::hold_message`] dropped it.
     pub fn queue_arrival(&mut self, envelope: Envelope, receipt_time: Nanos, held_size: usize) -> bool {
         let urgency = Urgency::classify_message(&envelope.message, &self.process.config);
-        let in_flight = self.process.network.hold_message(envelope, receipt_time, held_size);
+        let in_flight = self.network.hold_message(envelope, receipt_time, held_size);
         in_flight
             .map(|in_flight| self.queue.push(in_flight.envelope.stamp.arrival, urgency, Item::Arrival(in_flight)))
             .is_some()
@@ -143,16 +129,6 @@ impl<'process> Driver<'process> {
     /// Removes the earliest item if it is due by `horizon`, and a gated one also by `gate`.
     pub fn pop_due_item(&mut self, horizon: Nanos, gate: Nanos) -> Option<(Nanos, Item)> {
         self.queue.pop_if(|due, item| due <= horizon && (due <= gate || !item.is_gated()))
-    }
-
-    /// Returns the earliest input for which the deadlines of other nodes wait. The deadline of a slot without a vote
-    /// certificate is one, because it sends the head's certificate (O7), and a frozen view names the head.
-    pub fn get_active_time(&self) -> Nanos {
-        let sends_certificate = |item: &Item| {
-            let Item::Input(TimedInput { input: Input::Timer(Timer::Deadline(slot)), .. }) = item else { return false };
-            self.published_status.saved_slot + 1 < *slot
-        };
-        self.queue.get_active_time(sends_certificate).min(self.jobs.get_active_time())
     }
 
     fn queue_input(&mut self, due: Nanos, input: Input) {
@@ -176,12 +152,11 @@ impl<'process> Driver<'process> {
 
     /// Returns the true time between two handlers.
     fn get_time(&self) -> Nanos {
-        self.clock.select_time(self.now, || self.clock.get_time())
+        self.process.clock.get_time().max(self.now)
     }
 
     pub fn log_measurement(&mut self, measurement: Measurement) {
-        let time = self.get_time();
-        self.process.log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
+        self.process.log_measurement(self.get_time(), measurement);
     }
 
     pub fn handle_item(&mut self, due: Nanos, item: Item) -> Result<(), NodeError> {
@@ -193,14 +168,14 @@ impl<'process> Driver<'process> {
             }
             Item::Input(input) => self.handle_input(due, input),
             Item::Arrival(in_flight) => {
-                match self.process.network.pass_downlink(in_flight) {
+                match self.network.pass_downlink(in_flight) {
                     Some(delivery) => self.queue_delivery(delivery),
                     None => self.start_downlink_turn(due),
                 }
                 Ok(())
             }
             Item::UplinkTurn => {
-                self.process.network.pop_socket_queues(due);
+                self.network.pop_socket_queues(due);
                 self.queue_uplink_turn();
                 Ok(())
             }
@@ -212,13 +187,13 @@ impl<'process> Driver<'process> {
     }
 
     fn queue_uplink_turn(&mut self) {
-        if let Some(time) = self.process.network.take_uplink_turn() {
+        if let Some(time) = self.network.take_uplink_turn() {
             self.queue.push(time, Urgency::Prompt, Item::UplinkTurn);
         }
     }
 
     fn start_downlink_turn(&mut self, now: Nanos) {
-        if let Some((delivery, next_turn)) = self.process.network.pop_fair_queue(now) {
+        if let Some((delivery, next_turn)) = self.network.pop_fair_queue(now) {
             self.queue_delivery(delivery);
             self.queue.push(next_turn, Urgency::Prompt, Item::DownlinkTurn);
         }
@@ -236,7 +211,7 @@ impl<'process> Driver<'process> {
         let (is_overdue, queued_time) = (due < self.resume_time, due);
         let due = due.max(self.resume_time);
         let modelled_start = self.modelled_finish.max(due);
-        self.now = self.clock.select_time(modelled_start, || self.clock.get_time());
+        self.now = self.process.clock.get_time().max(due);
         let (now, clock_offset) = (self.now, self.process.environment.get_clock_offset(self.now));
         let step = clock_offset - *self.clock_offset.get_or_insert(clock_offset);
         if let Input::ClockStepped(amount) = &mut input {
@@ -248,21 +223,17 @@ impl<'process> Driver<'process> {
         }
         self.queue_clock_steps(&input);
         self.node.set_trace_offset(clock_offset);
-        // Within its window the protocol clock lets an input follow one with a later timestamp.
-        self.latest_due = self.latest_due.max(due);
-        let order_delay = self.clock.select_time(self.latest_due - due, || 0);
-        host_delay = if is_overdue { 0 } else { host_delay.saturating_add(order_delay) };
+        host_delay = if is_overdue { 0 } else { host_delay };
         self.has_handled_deadline |= matches!(input, Input::Timer(Timer::Deadline(_)));
         match &input {
             _ if is_overdue => {}
             Input::Timer(Timer::Deadline(_)) => {
                 self.host_delays.record_deadline(due);
-                let delay = self.clock.select_time(order_delay, || now - due);
-                self.log_measurement(Measurement::TimerHostDelay(delay));
+                self.log_measurement(Measurement::TimerHostDelay(now - due));
             }
             Input::Message { message, .. } => {
                 let slot = self.process.config.get_slot_at(due);
-                self.host_delays.record_message(message, slot, Receipt { due, order_delay, host_delay });
+                self.host_delays.record_message(message, slot, Receipt { due, host_delay });
             }
             _ => {}
         }
@@ -283,9 +254,8 @@ impl<'process> Driver<'process> {
         let started_at = get_monotonic_time();
         self.node.handle_input(&mut context, input);
         let cpu_time = self.stopwatch.finish_handler(get_monotonic_time() - started_at, get_thread_cpu_time);
-        let scaled_cpu_time = scale_duration(cpu_time, self.process.environment.work_time_factor);
-        self.modelled_finish = modelled_start + self.clock.select_time(scaled_cpu_time, || cpu_time);
-        self.now = self.clock.select_time(self.modelled_finish, || self.clock.get_time());
+        self.modelled_finish = modelled_start + cpu_time;
+        self.now = self.get_time();
 
         let timing = HandlerTiming { started_at: now, clock_offset, host_delay };
         // After a failed output the node's status describes writes that the store lacks, and must not be published.

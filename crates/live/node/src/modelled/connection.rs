@@ -1,0 +1,103 @@
+//! The node's socket to the switch of its host, which is its standard input.
+
+use crate::encoding::{create_proof_padding, get_fragment_data};
+use crate::sys::Notifier;
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use slotsim_switch::{
+    Body, DeliveredBodies, FrameReader, FrameWriter, FromNode, NodeReport, Packet, Route, Sharing, ToNode,
+};
+use slotsim_types::{Availability, Config, GossipMessage, Message};
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::os::fd::OwnedFd;
+use std::{mem, sync::Arc};
+
+pub struct SwitchConnection {
+    socket: OwnedFd,
+    reader: FrameReader<ToNode>,
+    writer: FrameWriter,
+    delivered_bodies: DeliveredBodies,
+    proof_padding: Bytes,
+    availability: Availability,
+}
+
+impl SwitchConnection {
+    pub fn new(socket: OwnedFd, config: &Config) -> SwitchConnection {
+        let ((reader, writer, delivered_bodies), proof_padding) = (Default::default(), create_proof_padding(config));
+        SwitchConnection { socket, reader, writer, delivered_bodies, proof_padding, availability: config.availability }
+    }
+
+    /// Blocks until the next frame, and returns `None` at the end of the input.
+    pub fn read_frame(&mut self) -> Result<Option<(ToNode, Vec<Packet>)>> {
+        match self.reader.read_frame(&self.socket) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+            frame => {
+                let (header, packets) = frame.context("cannot read from the switch")?;
+                self.delivered_bodies.record_packets(&packets);
+                Ok(Some((header, packets)))
+            }
+        }
+    }
+
+    /// Blocks until a frame starts to arrive, and calls `on_notification` whenever `notifier` is set meanwhile.
+    pub fn wait_for_frame(&self, notifier: &Notifier, on_notification: impl Fn()) -> Result<()> {
+        while !self.reader.has_buffered_bytes() {
+            let mut descriptors = [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(notifier, PollFlags::IN)];
+            retry_on_intr(|| poll(&mut descriptors, None)).context("cannot poll the socket")?;
+            let [has_frame, is_notified] = descriptors.map(|descriptor| !descriptor.revents().is_empty());
+            if is_notified {
+                notifier.clear_readable();
+                on_notification();
+            }
+            if has_frame {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the switch that the node waits for its disk or its prover.
+    pub fn report_wait(&mut self) -> Result<()> {
+        self.send_frame(FromNode::Blocked, &[])
+    }
+
+    /// Ends a grant. Equal messages share a body, so the socket takes each once.
+    pub fn send_report(&mut self, report: NodeReport, messages: impl Iterator<Item = (Route, Message)>) -> Result<()> {
+        let mut bodies = HashMap::new();
+        let encode_packet = |(route, mut message): (Route, Message)| {
+            let padding = message.get_proof().map(|_| self.proof_padding.clone());
+            let sharing = match message {
+                Message::Gossip(GossipMessage::Chunk(_)) if self.availability == Availability::Full => {
+                    Sharing::Broadcast
+                }
+                Message::Gossip(_) | Message::ProofGossip(_) | Message::PayloadChunk(_) => Sharing::OnDemand,
+                _ => padding.as_ref().map_or(Sharing::None, |_| Sharing::OnDemand),
+            };
+            let data = get_fragment_data(&mut message).map(|data| mem::take(data).0).or(padding).unwrap_or_default();
+            let key = (borsh::to_vec(&message).expect("writing to a Vec cannot fail"), data.as_ptr_range());
+            let body = bodies.entry(key).or_insert_with_key(|key| {
+                Arc::new(self.delivered_bodies.replace_with_reference(Body::new(key.0.clone(), data, sharing)))
+            });
+            Packet { route, body: body.clone() }
+        };
+        let packets: Vec<_> = messages.map(encode_packet).collect();
+        self.send_frame(FromNode::Report(report), &packets)
+    }
+
+    fn send_frame(&mut self, header: FromNode, packets: &[Packet]) -> Result<()> {
+        self.writer.queue_frame(&header, packets);
+        self.writer.write_frames(&self.socket).context("cannot write to the switch")
+    }
+}
+
+pub fn decode_message(Packet { route, body }: &Packet) -> Result<Message> {
+    let mut message: Message =
+        borsh::from_slice(&body.encoding).with_context(|| format!("cannot decode a message of node {}", route.from))?;
+    if let Some(data) = get_fragment_data(&mut message) {
+        data.0 = body.data.clone();
+    }
+    Ok(message)
+}

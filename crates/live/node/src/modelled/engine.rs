@@ -1,0 +1,255 @@
+//! Carries out what the machine model decides, with a real store, prover, event log and socket.
+//!
+//! The clock waits for the host, so each operation blocks until it has really finished.
+
+use super::connection::SwitchConnection;
+use crate::NodeError;
+use crate::process::Process;
+use crate::prover::{Prover, select_thread_count};
+use anyhow::Context;
+use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, NO_INPUT, PendingEvent, ScheduledEvent, Storage};
+use slotsim_results::Measurement;
+use slotsim_store::Store;
+use slotsim_switch::Route;
+use slotsim_types::{
+    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Slot, Snapshot, StoredState, Write,
+};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use std::{mem, thread};
+
+/// A node that waits for its prover shows the switch this often that it is not stuck.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct LiveEngine<'a> {
+    pub process: &'a mut Process,
+    pub connection: &'a mut SwitchConnection,
+    pub store: Store,
+    stored_state: StoredState,
+    pub calendar: FaultCalendar,
+    /// By time, order and sequence number. Only events whose sequence does not matter share a time and an order.
+    events: BTreeMap<(Nanos, u64, u64), PendingEvent>,
+    event_count: u64,
+    current_event: PendingEvent,
+    current_order: u64,
+    outputs: Vec<Output>,
+    /// The messages that the switch has not got yet, each as an [`Input::Message`].
+    pub outbox: Vec<(Route, Input)>,
+    prover: Prover,
+    /// The slot of the latest proof, and the CPU time of its proofs that have finished before the model needs them.
+    proof_slot: Slot,
+    finished_proofs: Vec<(BlockRef, Nanos)>,
+    /// The latest time of the node. The times of its log never decrease, because readers stop at the first later entry.
+    log_time: Nanos,
+    /// The bytes and the messages that were sent in the slot of `log_time`, and that the log lacks.
+    sent_counts: (u64, u64),
+}
+
+impl<'a> LiveEngine<'a> {
+    pub fn new(
+        process: &'a mut Process,
+        connection: &'a mut SwitchConnection,
+        (store, stored_state): (Store, StoredState),
+        start_time: Nanos,
+    ) -> LiveEngine<'a> {
+        let (config, get_core_count) = (&process.config, || thread::available_parallelism().map_or(1, usize::from));
+        let prover_thread_count = select_thread_count(config.is_builder(process.id), config.transport, get_core_count);
+        LiveEngine {
+            calendar: FaultCalendar::new(process.environment.get_schedule(), start_time),
+            prover: Prover::new(prover_thread_count, process.notifier.clone()),
+            process,
+            connection,
+            store,
+            stored_state,
+            events: BTreeMap::new(),
+            event_count: 0,
+            current_event: PendingEvent { input: NO_INPUT, kind: EventKind::Fault },
+            current_order: 0,
+            outputs: Vec::new(),
+            outbox: Vec::new(),
+            proof_slot: Slot::GENESIS,
+            finished_proofs: Vec::new(),
+            log_time: start_time,
+            sent_counts: (0, 0),
+        }
+    }
+
+    pub fn queue_event(&mut self, ScheduledEvent { time, order, kind, .. }: ScheduledEvent) {
+        self.schedule_event(time, order, kind);
+    }
+
+    /// Returns the earliest event with its time.
+    pub fn peek_event(&self) -> Option<(Nanos, &PendingEvent)> {
+        self.events.first_key_value().map(|(key, event)| (key.0, event))
+    }
+
+    /// Makes the earliest event the current one, and returns its time and its order.
+    pub fn pop_event(&mut self) -> Option<(Nanos, u64)> {
+        let ((time, order, _), event) = self.events.pop_first()?;
+        (self.current_event, self.current_order) = (event, order);
+        Some((time, order))
+    }
+
+    pub fn get_log_time(&self) -> Nanos {
+        self.log_time
+    }
+
+    pub fn advance_log_time(&mut self, time: Nanos) {
+        self.log_traffic_before(time);
+        self.log_time = self.log_time.max(time);
+    }
+
+    /// Logs what the node has sent, unless that was in the slot of `time` or later.
+    pub fn log_traffic_before(&mut self, time: Nanos) {
+        let config = &self.process.config;
+        if self.sent_counts != (0, 0) && config.get_slot_at(time) > config.get_slot_at(self.log_time) {
+            let (byte_count, message_count) = mem::take(&mut self.sent_counts);
+            self.process.log_measurement(self.log_time, Measurement::Traffic { byte_count, message_count });
+        }
+    }
+}
+
+impl Storage for LiveEngine<'_> {
+    type Contents = ();
+    type Error = NodeError;
+
+    fn observe_write(&mut self, write: &Write) -> Result<(), NodeError> {
+        if let Write::Commit(segment) = write {
+            self.store.stage_commit(segment)?;
+        }
+        Ok(())
+    }
+
+    fn sync_writes(&mut self, (): &mut (), writes: impl Iterator<Item = Write>) -> Result<(), NodeError> {
+        let mut writes = writes.peekable();
+        if writes.peek().is_none() {
+            return Ok(());
+        }
+        for write in writes {
+            let payload = if let Write::Shard(shard) = &write { Some(shard.payload) } else { None };
+            self.store.append(write)?;
+            if let Some(payload) = payload {
+                self.process
+                    .log_measurement(self.log_time, Measurement::ShardWritten { node: self.process.id, payload });
+            }
+        }
+        self.connection.report_wait()?;
+        self.process.api.get_counters().flushes.inc_by(1);
+        Ok(self.store.get_flusher().flush()?)
+    }
+
+    fn sync_shards(&mut self, (): &mut (), shards: &[Fragment]) -> Result<(), NodeError> {
+        self.connection.report_wait()?;
+        self.store.write_repaired_shards(shards)?.sync_files()?;
+        self.store.confirm_repaired_shards(shards);
+        Ok(())
+    }
+
+    /// The store writes it in the background, and finishes that before a fault stops the node.
+    fn write_snapshot(&mut self, (): &mut (), snapshot: Snapshot) {
+        self.store.write_snapshot(snapshot);
+    }
+
+    fn read(&mut self, (): &(), read: Read) -> Result<ReadResult, NodeError> {
+        Ok(self.store.read(read)?)
+    }
+
+    fn load_state(&mut self, (): &()) -> StoredState {
+        mem::take(&mut self.stored_state)
+    }
+
+    fn apply_damage(&mut self, (): &mut (), _node: NodeId, _damage: DiskDamage) {
+        unreachable!("the process ends with its node, and the agent damages the store before the next one starts")
+    }
+}
+
+impl Engine for LiveEngine<'_> {
+    fn get_event(&mut self) -> &mut PendingEvent {
+        &mut self.current_event
+    }
+
+    fn take_input(&mut self) -> Input {
+        mem::replace(&mut self.current_event.input, NO_INPUT)
+    }
+
+    fn postpone_event(&mut self, time: Nanos) {
+        *self.schedule_event(time, self.current_order, self.current_event.kind) = self.take_input();
+    }
+
+    fn schedule_event(&mut self, time: Nanos, order: u64, kind: EventKind) -> &mut Input {
+        self.event_count += 1;
+        &mut self.events.entry((time, order, self.event_count)).or_insert(PendingEvent { input: NO_INPUT, kind }).input
+    }
+
+    /// The recipient derives the event's kind from the message.
+    fn schedule_message(&mut self, to: NodeId, arrival: Nanos, order: u64, _kind: EventKind) -> &mut Input {
+        &mut self.outbox.push_mut((Route { from: self.process.id, to, arrival, order }, NO_INPUT)).1
+    }
+
+    fn get_outputs(&mut self) -> &mut Vec<Output> {
+        &mut self.outputs
+    }
+
+    fn get_calendar(&mut self) -> &mut FaultCalendar {
+        &mut self.calendar
+    }
+
+    fn load_fault_actions(&mut self, time: Nanos) {
+        let events = self.calendar.load_actions(time, |node| node == self.process.id);
+        events.into_iter().for_each(|event| self.queue_event(event));
+    }
+
+    fn create_node(&mut self, _id: NodeId) -> Box<dyn Node> {
+        self.process.environment.create_node()
+    }
+
+    fn start_proof(&mut self, block: BlockRef, cpu_time: Nanos) -> Result<(), NodeError> {
+        if mem::replace(&mut self.proof_slot, block.slot) != block.slot {
+            self.prover.cancel_proofs();
+            self.finished_proofs.clear();
+        }
+        Ok(self.prover.start_proof(block, cpu_time).context("cannot start the prover")?)
+    }
+
+    fn finish_proof(&mut self, block: BlockRef, _modelled_cpu_time: Nanos) -> Result<Nanos, NodeError> {
+        loop {
+            if let Some((_, cpu_time)) = self.finished_proofs.extract_if(.., |proof| proof.0 == block).next() {
+                return Ok(cpu_time);
+            }
+            self.connection.report_wait()?;
+            self.finished_proofs.extend(self.prover.wait_for_proof(HEARTBEAT_INTERVAL));
+        }
+    }
+
+    fn record_event(&mut self, _node: NodeId, time: Nanos, event: &Event) {
+        self.advance_log_time(time);
+        self.process.log_event(time, event.clone());
+    }
+
+    fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
+        self.advance_log_time(time);
+        // The agent logs a crash, once it has killed the process.
+        let is_crash = matches!(measurement, Measurement::NodeDown(node) if self.calendar.get_schedule().find_crash_mode(node, time).is_some());
+        if !is_crash {
+            self.process.log_measurement(time, measurement);
+        }
+    }
+
+    fn record_sent_message(&mut self, _node: NodeId, time: Nanos, wire_size: usize) {
+        self.advance_log_time(time);
+        self.sent_counts = (self.sent_counts.0 + wire_size as u64, self.sent_counts.1 + 1);
+        let counters = self.process.api.get_counters();
+        counters.sent_bytes.inc_by(wire_size as u64);
+        counters.sent_messages.inc_by(1);
+    }
+
+    fn record_dropped_message(&mut self) {
+        self.process.api.get_counters().dropped_messages.inc_by(1);
+    }
+
+    fn record_received_message(&mut self, wire_size: u32) {
+        let counters = self.process.api.get_counters();
+        counters.received_bytes.inc_by(wire_size.into());
+        counters.received_messages.inc_by(1);
+    }
+}

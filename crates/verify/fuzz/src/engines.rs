@@ -1,0 +1,68 @@
+//! Runs one case on both engines, and compares their results.
+
+use crate::check::{Failure, reject_case, run_scenario};
+use slotsim_results::{RunDirectory, SlotRow, Summary, is_model_column};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+/// Runs the scenario in `text` on the virtual engine, and on the live engine of the `slotsim` program at `executable`.
+/// Fails unless their rows, their `model_digest` and their exit statuses are equal.
+pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure> {
+    let (_, expected) = run_scenario(text)?;
+    let (summary, rows) = run_live(text, executable)?;
+    let describe_totals = |summary: &Summary| {
+        format!("model_digest {:?} and exit status {}", summary.model_digest, summary.get_exit_status())
+    };
+    let [expected_totals, totals] = [&expected.summary, &summary].map(describe_totals);
+    match find_row_difference(&expected.rows, &rows) {
+        Some(difference) => Err(Failure::RowDifference(difference)),
+        None if totals != expected_totals => Err(Failure::SummaryDifference(format!(
+            "the virtual run has {expected_totals}, and the live run {totals}:\n{summary}"
+        ))),
+        None => Ok(summary),
+    }
+}
+
+fn run_live(text: &str, executable: &Path) -> Result<(Summary, Vec<SlotRow>), Failure> {
+    let directory = tempfile::Builder::new().prefix("slotsim-fuzz-").tempdir().map_err(reject_case)?;
+    let [case_path, output_directory] = ["case.toml", "run"].map(|name| directory.path().join(name));
+    std::fs::write(&case_path, text).map_err(reject_case)?;
+    let mut command = Command::new(executable);
+    command.arg("run").arg(case_path).args(["--engine", "live", "--clock", "fast", "--output"]).arg(&output_directory);
+    let output = command.stdin(Stdio::null()).output().map_err(reject_case)?;
+    let results = RunDirectory::open(&output_directory).and_then(|run| Ok((run.read_summary()?, run.read_rows()?)));
+    results
+        .map_err(|_| Failure::LiveRun(format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim())))
+}
+
+/// Describes the first cell in which a virtual and a live run differ, among the columns that both engines share.
+pub fn find_row_difference(virtual_rows: &[SlotRow], live_rows: &[SlotRow]) -> Option<String> {
+    for (virtual_row, live_row) in virtual_rows.iter().zip(live_rows) {
+        let [virtual_cells, live_cells] = [virtual_row, live_row].map(|row| serde_json::json!(row));
+        let mut cells = virtual_cells.as_object().into_iter().flatten();
+        if let Some((name, cell)) = cells.find(|&(name, cell)| is_model_column(name) && *cell != live_cells[name]) {
+            let (slot, live_cell) = (virtual_row.slot, &live_cells[name]);
+            return Some(format!("{name} of slot {slot} is {cell} in the virtual run and {live_cell} in the live run"));
+        }
+    }
+    let (virtual_count, live_count) = (virtual_rows.len(), live_rows.len());
+    (virtual_count != live_count)
+        .then(|| format!("the virtual run has {virtual_count} rows, and the live run {live_count}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::Digest;
+
+    #[test]
+    fn only_a_model_column_or_a_missing_row_is_a_difference() {
+        let rows = [SlotRow { slot: 4, ..SlotRow::default() }];
+        let other_id = SlotRow { block_id: Some(Digest([1; 32])), ..rows[0].clone() };
+        let other_count = SlotRow { messages: 3, ..other_id.clone() };
+        assert_eq!(find_row_difference(&rows, &[other_id]), None);
+        let expected = "messages of slot 4 is 0 in the virtual run and 3 in the live run";
+        assert_eq!(find_row_difference(&rows, &[other_count]).unwrap(), expected);
+        assert_eq!(find_row_difference(&rows, &[]).unwrap(), "the virtual run has 1 rows, and the live run 0");
+    }
+}
