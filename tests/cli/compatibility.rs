@@ -94,7 +94,11 @@ fn save_times_of_the_slots_add_up_to_the_summary() {
             histograms.into_values().flatten().map(|(time, count)| (time, u64::from(count))).collect();
         bins.sort_by(|first, second| first.0.total_cmp(&second.0));
         let expected = workspace.open_run().read_summary().unwrap().time_to_save_ms.unwrap();
-        assert_eq!(compute_percentiles(bins.into_iter()), Some(expected));
+        let found = compute_percentiles(bins.into_iter()).unwrap();
+        assert_eq!(
+            (found.count, [found.p50, found.p99, found.max].map(Some)),
+            (expected.count, [expected.p50, expected.p99, expected.max])
+        );
     }
 }
 

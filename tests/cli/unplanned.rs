@@ -270,7 +270,7 @@ fn time_to_save_on_a_lan_is_that_of_the_virtual_engine() {
         let workspace = Workspace::new(10, "");
         workspace
             .assert_promises_hold(&workspace.execute(&format!("run max-payload --output out {settings} {option}")));
-        workspace.open_run().read_summary().unwrap().time_to_save_ms.unwrap().p99
+        workspace.open_run().read_summary().unwrap().time_to_save_ms.unwrap().p99.unwrap()
     });
     assert!((actual_ms / expected_ms - 1.0).abs() < 0.15, "p99 is {actual_ms} ms; expected {expected_ms} ms");
 }

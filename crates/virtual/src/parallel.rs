@@ -63,7 +63,7 @@ pub fn run_workers(
         while !is_last || supervisor.next_slot < end_slot {
             while !is_last && end_slot < supervisor.next_slot + PIPELINE_DEPTH as u64 {
                 end_slot = end_slot + 1;
-                is_last = end_slot == setup.end_slot || supervisor.checkpoint_timer.is_due_at(end_slot);
+                is_last = end_slot >= setup.end_slot || supervisor.checkpoint_timer.is_due_at(end_slot);
                 let create_batch =
                     || SlotBatch { collector: supervisor.create_collector(), image: WorkerImage::default(), is_last };
                 batches.resize_with(channels.len(), create_batch);

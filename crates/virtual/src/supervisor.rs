@@ -81,8 +81,9 @@ impl<'a> Supervisor<'a> {
         Ok(if is_interrupted || self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 
+    /// The run outlasts its `extra_slots` while a restarted node gains on the chain, so that its recovery can be judged.
     pub fn is_complete(&self) -> bool {
-        self.next_slot == self.setup.end_slot
+        self.next_slot >= self.setup.end_slot && !self.recorder.get_progress().has_advancing_sync
     }
 
     pub fn measure_usage(&self) -> Usage {

@@ -31,7 +31,7 @@ fn rows_have_every_time_to_save_of_the_summary_if_all_clocks_are_ahead() {
     ]);
     let row_max_ms = rows.iter().filter_map(|row| row.time_to_save_max_ms).reduce(f64::max);
     assert!(row_max_ms > Some(0.0));
-    assert_eq!(summary.time_to_save_ms.map(|times| times.max), row_max_ms);
+    assert_eq!(summary.time_to_save_ms.and_then(|times| times.max), row_max_ms);
 }
 
 #[test]

@@ -132,7 +132,7 @@ fn clock_offset_moves_the_observation_deadline() {
 fn work_takes_simulated_time() {
     let [free, slow] = ["0.0", "5.0"].map(|factor| {
         let scenario = create_scenario(1, 10, &format!("[virtual]\nwork_time_factor = {factor}"));
-        run_in_memory(&scenario, Default::default()).unwrap().summary.time_to_save_ms.unwrap().p50
+        run_in_memory(&scenario, Default::default()).unwrap().summary.time_to_save_ms.unwrap().p50.unwrap()
     });
     // Three fsyncs and two certificate checks, at the least, precede a save.
     assert!(slow - free > 30.0, "{free} ms without work, {slow} ms with it");

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{create_scenario, format_fault};
-use slotsim_results::{ExcessCause, PromiseStatus, Reason, RowOutcome, StallCause, Summary};
+use slotsim_results::{ExcessCause, PromiseStatus, Reason, RowOutcome, StallCause, Summary, ViolationKind};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{BackgroundJob, Context, Input, Message, Node, Output, Slot, Status};
 use slotsim_virtual::{NodeWrapper, RunOptions, run_in_memory};
@@ -176,7 +176,10 @@ fn small_faults_excuse_no_failed_retrieval() {
     for (kind, keys) in faults {
         let summary = run_faults(&[format_fault(kind, "1-40", keys)], drop_outputs(is_shard_request));
         let violations = &summary.promises.availability.violations;
-        assert!(violations.iter().any(|finding| finding.message.contains("failed to return")), "{kind}: {summary}");
+        assert!(
+            violations.iter().any(|finding| finding.kind == Some(ViolationKind::RetrievalFailed)),
+            "{kind}: {summary}"
+        );
     }
 }
 
@@ -240,4 +243,53 @@ fn stall_has_its_full_length_and_its_cause() {
         assert!(stall.cause == cause && last_slots.contains(&stall.last_slot), "{summary}");
         assert!(summary.finality_stalls.slot_count + 2 >= summary.slots.outcomes.empty, "{summary}");
     }
+}
+
+fn parse_scenario(text: &str) -> Scenario {
+    Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap()
+}
+
+#[test]
+fn run_continues_until_a_long_sync_has_ended_or_has_stopped() {
+    let scenario = parse_scenario(
+        "slots = 3000
+        extra_slots = 2
+        validators.count = 4
+        builders = { count = 1, win_shares = [1.0] }
+        payload.size = '1kB'
+        network.classes = [
+            { name = 'slow', share = '25%', uplink = '1Gbit/s', downlink = '500kbit/s', access_latency = '1ms' },
+            { name = 'hosted', share = '75%', uplink = '1Gbit/s', downlink = '1Gbit/s', access_latency = '1ms' },
+        ]
+        faults = [{ kind = 'crash', validators = 'class:slow' }]",
+    );
+    let [summary, parallel_summary] = [1, 2].map(|thread_count| {
+        run_in_memory(&scenario, RunOptions { thread_count: Some(thread_count), ..Default::default() }).unwrap().summary
+    });
+    assert_eq!(summary.get_exit_status(), 0, "{summary}");
+    assert!(summary.recovery_slots.caught_up.unwrap().max > 8.0, "{summary}");
+    assert_eq!((parallel_summary.digest, parallel_summary.promises), (summary.digest, summary.promises));
+
+    let node_wrapper = drop_outputs(|slot, output| {
+        slot > Slot(3003) && matches!(output, Output::Send { message: Message::SyncRequest { .. }, .. })
+    });
+    let summary = run_in_memory(&scenario, RunOptions { node_wrapper, ..Default::default() }).unwrap().summary;
+    let kind = summary.promises.recovery.first_violation.as_ref().and_then(|finding| finding.kind);
+    assert_eq!(kind, Some(ViolationKind::NodeNotRecovered), "{summary}");
+}
+
+#[test]
+fn validator_stays_faulty_while_the_view_of_its_slow_clock_can_decide_a_block() {
+    let scenario = parse_scenario(
+        "seed = 1\nslots = 24\nvalidators.count = 4\nbuilders.count = 3\ntiming.clock_skew = '0ms'\nfaults = [
+            { kind = 'clock-offset', slots = '10', validators = '0-0', amount = '-200ms', offset = '300ms' },
+            { kind = 'withhold-proof', slots = '10', release_at = '1000ms' },
+            { kind = 'pause', slots = '11-15', validators = '2-3' },
+            { kind = 'equivocate', slots = '14-24', validators = '1-1' },
+        ]",
+    );
+    let outcome = run_in_memory(&scenario, RunOptions::default()).unwrap();
+    let excesses =
+        Vec::from_iter(outcome.summary.fault_model_excesses.into_iter().map(|it| (it.cause, it.slots.ranges)));
+    assert_eq!(excesses, [(ExcessCause::SlowClocks, vec![(14, outcome.rows[9].saved_in_slot.unwrap())])]);
 }

@@ -25,5 +25,6 @@ Four other tests of the checker and `node_that_is_killed_during_a_pause_does_not
 
 **Cost.** Usually three more marked slots, and empty cells for the slowest saves.
 
-**Still open.** `time_to_save_ms` and `wall_time_to_save_ms` of `summary.json` pool only the measured saves, so their p99 and maximum are too low after such a failure.
-The lost times cannot be measured, and the format has no empty percentile. `summary_does_not_understate_the_saves_that_a_failure_prevents` is expected to fail.
+**The summary.** `time_to_save_ms` and `wall_time_to_save_ms` of `summary.json` at first pooled only the measured saves, so their p99 and maximum were too low.
+The lost saves now rank last there too, and so do those that a running node still owes at the end. A percentile that falls among them is null.
+`summary_does_not_understate_the_saves_that_a_failure_prevents` was expected to fail. It now requires a median, and neither a p99 nor a maximum.

@@ -1,4 +1,4 @@
-# A late proof is accepted, and the summary reports no excess of the fault model (open)
+# A late proof is accepted, and the summary reports no excess of the fault model
 
 **Found by.** Fuzz seed 150147480. The reduced case also fails on 0.4.0.
 
@@ -13,4 +13,8 @@ The violation is true, and the run exits with 1.
 **Attempt.** A proposer with Q `late` observers ranked `timely` evidence below `late` evidence. The seed passed, but the reduced case failed under 19 of 30 seeds with and without that change, so we did not keep it.
 The checker could count such a validator until the block is saved. We left it unchanged, because the fuzzer would then excuse more late proofs.
 
-**Test.** `corrected_slow_clock_and_later_equivocator_cause_no_late_proof` is expected to fail. It has 4 validators and four faults.
+**Fix.** The checker now does count it, but only a validator whose `timely` view was late in true time, and only until that block is saved. The violation and
+the exit status are as before. The summary adds the excess, which the fuzzer accepts as the cause, as it does for any W slow clocks.
+
+**Replaced test.** `corrected_slow_clock_and_later_equivocator_cause_no_late_proof` was expected to fail with the late proof. Its unchanged case is now a regression
+case of the fuzzer. `validator_stays_faulty_while_the_view_of_its_slow_clock_can_decide_a_block` requires the exact slots of the excess.

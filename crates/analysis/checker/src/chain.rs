@@ -2,7 +2,9 @@
 
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Backend, Block, Config, Digest, Nanos, NodeId, Outcome, PayloadId, Record, SigningDomain, Slot};
+use slotsim_types::{
+    Backend, Block, BlockRef, Config, Digest, Nanos, NodeId, Outcome, PayloadId, Record, SigningDomain, Slot,
+};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A saved slot, as the committed blocks define it.
@@ -29,11 +31,15 @@ pub struct Chain {
     /// The verdict on the outcome of every slot up to this one is final.
     pub final_slot: Slot,
     /// The slots from 1 up to the one before the tip's.
+    #[saveable(chunked)]
     slots: Vec<ChainSlot>,
     /// The proposers of the slots from 1 up to the tip's; `None` for an empty slot under S3.
+    #[saveable(chunked)]
     proposers: Vec<Option<NodeId>>,
     /// The first honest report of each slot that `slots` does not reach yet.
     unverified_reports: BTreeMap<Slot, (NodeId, Record)>,
+    /// The tips with which honest nodes have restarted. A node serves the records below its tip without reporting them.
+    pub(crate) unverified_tips: Vec<(NodeId, BlockRef)>,
 }
 
 /// The honest `node` reported the record `found`.
@@ -55,6 +61,7 @@ impl Chain {
             slots: Vec::new(),
             proposers: Vec::new(),
             unverified_reports: BTreeMap::new(),
+            unverified_tips: Vec::new(),
         }
     }
 
@@ -70,6 +77,25 @@ impl Chain {
     pub fn find_proposer(&self, config: &Config, slot: Slot) -> Option<NodeId> {
         let committed = slot.0.checked_sub(1).and_then(|index| self.proposers.get(index as usize));
         committed.copied().unwrap_or_else(|| find_sole_proposer(config, slot, &self.tip))
+    }
+
+    /// Returns whether `block` is committed; `None` if the verified chain does not reach its slot.
+    pub(crate) fn contains_block(&self, block: BlockRef) -> Option<bool> {
+        match self.get_slot(block.slot) {
+            Some(saved) => Some(saved.record.block_id == Some(block.id)),
+            None if block.slot == Slot::GENESIS => Some(true),
+            None => (block.slot == self.tip.slot).then(|| block == self.tip.get_ref()),
+        }
+    }
+
+    /// Removes the restored tips that the chain now reaches, and returns each with whether it is committed.
+    pub(crate) fn take_verifiable_tips(&mut self) -> Vec<(NodeId, BlockRef, bool)> {
+        let (mut tips, mut results) = (std::mem::take(&mut self.unverified_tips), Vec::new());
+        tips.retain(|&(node, tip)| {
+            self.contains_block(tip).map(|is_committed| results.push((node, tip, is_committed))).is_none()
+        });
+        self.unverified_tips = tips;
+        results
     }
 
     /// Returns the payload of `slot` if the slot is proven.

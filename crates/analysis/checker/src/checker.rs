@@ -10,6 +10,7 @@ use crate::{
     run_history::RunHistory,
     validity::{OutcomeVerdict, ValidityChecker},
     verdict::{PromiseResult, PromiseStatus, Promises},
+    violation::ViolationKind,
 };
 use slotsim_recording::{Action, CustodyAudit, EngineReport, Entry, PayloadAudit, SlotBatch};
 use slotsim_state::Saveable;
@@ -53,6 +54,13 @@ impl Checker {
     pub fn get_promises(&self) -> Promises {
         let [agreement, validity, availability, order, recovery] = self.list_results().map(Clone::clone);
         Promises { agreement, validity, availability, order, recovery }
+    }
+
+    /// Like [`Self::get_promises`], and also says which promises the run has exercised.
+    pub fn get_final_promises(&self) -> Promises {
+        let mut promises = self.get_promises();
+        promises.update_exercised();
+        promises
     }
 
     pub fn has_violation(&self) -> bool {
@@ -106,6 +114,8 @@ impl Checker {
         self.agreement.begin_batch(run, batch, reporters);
         self.validity.add_batch(run, batch, reporters);
         self.order.begin_batch(run, batch);
+        self.fault_model.slow_clocks = self.validity.list_slow_clock_viewers(run, run.chain.saved_slot);
+        self.fault_model.slow_clocks.union_with(&run.timeline.conditions.slow_clocks);
     }
 
     pub fn apply_actions(&mut self, batch: &SlotBatch, reporters: &[Bitmap]) {
@@ -120,13 +130,16 @@ impl Checker {
                     self.compare_record(node, record);
                 }
                 Action::Started { saved_slot, .. } => self.raise_saved_slot(node, *saved_slot),
+                Action::ChainRestored(tip) => self.run.chain.unverified_tips.push((node, *tip)),
                 _ => {}
             }
         }
+        self.compare_restored_tips();
         let run = &mut self.run;
         for restart_slot in run.timeline.end_catch_ups(run.chain.saved_slot) {
             self.recovery.add_caught_up_node(run, restart_slot);
         }
+        self.recovery.update_syncs(run);
         self.fault_model.check_current_faults(run);
         self.availability.check_retrievals(run, batch);
     }
@@ -205,6 +218,20 @@ impl Checker {
         }
         for (node, record) in run.chain.take_verifiable_reports() {
             self.compare_record(node, &record);
+        }
+        self.compare_restored_tips();
+    }
+
+    /// A block's id covers its ancestors, so the tip decides whether all restored records are the chain's.
+    fn compare_restored_tips(&mut self) {
+        for (node, tip, is_committed) in self.run.chain.take_verifiable_tips() {
+            self.agreement.result.add_examined("restored_chains", 1);
+            if !is_committed {
+                let message = format!("after a restart, {}", self.run.describe_foreign_tip(node, tip));
+                for result in [&mut self.agreement.result, &mut self.recovery.result] {
+                    result.add_violation(ViolationKind::ConflictingChain, tip.slot, message.clone());
+                }
+            }
         }
     }
 

@@ -29,13 +29,15 @@ pub enum ExcessCause {
 pub struct FaultModel {
     /// In the order of their first slots.
     pub excesses: Vec<ModelExcess>,
+    /// Validators whose clock is behind during the current batch, or whose view on such a clock can still decide a block.
+    pub(crate) slow_clocks: Bitmap,
 }
 
 impl FaultModel {
     /// Counts the validators that are faulty at the end of the current batch.
     pub(crate) fn check_current_faults(&mut self, run: &RunHistory) {
         let lost_disks = run.timeline.list_validators(|node, _| run.timeline.has_unrepaired_loss(node));
-        self.check_faulty_validators(run, &lost_disks, &run.timeline.conditions.slow_clocks.clone());
+        self.check_faulty_validators(run, &lost_disks, &self.slow_clocks.clone());
     }
 
     /// Records an excess if W validators are Byzantine, in `lost_disks` or in `slow_clocks`.

@@ -12,9 +12,11 @@ use std::collections::BTreeMap;
 
 /// Unless something hinders it, a validator signs this many slots after its restart (R1 to R3).
 pub const RECOVERY_SLOTS: u64 = 3;
-/// A node must have recovered once this many slots have been saved after its restart. With fewer, the run ended too
-/// early to tell.
+/// A node must have recovered once this many slots have been saved after its restart and after the last progress of its
+/// sync. With fewer, the run ended too early to tell.
 const RECOVERY_LIMIT_SLOTS: u64 = 5;
+/// A run waits at most this long for those saves, because finality may have stalled.
+const SYNC_TIMEOUT_SLOTS: u64 = 30;
 
 const RECOVERED_STATES: &str = "recovered_states";
 
@@ -58,11 +60,26 @@ impl RecoveryCounts {
 pub struct RecoveryChecker {
     pub result: PromiseResult,
     counts: RecoveryCounts,
+    /// Of the restarted nodes that have not recovered.
+    syncs: BTreeMap<NodeId, SyncProgress>,
+}
+
+/// The time of a sync grows with the chain, so a sync is judged by its progress.
+#[derive(Saveable)]
+struct SyncProgress {
+    /// The fewest records that the node has lacked since its restart.
+    min_missing_count: u64,
+    /// The last slot in which that count fell, but not to 0. A sync that is slower than the chain makes no progress.
+    progress_slot: Option<Slot>,
 }
 
 impl RecoveryChecker {
     pub(crate) fn new() -> RecoveryChecker {
-        RecoveryChecker { result: PromiseResult::new("restarts"), counts: RecoveryCounts::default() }
+        RecoveryChecker {
+            result: PromiseResult::new("restarts"),
+            counts: RecoveryCounts::default(),
+            syncs: BTreeMap::new(),
+        }
     }
 
     pub fn get_recovery_times(&self, run: &RunHistory) -> RecoveryTimes {
@@ -78,7 +95,9 @@ impl RecoveryChecker {
     #[inline]
     pub(crate) fn check_action(&mut self, run: &RunHistory, node: NodeId, role: NodeRole, action: &Action) {
         match *action {
-            Action::Started { is_restart: true, .. } => {
+            Action::Started { is_restart: true, saved_slot } => {
+                let min_missing_count = (run.chain.saved_slot - saved_slot.0).0;
+                self.syncs.insert(node, SyncProgress { min_missing_count, progress_slot: None });
                 self.counts.interrupted_count += u64::from(run.timeline.nodes[node.as_usize()].is_catching_up);
                 self.result.add_examined("restarts", u64::from(role.is_honest));
             }
@@ -90,6 +109,40 @@ impl RecoveryChecker {
             }
             _ => {}
         }
+    }
+
+    /// Call after the actions of each batch.
+    pub(crate) fn update_syncs(&mut self, run: &RunHistory) {
+        self.syncs.retain(|node, sync| {
+            let state = &run.timeline.nodes[node.as_usize()];
+            let missing_count = (run.chain.saved_slot - state.saved_slot.0).0;
+            if (1..sync.min_missing_count).contains(&missing_count) {
+                sync.progress_slot = Some(run.timeline.current_slot);
+            }
+            sync.min_missing_count = sync.min_missing_count.min(missing_count);
+            !state.is_down && (state.is_catching_up || state.is_recovering)
+        });
+    }
+
+    /// Returns whether the sync of an unrecovered node has progressed so recently that its verdict needs further slots.
+    pub fn has_advancing_sync(&self, run: &RunHistory) -> bool {
+        self.syncs.iter().any(|(&node, sync)| {
+            sync.progress_slot.is_some_and(|slot| run.timeline.current_slot < slot + SYNC_TIMEOUT_SLOTS)
+                && !self.is_overdue(run, node)
+        })
+    }
+
+    /// Returns whether the restarted `node` has had the time to recover.
+    fn is_overdue(&self, run: &RunHistory, node: NodeId) -> bool {
+        let timeline = &run.timeline;
+        let limit_start_slots = [
+            timeline.nodes[node.as_usize()].restart_slot,
+            timeline.impaired_slot,
+            timeline.queue_drop_slot,
+            timeline.fsync_end_slots.get(&node).copied(),
+            self.syncs.get(&node).and_then(|sync| sync.progress_slot),
+        ];
+        limit_start_slots.into_iter().flatten().all(|slot| run.chain.saved_slot >= slot + RECOVERY_LIMIT_SLOTS)
     }
 
     /// Counts a node that restarted in `restart_slot`, and has caught up during the current batch.
@@ -128,13 +181,12 @@ impl RecoveryChecker {
         let timeline = &run.timeline;
         let message =
             format!("{defect} after its restart in slot {restart_slot}{}", timeline.describe_overload(restart_slot));
-        let impaired_slots =
-            [timeline.impaired_slot, timeline.queue_drop_slot, timeline.fsync_end_slots.get(&node).copied()];
-        let unimpaired_slot = impaired_slots.into_iter().flatten().fold(restart_slot, Slot::max);
-        if run.chain.saved_slot >= unimpaired_slot + RECOVERY_LIMIT_SLOTS {
+        if self.is_overdue(run, node) {
             self.result.add_violation(ViolationKind::NodeNotRecovered, restart_slot, message);
         } else {
-            self.result.add_missing_data(restart_slot, message);
+            let has_progressed = self.syncs.get(&node).is_some_and(|sync| sync.progress_slot.is_some());
+            let hint = if has_progressed { "; its sync needs more extra_slots" } else { "" };
+            self.result.add_missing_data(restart_slot, message + hint);
         }
     }
 

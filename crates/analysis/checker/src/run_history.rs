@@ -6,7 +6,7 @@ use crate::{
 };
 use slotsim_recording::{Action, SampleKind, SlotBatch, SlotConditions};
 use slotsim_state::Saveable;
-use slotsim_types::{Backend, Bitmap, Config, NodeId, PayloadId, Slot};
+use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, PayloadId, Slot};
 use std::sync::Arc;
 
 #[derive(Saveable)]
@@ -101,6 +101,15 @@ impl RunHistory {
         let saved_slot = self.timeline.nodes[node.as_usize()].saved_slot;
         (saved_slot < last_slot)
             .then(|| format!("{} reported records up to slot {saved_slot}, of {last_slot}", self.describe_node(node)))
+    }
+
+    pub(crate) fn describe_foreign_tip(&self, node: NodeId, tip: BlockRef) -> String {
+        format!(
+            "the store of {} ends with block {:?} of slot {}, which is not in the committed chain",
+            self.describe_node(node),
+            tip.id,
+            tip.slot
+        )
     }
 
     /// Names both sides of `conflict`, and the fields in which they differ.

@@ -7,8 +7,8 @@ use crate::{
 use slotsim_recording::{Action, MilestoneKind, PayloadAudit, SlotBatch, ViewReport};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Block, BlockRef, Config, Digest, Nanos, Outcome, ProofClaim, Record, SigningDomain, Slot, Statement,
-    StatementKind, View,
+    Bitmap, Block, BlockRef, Config, Digest, Nanos, NodeId, Outcome, ProofClaim, Record, SigningDomain, Slot,
+    Statement, StatementKind, View,
 };
 use std::collections::BTreeMap;
 
@@ -126,6 +126,23 @@ impl ValidityChecker {
         if is_confirmed {
             block.confirmed_timely.union_with(&nodes.subtract(&run.timeline.byzantine.active));
         }
+    }
+
+    /// Returns the validators whose slow clocks made them `timely` for a block after `saved_slot`. Such a view outlasts the
+    /// offset, and can decide the outcome until the block is saved.
+    pub(crate) fn list_slow_clock_viewers(&self, run: &RunHistory, saved_slot: Slot) -> Bitmap {
+        let mut viewers = Bitmap::default();
+        for (&slot, views) in self.slots.range(saved_slot + 1..) {
+            for block in views.blocks.values() {
+                viewers.union_with(&block.timely_on_slow_clocks);
+                if block.is_released_late(&run.config, slot) {
+                    let was_slow = |node: &NodeId| run.timeline.nodes[node.as_usize()].slow_clock_slot >= Some(slot);
+                    viewers
+                        .union_with(&block.timely_observers.subtract(&block.viewers).iter().filter(was_slow).collect());
+                }
+            }
+        }
+        viewers
     }
 
     /// Notes that `slot` was first saved during the current batch.

@@ -9,6 +9,8 @@ use slotsim_state::Saveable;
 pub enum ViolationKind {
     /// Agreement, and recovery if the node had restarted: its record differs from the chain's or from another node's.
     ConflictingRecord,
+    /// The same promises: the store of a node holds another chain than the committed one.
+    ConflictingChain,
     /// Agreement: an honest validator contradicted its own prevote, vote, lock or view.
     ConflictingStatement,
     /// Agreement: a committed block has an invalid vote certificate.

@@ -3,8 +3,9 @@
 use crate::reason::LossCause;
 use slotsim_checker::{RunHistory, Timeline};
 use slotsim_recording::{
-    Action, ArrivalGroup, ArrivalKey, Arrivals, BinScale, CounterKind, Entry, FailureKind, Histogram, HostDelay,
-    Milestone, MilestoneKind, OffsetArrival, OffsetArrivals, SampleKind, SlotBatch, SlotEconomics, flatten_offsets,
+    Action, ArrivalGroup, ArrivalKey, Arrivals, BinScale, CounterKind, Entry, ExtremeArrivals, FailureKind, Histogram,
+    HostDelay, Milestone, MilestoneKind, OffsetArrival, OffsetArrivals, SampleKind, SlotBatch, SlotEconomics,
+    TrueTimes, find_rank, flatten_offsets,
 };
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
@@ -32,6 +33,8 @@ pub(crate) struct SlotActivity {
     pub down_validator_count: u32,
     /// Validators that were down, paused or recovering.
     pub absent_validators: Bitmap,
+    /// Those of them that were only paused.
+    pub paused_validators: Bitmap,
     /// Those of them that were only recovering from an unplanned failure. An undisturbed run may have their arrivals.
     pub restarted_validators: Bitmap,
     /// When a candidate for proposer had evidence of a view of the parent, and a bid for the outcome for which a view
@@ -56,6 +59,10 @@ pub(crate) struct SlotActivity {
     pub arrivals: BTreeMap<(SampleKind, Digest), ArrivalGroup>,
     /// Each with its count. `select_arrivals` keeps those of one block.
     offset_arrivals: Vec<(ArrivalKey, OffsetArrival, u32)>,
+    /// These replace `offset_arrivals` from recording version 6 on.
+    extreme_arrivals: Vec<(ArrivalKey, ExtremeArrivals)>,
+    /// The time of the Q-th vote of the first batch that had so many.
+    quorum_vote_time: Option<Nanos>,
     pub samples: [Histogram; SampleKind::COUNT],
     pub counters: [u64; CounterKind::COUNT],
 }
@@ -79,18 +86,40 @@ impl SlotActivity {
         }
     }
 
-    /// Adds the arrivals of the main block, of its payload and of its proof to `samples`.
-    pub fn select_arrivals(&mut self, record: Option<&Record>) {
-        let Some(block) = self.find_main_block(record.and_then(|record| record.block_id)) else { return };
+    /// Adds the arrivals of the main block, of its payload and of its proof to `samples`. Returns those of the slot's other
+    /// blocks, each with the index of its kind.
+    pub fn select_arrivals(&mut self, record: Option<&Record>) -> Vec<(usize, Histogram)> {
+        let Some(block) = self.find_main_block(record.and_then(|record| record.block_id)) else { return Vec::new() };
         let items = [Some(block.id), record.and_then(|record| record.payload_commitment).or(block.commitment)];
         for (&(kind, _), group) in self.arrivals.iter().filter(|((_, item), _)| items.contains(&Some(*item))) {
             self.samples[kind as usize].merge(&group.times);
         }
         self.offset_arrivals.retain(|(key, ..)| items.contains(&Some(key.item)));
+        self.extreme_arrivals.retain(|(key, _)| items.contains(&Some(key.item)));
+        let other_arrivals = self.arrivals.iter().filter(|((_, item), _)| !items.contains(&Some(*item)));
+        other_arrivals.map(|(&(kind, _), group)| (kind as usize, group.times.clone())).collect()
     }
 
-    /// Returns the number of arrivals of `kind` at each time, without injected clock offsets. Call after [`Self::select_arrivals`].
-    pub fn count_arrivals_by_time(&self, kind: SampleKind, scale: BinScale) -> BTreeMap<Nanos, u64> {
+    /// Returns the true time of the `rank`-th sample of `kind`, counting from 1. It is exact for the Q-th vote, the first
+    /// arrival, and the arrivals from the 99th percentile on. Call after [`Self::select_arrivals`].
+    pub fn find_true_time(&self, kind: SampleKind, rank: u64, scale: BinScale) -> Option<Nanos> {
+        let later_count = self.get_samples(kind).get_count().checked_sub(rank)?;
+        let extremes = self.extreme_arrivals.iter().filter(|(key, _)| key.kind == kind).map(|(_, extremes)| extremes);
+        let exact_time = if kind == SampleKind::VoteSent {
+            self.quorum_vote_time
+                .filter(|&time| Some(scale.get_bin(time)) == self.get_samples(kind).get_bin_at_rank(rank))
+        } else if rank == 1 {
+            extremes.map(|extremes| extremes.first_time).min()
+        } else {
+            let mut times = Vec::from_iter(extremes.flat_map(|extremes| extremes.last_times.iter().copied()));
+            times.sort_unstable();
+            times.into_iter().nth_back(later_count as usize)
+        };
+        exact_time.or_else(|| find_rank(self.count_arrivals_by_time(kind, scale), rank))
+    }
+
+    /// Returns the number of arrivals of `kind` at each time, without injected clock offsets.
+    fn count_arrivals_by_time(&self, kind: SampleKind, scale: BinScale) -> BTreeMap<Nanos, u64> {
         let mut counts = BTreeMap::<Nanos, u64>::new();
         for &(bin, count) in &self.samples[kind as usize].0 {
             *counts.entry(scale.get_time(bin)).or_default() += u64::from(count);
@@ -180,6 +209,10 @@ pub(crate) struct BlockActivity {
     pub early_view_count: usize,
     pub proof_on_time_count: usize,
     pub invalid_proof_count: usize,
+    /// Of the views with a `RuleObjection`: to the payload, to the proof, and to neither by itself.
+    pub payload_objection_count: usize,
+    pub proof_objection_count: usize,
+    pub other_objection_count: usize,
     pub refusals: Vec<(PrevoteRefusal, Bitmap)>,
     milestones: Vec<(MilestoneKind, Nanos)>,
 }
@@ -187,6 +220,14 @@ pub(crate) struct BlockActivity {
 impl BlockActivity {
     pub fn is_certified(&self) -> bool {
         self.get_milestone_time(MilestoneKind::PrevoteCertificate).is_some() || !self.voters.is_empty()
+    }
+
+    /// Returns how many views had the payload, and how many the proof, early enough for the voting rule.
+    pub fn count_accepted_arrivals(&self) -> (usize, usize) {
+        (
+            self.payload_on_time_count - self.payload_objection_count,
+            self.proof_on_time_count - self.proof_objection_count,
+        )
     }
 
     /// Returns the validators whose refusal satisfies `is_listed`.
@@ -215,6 +256,7 @@ pub(crate) struct Activities {
     /// Every row up to this slot is final.
     final_slot: Slot,
     next_offset_arrivals: OffsetArrivals,
+    next_true_times: TrueTimes,
 }
 
 impl Activities {
@@ -241,6 +283,7 @@ impl Activities {
                 }
             }
             Entry::OffsetArrivals(arrivals) => self.next_offset_arrivals = arrivals.clone(),
+            Entry::TrueTimes(times) => self.next_true_times = times.clone(),
             Entry::MaxClockOffsets(offsets) => {
                 if let Some(activity) = self.get_activity(next_slot) {
                     activity.max_clock_offsets = flatten_offsets(offsets);
@@ -318,6 +361,17 @@ impl Activities {
                 activity.offset_arrivals.extend(counts.into_iter().map(|(arrival, count)| (key, arrival, count)));
             }
         }
+        let true_times = std::mem::take(&mut self.next_true_times);
+        for (key, extremes) in true_times.arrivals {
+            if let Some(activity) = self.get_activity(key.slot) {
+                activity.extreme_arrivals.push((key, extremes));
+            }
+        }
+        for (slot, time) in true_times.quorum_votes {
+            if let Some(activity) = self.get_activity(slot) {
+                activity.quorum_vote_time.get_or_insert(time);
+            }
+        }
         for (key, group) in &arrivals.groups {
             if let Some(activity) = self.get_activity(key.slot) {
                 let known = activity.arrivals.entry((key.kind, key.item)).or_default();
@@ -379,6 +433,13 @@ impl Activities {
                     Some((_, known_refusers)) => known_refusers.union_with(&refusers),
                     None => block.refusals.push((*reason, refusers)),
                 }
+            }
+            Action::RuleObjection(objection) => {
+                let block = self.get_block_activity(objection.block)?;
+                block.payload_objection_count += nodes.len() * usize::from(objection.is_payload_late);
+                block.proof_objection_count += nodes.len() * usize::from(objection.is_proof_late);
+                block.other_objection_count +=
+                    nodes.len() * usize::from(!objection.is_payload_late && !objection.is_proof_late);
             }
             Action::ViewFrozen(report) => {
                 let block = self.get_block_activity(report.block)?;

@@ -13,11 +13,11 @@ use crate::{
     slot_data::SlotData,
     stalls::Stalls,
     statistics::Statistics,
-    summary::{Findings, Progress, Summary},
+    summary::{Findings, Progress, Summary, get_automatic_speedup},
 };
 use slotsim_checker::{Checker, OutcomeVerdict, RunHistory};
 use slotsim_recording::{
-    ArrivalKey, Arrivals, EngineReport, Entry, FailureKind, SampleKind, SlotBatch, compute_percentiles, to_milliseconds,
+    ArrivalKey, Arrivals, EngineReport, Entry, FailureKind, SampleKind, SlotBatch, to_milliseconds,
 };
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
@@ -77,6 +77,7 @@ impl Analysis {
             has_down_node: run.timeline.nodes.iter().any(|state| state.is_down),
             is_settled: run.is_settled(),
             is_disturbed: self.failure_log.disturbed_from_slot.is_some(),
+            has_advancing_sync: self.checker.recovery.has_advancing_sync(run),
         }
     }
 
@@ -139,11 +140,8 @@ impl Analysis {
         }
         self.release_rows(true);
         self.statistics.finish();
-        let mut promises = self.checker.get_promises();
-        promises.update_exercised();
         let Checker { run, fault_model, availability, recovery, .. } = &self.checker;
         let (config, statistics) = (&run.config, &self.statistics);
-        let histograms = statistics.get_histograms();
         Summary {
             format_version,
             complete: report.is_complete && run.chain.final_slot.0 >= run.slot_count && report.failures.is_empty(),
@@ -153,9 +151,10 @@ impl Analysis {
             builder_count: config.builder_count,
             voting_rule: config.voting_rule.name.clone(),
             slot_ms: to_milliseconds(config.timing.slot_duration),
+            speedup: report.speedup.unwrap_or(get_automatic_speedup(to_milliseconds(config.timing.slot_duration))),
             prevote_deadline_ms: to_milliseconds(config.timing.prevote_deadline),
             observation_deadline_ms: to_milliseconds(config.timing.observation_deadline),
-            promises,
+            promises: self.checker.get_final_promises(),
             fault_model_exceeded_in_slot: fault_model.excesses.first().map(|excess| excess.first_slot),
             fault_model_excesses: fault_model.excesses.clone(),
             lost_payload_count: availability.lost_slots.len() as u64,
@@ -172,16 +171,16 @@ impl Analysis {
             finality_stalls: self.stalls.slots.clone(),
             stalls: self.stalls.listed.clone(),
             queue_drop_count: statistics.queue_drop_count,
-            time_to_save_ms: compute_percentiles(histograms.time_to_save_ms.iter().copied()),
+            time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::Saved),
             clock: report.clock,
-            wall_time_to_save_ms: compute_percentiles(statistics.iter_bins(SampleKind::WallSaved)),
+            wall_time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::WallSaved),
             disturbed_from_slot: self.failure_log.disturbed_from_slot.map(|slot| slot.0),
             unplanned_failures: self.failure_log.listed.clone(),
             slots: statistics.slots.clone(),
             recovery_slots: recovery.get_recovery_times(run),
             modelled: report.modelled,
             engine_figures: report.figures,
-            histograms,
+            histograms: statistics.get_histograms(),
         }
     }
 
@@ -207,7 +206,7 @@ impl Analysis {
         self.record_absences_at_end(batch.slot, &paused);
         self.stalls.update_stalls(&self.checker.run, &self.activities, batch, &reporters, &paused);
         self.pending_rows.add_late_saves(batch);
-        self.statistics.add_batch(batch, &arrivals);
+        self.statistics.add_batch(batch, &arrivals, &self.checker.run.chain);
 
         let mut marker = self.get_marker();
         marker.record_discarded_fsyncs(batch);
@@ -238,9 +237,13 @@ impl Analysis {
     fn record_absences_at_end(&mut self, slot: Slot, paused: &Bitmap) {
         let marker = self.get_marker();
         let down_validator_count = marker.run.timeline.count_validators(|node, _| marker.is_node_down(node)) as u32;
+        let paused_validators = marker.run.timeline.conditions.paused.iter().filter(|&node| {
+            marker.run.config.is_validator(node) && !marker.is_node_down(node) && !marker.is_node_recovering(node)
+        });
+        let paused_validators = paused_validators.collect();
         let down_candidates = list_candidates(marker.run, slot, |node| marker.is_node_down(node));
         let (run, Some(activity)) = (&self.checker.run, self.activities.get_activity(slot)) else { return };
-        activity.down_validator_count = down_validator_count;
+        (activity.down_validator_count, activity.paused_validators) = (down_validator_count, paused_validators);
         activity.absent_candidates.extend(down_candidates);
         activity.paused_candidates = list_candidates(run, slot, |node| paused.contains(node));
         activity.absent_validators =
@@ -264,7 +267,7 @@ impl Analysis {
             .then(|| Vec::from_iter(activity.iter_histograms().map(|(index, histogram)| (index, histogram.clone()))));
 
         let run = &self.checker.run;
-        activity.select_arrivals(record);
+        let other_arrivals = activity.select_arrivals(record);
         activity.include_reported_payloads(&run.config, block_id);
         let block = activity.find_main_block(block_id).unwrap_or(&inactive_block);
         let data = SlotData { run, slot, record, terms, activity: &activity, block };
@@ -295,6 +298,7 @@ impl Analysis {
                 proposed_block_count: activity.blocks.iter().filter(|block| block.proposal.is_some()).count(),
             };
             self.attacks.add_outcome(BlockRef { slot, id: block.id }, &outcome);
+            self.statistics.remove_samples(other_arrivals.iter().map(|(index, histogram)| (*index, histogram)));
             self.statistics.add_missing_arrivals(slot, missing_receivers);
         }
         self.statistics.add_row(&row);
@@ -303,8 +307,8 @@ impl Analysis {
 
     /// Moves the rows that no longer wait for saves to `rows`.
     fn release_rows(&mut self, has_ended: bool) {
-        while let Some(row) = self.pending_rows.take_next_row(&self.checker.run, has_ended) {
-            self.statistics.extend_digest(&row);
+        while let Some((row, missing_save_count)) = self.pending_rows.take_next_row(&self.checker.run, has_ended) {
+            self.statistics.add_released_row(&row, missing_save_count);
             self.rows.push(row);
         }
     }

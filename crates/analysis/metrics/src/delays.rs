@@ -1,8 +1,8 @@
 //! The delays that are compared with the delay bound. Each starts when an honest node first holds the data, so that the
-//! time for which a builder holds it back is not the network's. Nor is the delay that hosts added, or a `clock-offset`.
+//! time for which a builder holds it back is not the network's. Nor is the delay that hosts added, or a clock's error.
 
 use crate::{attacks::AttackTally, slot_data::SlotData};
-use slotsim_recording::{BinScale, MilestoneKind, SampleKind, find_rank, get_percentile_rank, to_milliseconds};
+use slotsim_recording::{BinScale, MilestoneKind, SampleKind, get_percentile_rank, to_milliseconds};
 use slotsim_types::{Availability, Bitmap, BlockRef, Nanos};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -157,10 +157,10 @@ fn compute_delay_ms(start: Option<Nanos>, end: Option<Nanos>, host_delay: Option
 
 /// Returns the time of the `rank`-th sample of `kind`, counting from 1.
 fn get_ranked_time(data: &SlotData, kind: SampleKind, rank: u64) -> Option<Nanos> {
-    find_rank(data.activity.count_arrivals_by_time(kind, BinScale::new(data.run.config.timing.slot_duration)), rank)
+    data.activity.find_true_time(kind, rank, BinScale::new(data.run.config.timing.slot_duration))
 }
 
-/// Returns the honest validators that ran throughout `slot` and reported no arrival of `kind`. In an unmarked slot, these
+/// Returns the honest validators that ran or were paused throughout `slot` and reported no arrival of `kind`. In an unmarked slot, these
 /// include its `restarted_validators`.
 fn list_missing_receivers(data: &SlotData, kind: SampleKind) -> Bitmap {
     let SlotData { run, slot, activity, .. } = *data;
@@ -179,7 +179,7 @@ fn list_missing_receivers(data: &SlotData, kind: SampleKind) -> Bitmap {
     activity.blocks.iter().for_each(|block| deciders.union_with(&block.list_deciders()));
     run.timeline.list_validators(|node, state| {
         !receivers.contains(node)
-            && (!activity.absent_validators.contains(node)
+            && (!activity.absent_validators.contains(node) || activity.paused_validators.contains(node)
                 || activity.failure_kinds.is_empty() && activity.restarted_validators.contains(node))
             && !state.was_byzantine_since(slot)
             && !state.was_unobserved_since(slot)

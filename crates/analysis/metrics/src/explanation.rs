@@ -45,19 +45,28 @@ fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
     late_count == 0 || (view_count < config.get_quorum() && missing_count > late_count)
 }
 
-/// A view is then `late` only because it preceded the payload, or its validator could no longer derive its shard.
+/// A view is then `late` only because the voting rule has another condition, the view preceded the payload, or its
+/// validator could no longer derive its shard.
 fn was_data_on_time(block: &BlockActivity) -> bool {
-    block.payload_on_time_count.min(block.proof_on_time_count) >= block.viewers.len()
+    let (payload_count, proof_count) = block.count_accepted_arrivals();
+    payload_count.min(proof_count) >= block.viewers.len()
+}
+
+fn is_mainly_refused_by_rule(block: &BlockActivity) -> bool {
+    block.other_objection_count > block.receivers.subtract(&block.timely).len() / 2
 }
 
 /// Names what the validators that were not timely lacked, given that some were.
 fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
+    let (payload_count, proof_count) = block.count_accepted_arrivals();
+    let late_count = block.receivers.subtract(&block.timely).len();
     if are_views_missing(config, block) {
         Reason::ViewsMissing
+    } else if is_mainly_refused_by_rule(block) {
+        Reason::RuleRefused
     } else if was_data_on_time(block) {
-        let late_count = block.receivers.subtract(&block.timely).len();
         if block.early_view_count > late_count / 2 { Reason::ViewsEarly } else { Reason::PayloadEvicted }
-    } else if block.payload_on_time_count < block.proof_on_time_count {
+    } else if payload_count < proof_count {
         Reason::PayloadLate
     } else {
         Reason::SplitView
@@ -68,9 +77,14 @@ fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
 fn explain_missing_data(config: &Config, activity: &SlotActivity, block: &BlockActivity) -> Reason {
     let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
     let has_happened = |kind| block.get_milestone_time(kind).is_some();
-    if !block.timely.is_empty() || are_views_missing(config, block) || was_data_on_time(block) {
+    let (payload_count, proof_count) = block.count_accepted_arrivals();
+    if !block.timely.is_empty()
+        || are_views_missing(config, block)
+        || is_mainly_refused_by_rule(block)
+        || was_data_on_time(block)
+    {
         explain_split(config, block)
-    } else if block.payload_on_time_count <= block.proof_on_time_count {
+    } else if payload_count <= proof_count {
         // Validators that sample do not report a payload that is complete only after the deadline.
         let is_released = config.availability != Availability::Full
             && has_happened(MilestoneKind::PayloadPublished)
@@ -210,4 +224,29 @@ fn explain_rejected_outcome(activity: &SlotActivity, block: &BlockActivity) -> L
 
 fn has_view_by(times: &[(View, Nanos)], view: View, deadline: Nanos) -> bool {
     times.iter().any(|&(known, time)| known == view && time <= deadline)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_recording::Histogram;
+
+    #[test]
+    fn objections_of_the_voting_rule_name_the_reason() {
+        let (config, mut activity) = (Config::new_uniform(10, 1), SlotActivity::default());
+        activity.samples.fill(Histogram::from_samples(&[1; 10]));
+        for (counts, expected) in [
+            ([10, 0, 0], Reason::PayloadLate),
+            ([0, 10, 0], Reason::ProofLate),
+            ([0, 0, 10], Reason::RuleRefused),
+            ([1, 0, 9], Reason::RuleRefused),
+            ([0, 0, 0], Reason::PayloadEvicted),
+        ] {
+            let mut block = BlockActivity::default();
+            [block.viewers, block.receivers] = [(); 2].map(|()| config.iter_validators().collect());
+            [block.payload_on_time_count, block.proof_on_time_count] = [10; 2];
+            [block.payload_objection_count, block.proof_objection_count, block.other_objection_count] = counts;
+            assert_eq!(explain_missing_data(&config, &activity, &block), expected, "{counts:?}");
+        }
+    }
 }

@@ -30,5 +30,5 @@ pub use reason::{LossCause, Reason, RowOutcome};
 pub use row::{SlotRow, is_model_column};
 pub use slot_statistics::*;
 pub use stalls::{Stall, StallCause};
-pub use statistics::{Histograms, MissingArrivals};
+pub use statistics::{Histograms, MissingArrivals, SaveTimePercentiles};
 pub use summary::{EXIT_INCOMPLETE, Findings, Progress, Summary};

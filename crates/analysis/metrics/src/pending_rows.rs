@@ -37,7 +37,7 @@ impl PendingRow {
         let slot = Slot(self.row.slot);
         let states = self.lost_save_nodes.iter().map(|node| &run.timeline.nodes[node.as_usize()]);
         let states = states.filter(|state| state.is_down && state.saved_slot < slot || state.restart_slot > Some(slot));
-        if self.row.is_marked() { 0 } else { states.count() as u64 }
+        if self.row.is_marked() || self.row.block_id.is_none() { 0 } else { states.count() as u64 }
     }
 
     fn complete_row(&self, run: &RunHistory, missing_count: u64) -> SlotRow {
@@ -79,13 +79,15 @@ impl PendingRows {
         self.0.iter_mut().map(|(slot, pending)| (slot, &mut pending.lost_save_nodes))
     }
 
-    /// Removes the first row, unless it still waits. Once the run `has_ended`, none waits.
-    pub fn take_next_row(&mut self, run: &RunHistory, has_ended: bool) -> Option<SlotRow> {
+    /// Removes the first row, unless it still waits, and returns it with the number of saves that rank last in it.
+    /// Once the run `has_ended`, none waits.
+    pub fn take_next_row(&mut self, run: &RunHistory, has_ended: bool) -> Option<(SlotRow, u64)> {
         let missing_count = self.0.first_key_value()?.1.count_missing_saves(run);
         if missing_count > 0 && !has_ended && self.0.len() <= MAX_PENDING_ROW_COUNT {
             return None;
         }
-        Some(self.0.pop_first()?.1.complete_row(run, missing_count))
+        let (_, pending) = self.0.pop_first()?;
+        Some((pending.complete_row(run, missing_count), missing_count + pending.count_lost_saves(run)))
     }
 
     /// Returns the waiting rows with the saves so far.

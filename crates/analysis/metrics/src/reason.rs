@@ -66,6 +66,8 @@ pub enum Reason {
     PayloadEvicted,
     /// Proven or no-op. Everything arrived on time, but clocks that were ahead had frozen the views before the payload arrived.
     ViewsEarly,
+    /// Proven or no-op. The payload and the proof were on time, but another condition of the voting rule made views `late`.
+    RuleRefused,
 }
 
 impl std::fmt::Display for Reason {

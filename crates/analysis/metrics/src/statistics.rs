@@ -7,11 +7,12 @@ use crate::{
     slot_statistics::{BuilderResult, RunLength, SlotStatistics},
 };
 use serde::{Deserialize, Serialize};
+use slotsim_checker::Chain;
 use slotsim_recording::{
     Arrivals, BinScale, CounterKind, Histogram, SampleKind, SlotBatch, find_rank, get_percentile_rank, to_milliseconds,
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Config, Digest, Nanos, Slot};
+use slotsim_types::{Bitmap, Config, Digest, Nanos, Record, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A slot is overloaded if the host's p99 added delay exceeds this percentage of the slot, or if a message was handled
@@ -29,11 +30,24 @@ pub struct Histograms {
     pub payload_arrival_ms: Vec<(f64, u64)>,
     pub proof_arrival_ms: Vec<(f64, u64)>,
     pub time_to_save_ms: Vec<(f64, u64)>,
+    /// The saves that running nodes still owed at the end of the run, or at their unplanned failure. They rank last.
+    #[serde(default)]
+    pub missing_save_count: u64,
     #[serde(default)]
     pub missing_arrivals: MissingArrivals,
     /// The arrivals that rank last in their row and followed it. They are in the bins, and not in `missing_arrivals`.
     #[serde(default, skip_serializing_if = "MissingArrivals::is_empty")]
     pub late_arrivals: MissingArrivals,
+}
+
+/// In milliseconds. A percentile that falls among the saves of [`Histograms::missing_save_count`] is `None`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SaveTimePercentiles {
+    /// The measured saves.
+    pub count: u64,
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub max: Option<f64>,
 }
 
 /// How often a running, honest validator reported no arrival of a published item or an overdue proof.
@@ -73,6 +87,9 @@ pub(crate) struct Statistics {
     late_arrivals: MissingArrivals,
     /// The validators that `missing_arrivals` counts.
     missing_receivers: BTreeMap<(Slot, SampleKind), Bitmap>,
+    /// The last slot whose row has its final times to save.
+    released_slot: Slot,
+    missing_save_count: u64,
     noop_run_length: u64,
     noop_run_counts: BTreeMap<u64, u64>,
     pub slots: SlotStatistics,
@@ -99,6 +116,8 @@ impl Statistics {
             missing_arrivals: MissingArrivals::default(),
             late_arrivals: MissingArrivals::default(),
             missing_receivers: BTreeMap::new(),
+            released_slot: Slot::GENESIS,
+            missing_save_count: 0,
             noop_run_length: 0,
             noop_run_counts: BTreeMap::new(),
             slots,
@@ -110,11 +129,20 @@ impl Statistics {
         }
     }
 
-    pub fn add_batch(&mut self, batch: &SlotBatch, arrivals: &Arrivals) {
+    pub fn add_batch(&mut self, batch: &SlotBatch, arrivals: &Arrivals, chain: &Chain) {
+        let late_saves = batch.samples.iter().filter(|&(&(slot, kind), _)| {
+            kind == SampleKind::Saved && slot <= self.released_slot && !self.marked_slots.contains(&slot.0)
+        });
+        self.missing_save_count =
+            self.missing_save_count.saturating_sub(late_saves.map(|(_, it)| it.get_count()).sum());
         self.count_late_arrivals(arrivals);
         let run_slots = 1..=self.slot_count;
         let samples = batch.samples.iter().map(|(&key, histogram)| (key, histogram));
-        let arrivals = arrivals.groups.iter().map(|(key, group)| ((key.slot, key.kind), &group.times));
+        let groups = arrivals.groups.iter().filter(|(key, _)| {
+            let saved = chain.get_slot(key.slot).filter(|_| key.slot <= chain.final_slot);
+            !saved.is_some_and(|saved| is_other_item(&saved.record, key.item))
+        });
+        let arrivals = groups.map(|(key, group)| ((key.slot, key.kind), &group.times));
         let is_counted = |slot: u64| run_slots.contains(&slot) && !self.marked_slots.contains(&slot);
         for ((_, kind), histogram) in samples.chain(arrivals).filter(|((slot, _), _)| is_counted(slot.0)) {
             let counts = &mut self.bin_counts[kind as usize];
@@ -143,10 +171,15 @@ impl Statistics {
     /// Leaves `slot` out of the histograms, to which earlier batches have added its `samples`. Each has the index of its kind.
     pub fn mark_slot<'a>(&mut self, slot: u64, samples: impl Iterator<Item = (usize, &'a Histogram)>) {
         if self.marked_slots.insert(slot) {
-            for (kind_index, histogram) in samples {
-                let counts = &mut self.bin_counts[kind_index];
-                histogram.0.iter().for_each(|&(bin, count)| counts[usize::from(bin)] -= u64::from(count));
-            }
+            self.remove_samples(samples);
+        }
+    }
+
+    /// Removes `samples`, which earlier batches have added, from the histograms. Each has the index of its kind.
+    pub fn remove_samples<'a>(&mut self, samples: impl Iterator<Item = (usize, &'a Histogram)>) {
+        for (kind_index, histogram) in samples {
+            let counts = &mut self.bin_counts[kind_index];
+            histogram.0.iter().for_each(|&(bin, count)| counts[usize::from(bin)] -= u64::from(count));
         }
     }
 
@@ -179,7 +212,10 @@ impl Statistics {
         }
     }
 
-    pub fn extend_digest(&mut self, row: &SlotRow) {
+    /// `missing_save_count` saves rank last in `row`, whose times to save are now final.
+    pub fn add_released_row(&mut self, row: &SlotRow, missing_save_count: u64) {
+        self.released_slot = Slot(row.slot);
+        self.missing_save_count += if row.is_marked() { 0 } else { missing_save_count };
         self.digest = Digest::compute("slotsim/row", &(self.digest, row));
         self.model_digest = row.extend_model_digest(self.model_digest);
     }
@@ -215,10 +251,23 @@ impl Statistics {
     }
 
     /// Iterates over the upper edge in milliseconds and the count of each non-empty bin.
-    pub fn iter_bins(&self, kind: SampleKind) -> impl Iterator<Item = (f64, u64)> + Clone {
+    fn iter_bins(&self, kind: SampleKind) -> impl Iterator<Item = (f64, u64)> + Clone {
         let scale = BinScale::new(self.slot_duration);
         let bins = (0..=u16::MAX).zip(&self.bin_counts[kind as usize]).filter(|&(_, &count)| count > 0);
         bins.map(move |(bin, &count)| (to_milliseconds(scale.get_time(bin)), count))
+    }
+
+    /// Returns `None` if no node has saved a block.
+    pub fn get_save_time_percentiles(&self, kind: SampleKind) -> Option<SaveTimePercentiles> {
+        let bins = Vec::from_iter(self.iter_bins(kind));
+        let [p50, p99, max] =
+            [50, 99, 100].map(|percent| Histograms::find_percentile(&bins, self.missing_save_count, percent));
+        (!bins.is_empty()).then(|| SaveTimePercentiles {
+            count: bins.iter().map(|&(_, count)| count).sum(),
+            p50,
+            p99,
+            max,
+        })
     }
 
     pub fn get_histograms(&self) -> Histograms {
@@ -228,10 +277,16 @@ impl Statistics {
             payload_arrival_ms: list_bins(SampleKind::PayloadArrival),
             proof_arrival_ms: list_bins(SampleKind::ProofArrival),
             time_to_save_ms: list_bins(SampleKind::Saved),
+            missing_save_count: self.missing_save_count,
             missing_arrivals: self.missing_arrivals,
             late_arrivals: self.late_arrivals,
         }
     }
+}
+
+/// Returns whether `record` has a block, and `item` is the id or the payload commitment of another block of its slot.
+fn is_other_item(record: &Record, item: Digest) -> bool {
+    record.block_id.is_some_and(|id| id != item) && record.payload_commitment != Some(item)
 }
 
 impl SlotStatistics {

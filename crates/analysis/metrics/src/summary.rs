@@ -6,11 +6,10 @@ use crate::{
     row::SlotRow,
     slot_statistics::{Outcomes, SlotStatistics},
     stalls::Stall,
-    statistics::Histograms,
+    statistics::{Histograms, SaveTimePercentiles},
 };
 use serde::{Deserialize, Serialize};
 use slotsim_checker::{ModelExcess, PromiseStatus, Promises, RecoveryTimes, SlotSet};
-use slotsim_recording::Percentiles;
 use slotsim_scenario::FaultKind;
 use slotsim_types::{Digest, Slot};
 use std::collections::BTreeMap;
@@ -30,6 +29,9 @@ pub struct Summary {
     pub builder_count: u32,
     pub voting_rule: String,
     pub slot_ms: f64,
+    /// `timing.speedup`: how much faster than in the real world the network and the nodes are.
+    #[serde(default)]
+    pub speedup: f64,
     pub prevote_deadline_ms: f64,
     pub observation_deadline_ms: f64,
     pub promises: Promises,
@@ -66,12 +68,12 @@ pub struct Summary {
     pub stalls: Vec<Stall>,
     /// Messages that the full queues of modelled links dropped; `None` if a part of the recording has version 1.
     pub queue_drop_count: Option<u64>,
-    pub time_to_save_ms: Option<Percentiles>,
+    pub time_to_save_ms: Option<SaveTimePercentiles>,
     /// The mode of the live engine's clock. All times without `wall` in their name are on that clock.
     #[serde(default)]
     pub clock: Option<String>,
     #[serde(default)]
-    pub wall_time_to_save_ms: Option<Percentiles>,
+    pub wall_time_to_save_ms: Option<SaveTimePercentiles>,
     /// The first slot of an unplanned failure that the protocol could observe, which is any but a stall.
     #[serde(default)]
     pub disturbed_from_slot: Option<u64>,
@@ -89,7 +91,22 @@ pub struct Summary {
 /// Exit status of a run that did not finish, lacks data or has invalid timing.
 pub const EXIT_INCOMPLETE: u8 = 3;
 
+/// Returns the speedup of a run before format version 5, which always followed the slot length.
+pub(crate) fn get_automatic_speedup(slot_ms: f64) -> f64 {
+    12_000.0 / slot_ms
+}
+
 impl Summary {
+    /// Derives the fields that a file of an earlier format version lacks, and whose defaults would be wrong.
+    pub fn fill_later_fields(&mut self) {
+        if self.format_version == 1 {
+            self.promises.update_exercised();
+        }
+        if self.format_version < 5 {
+            self.speedup = get_automatic_speedup(self.slot_ms);
+        }
+    }
+
     /// Returns 1 if a promise is violated; otherwise 3 if the run or a check is incomplete or the timing is invalid;
     /// otherwise 0.
     pub fn get_exit_status(&self) -> u8 {
@@ -135,4 +152,6 @@ pub struct Progress {
     pub is_settled: bool,
     /// An unplanned failure has changed the run.
     pub is_disturbed: bool,
+    /// A restarted node is still catching up with the chain, so a run that ends now leaves recovery incomplete.
+    pub has_advancing_sync: bool,
 }

@@ -50,8 +50,13 @@ impl Summary {
             [("time to save", self.time_to_save_ms, time_base), ("  wall clock", self.wall_time_to_save_ms, "")]
         {
             lines.extend(times.map(|time| {
-                (label, format!("p50 {:.1} ms, p99 {:.1} ms, max {:.1} ms{suffix}", time.p50, time.p99, time.max))
+                let [p50, p99, max] = [time.p50, time.p99, time.max]
+                    .map(|time| time.map_or("unknown".into(), |time| format!("{time:.1} ms")));
+                (label, format!("p50 {p50}, p99 {p99}, max {max}{suffix}"))
             }));
+        }
+        if let count @ 1.. = self.histograms.missing_save_count {
+            lines.push(("  missing", format!("{count} saves never happened, and rank last")));
         }
         let bound = &slots.delay_bound;
         for (name, excess) in
@@ -115,6 +120,8 @@ impl Summary {
         lines.extend(self.list_failure_lines());
         lines.extend(self.failures.iter().map(|failure| ("failure", failure.clone())));
         lines.extend((!self.modelled.is_empty()).then(|| ("modelled", self.modelled.join(", "))));
+        let speedup = (self.speedup * 1000.0).round() / 1000.0;
+        lines.push(("speedup", format!("the network and the nodes run at {speedup} times their real-world speed")));
         lines.extend(self.has_protocol_times().then(|| ("time base", PROTOCOL_TIME_NOTE.into())));
         lines.push((
             "time",

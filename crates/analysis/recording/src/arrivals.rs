@@ -43,14 +43,14 @@ pub struct ArrivalGroup {
 }
 
 impl ArrivalGroup {
-    /// Keeps the first arrival of each validator that is not in `earlier_validators`.
-    pub fn new(arrivals: impl Iterator<Item = Arrival>, earlier_validators: Option<&Bitmap>) -> ArrivalGroup {
+    /// Keeps only the first of the `arrivals` of each validator that is not in `earlier_validators`.
+    pub(crate) fn new(arrivals: &mut Vec<Arrival>, earlier_validators: Option<&Bitmap>) -> ArrivalGroup {
         let mut validators = Bitmap::default();
-        let arrivals = arrivals.filter(|arrival| {
+        arrivals.retain(|arrival| {
             !earlier_validators.is_some_and(|earlier| earlier.contains(arrival.validator))
                 && validators.insert(arrival.validator)
         });
-        let times = Histogram::from_samples(&arrivals.map(|arrival| arrival.bin).collect::<Vec<_>>());
+        let times = Histogram::from_samples(&Vec::from_iter(arrivals.iter().map(|arrival| arrival.bin)));
         ArrivalGroup { validators, times }
     }
 }
@@ -74,3 +74,32 @@ pub struct OffsetArrival {
 
 /// The number of validators for each such arrival of a payload or a proof during one batch.
 pub type OffsetArrivals = BTreeMap<ArrivalKey, BTreeMap<OffsetArrival, u32>>;
+
+/// The unrounded times from which the delays of one batch are measured. They are in true time, from the start of their slot.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Saveable)]
+pub struct TrueTimes {
+    /// Of payloads and proofs.
+    pub arrivals: BTreeMap<ArrivalKey, ExtremeArrivals>,
+    /// The Q-th vote, for each slot that had so many during the batch.
+    pub quorum_votes: BTreeMap<Slot, Nanos>,
+}
+
+/// The earliest arrival of an [`ArrivalGroup`], and enough of the latest for any percentile from the 99th on.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Saveable)]
+pub struct ExtremeArrivals {
+    pub first_time: Nanos,
+    /// In decreasing order.
+    pub last_times: Vec<Nanos>,
+}
+
+impl ExtremeArrivals {
+    /// Returns `None` if there are no `times`.
+    pub(crate) fn new(mut times: Vec<Nanos>, validator_count: u32) -> Option<ExtremeArrivals> {
+        let first_time = *times.iter().min()?;
+        let last_index = (validator_count as usize / 100).min(times.len() - 1);
+        times.select_nth_unstable_by_key(last_index, |&time| std::cmp::Reverse(time));
+        let mut last_times = times[..=last_index].to_vec();
+        last_times.sort_unstable_by_key(|&time| std::cmp::Reverse(time));
+        Some(ExtremeArrivals { first_time, last_times })
+    }
+}

@@ -3,6 +3,7 @@
 use crate::{
     histogram::Histogram,
     input::{FailureKind, RetrievalResult},
+    rule_objection::RuleObjection,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
@@ -140,6 +141,9 @@ pub enum Action {
     FutureDiskLoss {
         slot: Slot,
     },
+    ChainRestored(BlockRef),
+    /// It follows the `ViewFrozen` that it explains.
+    RuleObjection(RuleObjection),
 }
 
 impl Action {
@@ -161,6 +165,7 @@ impl Action {
             Action::CaughtUp { saved_slot: slot } | Action::StartSlot { slot, .. } => *slot,
             Action::Attested(statement) => statement.slot,
             Action::PrevoteWithheld { block, .. } | Action::ViewFrozen(ViewReport { block, .. }) => block.slot,
+            Action::ChainRestored(block) | Action::RuleObjection(RuleObjection { block, .. }) => block.slot,
             Action::Saved(record) => record.slot,
         }
     }

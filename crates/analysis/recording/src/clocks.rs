@@ -1,9 +1,8 @@
-//! Follows the injected clock offsets, and converts the arrival times on such clocks to true time.
+//! Follows the injected clock offsets, and converts arrival times to true time.
 
 use crate::{
-    arrivals::{Arrival, ArrivalKey, Arrivals, OffsetArrival, OffsetArrivals},
+    arrivals::{Arrival, ArrivalKey, ExtremeArrivals},
     batch::{FastClocks, MilestoneKind, SampleKind, SlotBatch},
-    histogram::BinScale,
 };
 use slotsim_scenario::Scenario;
 use slotsim_spec::ProposerRules;
@@ -25,6 +24,9 @@ struct ClockStep {
 pub struct ClockHistory {
     #[saveable(environment)]
     scenario: Scenario,
+    /// Indexed by validator.
+    #[saveable(cache)]
+    skews: std::sync::OnceLock<Vec<Nanos>>,
     /// Only of the validators that have had an injected offset.
     steps: BTreeMap<NodeId, VecDeque<ClockStep>>,
     /// When payloads and proofs were first sent, in true time.
@@ -38,7 +40,7 @@ pub fn flatten_offsets(groups: &BTreeMap<Nanos, Bitmap>) -> Vec<(NodeId, Nanos)>
 
 impl ClockHistory {
     pub fn new(scenario: Scenario) -> ClockHistory {
-        ClockHistory { scenario, steps: BTreeMap::new(), releases: VecDeque::new() }
+        ClockHistory { scenario, skews: Default::default(), steps: BTreeMap::new(), releases: VecDeque::new() }
     }
 
     pub fn set_offset(&mut self, validator: NodeId, time: Nanos, offset: Nanos) {
@@ -102,42 +104,39 @@ impl ClockHistory {
             })
     }
 
-    /// Returns those `reports` of a batch that are among its `samples`, and whose clock had an injected offset.
-    pub fn list_offset_arrivals(
+    /// Converts the `samples` of one payload or proof to true time. Returns `None` for a block, and if there are none.
+    pub(crate) fn find_extreme_arrivals(
         &self,
         config: &Config,
-        reports: &[(ArrivalKey, Vec<Arrival>)],
-        samples: &Arrivals,
-    ) -> OffsetArrivals {
-        let (scale, mut counts) = (BinScale::new(config.timing.slot_duration), OffsetArrivals::new());
-        for (key, arrivals) in reports {
-            let kind = match key.kind {
-                SampleKind::PayloadArrival => MilestoneKind::PayloadPublished,
-                SampleKind::ProofArrival => MilestoneKind::ProofPublished,
-                _ => continue,
+        key: &ArrivalKey,
+        samples: &[Arrival],
+    ) -> Option<ExtremeArrivals> {
+        let kind = match key.kind {
+            SampleKind::PayloadArrival => MilestoneKind::PayloadPublished,
+            SampleKind::ProofArrival => MilestoneKind::ProofPublished,
+            _ => return None,
+        };
+        let release = self.releases.iter().find(|release| (release.0.slot, release.1) == (key.slot, kind));
+        let (released_at, slot_start) = (release.map(|release| release.2), config.get_slot_start(key.slot));
+        let is_sampled = key.kind == SampleKind::PayloadArrival && config.availability != Availability::Full;
+        let skews = self
+            .skews
+            .get_or_init(|| config.iter_validators().map(|node| self.scenario.get_clock_skew(node)).collect());
+        let times = samples.iter().map(|&Arrival { validator, received_at, reported_at, .. }| {
+            let skew = skews[validator.as_usize()];
+            let find_offset_time = || {
+                let time = reported_at.or_else(|| Some(self.find_true_time(validator, received_at, released_at?)))?;
+                Some((time, self.find_offset(validator, time)?))
             };
-            let release = self.releases.iter().find(|release| (release.0.slot, release.1) == (key.slot, kind));
-            let mut validators = Bitmap::default();
-            for arrival in arrivals.iter().filter(|arrival| self.steps.contains_key(&arrival.validator)) {
-                let (validator, skew) = (arrival.validator, self.scenario.get_clock_skew(arrival.validator));
-                let convert_reading = || Some(self.find_true_time(validator, arrival.received_at, release?.2));
-                if samples.groups[key].validators.contains(validator)
-                    && validators.insert(validator)
-                    && let Some(time) = arrival.reported_at.or_else(convert_reading)
-                    && let Some(offset) = self.find_offset(validator, time)
-                {
-                    // A validator requests its samples only when the slot has begun on its own clock.
-                    let slot_start = config.get_slot_start(key.slot);
-                    let is_sampled =
-                        key.kind == SampleKind::PayloadArrival && config.availability != Availability::Full;
-                    let idle_time =
-                        release.filter(|_| is_sampled).map_or(0, |release| (slot_start - offset - release.2).max(0));
-                    let time = scale.round_time_up(time + skew - idle_time - slot_start);
-                    *counts.entry(*key).or_default().entry(OffsetArrival { bin: arrival.bin, time }).or_default() += 1;
-                }
-            }
-        }
-        counts
+            let offset_time = self.steps.get(&validator).and_then(|_| find_offset_time());
+            let (time, offset) = offset_time.unwrap_or((received_at.saturating_sub(skew), 0));
+            // A validator requests its samples only when the slot has begun on its own clock.
+            let request_time = slot_start - offset - skew;
+            let wait_time =
+                released_at.filter(|_| is_sampled).map_or(0, |released_at| (request_time - released_at).max(0));
+            time.saturating_sub(wait_time).saturating_sub(slot_start)
+        });
+        ExtremeArrivals::new(times.collect(), config.validator_count)
     }
 
     /// Returns the injected offset of each candidate for proposer whose slot got evidence during `batch`. A positive one

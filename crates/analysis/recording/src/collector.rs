@@ -6,6 +6,7 @@ use crate::{
     histogram::BinScale,
     input::Measurement,
     open_batch::OpenBatch,
+    rule_objection::find_rule_objection,
 };
 use slotsim_scenario::TraceFilter;
 use slotsim_state::Saveable;
@@ -59,6 +60,7 @@ impl EventCollector {
                 batch.add_action(node, Action::StartSlot { slot: config.get_slot_at(time), is_replayed: false }, 0);
                 batch.add_action(node, Action::Started { saved_slot, is_restart }, 0)
             }
+            &Event::ChainRestored(tip) => batch.add_action(node, Action::ChainRestored(tip), 0),
             &Event::Recovered { first_slot } => batch.add_action(node, Action::Recovered { first_slot }, 0),
             &Event::ExecutionLag { is_lagging } => batch.add_action(node, Action::ExecutionLag { is_lagging }, 0),
             Event::Proposed(block) => {
@@ -82,6 +84,7 @@ impl EventCollector {
             &Event::Attested(statement) => {
                 if statement.kind == StatementKind::Vote {
                     batch.add_sample(statement.slot, SampleKind::VoteSent, get_bin(statement.slot, time));
+                    batch.add_vote_time(statement.slot, time);
                 }
                 batch.add_action(node, Action::Attested(statement), 0);
             }
@@ -107,6 +110,12 @@ impl EventCollector {
                 }
                 batch.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
                 batch.add_action(node, Action::ViewFrozen(report), 0);
+                if view.view == View::Late
+                    && let Ok(rule) = slotsim_spec::voting::find_rule(&config.voting_rule.name)
+                    && let Some(objection) = find_rule_objection(config, rule, view)
+                {
+                    batch.add_action(node, Action::RuleObjection(objection), 0);
+                }
             }
             &Event::LateProofReceived { block, received_at } => {
                 let key = ArrivalKey::from_block(block, SampleKind::ProofArrival);

@@ -1,7 +1,7 @@
 //! The entries of a recording. They are the checker's only input, during the run and in `check`.
 
 use crate::{
-    arrivals::{Arrivals, OffsetArrivals},
+    arrivals::{Arrivals, OffsetArrivals, TrueTimes},
     attacks::AttackTarget,
     batch::{BatchFailures, FastClocks, SlotBatch, SlotConditions},
     economics::SlotEconomics,
@@ -50,7 +50,7 @@ pub enum Entry {
     /// The sets of at least Q validators that no partition separated at some time of a batch. It precedes each batch with a
     /// partition during or after an unplanned failure. Earlier recordings have it only after a `Failures`.
     QuorumSides(Vec<Bitmap>),
-    /// It precedes the batch that it describes, unless it is empty.
+    /// Recording version 5 has it in place of `TrueTimes`.
     OffsetArrivals(OffsetArrivals),
     /// The injected clock offsets of a slot's candidates for proposer when its evidence formed. It precedes that batch.
     CandidateOffsets(Vec<(Slot, NodeId, Nanos)>),
@@ -71,6 +71,8 @@ pub enum Entry {
     FsyncEndSlots(BTreeMap<Slot, Bitmap>),
     /// The run is on the wall clock. From here on, an unplanned failure marks no slot and invalidates the timing.
     WallClock,
+    /// It precedes the batch that it describes.
+    TrueTimes(TrueTimes),
 }
 
 impl Entry {

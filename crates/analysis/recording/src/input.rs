@@ -166,6 +166,9 @@ pub struct EngineReport {
     /// The faults that `--slots` dropped or shortened. The recorder sets it.
     #[serde(default)]
     pub dropped_faults: Vec<String>,
+    /// `timing.speedup`. The recorder sets it.
+    #[serde(default)]
+    pub speedup: Option<f64>,
     /// The mode of the live engine's clock.
     #[serde(default)]
     pub clock: Option<String>,

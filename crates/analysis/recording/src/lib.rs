@@ -19,6 +19,7 @@ mod entry;
 mod histogram;
 mod input;
 mod open_batch;
+mod rule_objection;
 mod schedule;
 
 pub use arrivals::*;
@@ -31,4 +32,5 @@ pub use entry::*;
 pub use histogram::*;
 pub use input::*;
 pub use open_batch::*;
+pub use rule_objection::RuleObjection;
 pub use schedule::*;

@@ -1,13 +1,14 @@
 //! The flat accumulators of one slot, and their conversion to a batch that is independent of the input order.
 
 use crate::{
-    arrivals::{Arrival, ArrivalGroup, ArrivalKey, Arrivals},
+    arrivals::{Arrival, ArrivalGroup, ArrivalKey, Arrivals, TrueTimes},
     batch::{Action, CounterKind, FailureReport, History, HostDelay, Milestone, SampleKind, SlotBatch},
+    clocks::ClockHistory,
     histogram::{Histogram, get_percentile_rank},
     input::RetrievalResult,
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, BlockRef, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, Slot};
+use slotsim_types::{Bitmap, BlockRef, Config, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, Slot};
 use std::collections::{BTreeMap, HashMap};
 
 /// Up to this many distinct actions are searched linearly. Only catch-up and the end of a stall produce more.
@@ -30,6 +31,8 @@ pub struct OpenBatch {
     steps: Vec<Step>,
     samples: Vec<((Slot, SampleKind), Vec<u16>)>,
     pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
+    /// The true time of each vote, by its slot.
+    vote_times: Vec<(Slot, Vec<Nanos>)>,
     /// A node, with the bytes and the messages that it sent.
     pub node_traffic: Vec<(NodeId, u64, u64)>,
     pub commitments: BTreeMap<BlockRef, Digest>,
@@ -62,6 +65,27 @@ pub struct OpenBatch {
     pub traced: Vec<(Nanos, NodeId, Event)>,
 }
 
+/// The arrivals and votes that are samples of a sealed batch.
+pub struct UnroundedSamples {
+    arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
+    vote_times: Vec<(Slot, Vec<Nanos>)>,
+}
+
+impl UnroundedSamples {
+    /// `clocks` must cover the batch.
+    pub fn into_true_times(self, config: &Config, clocks: &ClockHistory) -> TrueTimes {
+        let arrivals = self
+            .arrivals
+            .iter()
+            .filter_map(|(key, samples)| Some((*key, clocks.find_extreme_arrivals(config, key, samples)?)));
+        let quorums = self.vote_times.into_iter().filter(|(_, times)| times.len() >= config.get_quorum());
+        let quorum_votes = quorums.map(|(slot, mut times)| {
+            (slot, *times.select_nth_unstable(config.get_quorum() - 1).1 - config.get_slot_start(slot))
+        });
+        TrueTimes { arrivals: arrivals.collect(), quorum_votes: quorum_votes.collect() }
+    }
+}
+
 impl OpenBatch {
     pub fn new(slot: Slot) -> OpenBatch {
         OpenBatch { slot, ..OpenBatch::default() }
@@ -81,6 +105,11 @@ impl OpenBatch {
     #[inline]
     pub fn add_arrival(&mut self, key: ArrivalKey, arrival: Arrival) {
         get_or_insert(&mut self.arrivals, key).push(arrival);
+    }
+
+    #[inline]
+    pub fn add_vote_time(&mut self, slot: Slot, time: Nanos) {
+        get_or_insert(&mut self.vote_times, slot).push(time);
     }
 
     #[inline]
@@ -112,6 +141,7 @@ impl OpenBatch {
         other.samples.into_iter().for_each(|(key, bins)| get_or_insert(&mut self.samples, key).extend(bins));
         other.counters.into_iter().for_each(|((slot, kind), count)| self.add_count(slot, kind, count));
         other.arrivals.into_iter().for_each(|(key, arrivals)| get_or_insert(&mut self.arrivals, key).extend(arrivals));
+        other.vote_times.into_iter().for_each(|(slot, times)| get_or_insert(&mut self.vote_times, slot).extend(times));
         self.node_traffic.extend(other.node_traffic);
         self.commitments.extend(other.commitments);
         self.milestones.extend(other.milestones);
@@ -177,7 +207,7 @@ impl OpenBatch {
         mut self,
         mut start_slots: Vec<Slot>,
         get_receivers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
-    ) -> (SlotBatch, Arrivals) {
+    ) -> (SlotBatch, Arrivals, UnroundedSamples) {
         // A count of 0 differs from an absent one: see `SlotBatch::get_queue_drop_count`.
         self.add_count(self.slot, CounterKind::QueueDrops, 0);
         std::mem::take(&mut self.full_queue_nodes).iter().for_each(|node| self.add_action(node, Action::QueueFull, 0));
@@ -214,10 +244,11 @@ impl OpenBatch {
         for (action, bins) in self.actions.iter().zip(save_bins).filter(|(_, bins)| !bins.is_empty()) {
             samples.entry((action.get_slot(), SampleKind::Saved)).or_default().extend(bins);
         }
-        let groups = self.arrivals.into_iter().map(|(key, arrivals)| {
+        let groups = self.arrivals.iter_mut().map(|(key, arrivals)| {
             let is_sample =
                 |arrival: &Arrival| arrival.is_for_view || key.slot >= start_slots[arrival.validator.as_usize()];
-            (key, ArrivalGroup::new(arrivals.into_iter().filter(is_sample), get_receivers(&key)))
+            arrivals.retain(is_sample);
+            (*key, ArrivalGroup::new(arrivals, get_receivers(key)))
         });
         let arrivals = Arrivals { groups: groups.collect(), commitments: self.commitments };
         self.milestones.sort();
@@ -233,7 +264,7 @@ impl OpenBatch {
             retrievals: self.retrievals,
             host_delay: summarize_host_delay(self.proof_delays, self.timer_delays),
         };
-        (batch, arrivals)
+        (batch, arrivals, UnroundedSamples { arrivals: self.arrivals, vote_times: self.vote_times })
     }
 
     #[inline]

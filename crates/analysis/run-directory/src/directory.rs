@@ -142,9 +142,7 @@ impl RunDirectory {
 
     pub fn read_summary(&self) -> Result<Summary> {
         let mut summary: Summary = self.read_json(SUMMARY_FILE)?;
-        if summary.format_version == 1 {
-            summary.promises.update_exercised();
-        }
+        summary.fill_later_fields();
         Ok(summary)
     }
 

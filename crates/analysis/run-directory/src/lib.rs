@@ -43,8 +43,9 @@ pub use slotsim_checker::{
 };
 pub use slotsim_metrics::{
     AttackResult, BuilderResult, ColumnType, DelayBound, DelayExcess, EXIT_INCOMPLETE, FaultFreeSlots, Findings,
-    Histograms, LossCause, LostSlots, MissingArrivals, Outcomes, Progress, Reason, RowOutcome, RunLength, SlotRow,
-    SlotStatistics, Stall, StallCause, Summary, Traffic, UnplannedFailure, is_model_column,
+    Histograms, LossCause, LostSlots, MissingArrivals, Outcomes, Progress, Reason, RowOutcome, RunLength,
+    SaveTimePercentiles, SlotRow, SlotStatistics, Stall, StallCause, Summary, Traffic, UnplannedFailure,
+    is_model_column,
 };
 pub use slotsim_recording::{
     DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, FailureKind, Measurement, Percentiles, RetrievalResult,

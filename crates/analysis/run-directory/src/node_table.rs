@@ -11,7 +11,7 @@ use slotsim_metrics::{RowOutcome, SlotRow, Summary};
 use slotsim_recording::{Action, BinScale, OpenBatch, SampleKind, SlotBatch, to_milliseconds};
 use slotsim_scenario::FaultKind;
 use slotsim_state::Saveable;
-use slotsim_types::{Nanos, NodeId, Slot, StatementKind, View};
+use slotsim_types::{Nanos, NodeId, Slot, Statement, StatementKind, View};
 use std::collections::BTreeSet;
 
 pub const NODES_CSV_FILE: &str = "nodes.csv";
@@ -42,14 +42,18 @@ struct NodeRow {
     disk_loss_count: u64,
     full_queue_slot_count: u64,
     saved_slot: u64,
-    bids_paid: Option<u64>,
-    profit: Option<i64>,
+    /// Like `profit`, it is 0 for a validator. A reader that infers types from the first rows takes empty cells for text.
+    bids_paid: u64,
+    profit: i64,
     sent_bytes: u64,
     sent_messages: u64,
     first_measured_slot: u64,
     /// The node's host and the node itself can both report the loss that precedes a start.
     #[serde(skip)]
     is_disk_loss_counted: bool,
+    /// Its prevotes and votes of the latest two slots. An equivocator reports some twice.
+    #[serde(skip)]
+    recent_statements: Vec<Statement>,
 }
 
 #[derive(Clone, Copy, Default, Saveable)]
@@ -85,6 +89,9 @@ impl NodeTable {
 
     pub fn add_measurements(&mut self, batch: &OpenBatch) {
         self.first_measured_slot.get_or_insert(batch.slot);
+        if self.is_after_final_slot(batch.slot) {
+            return;
+        }
         for &(node, byte_count, message_count) in &batch.node_traffic {
             self.rows[node.as_usize()].sent_bytes += byte_count;
             self.rows[node.as_usize()].sent_messages += message_count;
@@ -94,19 +101,34 @@ impl NodeTable {
         for (key, arrivals) in batch.arrivals.iter().filter(|(key, _)| batch.slot <= key.slot + 1) {
             let Some(kind_index) = ARRIVAL_KINDS.iter().position(|&kind| kind == key.kind) else { continue };
             for arrival in arrivals {
+                // `OpenBatch::correct_late_arrivals` changes only the bin.
+                let get_offset = |time: Nanos| time.saturating_sub(self.options.config.get_slot_start(key.slot));
+                let is_corrected = arrival.bin != scale.get_bin(get_offset(arrival.received_at));
+                let time = get_offset(arrival.reported_at.filter(|_| is_corrected).unwrap_or(arrival.received_at));
                 let sum = &mut self.arrival_times[arrival.validator.as_usize()][kind_index];
-                *sum = TimeSum { total: sum.total + i128::from(scale.get_time(arrival.bin)), count: sum.count + 1 };
+                *sum = TimeSum { total: sum.total + i128::from(time), count: sum.count + 1 };
             }
         }
     }
 
     pub fn add_batch(&mut self, batch: &SlotBatch) {
+        let is_counted = !self.is_after_final_slot(batch.slot);
         for history in &batch.histories {
             for node in history.nodes.iter() {
                 let row = &mut self.rows[node.as_usize()];
-                history.action_indices.iter().for_each(|&index| row.add_action(&batch.actions[index as usize]));
+                for action in history.action_indices.iter().map(|&index| &batch.actions[index as usize]) {
+                    row.update_lifecycle(action);
+                    if is_counted {
+                        row.count_action(action);
+                    }
+                }
             }
         }
+    }
+
+    /// The engines run on for different times after the `extra_slots`, so counts and means end there.
+    fn is_after_final_slot(&self, slot: Slot) -> bool {
+        slot > self.options.scenario.get_final_slot()
     }
 
     pub fn add_slot_row(&mut self, slot_row: &SlotRow) {
@@ -148,8 +170,8 @@ impl NodeTable {
                 block_mean_ms,
                 payload_mean_ms,
                 proof_mean_ms,
-                bids_paid: account.map(|result| result.bids_paid),
-                profit: account.map(|result| result.profit),
+                bids_paid: account.map_or(0, |result| result.bids_paid),
+                profit: account.map_or(0, |result| result.profit),
                 first_measured_slot: self.first_measured_slot.unwrap_or(self.options.scenario.get_final_slot() + 1).0,
                 ..self.rows[node.as_usize()].clone()
             };
@@ -161,13 +183,26 @@ impl NodeTable {
 }
 
 impl NodeRow {
-    fn add_action(&mut self, action: &Action) {
+    fn count_action(&mut self, action: &Action) {
         match action {
-            Action::Attested(statement) if statement.kind == StatementKind::Prevote => self.prevote_count += 1,
-            Action::Attested(statement) if statement.kind == StatementKind::Vote => self.vote_count += 1,
+            Action::Attested(statement)
+                if statement.kind.get_view().is_none() && !self.recent_statements.contains(statement) =>
+            {
+                self.recent_statements.retain(|known| known.slot + 1 >= statement.slot);
+                self.recent_statements.push(*statement);
+                self.prevote_count += u64::from(statement.kind == StatementKind::Prevote);
+                self.vote_count += u64::from(statement.kind == StatementKind::Vote);
+            }
             Action::PrevoteWithheld { .. } => self.withheld_prevote_count += 1,
             Action::ViewFrozen(report) if report.view == View::Timely => self.timely_view_count += 1,
             Action::ViewFrozen(_) => self.late_view_count += 1,
+            Action::QueueFull => self.full_queue_slot_count += 1,
+            _ => {}
+        }
+    }
+
+    fn update_lifecycle(&mut self, action: &Action) {
+        match action {
             Action::Started { is_restart, .. } => {
                 self.restart_count += u64::from(*is_restart);
                 self.is_disk_loss_counted = false;
@@ -176,7 +211,6 @@ impl NodeRow {
                 self.disk_loss_count += 1;
                 self.is_disk_loss_counted = true;
             }
-            Action::QueueFull => self.full_queue_slot_count += 1,
             Action::Saved(record) => self.saved_slot = record.slot.0,
             _ => {}
         }

@@ -59,10 +59,11 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
     let mut summary = analysis.finish(report.unwrap_or_default(), FORMAT_VERSION);
     let (checker, rows) = (&mut analysis.checker, &analysis.rows);
 
+    let recorded_agreement = checker.agreement.result.clone();
     let mut files = FileCheck { directory, findings: &mut checker.agreement.result };
     if directory.get_path().join(REPLACEMENT_DIRECTORY).join(MANIFEST_FILE).exists() {
         files.add_missing_file("`resume` has replaced only some of the result files");
-        return Ok(Summary { promises: checker.get_promises(), ..summary });
+        return Ok(Summary { promises: checker.get_final_promises(), ..summary });
     }
     if seal.contains_key(SUMMARY_FILE) {
         if !is_intact(directory, &seal, SLOTS_CSV_FILE) {
@@ -92,7 +93,7 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
         files.compare_parquet();
     }
     files.compare_state(is_complete);
-    if *files.findings == summary.promises.agreement {
+    if *files.findings == recorded_agreement {
         summary.notes.extend(describe_revisions(directory, &summary));
     }
 
@@ -101,9 +102,11 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
         Ok(audit) => summary.notes.extend(check_stores(checker, backend, audit, is_complete, &holdings)),
         Err(cause) => summary.notes.push(format!("payloads were not audited again, because {cause}")),
     }
-    let mut promises = checker.get_promises();
-    promises.update_exercised();
-    Ok(Summary { promises, lost_payload_count: checker.availability.lost_slots.len() as u64, ..summary })
+    Ok(Summary {
+        promises: checker.get_final_promises(),
+        lost_payload_count: checker.availability.lost_slots.len() as u64,
+        ..summary
+    })
 }
 
 /// Names the fields of an intact `summary.json` for which this version's checker finds other values.

@@ -233,8 +233,12 @@ impl Recorder {
         report: EngineReport,
     ) -> Result<(Summary, Vec<SlotRow>)> {
         self.open_files()?;
-        let report =
-            EngineReport { dropped_faults: self.options.scenario.get_settings().dropped_faults.clone(), ..report };
+        let settings = self.options.scenario.get_settings();
+        let report = EngineReport {
+            dropped_faults: settings.dropped_faults.clone(),
+            speedup: Some(settings.get_speedup()),
+            ..report
+        };
         let has_ended = report.is_complete;
         if has_ended {
             collectors.into_iter().for_each(|collector| self.pending.merge_from(collector));
@@ -311,8 +315,7 @@ impl Recorder {
             open_batch
                 .count_early_views(|key| analysis.get_viewers_without_payload(key), |key| analysis.get_receivers(key));
         }
-        let arrival_reports = if has_clock_offsets { open_batch.arrivals.clone() } else { Vec::new() };
-        let (mut batch, arrivals) = open_batch
+        let (mut batch, arrivals, samples) = open_batch
             .seal(self.analysis.checker.run.timeline.list_start_slots(), |key| self.analysis.get_receivers(key));
         batch.faults = self.schedule.describe_faults(&batch, self.analysis.find_proposed_builder(batch.slot));
         let proposals = self.analysis.iter_proposals(batch.slot).chain(batch.iter_proposals());
@@ -340,11 +343,7 @@ impl Recorder {
         for economics in list_slot_economics(&self.options.config, &self.workload, &batch) {
             self.add_entry(Entry::Economics(economics))?;
         }
-        let offset_arrivals =
-            self.schedule.clocks.list_offset_arrivals(&self.options.config, &arrival_reports, &arrivals);
-        if !offset_arrivals.is_empty() {
-            self.add_entry(Entry::OffsetArrivals(offset_arrivals))?;
-        }
+        self.add_entry(Entry::TrueTimes(samples.into_true_times(&self.options.config, &self.schedule.clocks)))?;
         let candidate_offsets = self.schedule.clocks.list_candidate_offsets(&self.options.config, &batch);
         if !candidate_offsets.is_empty() {
             self.add_entry(Entry::CandidateOffsets(candidate_offsets))?;

@@ -150,6 +150,7 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
         Event::ExecutionLag { is_lagging } => ("execution_lag", json!({"is_lagging": is_lagging})),
         Event::MessageSent { to, message } => ("message_sent", describe_message(message, "to", *to)),
         Event::MessageReceived { from, message } => ("message_received", describe_message(message, "from", *from)),
+        Event::ChainRestored(tip) => ("chain_restored", json!({"block": describe_block(*tip)})),
         Event::DeletionOverdue => ("deletion_overdue", json!({})),
         Event::ProofOverdue(block) => ("proof_overdue", json!({"block": describe_block(*block)})),
         Event::BidReceived { slot, parent, view } => {

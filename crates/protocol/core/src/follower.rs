@@ -62,6 +62,9 @@ impl Follower {
             self.head_query = Some(Box::new(HeadQuery::new(context)));
         }
         context.report(Event::Started { saved_slot: self.get_status().saved_slot, is_restart: stored.is_some() });
+        if stored.is_some() {
+            context.report(Event::ChainRestored(self.chain.tree.get_tip().reference));
+        }
         self.payloads.gossip.start(context);
         if let Some(gossip) = &mut self.proof_receiver.gossip {
             gossip.start(context);

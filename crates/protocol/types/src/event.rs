@@ -87,6 +87,8 @@ pub enum Event {
     },
     /// The next proposer requested the observations of this block only after its deadline (O5, O6).
     OmittedObservationsRequested(BlockRef),
+    /// It follows the `Started` of a restart. The node serves the records of the chain that ends with this block.
+    ChainRestored(BlockRef),
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.

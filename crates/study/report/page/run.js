@@ -112,8 +112,9 @@ function createFigureCards(run) {
   const unsavedCount = columns.outcome.slice(row_count).filter((outcome) => outcome === "unsaved").length;
   if (unsavedCount > 1)
     cards.push(createCard("Not saved", formatNumber(unsavedCount), "slots that ran and have no result"));
+  const formatSaveTime = (time) => (time === null ? "unknown" : formatMilliseconds(time));
   const createTimeCard = (title, { p50, p99, max }) =>
-    createCard(title, formatMilliseconds(p99), `p50 ${formatMilliseconds(p50)}, max ${formatMilliseconds(max)}`);
+    createCard(title, formatSaveTime(p99), `p50 ${formatSaveTime(p50)}, max ${formatSaveTime(max)}`);
   if (summary?.time_to_save_ms) cards.push(createTimeCard("Time to save, p99", summary.time_to_save_ms));
   if (summary?.wall_time_to_save_ms) cards.push(createTimeCard("On the wall clock, p99", summary.wall_time_to_save_ms));
   if (state === "ended") {

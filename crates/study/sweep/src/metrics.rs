@@ -328,10 +328,10 @@ pub const METRICS: &[Metric] = &[
         (&histograms.proof_arrival_ms, histograms.missing_arrivals.proof_count)
     }),
     define_arrival_percentile("time_to_save_p50_ms", "Time to save, p50", 50, |histograms| {
-        (&histograms.time_to_save_ms, 0)
+        (&histograms.time_to_save_ms, histograms.missing_save_count)
     }),
     define_arrival_percentile("time_to_save_p99_ms", "Time to save, p99", 99, |histograms| {
-        (&histograms.time_to_save_ms, 0)
+        (&histograms.time_to_save_ms, histograms.missing_save_count)
     }),
     Metric {
         name: "kilobytes_per_node_slot",

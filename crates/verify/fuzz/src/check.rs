@@ -5,10 +5,10 @@ use crate::honest_blocks::check_honest_blocks;
 use crate::reload::find_reload_difference;
 use crate::requirement::Requirement;
 use crate::weaker_rules::check_weaker_rule;
-use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary};
+use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary, ViolationKind};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Slot, Status};
-use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
+use slotsim_virtual::{RunOptions, RunOutcome, RunProgress, run_in_memory};
 
 /// A node that has caught up holds a few slots of blocks, shards and payloads, and a full payload cache.
 const MAX_BUFFERED_ITEMS: usize = 32;
@@ -18,8 +18,6 @@ const SAVE_DELAY_SLOTS: u64 = 1;
 
 /// The slots before the final one in which a retrieval may have started and still be unanswered.
 const MAX_UNANSWERED_SLOTS: u64 = 1;
-
-const SLOW_CLOCK_VIOLATION: &str = "late proof accepted: it was on time only for";
 
 /// Why a case failed.
 #[derive(Debug, thiserror::Error)]
@@ -83,8 +81,16 @@ pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<
 pub fn run_scenario(text: &str) -> Result<(Scenario, RunOutcome), Failure> {
     let scenario = Scenario::parse("case", text, &Overrides::default(), &slotsim_core::voting::list_rule_names())
         .map_err(reject_case)?;
-    let options = RunOptions { thread_count: Some(1), ..RunOptions::default() };
+    let mut last_slot = Slot::GENESIS;
+    let mut record_slot = |progress: RunProgress| last_slot = progress.slot;
+    let options = RunOptions { thread_count: Some(1), on_progress: Some(&mut record_slot), ..RunOptions::default() };
     let outcome = run_in_memory(&scenario, options).map_err(reject_case)?;
+    if last_slot > scenario.get_final_slot() {
+        return Err(Failure::Incomplete(format!(
+            "a restarted node was still syncing in slot {}",
+            scenario.get_final_slot()
+        )));
+    }
     Ok((scenario, outcome))
 }
 
@@ -110,7 +116,7 @@ fn is_due_to_slow_clocks(summary: &Summary, rows: &[SlotRow], finding: &Finding)
     let saved_in_slot = rows.iter().find(|row| row.slot == finding.slot).and_then(|row| row.saved_in_slot);
     let excesses = summary.fault_model_excesses.iter().filter(|excess| excess.cause == ExcessCause::SlowClocks);
     let mut ranges = excesses.flat_map(|excess| &excess.slots.ranges);
-    finding.message.starts_with(SLOW_CLOCK_VIOLATION)
+    finding.kind == Some(ViolationKind::LateProofOnSlowClocks)
         && ranges.any(|&(first, last)| last >= finding.slot && Some(first) <= saved_in_slot)
 }
 

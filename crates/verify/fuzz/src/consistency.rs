@@ -173,7 +173,7 @@ impl Results<'_> {
             }
             Reason::DataUncertain => is_noop && timely_count > 0,
             Reason::TimelyProofDropped => is_noop && timely_count >= self.quorum,
-            Reason::PayloadEvicted | Reason::ViewsEarly => {
+            Reason::PayloadEvicted | Reason::ViewsEarly | Reason::RuleRefused => {
                 has_late_view && has_payload && row.proof_received_count >= view_count
             }
             Reason::PayloadMissing => is_all_late && !has_payload,
@@ -260,7 +260,8 @@ impl Results<'_> {
         let down_count = iter_rows(RowOutcome::Empty).filter(|row| row.proposer_down).count() as u64;
         let save_times = self.rows.iter().filter(|row| row.block_id.is_some()).map(|row| row.time_to_save_max_ms);
         let row_max_ms = save_times.clone().flatten().reduce(f64::max);
-        let max_ms = summary.time_to_save_ms.map(|times| times.max);
+        let max_ms = summary.time_to_save_ms.and_then(|times| times.max);
+        let is_max_unknown = max_ms.is_none() && summary.histograms.missing_save_count > 0;
         vec![
             ("outcomes", outcome_counts == outcomes.map(|outcome| iter_rows(outcome).count() as u64)),
             ("noop_reasons", slots.noop_reasons == count_reasons(RowOutcome::Noop)),
@@ -269,7 +270,8 @@ impl Results<'_> {
             ("lost_slots", slots.lost_slots.proposer_down == down_count),
             (
                 "time_to_save_ms",
-                row_max_ms == max_ms || (row_max_ms < max_ms && save_times.clone().any(|time| time.is_none())),
+                row_max_ms == max_ms
+                    || ((row_max_ms < max_ms || is_max_unknown) && save_times.clone().any(|time| time.is_none())),
             ),
             ("missing_arrivals", self.fits_missing_arrivals()),
             ("recovery_slots", summary.stalls.iter().all(|stall| self.fits_recovery(stall))),

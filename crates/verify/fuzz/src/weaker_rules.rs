@@ -8,12 +8,10 @@ use crate::consistency::find_contradiction;
 use crate::generator::GRACE_SLOTS;
 use crate::requirement::Requirement;
 use slotsim_core::voting::find_rule;
-use slotsim_results::{Reason, RowOutcome, SlotRow};
+use slotsim_results::{Reason, RowOutcome, SlotRow, ViolationKind};
 use slotsim_scenario::Scenario;
 use slotsim_types::{Digest, Slot, View};
 use slotsim_virtual::RunOutcome;
-
-const LATE_PROOF_VIOLATION: &str = "late proof accepted";
 
 /// Checks the scenario in `text` under the `weaker_rule` of its requirements, if they have one.
 pub fn check_weaker_rule(text: &str) -> Result<(), Failure> {
@@ -30,7 +28,9 @@ pub fn check_weaker_rule(text: &str) -> Result<(), Failure> {
 }
 
 fn check_second_run(scenario: &Scenario, outcome: &RunOutcome, requirements: Vec<Requirement>) -> Result<(), Failure> {
-    check_promises(&outcome.summary, |finding| finding.message.starts_with(LATE_PROOF_VIOLATION))?;
+    check_promises(&outcome.summary, |finding| {
+        matches!(finding.kind, Some(ViolationKind::LateProofAccepted | ViolationKind::LateProofOnSlowClocks))
+    })?;
     for mut requirement in requirements {
         if requirement.has_faulty_builders {
             requirement.grace_slots = requirement.grace_slots.max(GRACE_SLOTS as usize);

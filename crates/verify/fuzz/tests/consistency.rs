@@ -76,7 +76,7 @@ fn altered_results_are_contradictions() {
         (|_, rows| rows[10].loss_cause = Some(LossCause::ProposerDown), "loss_cause"),
         (|_, rows| rows[2].payload_received_count *= 2, "a count above"),
         (|_, rows| rows[8].time_to_save_max_ms = Some(211.0), "the time to save"),
-        (|summary, _| summary.time_to_save_ms.as_mut().unwrap().max *= 2.0, "time_to_save_ms"),
+        (|summary, _| *summary.time_to_save_ms.as_mut().unwrap().max.as_mut().unwrap() *= 2.0, "time_to_save_ms"),
         (|summary, _| summary.slots.empty_reasons.clear(), "empty_reasons"),
         (|summary, _| summary.stalls[0].cause = StallCause::NoBlock, "Stall"),
     ];

@@ -7,13 +7,6 @@ fn slow_root_of_a_stripe_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("slow-root-delays-stripe.toml")).unwrap();
 }
 
-/// See journal/bugs/verdicts/slow-clock-view-outlasts-offset.md.
-#[test]
-#[should_panic(expected = "slot: 10, message: \"late proof accepted")]
-fn corrected_slow_clock_and_later_equivocator_cause_no_late_proof() {
-    slotsim_fuzz::check_case(include_str!("slow-clock-view-outlasts-offset.toml")).unwrap();
-}
-
 /// See journal/bugs/verdicts/byzantine-vote-implies-flush.md.
 #[test]
 fn crash_after_an_equivocating_vote_is_no_rollback() {

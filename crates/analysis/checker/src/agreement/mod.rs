@@ -179,7 +179,8 @@ impl AgreementChecker {
         }
     }
 
-    /// Requires the disk of each honest node that was up at the end to hold the blocks of the records that it reported.
+    /// Requires the disk of each honest node that was up at the end to hold the blocks of the records that it reported,
+    /// and no other chain.
     pub(crate) fn check_stored_chains(&mut self, run: &RunHistory, audit: &mut dyn Audit) {
         let nodes =
             run.timeline.iter_honest_nodes().filter(|(_, state)| !state.is_down && state.saved_slot > Slot::GENESIS);
@@ -189,6 +190,15 @@ impl AgreementChecker {
             if end_slot <= run.timeline.nodes[node.as_usize()].saved_slot {
                 let message = format!("the store of {} lacks blocks that it had saved", run.describe_node(node));
                 self.result.add_missing_data(end_slot + 1, message);
+            }
+            let segment = audit.read_chain(node, end_slot.min(run.chain.tip.slot) - 1, 1);
+            let tip = segment.and_then(|segment| Some(segment.blocks.first()?.get_ref()));
+            if let Some(tip) = tip.filter(|&tip| run.chain.contains_block(tip) == Some(false)) {
+                self.result.add_violation(
+                    ViolationKind::ConflictingChain,
+                    tip.slot,
+                    run.describe_foreign_tip(node, tip),
+                );
             }
         }
     }

@@ -21,6 +21,7 @@ const MAX_TIMELY_AUDIT_SLOTS: u64 = 3;
 #[derive(Default, Saveable)]
 pub struct CustodyAuditor {
     /// Indexed by slot: the holders of its payload when it was saved. Before a `resume`: those at its next audit, and 0 until then.
+    #[saveable(chunked)]
     holder_counts: Vec<u32>,
     /// The unrepaired validators, by the first slot for which they are not known to hold their shard.
     cursors: BTreeMap<Slot, Bitmap>,

@@ -1,7 +1,7 @@
 //! Judges clients' retrievals. Wrong bytes are always a violation, and so is a failure of a node that could reach W
 //! holders of the payload's shards. Overloaded links are named as a cause, and excuse nothing.
 //!
-//! A refusal is no violation, because other clients can cause it. Refusals without answers leave the promise incomplete.
+//! A refusal is no violation, because other clients can cause it. Too many refusals leave the promise incomplete.
 
 use crate::{run_history::RunHistory, timeline::node::NodeState, verdict::PromiseResult, violation::ViolationKind};
 use slotsim_recording::{CounterKind, RetrievalAudit, RetrievalResult, ShardWrites, SlotBatch};
@@ -12,7 +12,8 @@ use slotsim_types::{NodeId, Slot};
 const ANSWER_DEVIATION_COUNT: f64 = 3.0;
 /// No retrieval takes longer.
 pub(crate) const MAX_RETRIEVAL_SLOTS: u64 = 16;
-/// Availability is incomplete if a run ends with this many refusals after the last returned payload.
+/// Availability is incomplete if a run ends with this many refusals after the last returned payload, or has this many
+/// in all and more refusals than payloads. Failed connections count as refusals.
 const MAX_REFUSAL_COUNT: u64 = 16;
 /// It is also incomplete if this many payloads were saved beside a live run's client, and none was returned to it.
 const MAX_UNRETURNED_PAYLOAD_COUNT: u64 = 64;
@@ -31,6 +32,10 @@ pub(super) struct Retrievals {
     refusal_count: u64,
     /// The failed connections to running nodes after that slot.
     connection_failure_count: u64,
+    /// The returned payloads of the whole run.
+    total_answer_count: u64,
+    /// Its refusals and failed connections to running nodes.
+    total_unanswered_count: u64,
     /// The live check had no client during the latest batch, or was too far behind the nodes to request their payloads.
     is_client_absent: bool,
     /// The payloads that were saved while the client could request them.
@@ -53,12 +58,19 @@ impl Retrievals {
                 verdict.add_examined(kind, 1);
             }
             match result {
-                RetrievalResult::Correct => self.answer_slot = Some(batch.slot),
-                RetrievalResult::Refused => self.refusal_count += 1,
+                RetrievalResult::Correct => {
+                    self.answer_slot = Some(batch.slot);
+                    self.total_answer_count += 1;
+                }
+                RetrievalResult::Refused => {
+                    self.refusal_count += 1;
+                    self.total_unanswered_count += 1;
+                }
                 RetrievalResult::Unreachable => {
                     let state = &run.timeline.nodes[node.as_usize()];
                     let is_explained = state.was_down_since(batch.slot - 1) || state.was_cut_off_since(batch.slot - 1);
                     self.connection_failure_count += u64::from(!is_explained);
+                    self.total_unanswered_count += u64::from(!is_explained);
                 }
                 RetrievalResult::Failed | RetrievalResult::TimedOut => self.pending_failures.push((node, slot)),
                 RetrievalResult::Wrong => {
@@ -97,6 +109,12 @@ impl Retrievals {
                  and {connection_failure_count} connections to running nodes failed"
             );
             verdict.add_missing_data(answer_slot.unwrap_or_default() + 1, message);
+        } else if self.total_unanswered_count >= MAX_REFUSAL_COUNT.max(self.total_answer_count + 1) {
+            let message = format!(
+                "most requests of the run's client got no payload: {} were refused or could not connect, and {} succeeded",
+                self.total_unanswered_count, self.total_answer_count
+            );
+            verdict.add_missing_data(Slot(1), message);
         }
     }
 

@@ -110,6 +110,8 @@ impl NodeState {
                 self.lost_shard_slot = if is_first { slot } else { slot.min(self.lost_shard_slot) };
             }
             Action::ViewFrozen(_)
+            | Action::RuleObjection(_)
+            | Action::ChainRestored(_)
             | Action::PrevoteWithheld { .. }
             | Action::CaughtUp { .. }
             | Action::StartSlot { .. } => {}

@@ -357,12 +357,15 @@ fn live_run_whose_payloads_expire_during_a_request_needs_no_answer() {
 }
 
 #[test]
-fn refusals_are_counted_and_leave_availability_incomplete_only_if_the_answers_end() {
+fn refusals_are_counted_and_leave_availability_incomplete_if_they_are_the_majority_or_the_answers_end() {
     use RetrievalResult::*;
     for (refusal_count, later_results, expected) in [
         (15, &[][..], PromiseStatus::Holds),
         (16, &[], PromiseStatus::Incomplete),
-        (80, &[Correct], PromiseStatus::Holds),
+        (80, &[Correct], PromiseStatus::Incomplete),
+        (40, &[Correct; 38], PromiseStatus::Incomplete),
+        (40, &[Correct; 39], PromiseStatus::Holds),
+        (16, &[TimedOut], PromiseStatus::Violated),
         (16, &[Failed], PromiseStatus::Violated),
     ] {
         let promise =
@@ -819,7 +822,7 @@ fn arrivals_of_a_validator_that_a_partition_keeps_recovering_rank_last() {
     let [expected, mut row] =
         [None, Some((12, 12))].map(|slots| create_run_with_delayed_validator(partition, slots).check().1.remove(15));
     assert_eq!((row.is_marked(), row.block_p99_ms, row.payload_p99_ms, row.proof_p99_ms), (false, None, None, None));
-    // The evidence does not show whether the undisturbed validator would have had the items on time.
+    // The recording does not show whether the undisturbed validator would have had the items on time.
     assert_eq!((row.payload_delay_ms, row.proof_delay_ms), (None, None));
     (row.payload_delay_ms, row.proof_delay_ms) = (expected.payload_delay_ms, expected.proof_delay_ms);
     assert_eq!(row, expected);
@@ -866,9 +869,15 @@ fn missing_arrival_that_a_failure_does_not_cause_still_exceeds_the_delay_bound()
 }
 
 #[test]
-#[should_panic(expected = "the summary understates the slowest save")]
 fn summary_does_not_understate_the_saves_that_a_failure_prevents() {
     let [expected, actual] = [None, Some((10, 21))]
-        .map(|slots| create_run_with_delayed_validator(LONG_PAUSE, slots).check().0.time_to_save_ms.map(|it| it.max));
-    assert!(actual.is_none() || actual == expected, "the summary understates the slowest save");
+        .map(|slots| create_run_with_delayed_validator(LONG_PAUSE, slots).check().0.time_to_save_ms.unwrap());
+    assert!(expected.p99 > Some(10_000.0) && expected.max >= expected.p99, "{expected:?}");
+    assert_eq!((actual.p50.is_some(), actual.p99, actual.max), (true, None, None));
+}
+
+#[test]
+fn refusals_after_the_last_answer_leave_availability_incomplete_although_they_are_a_minority() {
+    let results = [&[RetrievalResult::Correct; 40][..], &[RetrievalResult::Refused; 16]].concat();
+    assert_eq!(check_live_availability("", &results).status, PromiseStatus::Incomplete);
 }

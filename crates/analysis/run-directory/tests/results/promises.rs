@@ -633,7 +633,7 @@ fn recovery_holds_after_empty_disk_and_reports_its_time() {
     assert_eq!(summary.promises.recovery.examined["caught_up_nodes"], 1);
     assert_eq!(summary.recovery_slots.signing.unwrap().max, 2.0);
     // Slot 4 is saved in slot 6; the records that the node reports during catch-up are not samples.
-    assert_eq!(summary.time_to_save_ms.unwrap().max, 1411.0);
+    assert_eq!(summary.time_to_save_ms.unwrap().max, Some(1411.0));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use slotsim_types::*;
 
 #[test]
 fn row_has_the_scripted_counts_and_times() {
-    let mut run = Run::new("ppp");
+    let mut run = Run::with_scenario(10, "ppp", "timing.clock_skew = '0ms'", |_, _| {});
     run.add_measurement(get_time(2, 5), 0, Measurement::Traffic { byte_count: 700, message_count: 7 });
     run.add_measurement(get_time(3, 5), 0, Measurement::ProverCpu { slot: Slot(2), cpu_time: 170 * MILLISECOND });
     let row = run.check().1.remove(1);
@@ -57,7 +57,7 @@ fn reasons_come_from_events_and_not_from_the_schedule() {
 
 #[test]
 fn summary_names_the_slots_whose_delay_exceeded_the_bound() {
-    let mut run = Run::new("pppp");
+    let mut run = Run::with_scenario(10, "pppp", "timing.clock_skew = '0ms'", |_, _| {});
     run.alter_events(|slot, _, event| {
         if let (2 | 3, Event::PayloadReceived { received_at, .. }) = (slot, event) {
             *received_at = get_time(slot, 308 + slot as i64);
@@ -286,4 +286,13 @@ fn validator_without_a_view_misses_no_arrival_if_it_prevoted() {
         count_missing_arrivals(run)
     };
     assert_eq!([false, true].map(count_missing), [[1, 0, 1], [0, 0, 0]]);
+}
+
+#[test]
+fn vote_delay_starts_at_the_unrounded_time_of_the_quorum() {
+    let mut run = Run::new("pp");
+    let votes = run.inputs.iter_mut().filter(|(time, ..)| *time == get_time(1, 90));
+    votes.for_each(|(time, node, _)| *time += 10_000 * Nanos::from(node.0));
+    // The seventh vote is at 90.06 ms, and the certificate at 150 ms.
+    assert_eq!(run.check().1[0].vote_delay_ms, Some(59.94));
 }

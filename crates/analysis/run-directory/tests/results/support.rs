@@ -254,6 +254,8 @@ impl Run {
             node,
             Event::Started { saved_slot: Slot(saved_slot), is_restart: true },
         );
+        let tip = self.disks.blocks.iter().find(|block| block.slot.0 > saved_slot).unwrap().get_ref();
+        self.add_event(get_time(restart_slot, 2), node, Event::ChainRestored(tip));
         missed_records.into_iter().for_each(|event| self.add_event(get_time(restart_slot, 3), node, event));
         self.add_event(get_time(restart_slot, 4), node, Event::Recovered { first_slot: Slot(restart_slot + 2) });
     }

@@ -1,0 +1,68 @@
+//! Figures that clocks, pauses, equivocation or rounding must not distort.
+
+use slotsim_results::{Reason, SlotRow, Summary};
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_virtual::run_in_memory;
+
+fn run_scenario(settings: &str) -> (Summary, Vec<SlotRow>) {
+    let text = format!("validators.count = 20\nbuilders.count = 3\npayload.size = '20kB'\n{settings}");
+    let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
+    let outcome = run_in_memory(&scenario, Default::default()).unwrap();
+    (outcome.summary, outcome.rows)
+}
+
+#[test]
+fn clock_skew_is_no_network_delay() {
+    let [without_skew, with_skew] = ["0ms", "60ms"].map(|skew| {
+        let rows = run_scenario(&format!("slots = 30\ntiming.clock_skew = '{skew}'")).1;
+        let rows = Vec::from_iter(rows.iter().filter(|row| row.reason == Reason::Timely));
+        [|row: &SlotRow| row.payload_delay_ms, |row: &SlotRow| row.proof_delay_ms]
+            .map(|get_delay| rows.iter().map(|row| get_delay(row).unwrap()).sum::<f64>() / rows.len() as f64)
+    });
+    assert!((0..2).all(|index| (with_skew[index] - without_skew[index]).abs() < 5.0), "{without_skew:?} {with_skew:?}");
+}
+
+#[test]
+fn payload_delay_includes_a_pause_of_any_length() {
+    for slots in ["12", "12-14", "12-20"] {
+        let rows = run_scenario(&format!(
+            "slots = 30\nfaults = [{{ kind = 'pause', validators = '0-3', slots = '{slots}' }}]"
+        ))
+        .1;
+        assert!(rows[11].payload_delay_ms > Some(1000.0), "{slots}: {:?}", rows[11]);
+        assert!(rows[11].payload_max_ms.is_none_or(|time| time > 1200.0), "{slots}: {:?}", rows[11]);
+    }
+}
+
+#[test]
+fn histograms_leave_out_the_unsaved_block_of_an_equivocator() {
+    let (summary, rows) = run_scenario("slots = 60\nfaults = [{ kind = 'equivocate', validators = '0-5' }]");
+    assert!(summary.attacks.values().any(|result| result.attack_count > 0));
+    let arrival_count: u64 = summary.histograms.payload_arrival_ms.iter().map(|&(_, count)| count).sum();
+    assert_eq!(arrival_count, rows.iter().map(|row| row.payload_received_count).sum::<u64>());
+}
+
+#[test]
+fn saves_that_follow_their_row_are_not_missing() {
+    // A row waits for at most 256 slots.
+    let (summary, rows) = run_scenario(
+        "slots = 320\nfaults = [{ kind = 'partition', groups = [{ validators = '3-3' }], slots = '5-310' }]",
+    );
+    assert!(rows.iter().any(|row| row.block_id.is_some() && row.time_to_save_max_ms.is_none()));
+    assert_eq!(summary.histograms.missing_save_count, 0);
+    assert!(summary.time_to_save_ms.unwrap().max > Some(300.0 * summary.slot_ms), "{summary}");
+}
+
+#[test]
+fn chain_of_each_restarted_node_is_compared() {
+    let summary = run_scenario("slots = 12\nfaults = [{ kind = 'crash', validators = '0-0', slots = '5-6' }]").0;
+    assert_eq!(summary.promises.agreement.examined.get("restored_chains"), Some(&1), "{summary}");
+}
+
+#[test]
+fn summary_has_the_speedup() {
+    assert_eq!(
+        ["", "timing.speedup = 4"].map(|setting| run_scenario(&format!("slots = 2\n{setting}")).0.speedup),
+        [10.0, 4.0]
+    );
+}
