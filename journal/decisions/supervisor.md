@@ -1,82 +1,70 @@
-# The live supervisor
+# One state machine decides every recovery
 
-All figures are from a 32-core virtual machine that was running other builds and clusters (load average 100 to 400), with
-the `dev` profile. They show proportions, not the engine's limits.
+**Problem.** In 0.5.0 hosts admitted themselves, and guessed the age of their directories. Four known issues were forks or halts after restores, and
+[each earlier fix](../bugs/restored-copies/) had left another case. The decisions were mixed with I/O, so only process tests of about 20 s each reached them.
 
-## A coordinator and a host agent
+## The library
 
-**Problem.** The supervisor must kill or restart up to 1,040 nodes on time, and must also run a checker that rebuilds and
-executes every payload. No node may outlive it.
-
-| Option | Verdict |
-|---|---|
-| One process | Rejected by reasoning, not measured. `PR_SET_PDEATHSIG` must be set between `fork` and `exec`, so each start would copy the checker's page tables. The checker and the signals would also share a priority. |
-| Nodes set the signal themselves, so that `posix_spawn` can be used | Rejected: a node that is paused before it has done so survives the supervisor. |
-| Nodes exit at the end of their standard input | Kept for the orderly stop. It cannot end a paused node. |
-| A small agent process per host, below the coordinator | Chosen. The death signal passes down both levels, and the same agent serves several machines. |
-
-The death signal is bound to the *thread* that forked, so nodes are spawned by a pool that lasts as long as the agent.
-The agent's loop only sends signals; spawning and disk faults run in that pool, and files are written by another thread.
-
-| Measured at 1,000 validators, 40 builders and 2 MB | Result |
-|---|---|
-| Until all nodes listen | 1.9 s; 4.8 s at load average 200 |
-| Coordinator and agent, without faults | 0.10 of 10.9 core-seconds a slot |
-| The latest signal, with 334, 200 and 1,040 nodes signalled at once at load average 200 | 177 ms behind schedule |
-| Restarting all 1,040 nodes with `drop-unsynced`, same load | 3 slots until all had started, and about 9 core-seconds in the supervisor |
-
-The last row is the weak spot. Disk faults are applied at the restart, by 8 threads, and the agent reads a node's whole
-event log to append `NodeDown` to it. Writing that entry into the node's own log was chosen because it orders the outage
-between the node's events with no merge.
-
-## The slot clock after an interruption
-
-| Option | Verdict |
-|---|---|
-| Keep the start time | Safe, but an overnight gap turns the rest of the run into empty slots. |
-| Go back to the last saved slot | Unsafe: R1 assumes that a node with a lost disk has a clock within one slot of what it signed. |
-| Continue with the slot after the last one seen | Chosen. It costs the 3 empty slots of any restart of all nodes. |
-
-The last slot seen is the later of the event logs' last timestamp and the agent's report, which is synced every second
-because the logs are not. A first start leaves a lead before slot 0; a resumed clock gets none, since it would read a
-time that nodes have already seen.
-
-**Failure.** The start time was first a field of `plan.json`, which is synced before it is renamed. The resume test failed
-once with no proven block in its last six slots. Of four manual repetitions, one lost slots 8 to 23 with no node running,
-while the other three stalled over the same seconds: the disk had blocked every sync for about 8 s, and the clock ran
-meanwhile. The start time now has a file of its own that is published first and synced afterwards. That file may be lost
-in a power failure, so `resume` treats every start as a restart, even if nothing shows that a node ran.
-
-## Syncing the keys
-
-Keys cannot be replaced, so they are synced before a node starts. One `syncfs` looked cheaper than 2,000 syncs. It also
-waits for every other program's dirty pages: 20 nodes took 4.0 s to start. With parallel syncs of the run's own files, 9
-nodes took 0.2 to 0.3 s.
-
-## Auditing stores
-
-A validator that crashed before saving a slot has its shard only in its log, and searching a log decodes both of its
-files. With 333 validators down that would be 333 searches a slot. The audit searches logs only when the archives alone
-show fewer holders than promise 3 needs.
-
-## Unexpected exits
-
-Aborting would discard hours of a run because of one node, and restarting silently would hide a bug. The node stays down
-and the exit is reported. SIGKILL and SIGTERM count as crashes, because a researcher may kill a pid from `endpoints.json`
-on purpose. Any other cause makes the exit status 3.
-
-## Preflight constants
-
-They come from `max-payload --slots 15` and should be measured again when the node changes.
-
-| Quantity | Measured | Estimate |
+| | raft-rs 0.7.0 | OmniPaxos 0.2.4 |
 |---|---|---|
-| Core-seconds a slot | 10.9 | 10.8 |
-| Private memory of all nodes | 10.1 GB; 16.7 GB after 333 restarts with empty disks | 14.8 GB |
-| Disk after 17 slots | 0.73 GB at slot 16 | 0.78 GB |
-| Descriptors of a node | 59 at most; 174 under overload | 100 on average |
-| Threads | 4,973 | 6,240 |
-| Event log of a validator | 350 bytes a slot | 350 |
+| Build | Runs `protoc`. Without one it runs a prebuilt binary from `protobuf-build`, which has none for macOS on ARM. | Rust only |
+| Crates in its tree | 36 | `serde`, and two small ones of its own |
+| Global state | `thread_rng` for election timeouts | None |
+| One voter; learners | Both | Neither. They cost 4 and about 30 lines here. |
+| Change of voters | Joint consensus | A new instance, and the application moves the log |
 
-One run cannot separate the CPU cost per node from the cost per byte. The split follows the unit costs of signatures and
-of a loopback copy.
+OmniPaxos won by the first and third rows. Reading its source showed two assumptions. It needs messages in order, so each has a sequence number. Without that
+check, the simulation hit the library's assertion "would overwrite decided entries" within a second. It also notices a lost message only by the next one, so a
+leader whose entry stays uncommitted appends a no-op.
+
+## How a generation is committed
+
+| Option | Result |
+|---|---|
+| The library's reconfiguration | It needs a majority of the old processes. After a power cut there is none, and `--lost-hosts` has none by definition. A second path would be needed, and would run rarely. |
+| Restarted voters load their instance from disk | A restored copy forgets promises and entries, which Paxos does not tolerate. |
+| The coordinator as the only leader | It is no voter among an odd number of hosts, and a wall clock needs inputs while it is lost. |
+| **Seal, adopt the latest log, install on all members** | Chosen. Every start takes it. A voter is a process, so promises need no write, and a refused `resume` changes no file. |
+
+These were compared on paper; only the last was built. The library orders the entries within a generation, and the change between two is our own code.
+
+The first idea required a majority of the last generation in the log. That is wrong if that generation was installed on some hosts and may have started:
+with seven hosts, the voters of two successive generations have disjoint majorities. A majority of each generation since the last known start is needed.
+
+The positions of stores are not entries. At an estimated 16 bytes for each node and slot, the standard run would have a log of 800 MB. The voters and the coordinator keep
+only the latest version of each store. A flush is therefore unrecorded for a moment, which only a replay can make harmless. The versions were to get a file of their own,
+but a file-by-file copy of a running run could then pair old versions with a recent bound.
+
+## Simulation
+
+`SEEDS=0..1000000` passed, in 100 parts, in 921 s on two shared cores.
+
+| Histories | Count |
+|---|---|
+| Continued | 747,771 |
+| Refused, after data was destroyed | 167,966 |
+| Outside the fault model: most voters restored or declared lost, and a committed entry gone | 68,000 |
+| Outside it: continued as a resumed copy | 13,310 |
+| Outside it: a third faulty, some by unrecorded flushes | 2,953 |
+
+They had 2.1 million generations, 204,570 of them with losses and 88,451 with moves, 17.3 million inputs and 14.6 million records. A history ends where it leaves the fault model.
+The validators are a model of quorum intersection, not the real core.
+
+The first version had these bugs.
+
+| Bug | Found by |
+|---|---|
+| A running node flushed between its host's inventory and the answer to the seal, so its intact store counted as outdated. | Random histories |
+| A sealed host with a log of another timeline served its entries as committed ones. | Random histories |
+| A running host of another timeline made the coordinator repeat its attempt without a pause until the timeout. | Random histories |
+| A late seal of a dead coordinator ended the running one. Now only an installed generation does. | Random histories |
+| A host that returned just as the wall clock's nodes were stopped was never admitted. | 4 of about 120,000 histories |
+| `--lost-hosts` for three of four hosts was accepted while the wall clock ran, and dropped a committed bound. | 1 of about 360,000 |
+| The peers of a cut-off host stopped reporting the cut once they had fenced it. That looked like its return, so it never failed over. | A scripted history |
+
+Random histories missed the last one, because they ended all failures before they required progress. A third of those that continue now lose one host for good, if the run must survive that.
+
+The checker was too strict in three cases, each of which is the documented start of another timeline. It now accepts a coordinator and most voters that all come from a
+resumed copy. It also attributes a lost entry to the attempt that dropped it, which may have been followed by a failover or may never have started.
+
+Eight of the first 36 mutants survived 8,000 random histories. Most need three exact coincidences, or only turn an admission into a refusal. Each has a scripted history now.
