@@ -53,6 +53,15 @@ impl StateDownload {
         }
     }
 
+    /// Returns a download of `root` that starts with this one's timeout.
+    pub fn create_successor(&self, root: Digest) -> StateDownload {
+        StateDownload {
+            backoff_count: self.backoff_count,
+            timeout_count: self.backoff_count,
+            ..StateDownload::new(root)
+        }
+    }
+
     fn get_timeout(&self, context: &Context) -> Nanos {
         get_initial_timeout(context) << self.backoff_count
     }

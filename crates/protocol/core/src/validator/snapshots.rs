@@ -55,8 +55,8 @@ pub struct SnapshotCustodian {
     stored_certificate: Option<Arc<SnapshotCertificate>>,
     /// Oldest first.
     certifications: Vec<Certification>,
-    /// The download of the open snapshot of this slot.
-    download: Option<(Slot, Box<StateDownload>)>,
+    /// The downloads of the snapshots of these slots, oldest first. There are at most two.
+    downloads: Vec<(Slot, StateDownload)>,
     query: Option<CertificateQuery>,
     /// Selects the builder to ask, so that the validator stays with one that answers.
     failed_download_count: u32,
@@ -134,9 +134,9 @@ impl SnapshotCustodian {
             && !self.has_shard(&snapshot)
             && !follower.chain.is_far_behind()
             && self
-                .download
-                .as_ref()
-                .is_none_or(|(slot, download)| *slot != snapshot.slot || !download.has_recent_page(context))
+                .downloads
+                .iter()
+                .all(|(slot, download)| *slot != snapshot.slot || !download.has_recent_page(context))
         {
             follower.payloads.retrieve(context, snapshot, Requester::Local(PayloadPart::Shard), &[]);
         }
@@ -159,11 +159,10 @@ impl SnapshotCustodian {
             let (block, collector) = (block.clone(), Collector::default());
             self.certifications.push(Certification { block, attestation: None, collector });
         }
-        self.download.take_if(|(slot, download)| {
-            let age = self.certifications.iter().rev().position(|open| open.block.slot == *slot);
+        self.downloads.retain(|(slot, _)| {
+            let is_open = self.certifications.iter().any(|open| open.block.slot == *slot);
             let is_held = self.held_shards.iter().any(|held| held.snapshot.slot == *slot);
-            let is_needed = !is_held && (age.is_some() || *slot == certified_slot);
-            age != Some(0) && !(is_needed && download.is_progressing(context))
+            !is_held && (is_open || *slot == certified_slot)
         });
     }
 
@@ -211,23 +210,28 @@ impl SnapshotCustodian {
         self.held_shards.iter().map(|held| held.snapshot).find(|snapshot| snapshot.slot == slot)
     }
 
-    /// C2: starts the download of the latest snapshot whose window has reached the validator's slot, or continues a
-    /// download. After a stall, two windows can overlap.
+    /// C2: starts the download of the latest snapshot whose window has reached the validator's slot, unless an earlier
+    /// one gets pages. A silent one continues too, because its builder may be slow or may have lost that state.
     fn advance_download(&mut self, context: &mut Context) {
         let (config, node) = (context.config, context.node);
         let window_offset = u64::from(node.0 / config.builder_count) % config.get_snapshot_window();
-        if self.download.is_none()
-            && let Some(Certification { block, .. }) =
-                self.certifications.iter().rfind(|open| context.get_slot() >= open.block.slot + window_offset)
+        if let Some(Certification { block, .. }) =
+            self.certifications.iter().rfind(|open| context.get_slot() >= open.block.slot + window_offset)
             && self.find_held_snapshot(block.slot).is_none()
+            && self.downloads.iter().all(|(slot, download)| *slot < block.slot && !download.has_recent_page(context))
         {
-            self.download = Some((block.slot, Box::new(StateDownload::new(block.pre_state))));
+            let download = match self.downloads.last() {
+                Some((_, earlier)) => earlier.create_successor(block.pre_state),
+                None => StateDownload::new(block.pre_state),
+            };
+            self.downloads.truncate(1);
+            self.downloads.push((block.slot, download));
         }
-        if let Some((_, download)) = &mut self.download {
-            self.failed_download_count += u32::from(download.expire_requests(context));
-            let builder = config.get_builder_id(node.0.wrapping_add(self.failed_download_count) % config.builder_count);
-            download.request_pages(context, &[builder]);
-        }
+        let mut has_expired = false;
+        self.downloads.iter_mut().for_each(|(_, download)| has_expired |= download.expire_requests(context));
+        self.failed_download_count += u32::from(has_expired);
+        let builder = config.get_builder_id(node.0.wrapping_add(self.failed_download_count) % config.builder_count);
+        self.downloads.iter_mut().for_each(|(_, download)| download.request_pages(context, &[builder]));
     }
 
     /// C3: attests to each open snapshot whose window has passed, or asks for its certificate.
@@ -291,14 +295,17 @@ impl SnapshotCustodian {
 
     /// C2: every validator that gets bytes with the block's pre-state root derives the same commitment from them.
     fn import_page(&mut self, context: &mut Context, follower: &Follower, from: NodeId, page: SnapshotPage) {
-        let Some((slot, download)) = &mut self.download else { return };
-        let Some(snapshot) = download.add_page(context, from, page) else { return };
+        let root = page.root;
+        let Some((slot, download)) = self.downloads.iter_mut().rfind(|(_, download)| download.root == root) else {
+            return;
+        };
+        let (slot, Some(snapshot)) = (*slot, download.add_page(context, from, page)) else { return };
         context.charge_work(Work::Hashing { byte_count: slotsim_types::SNAPSHOT_BYTES });
-        if let Some(encoded) = context.backend.encode_snapshot(*slot, &download.root, &snapshot) {
+        if let Some(encoded) = context.backend.encode_snapshot(slot, &root, &snapshot) {
             context.charge_work(Work::Encoding { byte_count: encoded.get_id().length });
             self.store_shard(context, follower, encoded.get_shard(context.node));
         }
-        self.download = None;
+        self.downloads.retain(|&(other_slot, _)| other_slot > slot);
     }
 
     /// C3: collects the attestations that equal this validator's own, and sends the certificate to every validator.
