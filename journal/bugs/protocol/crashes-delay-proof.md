@@ -15,6 +15,7 @@ after the deadline. We had blamed `relay_count = 1`, but the shrunk case does no
 | Ask the two next validators then, without a standing query | Not built. They can be down, or in the same group. |
 | **Ask the next group's proof relays then, without a standing query** | Chosen. It uses the timer of O5, and costs two small messages a validator in slots whose proof is still missing. |
 
+In our first version, the early query still stood if the next proposer sent or received it (F5). One validator too many was then timely in a `split-view`.
 Gossiped proofs have their own repair, so they get no such query. Of 2,000 other seeds of the case, 2 failed before and none does now.
 
 **Test.** The case `crashes-delay-proof` is unchanged, and must now pass. It catches the mutant `f3-next-group`.

@@ -296,12 +296,16 @@ pub fn is_large_proof_relay(config: &Config, groups: &Groups, chain: &Chain, nod
         && groups.get_group_index(node).is_some_and(|index| list_relays(groups, chain, index, slot).contains(&node))
 }
 
-/// F3: a validator's query stands only from the deadline on. Until then its own relays deliver a proof that is released later.
+/// F3: returns whether a query that arrives now is from [`query_next_group`]. Such a query does not stand, because the
+/// relays of `peer` deliver a proof that is released later.
+pub fn is_early_query(context: &Context, peer: NodeId, slot: Slot) -> bool {
+    let config = context.config;
+    config.is_validator(peer) && context.now < config.get_observation_deadline(slot) - config.get_delay_bound() / 2
+}
+
 pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, block: &BlockRef) {
-    let is_standing = context.now >= context.config.get_observation_deadline(block.slot)
-        || is_urgent_requester(context.config, peer, block.slot);
     if let Some(entry) = chain.tree.find_entry_mut(block)
-        && (is_standing || entry.proof.is_some())
+        && (entry.proof.is_some() || !is_early_query(context, peer, block.slot))
         && !entry.forwarding.waiting_peers.contains(&peer)
     {
         entry.forwarding.waiting_peers.push(peer);

@@ -93,6 +93,7 @@ impl Proposer {
     ) {
         let Follower { protocol, chain, .. } = follower;
         if chain.tree.find_entry(&block).is_some()
+            && !proofs::is_early_query(context, from, block.slot)
             && proofs::is_large_proof_relay(context.config, &protocol.groups, chain, from, block.slot)
             && let Some(duty) = self.find_or_create_duty(context, block.slot + 1)
         {
