@@ -43,3 +43,15 @@ fn run_rational_builder(options: &str) -> Vec<Option<bool>> {
 fn rational_builder_withholds_the_same_proofs_on_both_engines() {
     assert_eq!(run_rational_builder("--engine virtual"), run_rational_builder("--clock fast"));
 }
+
+#[test]
+fn both_engines_bid_with_the_measured_proving_budget() {
+    let list_bids = |options: &str| {
+        let workspace = Workspace::new(4, "");
+        let command = format!("run small.toml --output out --set prover.cost=71% {options}");
+        Vec::from_iter(workspace.assert_promises_hold(&workspace.execute(&command)).iter().map(|row| row.bid_value))
+    };
+    let certain_bids = list_bids("--engine virtual --set economics.proving_budget={mean='100%',deviation='0%'}");
+    assert_eq!(list_bids("--engine virtual"), certain_bids);
+    assert_eq!(list_bids("--clock fast"), certain_bids);
+}

@@ -1,7 +1,7 @@
 //! Runs that start from a checkpoint of another run.
 
 use crate::{
-    RunOptions, checkpoint_files::open_checkpoints, error::Result, read_scenario_with_inputs, run, setup::Setup,
+    RunOptions, checkpoint_files::open_checkpoints, create_setup, error::Result, read_scenario_with_inputs, run,
     simulation::simulate, state::StateHeader,
 };
 use slotsim_checkpoint::Checkpoint;
@@ -14,12 +14,12 @@ const LOOKAHEAD_SLOT_COUNT: u64 = 2;
 
 /// Runs the scenario in `output`, which equals that of `source` before `slot`. It copies the results up to the latest usable
 /// checkpoint of `source`, and computes the rest.
-pub fn fork(source: &RunDirectory, slot: Slot, output: &RunDirectory, options: RunOptions) -> Result<Summary> {
+pub fn fork(source: &RunDirectory, slot: Slot, output: &RunDirectory, mut options: RunOptions) -> Result<Summary> {
     let (source_scenario, scenario) = (read_scenario_with_inputs(source)?, read_scenario_with_inputs(output)?);
     let filters = [source_scenario.get_trace_filter(), scenario.get_trace_filter()];
     let changed_filters = filters.into_iter().flatten().filter(|_| filters[0] != filters[1]);
     let changed_slot = changed_filters.map(get_first_slot).fold(slot, Slot::min);
-    let setup = Setup::new(&scenario, None)?;
+    let setup = create_setup(&scenario, &mut options)?;
     let config = &setup.model.config;
     let is_unaffected = |header: StateHeader| {
         let time = header.busy_time.max(config.get_slot_start(header.next_slot));
@@ -31,7 +31,7 @@ pub fn fork(source: &RunDirectory, slot: Slot, output: &RunDirectory, options: R
         StateHeader::read_from(&checkpoint.state).is_ok_and(is_unaffected) && reader.has_intact_files(checkpoint)
     };
     let Some(checkpoint) = reader.iter_checkpoints(changed_slot.0).find(is_usable) else {
-        return run(&scenario, output, options);
+        return run(&setup.scenario, output, options);
     };
     let recorder =
         Recorder::create_from_prefix(output, setup.create_recorder_options(), source, &checkpoint.list_file_lengths())?;
@@ -44,9 +44,9 @@ pub fn replay_with_trace(
     source: &RunDirectory,
     filter: &TraceFilter,
     output: &RunDirectory,
-    options: RunOptions,
+    mut options: RunOptions,
 ) -> Result<()> {
-    let setup = Setup::new(&read_scenario_with_inputs(source)?.with_trace_filter(filter.clone()), None)?;
+    let setup = create_setup(&read_scenario_with_inputs(source)?.with_trace_filter(filter.clone()), &mut options)?;
     let (first_slot, reader) = (get_first_slot(filter), open_checkpoints(source)?);
     let is_early = |header: StateHeader| header.busy_time < setup.model.config.get_slot_start(first_slot);
     let mut states = reader.iter_checkpoints(first_slot.0).map(|checkpoint| checkpoint.state);

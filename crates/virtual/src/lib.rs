@@ -44,9 +44,9 @@ pub use worker::Observer;
 
 use setup::Setup;
 use slotsim_input_log::InputLog;
-use slotsim_results::{CheckSources, Recorder, RunDirectory, SlotRow, Summary};
+use slotsim_results::{CheckSources, Recorder, RowOutcome, RunDirectory, SlotRow, Summary};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Backend, Slot, Status};
+use slotsim_types::{Backend, Outcome, Slot, Status};
 use std::sync::{Arc, atomic::AtomicBool};
 
 /// The engine's name in `manifest.json`.
@@ -89,15 +89,32 @@ pub struct RunOutcome {
 
 /// Runs `scenario` and writes its results into `directory`, which was created with [`ENGINE_NAME`].
 pub fn run(scenario: &Scenario, directory: &RunDirectory, mut options: RunOptions) -> Result<Summary> {
-    let setup = Setup::new(scenario, options.node_wrapper.take())?;
+    let setup = create_setup(scenario, &mut options)?;
     let recorder = Recorder::create(directory, setup.create_recorder_options())?;
     Ok(simulation::simulate(&setup, recorder, Some(directory), None, options)?.summary)
 }
 
 /// Runs `scenario` without any files.
 pub fn run_in_memory(scenario: &Scenario, mut options: RunOptions) -> Result<RunOutcome> {
-    let setup = Setup::new(scenario, options.node_wrapper.take())?;
+    let setup = create_setup(scenario, &mut options)?;
     simulation::simulate(&setup, Recorder::new_in_memory(setup.create_recorder_options()), None, None, options)
+}
+
+/// Runs the pilots of [`Scenario::calibrate_bids`]. Every virtual run starts with it.
+pub fn calibrate_bids(scenario: &Scenario, thread_count: Option<usize>) -> Result<Scenario> {
+    scenario.calibrate_bids(|pilot| {
+        let get_outcome = |row: SlotRow| match row.outcome {
+            RowOutcome::Proven => Outcome::Proven,
+            RowOutcome::Noop => Outcome::Noop,
+            RowOutcome::Empty | RowOutcome::Unsaved => Outcome::Empty,
+        };
+        let options = RunOptions { thread_count, ..RunOptions::default() };
+        Ok(run_in_memory(pilot, options)?.rows.into_iter().map(get_outcome).collect())
+    })
+}
+
+fn create_setup(scenario: &Scenario, options: &mut RunOptions) -> Result<Setup> {
+    Setup::new(&calibrate_bids(scenario, options.thread_count)?, options.node_wrapper.take())
 }
 
 /// Returns the backend that verifies the recording of the run in `directory`.

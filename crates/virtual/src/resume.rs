@@ -1,7 +1,7 @@
 //! Finishes an interrupted run from a checkpoint, or else by replaying it. Each recorded row is reproduced, or kept in a subdirectory.
 
-use crate::{ENGINE_NAME, Error, Result, RunOptions, create_run_backend, read_scenario_with_inputs, run};
-use crate::{checkpoint_files::open_checkpoints, setup::Setup, simulation::simulate};
+use crate::{ENGINE_NAME, Error, Result, RunOptions, create_run_backend, create_setup, read_scenario_with_inputs, run};
+use crate::{checkpoint_files::open_checkpoints, simulation::simulate};
 use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, Checkpoint};
 use slotsim_files::sync_path;
 use slotsim_input_log::{FILE_NAME as INPUT_LOG_FILE, InputLog};
@@ -80,8 +80,8 @@ fn find_checkpoint(directory: &RunDirectory) -> Result<Option<Checkpoint>> {
 }
 
 /// Truncates the files of `directory` to `checkpoint`, and runs from there.
-fn continue_run(directory: &RunDirectory, checkpoint: Checkpoint, options: RunOptions) -> Result<Summary> {
-    let setup = Setup::new(&read_scenario_with_inputs(directory)?, None)?;
+fn continue_run(directory: &RunDirectory, checkpoint: Checkpoint, mut options: RunOptions) -> Result<Summary> {
+    let setup = create_setup(&read_scenario_with_inputs(directory)?, &mut options)?;
     let recorder = Recorder::reopen(directory, setup.create_recorder_options(), &checkpoint.list_file_lengths())?;
     Ok(simulate(&setup, recorder, Some(directory), Some(checkpoint.state), options)?.summary)
 }

@@ -26,6 +26,7 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// `scenario` is a result of [`Scenario::calibrate_bids`].
     pub fn new(scenario: &Scenario, node_wrapper: Option<NodeWrapper>) -> Result<Setup> {
         scenario.require_link_model()?;
         let settings = scenario.get_settings();

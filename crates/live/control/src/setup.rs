@@ -35,7 +35,7 @@ pub fn create_genesis(scenario: &Scenario, addresses: Vec<NodeAddress>) -> Resul
     let config = Arc::new(scenario.create_config(chain_id));
     let transport_key = TransportKey::generate()?;
     let secrets = secret_keys.into_iter().map(|signing_keys| Secrets { signing_keys, transport_key }).collect();
-    Ok((Genesis { config, scenario: scenario_text, public_keys, addresses }, secrets))
+    Ok((Genesis { config, scenario: scenario_text, calibrated_scenario: None, public_keys, addresses }, secrets))
 }
 
 /// Writes the secret file of each of `nodes`, and then the genesis file.

@@ -230,7 +230,9 @@ impl PreparedRun {
             }
             None => Launcher::record(launcher.as_ref(), &layout)?,
         }
-        let (genesis, secrets) = create_genesis(&scenario, addresses)?;
+        let (mut genesis, secrets) = create_genesis(&scenario, addresses)?;
+        let scenario = slotsim_virtual::calibrate_bids(&scenario, None)?;
+        genesis.calibrated_scenario = Some(scenario.to_toml()).filter(|text| *text != genesis.scenario);
         let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
         write_node_files(&layout, &genesis, own_nodes)?;
         if let Some(cluster) = cluster.clone() {

@@ -11,7 +11,7 @@ use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::{path::Path, sync::Arc};
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// The economics of a resolved scenario without that table.
 const UNRECORDED_ECONOMICS: &str = r#"
@@ -32,6 +32,8 @@ pub struct Genesis {
     pub config: Arc<Config>,
     /// The resolved scenario, from which a node derives the topology, the workload and the fault schedule.
     pub scenario: String,
+    /// `scenario` with its measured proving budget, if it needed one.
+    pub calibrated_scenario: Option<String>,
     pub public_keys: PublicKeys,
     /// Indexed by node id.
     pub addresses: Vec<NodeAddress>,
@@ -58,7 +60,11 @@ impl Genesis {
     /// Returns the scenario that the nodes run. A run from before version 0.4.0 keeps the bids and values that it began with.
     pub fn get_effective_scenario(&self) -> String {
         let has_economics = self.scenario.lines().any(|line| line == "[economics]");
-        [self.scenario.as_str(), if has_economics { "" } else { UNRECORDED_ECONOMICS }].concat()
+        [
+            self.calibrated_scenario.as_deref().unwrap_or(&self.scenario),
+            if has_economics { "" } else { UNRECORDED_ECONOMICS },
+        ]
+        .concat()
     }
 
     /// Creates or replaces the file at `path`.

@@ -118,6 +118,7 @@ mod tests {
         let get_address = |port| ([127, 0, 0, 1], port).into();
         let addresses = (0..12).map(|port| NodeAddress { peer: get_address(port), api: get_address(100 + port) });
         let genesis = Genesis {
+            calibrated_scenario: None,
             config: config.into(),
             scenario: "slots = 3\n[economics]\n[workload.table]\n".into(),
             public_keys,

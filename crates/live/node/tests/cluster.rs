@@ -57,8 +57,13 @@ impl Cluster {
         let config = Arc::new(scenario.create_config(Digest([1; 32])));
         let KeySet { public_keys, secret_keys } = KeySet::generate(&config).unwrap();
         let ports = PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), NODE_COUNT as usize).unwrap();
-        let genesis =
-            Genesis { config, scenario: scenario.to_toml(), public_keys, addresses: ports.get_addresses().into() };
+        let genesis = Genesis {
+            config,
+            scenario: scenario.to_toml(),
+            calibrated_scenario: None,
+            public_keys,
+            addresses: ports.get_addresses().into(),
+        };
         let directory = tempfile::tempdir().unwrap();
         let cluster = Cluster { children: Vec::new(), directory, genesis_monotonic_time: 0, _ports: ports };
         genesis.write_file(&cluster.get_arguments(0).genesis).unwrap();

@@ -5,7 +5,7 @@ use crate::distribution::{convert_to_lognormal, convert_to_normal};
 use crate::error::{SettingResult, check_range};
 use crate::selection::SelectionScope;
 use crate::settings::{Settings, Strategy};
-use crate::units::{Duration, Share};
+use crate::units::{Duration, Share, SlotTime};
 use crate::{NodeGroup, NodeSet};
 use slotsim_types::{Config, GossipMode, INITIAL_WINDOW_BYTES, Nanos, Slot, derive_random};
 use std::f64::consts::SQRT_2;
@@ -19,9 +19,6 @@ pub(crate) const MAX_BLOCK_VALUE: f64 = 1e13;
 
 /// A block of this size and of the median cost has its base value.
 const REFERENCE_PAYLOAD_BYTES: f64 = 1_000_000.0;
-
-/// The lognormal sigma of a builder's uncertainty about the time that it has for a proof.
-const PROVING_BUDGET_SIGMA: f64 = 0.05;
 
 /// The fastest builder bids as if it had at least this chance, and the others in proportion to their speed. A block that
 /// none expects to prove is therefore still built, and by one of the fastest.
@@ -40,6 +37,21 @@ pub fn draw_base_value(seed: u64, slot: Slot) -> u64 {
     (MEDIAN_BLOCK_VALUE * convert_to_lognormal(random_bits, BLOCK_VALUE_SIGMA)) as u64
 }
 
+/// The normal distribution of the longest proving time with which a block is proven, in nanoseconds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ProvingBudget {
+    pub mean: f64,
+    pub deviation: f64,
+}
+
+impl ProvingBudget {
+    /// The result is rounded, so that it is exactly 0 or 1 far from the mean, whatever the error of the mean.
+    pub fn compute_proof_probability(self, proving_time: f64) -> f64 {
+        let probability = libm::erfc((proving_time - self.mean) / self.deviation.max(1.0) / SQRT_2) / 2.0;
+        (probability / MIN_PROOF_PROBABILITY).round() * MIN_PROOF_PROBABILITY
+    }
+}
+
 /// The validated `[economics]` table and `builders.strategies`.
 #[derive(Debug)]
 pub(crate) struct Economics {
@@ -49,8 +61,7 @@ pub(crate) struct Economics {
     size_weight: f64,
     cost_weight: f64,
     pub noop_penalty: Share,
-    /// The latest offset in a slot at which builders expect that a proof can leave and still be on time.
-    proving_budget: Nanos,
+    pub proving_budget: ProvingBudget,
     /// The offset in a slot at which a rational builder decides.
     pub decision_time: Nanos,
     /// Indexed by builder.
@@ -63,14 +74,27 @@ impl Economics {
         let check_share =
             |key, share, max_share| check_range(&format!("economics.{key}"), share, Share::ZERO..=max_share);
         let size_weight = check_share("size_weight", economics.size_weight, Share::ONE)?;
-        let proving_budget = (timing.observation_deadline - estimate_proof_delivery_time(scope.config)).max(0);
+        let delivery_time = estimate_proof_delivery_time(scope.config);
+        let release_time = (timing.observation_deadline - delivery_time).max(0);
+        let resolve_time = |key, time: SlotTime| {
+            let range = Duration(0)..=Duration(timing.slot_duration);
+            check_range(key, time.to_duration(timing.slot_duration), range).map(|duration| duration.0 as f64)
+        };
+        let proving_budget = match economics.proving_budget {
+            Some(budget) => ProvingBudget {
+                mean: resolve_time("economics.proving_budget.mean", budget.mean)?,
+                deviation: resolve_time("economics.proving_budget.deviation", budget.deviation)?,
+            },
+            // `calibration` replaces this unless it makes every proof of the run certain.
+            None => ProvingBudget { mean: release_time as f64, deviation: delivery_time as f64 / 4.0 },
+        };
         let decision_time = match economics.decision_time {
             Some(time) => {
                 let range = Duration(0)..=Duration(timing.observation_deadline);
                 check_range("economics.decision_time", time.to_duration(timing.slot_duration), range)?.0
             }
             // The builder's bid for the next slot must be able to carry the proof.
-            None => proving_budget.min(timing.slot_duration - timing.bid_cutoff),
+            None => release_time.min(timing.slot_duration - timing.bid_cutoff),
         };
         Ok(Economics {
             seed: settings.seed,
@@ -117,9 +141,8 @@ impl Economics {
     /// Returns the bid with an expected profit of zero, as a share of the block's value. `min_proving_time` is that of the
     /// fastest builder.
     pub fn compute_break_even_share(&self, proving_time: f64, min_proving_time: f64) -> f64 {
-        let deviation = libm::log(proving_time / self.proving_budget.max(1) as f64) / PROVING_BUDGET_SIGMA;
         let min_probability = MIN_PROOF_PROBABILITY * (min_proving_time / proving_time.max(1.0));
-        let probability = (libm::erfc(deviation / SQRT_2) / 2.0).max(min_probability);
+        let probability = self.proving_budget.compute_proof_probability(proving_time).max(min_probability);
         probability / (1.0 + (1.0 - probability) * self.noop_penalty.as_f64())
     }
 }
@@ -150,7 +173,7 @@ fn estimate_proof_delivery_time(config: &Config) -> Nanos {
     let copy_count = 3 * config.validator_count.isqrt() as usize;
     let upload_time = config.get_upload_time(config.get_builder_id(0), copy_count * config.proof_wire_bytes as usize);
     let hop_time = Nanos::from(slow_start_round_count) * config.gossip.round_trip_time + config.proof_verification_time;
-    config.timing.relay_timeout + upload_time + 2 * hop_time
+    config.timing.relay_timeout.max(2 * config.gossip.round_trip_time) + upload_time + 2 * hop_time
 }
 
 fn resolve_strategies(settings: &Settings, scope: SelectionScope) -> SettingResult<Vec<Strategy>> {

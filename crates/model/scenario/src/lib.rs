@@ -19,6 +19,7 @@
 #![forbid(unsafe_code)]
 
 mod builtin;
+mod calibration;
 mod data_files;
 mod distribution;
 mod economics;

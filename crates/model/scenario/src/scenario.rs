@@ -198,6 +198,11 @@ impl Scenario {
         self.trace_filter.as_ref()
     }
 
+    /// Returns this scenario with the settings and the bids of `other`, which differs only in `economics`.
+    pub(crate) fn with_economics_of(&self, other: Scenario) -> Scenario {
+        Scenario { settings: other.settings, economics: other.economics, earlier: other.earlier, ..self.clone() }
+    }
+
     /// Returns this scenario with another trace. Unlike a `[trace]` table, `filter` may select slot 0 and extra slots.
     pub fn with_trace_filter(&self, filter: TraceFilter) -> Scenario {
         Scenario { trace_filter: Some(filter), ..self.clone() }

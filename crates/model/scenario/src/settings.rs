@@ -209,7 +209,18 @@ define_table! {
         /// When in the slot a `rational` builder decides whether to release its proof. Default: as late as it expects
         /// the proof to be on time.
         decision_time: Option<SlotTime> = None,
+        /// What builders believe about the longest proving time with which a block is proven. Default: measured before
+        /// the run.
+        proving_budget: Option<ProvingBudgetSettings> = None,
     }
+}
+
+/// A normal distribution.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields, expecting = "a table")]
+pub struct ProvingBudgetSettings {
+    pub mean: SlotTime,
+    pub deviation: SlotTime,
 }
 
 define_table! {

@@ -2,7 +2,7 @@
 
 use crate::data_files::{WorkloadRow, parse_workload_rows};
 use crate::distribution::{Sampler, convert_to_uniform, find_median};
-use crate::economics::Economics;
+use crate::economics::{Economics, ProvingBudget};
 use crate::error::{SettingError, SettingResult, check_range};
 use crate::settings::{RowOrder, Settings, Strategy};
 use crate::units::{Duration, REAL_WORLD_SLOT, Share, Size, SlotTime};
@@ -195,6 +195,18 @@ impl ScenarioWorkload {
             Some(factor.min(faults.get_builder_faults(slot - age, builder).proving_time_factor?))
         });
         self.draw_proving_cost(slot) / self.get_speed(builder) * slowdown.unwrap_or(1.0)
+    }
+
+    /// Returns the shortest and the longest proving time of any builder in slots 1 to `slot_count`, without faults.
+    pub(crate) fn compute_proving_time_range(&self, slot_count: u64) -> (f64, f64) {
+        let costs = (1..=slot_count).map(|slot| self.draw_proving_cost(Slot(slot)));
+        let (min_cost, max_cost) = costs.fold((f64::MAX, 0.0), |(min, max), cost| (cost.min(min), cost.max(max)));
+        let speeds = (0..self.win_shares.len()).map(|index| get_listed_speed(&self.speeds, index));
+        (min_cost / self.max_speed, max_cost / speeds.fold(f64::MAX, f64::min))
+    }
+
+    pub(crate) fn get_proving_budget(&self) -> ProvingBudget {
+        self.economics.proving_budget
     }
 
     fn get_speed(&self, builder: NodeId) -> f64 {

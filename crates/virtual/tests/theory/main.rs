@@ -1,5 +1,6 @@
 //! Compares the results of seeded runs with values that follow from the manual and from probability theory.
 
+mod bids;
 mod delays;
 mod economics;
 mod faults;

@@ -39,6 +39,10 @@ pub fn generate_case(seed: u64) -> String {
     } else {
         schedule.add_epochs();
     }
+    // Pilot runs take longer than a case, and among builders of one speed their result selects no other winner.
+    if schedule.random.fork("proving budget").draw_boolean(98) {
+        schedule.tables += "\n[economics]\nproving_budget = { mean = \"100%\", deviation = \"0%\" }\n";
+    }
     let Schedule { comments, tables, last_slot, .. } = schedule;
     // A scenario's seed has 63 bits.
     let scenario_seed = seed & i64::MAX as u64;

@@ -86,7 +86,8 @@ fn create_process(arguments: &NodeArguments, clock: &Clock) -> (Process, Store) 
     let secrets = Secrets { signing_keys, transport_key: TransportKey::generate().unwrap() };
     let paths = arguments.get_external_store_paths();
     let (store, _) = Store::open_audited(&arguments.data_directory, config.clone(), node, paths).unwrap();
-    let genesis = Genesis { config, scenario: SCENARIO.into(), public_keys, addresses: Vec::new() };
+    let genesis =
+        Genesis { config, scenario: SCENARIO.into(), calibrated_scenario: None, public_keys, addresses: Vec::new() };
     let (genesis, listener) = (DecodedGenesis::decode(genesis).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     (Process::create(arguments, (genesis, secrets), listener, store.get_reader(), clock).unwrap(), store)
 }

@@ -1,0 +1,88 @@
+//! The chance with which a builder bids is the share of such blocks that are proven.
+
+use crate::scenarios::run_scenario;
+use slotsim_results::RowOutcome;
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_types::{NodeId, Slot, Workload};
+
+/// Returns the chance that each block's builder assumed, and whether the block was proven, by increasing proving time.
+/// The chance is the bid divided by that of a naive builder, which is certain.
+fn list_chances(text: &str) -> Vec<(f64, bool)> {
+    let assignments = vec!["builders.strategies=[{ builders = 'all', strategy = 'naive' }]".into()];
+    let (overrides, rule_names) =
+        (Overrides { assignments, ..Overrides::default() }, slotsim_core::voting::list_rule_names());
+    let naive = Scenario::parse("test", text, &overrides, &rule_names).unwrap();
+    let workload = naive.create_workload(&naive.create_shared_fault_schedule());
+    let mut rows = run_scenario(text).rows;
+    rows.retain(|row| row.outcome != RowOutcome::Empty);
+    rows.sort_by(|left, right| left.proving_cost_ms.partial_cmp(&right.proving_cost_ms).unwrap());
+    Vec::from_iter(rows.iter().map(|row| {
+        let builder = NodeId(naive.get_settings().validators.count + row.builder.unwrap());
+        let naive_bid = workload.get_bid_plan(Slot(row.slot), builder).value;
+        (row.bid_value.unwrap() as f64 / naive_bid as f64, row.outcome == RowOutcome::Proven)
+    }))
+}
+
+fn assert_calibrated_bids(settings: &str) {
+    let blocks = list_chances(&format!(
+        "slots = 600\nbuilders.count = 3\npayload.size = '20kB'\nprover.cost.uniform = ['55%', '80%']\n{settings}"
+    ));
+    let compute_bias = |blocks: &[(f64, bool)]| {
+        blocks.iter().map(|&(chance, is_proven)| chance - f64::from(is_proven)).sum::<f64>() / blocks.len() as f64
+    };
+    assert!(blocks[0].1 && !blocks[blocks.len() - 1].1, "the proving times do not span the budget of {settings}");
+    // The pilot runs and a group of 100 blocks each have a standard error of at most 5 points.
+    for group in blocks.chunks(100) {
+        assert!(compute_bias(group).abs() < 0.2, "bias {} in a group under {settings}", compute_bias(group));
+    }
+    assert!(compute_bias(&blocks).abs() < 0.04, "bias {} under {settings}", compute_bias(&blocks));
+}
+
+fn assert_calibrated_at_every_proof_size(gossip_mode: &str) {
+    for (proof_size, validator_count) in [("256B", 16), ("20kB", 17), ("300kB", 30), ("1MB", 20)] {
+        assert_calibrated_bids(&format!(
+            "validators.count = {validator_count}\nnetwork.gossip = '{gossip_mode}'\nprover.proof_wire_size = '{proof_size}'"
+        ));
+    }
+}
+
+#[test]
+fn chances_match_outcomes_under_segmented_gossip() {
+    assert_calibrated_at_every_proof_size("segmented");
+}
+
+#[test]
+fn chances_match_outcomes_under_whole_gossip() {
+    assert_calibrated_at_every_proof_size("whole");
+}
+
+#[test]
+fn chances_match_outcomes_under_announced_gossip() {
+    assert_calibrated_at_every_proof_size("announced");
+}
+
+#[test]
+fn chances_match_outcomes_under_other_rules_and_links() {
+    for setting in
+        ["protocol.voting_rule = 'committee'", "network.transport = 'ideal'", "prover.verification_time = '30ms'"]
+    {
+        assert_calibrated_bids(&format!("validators.count = 20\nprover.proof_wire_size = '300kB'\n{setting}"));
+    }
+}
+
+#[test]
+fn chance_is_one_if_every_block_is_proven() {
+    let blocks = list_chances(
+        "slots = 100\nvalidators.count = 100\nbuilders.count = 3\ntiming.slot = '12s'\npayload.size = '200kB'
+         prover = { proof_wire_size = '300kB', cost = '7.5s' }",
+    );
+    assert_eq!(blocks, [(1.0, true); 100]);
+}
+
+#[test]
+fn configured_budget_replaces_the_measured_one() {
+    let blocks = list_chances(
+        "slots = 10\nvalidators.count = 4\nprover.cost = '45%'\neconomics.proving_budget = { mean = '40%', deviation = '5%' }",
+    );
+    assert!(blocks.len() == 10 && blocks.iter().all(|(chance, _)| (chance - 0.159).abs() < 1e-6), "{blocks:?}");
+}
