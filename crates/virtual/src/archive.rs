@@ -4,14 +4,14 @@
 //! reads back exactly what its own disk committed, also if no other disk did.
 
 use rangemap::RangeSet;
-use slotsim_state::Saveable;
+use slotsim_state::{ChunkedVec, Saveable};
 use slotsim_types::{
     Aggregate, Blob, Block, ChainSegment, Config, CustodyChange, Fragment, NodeId, PayloadId, Slot, SnapshotCustody,
     SnapshotWrite,
 };
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-#[derive(Clone, Saveable)]
+#[derive(Clone, PartialEq, Saveable)]
 struct SharedEntry {
     block: Arc<Block>,
     vote_certificate: Option<Arc<Aggregate>>,
@@ -21,8 +21,7 @@ struct SharedEntry {
 /// the child of the genesis block.
 #[derive(Clone, Default, Saveable)]
 pub struct SharedChain {
-    #[saveable(chunked)]
-    entries: Vec<SharedEntry>,
+    entries: ChunkedVec<SharedEntry>,
 }
 
 impl SharedChain {
@@ -41,14 +40,21 @@ impl SharedChain {
 
     /// Makes `target` valid for `archives`, which are all that use this chain. What any archive reads stays the same.
     pub fn merge_into(&mut self, target: &mut SharedChain, archives: &mut [&mut Archive]) {
-        for (height, (entry, merged)) in self.entries.iter_mut().zip(&mut target.entries).enumerate() {
+        for height in 0..self.entries.len().min(target.entries.len()) {
+            if self.entries[height] == target.entries[height] {
+                continue;
+            }
+            let (entry, merged) = (self.edit_entry(height), target.edit_entry(height));
             if entry.block != merged.block {
                 let block = std::mem::replace(&mut entry.block, merged.block.clone());
                 for archive in archives.iter_mut().filter(|archive| height < archive.length) {
                     archive.edit_differences().blocks.entry(height).or_insert_with(|| block.clone());
                 }
             }
-            let Some(certificate) = &mut entry.vote_certificate else { continue };
+            let Some(certificate) = &mut entry.vote_certificate else {
+                entry.vote_certificate.clone_from(&merged.vote_certificate);
+                continue;
+            };
             let merged_certificate = merged.vote_certificate.get_or_insert_with(|| certificate.clone());
             if certificate != merged_certificate {
                 let certificate = std::mem::replace(certificate, merged_certificate.clone());
@@ -58,6 +64,10 @@ impl SharedChain {
             }
         }
         target.entries.extend(self.entries.iter().skip(target.entries.len()).cloned());
+    }
+
+    fn edit_entry(&mut self, height: usize) -> &mut SharedEntry {
+        self.entries.get_mut(height).expect("`height` is below the chain's length")
     }
 
     pub fn get_length(&self) -> usize {
@@ -127,7 +137,7 @@ impl Archive {
             if height == shared.entries.len() {
                 shared.entries.push(SharedEntry { block: block.clone(), vote_certificate: None });
             }
-            let entry = &mut shared.entries[height];
+            let entry = shared.edit_entry(height);
             if entry.block != *block {
                 self.edit_differences().blocks.insert(height, block.clone());
             }
@@ -374,6 +384,30 @@ mod tests {
                 archive.read_shard(&shared, forks[fork_index].1[1].blocks[0].get_payload_id()).is_some()
             };
             assert!(has_shard(index) && !has_shard(1 - index));
+        }
+    }
+
+    #[test]
+    fn disks_read_back_their_own_commits_from_a_merged_chain() {
+        let config = Config::new_uniform(4, 1);
+        let [first, mut second] = [&[0, 0, 0][..], &[0, 1, 1, 1]].map(|variants| {
+            let commits: Vec<_> = (1..).zip(variants).map(|(slot, &it)| create_commit(&config, slot, it)).collect();
+            let (mut shared, mut archive) = (SharedChain::default(), Archive::new(&config, NodeId(0)));
+            commits.iter().for_each(|commit| archive.append_segment(&mut shared, commit));
+            (shared, archive, commits)
+        });
+        let mut merged = first.0.clone();
+        second.0.merge_into(&mut merged, &mut [&mut second.1]);
+        for (own_chain, archive, commits) in [first, second] {
+            for (slot, commit) in (0..).map(Slot).zip(commits) {
+                for chain in [&own_chain, &merged] {
+                    let segment = archive.read_chain(chain, slot, 1, &commit.prevote_certificate).unwrap();
+                    assert_eq!(
+                        (&segment.blocks, &segment.vote_certificate),
+                        (&commit.blocks, &commit.vote_certificate)
+                    );
+                }
+            }
         }
     }
 

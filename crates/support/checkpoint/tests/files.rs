@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use slotsim_checkpoint::{CheckpointReader, CheckpointWriter, Identity};
-use slotsim_state::{Environment, Saveable, SavedState};
+use slotsim_state::{ChunkedVec, Environment, Saveable, SavedState};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -9,17 +9,18 @@ use std::{
 const IDENTITY: Identity = [1; 32];
 const BLOCKS_PER_SLOT: u64 = 1024;
 
-#[derive(PartialEq, Saveable)]
+#[derive(Saveable)]
 struct State {
-    #[saveable(chunked)]
-    chain: Vec<[u8; 32]>,
+    chain: ChunkedVec<[u8; 32]>,
     nodes: Bytes,
 }
 
 fn create_state(slot: u64, block_count: u64) -> State {
     let derive_bytes = |seed: u64| *blake3::hash(&seed.to_le_bytes()).as_bytes();
     let nodes = (0..300).flat_map(|node| derive_bytes(slot << 32 | node)).collect();
-    State { chain: (0..block_count).map(derive_bytes).collect(), nodes }
+    let mut chain = ChunkedVec::default();
+    chain.extend((0..block_count).map(derive_bytes));
+    State { chain, nodes }
 }
 
 fn write_checkpoints(directory: &Path, writer: &mut CheckpointWriter, slots: impl Iterator<Item = u64>) {
@@ -45,7 +46,8 @@ fn list_usable_slots(directory: &Path, identity: Identity) -> Vec<u64> {
     let reader = CheckpointReader::new(directory, identity);
     let checkpoints = reader.iter_checkpoints(u64::MAX).inspect(|checkpoint| {
         let expected = create_state(checkpoint.slot, checkpoint.slot * BLOCKS_PER_SLOT);
-        assert!(checkpoint.state.load_root(&Environment::default()) == Ok(expected));
+        let state: State = checkpoint.state.load_root(&Environment::default()).unwrap();
+        assert!(*state.chain == *expected.chain && state.nodes == expected.nodes);
     });
     checkpoints.filter(|checkpoint| reader.has_intact_files(checkpoint)).map(|checkpoint| checkpoint.slot).collect()
 }

@@ -53,12 +53,9 @@ fn expand_fields(path: TokenStream, fields: &Fields, save_tag: TokenStream) -> R
         let (binding, span) = (format_ident!("field_{index}", span = field.ty.span()), field.ty.span());
         let (save, load) = match parse_mode(field)?.as_deref() {
             None => (quote_spanned!(span=> #saver.save_value(#binding)), quote_spanned!(span=> #loader.load_value()?)),
-            Some("chunked") => {
-                (quote!(::slotsim_state::save_chunks(#binding, saver)), quote!(::slotsim_state::load_chunks(loader)?))
-            }
             Some("environment") => (quote!(let _ = #binding), quote!(loader.get_environment_value()?)),
             Some("cache") => (quote!(let _ = #binding), quote!(::core::default::Default::default())),
-            Some(_) => return Err(Error::new(field.span(), "expected `chunked`, `environment` or `cache`")),
+            Some(_) => return Err(Error::new(field.span(), "expected `environment` or `cache`")),
         };
         bindings.extend(quote!(#member: #binding,));
         saves.extend(quote!(#save;));

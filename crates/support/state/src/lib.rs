@@ -7,7 +7,7 @@
 //!   of that type from the [`Environment`], which is how a fork gets other settings.
 //! - `#[saveable(cache)]`: no result depends on the value. Loading uses its `Default`.
 //!
-//! A `Vec` that grows with the slots needs `#[saveable(chunked)]`, so that checkpoints share its unchanged part.
+//! A list that grows with the slots must be a [`ChunkedVec`], so that checkpoints share its unchanged part.
 //!
 //! The contents of an `Arc` or of `Bytes` go to a table in which equal contents appear once, and one [`Loader`] shares
 //! them again. Equal states therefore have equal encodings, whichever allocations they shared. `Mutex` is not
@@ -42,7 +42,7 @@ mod error;
 mod primitives;
 mod saved_state;
 
-pub use chunks::{load_chunks, save_chunks};
+pub use chunks::ChunkedVec;
 pub use codec::{Loader, Saveable, Saver, Section, SharedSaveable};
 pub use environment::Environment;
 pub use error::{LoadError, LoadResult};

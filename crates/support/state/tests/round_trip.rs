@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use slotsim_state::{Environment, LoadError, Saveable, SavedState, Saver, Section};
+use slotsim_state::{ChunkedVec, Environment, LoadError, Saveable, SavedState, Saver, Section};
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
     sync::Arc,
@@ -86,4 +86,22 @@ fn excluded_fields_come_from_environment_and_default() {
     let saved = SavedState::new(&Node(1, 2, 3));
     assert_eq!(saved.load_root(&Environment::default().with_value(9u16)), Ok(Node(9, 0, 3)));
     assert_eq!(saved.load_root::<Node>(&Environment::default()), Err(LoadError::MissingEnvironmentValue("u16")));
+}
+
+#[test]
+fn chunked_vec_encodes_only_changed_chunks_again() {
+    let mut list = ChunkedVec::default();
+    list.extend(0..2000u32);
+    let first = SavedState::new(&list);
+    *list.get_mut(600).unwrap() = 7;
+    list.push(9);
+    let second = SavedState::new(&list);
+    let pairs = first.shared_values.iter().zip(&second.shared_values);
+    assert_eq!(
+        Vec::from_iter(pairs.map(|(first, second)| first.as_ptr() == second.as_ptr())),
+        [true, false, true, false]
+    );
+    let mut loaded: ChunkedVec<u32> = decode_value(second.to_bytes()).unwrap();
+    [&mut list, &mut loaded].into_iter().for_each(|list| list.extend(0..100));
+    assert_eq!(*decode_value::<ChunkedVec<u32>>(encode_value(&loaded)).unwrap(), *list);
 }
