@@ -81,3 +81,26 @@ fn killed_virtual_run_resumes_from_a_checkpoint() {
     }
     assert_output(&workspace.execute("check out"), 3, "");
 }
+
+#[test]
+fn live_run_is_forked_and_explained_through_its_input_log() {
+    let workspace = Workspace::new(24, "");
+    let run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(0, 1);
+    assert_output(&workspace.execute("fault out withhold-proof --slots 18-19"), 0, "accepted");
+    let rows = workspace.assert_promises_hold(&run.wait_for_output());
+    assert_eq!(rows[17].outcome, RowOutcome::Noop);
+
+    let digest = fork_run(&workspace, "out --slot 15", "new").read_summary().unwrap().model_digest;
+    assert_eq!(digest, workspace.open_run().read_summary().unwrap().model_digest);
+    assert_output(&workspace.execute("explain out --slot 18"), 0, "Path of the block");
+
+    replace_text(&workspace, "out/summary.json", "\"disturbed_from_slot\": null", "\"disturbed_from_slot\": 10");
+    assert_output(&workspace.execute("explain out --slot 18"), 3, "cannot reproduce the run from slot 10 on");
+    assert_output(
+        &workspace.execute("fork out --slot 11 --output late"),
+        2,
+        "cannot reproduce the run from slot 10 on",
+    );
+    fork_run(&workspace, "out --slot 10", "early");
+}
