@@ -1,7 +1,7 @@
 //! Derives the records from the committed blocks.
 
 use slotsim_spec::ProposerRules;
-use slotsim_state::Saveable;
+use slotsim_state::{ChunkedVec, Saveable};
 use slotsim_types::{
     Backend, Block, BlockRef, Config, Digest, Nanos, NodeId, Outcome, PayloadId, Record, SigningDomain, Slot,
 };
@@ -31,11 +31,9 @@ pub struct Chain {
     /// The verdict on the outcome of every slot up to this one is final.
     pub final_slot: Slot,
     /// The slots from 1 up to the one before the tip's.
-    #[saveable(chunked)]
-    slots: Vec<ChainSlot>,
+    slots: ChunkedVec<ChainSlot>,
     /// The proposers of the slots from 1 up to the tip's; `None` for an empty slot under S3.
-    #[saveable(chunked)]
-    proposers: Vec<Option<NodeId>>,
+    proposers: ChunkedVec<Option<NodeId>>,
     /// The first honest report of each slot that `slots` does not reach yet.
     unverified_reports: BTreeMap<Slot, (NodeId, Record)>,
     /// The tips with which honest nodes have restarted. A node serves the records below its tip without reporting them.
@@ -58,8 +56,8 @@ impl Chain {
             tip,
             saved_slot: Slot::GENESIS,
             final_slot: Slot::GENESIS,
-            slots: Vec::new(),
-            proposers: Vec::new(),
+            slots: ChunkedVec::default(),
+            proposers: ChunkedVec::default(),
             unverified_reports: BTreeMap::new(),
             unverified_tips: Vec::new(),
         }

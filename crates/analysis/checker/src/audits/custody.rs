@@ -11,7 +11,7 @@ use crate::{
     timeline::DiskLoss,
 };
 use slotsim_recording::{CustodyAudit, OpenBatch, PayloadAudit};
-use slotsim_state::Saveable;
+use slotsim_state::{ChunkedVec, Saveable};
 use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,8 +21,7 @@ const MAX_TIMELY_AUDIT_SLOTS: u64 = 3;
 #[derive(Default, Saveable)]
 pub struct CustodyAuditor {
     /// Indexed by slot: the holders of its payload when it was saved. Before a `resume`: those at its next audit, and 0 until then.
-    #[saveable(chunked)]
-    holder_counts: Vec<u32>,
+    holder_counts: ChunkedVec<u32>,
     /// The unrepaired validators, by the first slot for which they are not known to hold their shard.
     cursors: BTreeMap<Slot, Bitmap>,
     /// For each of the latest batches, the validators that repaired their shard of each slot.
@@ -47,7 +46,7 @@ impl CustodyAuditor {
     }
 
     pub fn add_payload(&mut self, audit: &PayloadAudit) {
-        self.holder_counts.resize(audit.slot.0 as usize, 0);
+        self.holder_counts.extend((self.holder_counts.len() as u64..audit.slot.0).map(|_| 0));
         self.holder_counts.push(audit.holders.len() as u32);
     }
 
