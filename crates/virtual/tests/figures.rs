@@ -55,8 +55,8 @@ fn saves_that_follow_their_row_are_not_missing() {
 
 #[test]
 fn chain_of_each_restarted_node_is_compared() {
-    let summary = run_scenario("slots = 12\nfaults = [{ kind = 'crash', validators = '0-0', slots = '5-6' }]").0;
-    assert_eq!(summary.promises.agreement.examined.get("restored_chains"), Some(&1), "{summary}");
+    let summary = run_scenario("slots = 12\nfaults = [{ kind = 'crash', validators = '0-2', slots = '5-6' }]").0;
+    assert_eq!(summary.promises.agreement.examined.get("restored_chains"), Some(&3), "{summary}");
 }
 
 #[test]

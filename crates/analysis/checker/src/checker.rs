@@ -130,7 +130,10 @@ impl Checker {
                     self.compare_record(node, record);
                 }
                 Action::Started { saved_slot, .. } => self.raise_saved_slot(node, *saved_slot),
-                Action::ChainRestored(tip) => self.run.chain.unverified_tips.push((node, *tip)),
+                Action::ChainRestored(tip) => {
+                    let honest_nodes = nodes.subtract(&self.run.timeline.byzantine.validators);
+                    self.run.chain.unverified_tips.extend(honest_nodes.iter().map(|node| (node, *tip)));
+                }
                 _ => {}
             }
         }

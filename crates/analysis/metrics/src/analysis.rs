@@ -1,7 +1,8 @@
 //! Runs the checker on the entries of a recording, and derives the rows and the summary beside it.
 
 use crate::{
-    activity::{Activities, BlockActivity},
+    activities::Activities,
+    activity::BlockActivity,
     attacks::{AttackOutcome, AttackTally},
     delays::Deliveries,
     explanation::explain_outcome,

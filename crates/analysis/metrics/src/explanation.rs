@@ -1,7 +1,8 @@
 //! Says why a slot has its outcome, and names the cause of each lost slot.
 
 use crate::{
-    activity::{Activities, BlockActivity, SlotActivity},
+    activities::Activities,
+    activity::{BlockActivity, SlotActivity},
     delays::PAYLOAD_FAULTS,
     reason::{LossCause, Reason, RowOutcome},
     slot_data::SlotData,

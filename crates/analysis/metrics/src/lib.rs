@@ -4,6 +4,7 @@
 
 #![forbid(unsafe_code)]
 
+mod activities;
 mod activity;
 mod analysis;
 mod attacks;

@@ -1,6 +1,6 @@
 //! Finds the stalls of finality, and the cause of each.
 
-use crate::activity::Activities;
+use crate::activities::Activities;
 use serde::{Deserialize, Serialize};
 use slotsim_checker::{RunHistory, SlotSet};
 use slotsim_recording::{Action, SlotBatch};

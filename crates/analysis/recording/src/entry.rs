@@ -45,7 +45,7 @@ pub enum Entry {
     AttackTargets(Vec<(BlockRef, AttackTarget)>),
     /// It precedes the batch of its slot.
     Economics(SlotEconomics),
-    /// The `fault` column of the blocks that [`SlotFaults::label`] of their slot may not describe. It precedes a batch.
+    /// The `fault` column of the blocks that [`crate::SlotFaults::label`] of their slot may not describe. It precedes a batch.
     BlockFaults(Vec<(BlockRef, String)>),
     /// The sets of at least Q validators that no partition separated at some time of a batch. It precedes each batch with a
     /// partition during or after an unplanned failure. Earlier recordings have it only after a `Failures`.

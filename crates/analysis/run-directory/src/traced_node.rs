@@ -1,7 +1,6 @@
 //! Reports the messages of a traced node as events. Other nodes are not wrapped, so tracing costs them nothing.
 
-use crate::TraceFilter;
-use slotsim_scenario::IndexRanges;
+use slotsim_scenario::{IndexRanges, TraceFilter};
 use slotsim_state::{LoadResult, Loader, Saver};
 use slotsim_types::{
     Context, Event, Input, MessageSummary, Nanos, Node, NodeId, Output, Payload, PayloadId, SavedNode, Snapshot,

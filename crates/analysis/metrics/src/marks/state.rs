@@ -1,6 +1,6 @@
 //! The state of the prediction.
 
-use crate::{activity::Activities, failure_log::FailureLog, pending_rows::PendingRows, statistics::Statistics};
+use crate::{activities::Activities, failure_log::FailureLog, pending_rows::PendingRows, statistics::Statistics};
 use slotsim_checker::RunHistory;
 use slotsim_recording::{BatchFailures, Entry, FailureKind, FailureReport, SlotBatch};
 use slotsim_state::Saveable;

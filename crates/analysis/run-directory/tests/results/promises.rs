@@ -1,7 +1,10 @@
 //! Each promise holds on a clean run and fails on an altered one.
 
 use crate::support::*;
-use slotsim_results::{FailureKind, Measurement, PromiseStatus, Reason, RetrievalResult};
+use slotsim_results::{
+    FailureKind, Measurement, PromiseStatus, Reason, RetrievalResult,
+    ViolationKind::{self, *},
+};
 use slotsim_types::*;
 use std::sync::Arc;
 
@@ -15,12 +18,12 @@ fn assert_holds(run: Run) {
 }
 
 #[track_caller]
-fn assert_violation(run: Run, promise_name: &str, slot: u64, expected_text: &str) {
+fn assert_violation(run: Run, promise_name: &str, slot: u64, kind: ViolationKind, expected_text: &str) {
     let summary = run.check().0;
     let (_, promise) = summary.promises.iter().find(|&(name, _)| name == promise_name).unwrap();
     let first = promise.first_violation.as_ref().unwrap_or_else(|| panic!("{promise_name} holds:\n{summary}"));
     assert!(first.slot == slot && first.message.contains(expected_text), "{summary}");
-    assert_eq!(summary.get_exit_status(), 1);
+    assert_eq!((first.kind, summary.get_exit_status()), (Some(kind), 1));
 }
 
 fn create_run_with_settings(text: &str) -> Run {
@@ -81,7 +84,7 @@ fn agreement_fails_on_different_record_of_validator_or_builder() {
     for (node, name) in [(0, "validator 0"), (9, "validator 9"), (11, "builder 1")] {
         let mut run = Run::new(OUTCOMES);
         alter_record(&mut run, node, 6, |record| record.post_state = OTHER_DIGEST);
-        assert_violation(run, "agreement", 6, name);
+        assert_violation(run, "agreement", 6, ConflictingRecord, name);
     }
 }
 
@@ -89,7 +92,7 @@ fn agreement_fails_on_different_record_of_validator_or_builder() {
 fn agreement_fails_when_all_nodes_report_what_the_chain_does_not_say() {
     let mut run = Run::new(OUTCOMES);
     (0..12).for_each(|node| alter_record(&mut run, node, 1, |record| record.outcome = Outcome::Noop));
-    assert_violation(run, "agreement", 1, "differs from the committed chain: outcome");
+    assert_violation(run, "agreement", 1, ConflictingRecord, "differs from the committed chain: outcome");
 }
 
 #[test]
@@ -119,12 +122,12 @@ fn validator_is_checked_before_its_fault_and_once_a_later_block_is_committed() {
         run.add_event(get_time(6, 1199), 3, Event::Attested(prevote));
         match is_excused {
             true => assert_holds(run),
-            false => assert_violation(run, "agreement", 6, "validator 3 prevoted"),
+            false => assert_violation(run, "agreement", 6, ConflictingStatement, "validator 3 prevoted"),
         }
     }
     let mut run = create_run_with_byzantine("3", "2,10");
     alter_record(&mut run, 3, 6, |record| record.post_state = OTHER_DIGEST);
-    assert_violation(run, "agreement", 6, "validator 3");
+    assert_violation(run, "agreement", 6, ConflictingRecord, "validator 3");
 }
 
 #[test]
@@ -195,7 +198,7 @@ fn view_counts_unless_its_validator_was_byzantine_in_that_slot() {
         run
     };
     assert_holds(create_run("1,3-12"));
-    assert_violation(create_run("2"), "validity", 2, "late proof accepted");
+    assert_violation(create_run("2"), "validity", 2, LateProofAccepted, "late proof accepted");
 }
 
 #[test]
@@ -245,7 +248,7 @@ fn agreement_requires_quorum_of_reported_votes() {
         run
     };
     assert_holds(create_run(7));
-    assert_violation(create_run(6), "agreement", 1, "before 7 validators had voted");
+    assert_violation(create_run(6), "agreement", 1, SaveWithoutQuorum, "before 7 validators had voted");
 
     // Only a validator whose events may be missing stands in for a vote.
     for (unobserved_node, has_quorum) in [(6, true), (5, false)] {
@@ -253,7 +256,7 @@ fn agreement_requires_quorum_of_reported_votes() {
         run.add_measurement(get_time(2, 0), unobserved_node, Measurement::NodeUnobserved(NodeId(unobserved_node)));
         match has_quorum {
             true => assert_holds(run),
-            false => assert_violation(run, "agreement", 1, "before 7 validators had voted"),
+            false => assert_violation(run, "agreement", 1, SaveWithoutQuorum, "before 7 validators had voted"),
         }
     }
 }
@@ -275,13 +278,21 @@ fn agreement_requires_valid_vote_certificate() {
         create_run(&|run, vote| Some(run.create_certificate(Statement::new_prevote(vote.block), 10))),
         create_run(&|run, vote| Some(Arc::new(add_signer(run, vote)))),
     ];
-    invalid_runs.into_iter().for_each(|run| assert_violation(run, "agreement", 1, "invalid vote certificate"));
-    assert_violation(create_run(&|_, _| None), "agreement", 1, "no valid vote certificate");
+    invalid_runs
+        .into_iter()
+        .for_each(|run| assert_violation(run, "agreement", 1, InvalidCertificate, "invalid vote certificate"));
+    assert_violation(create_run(&|_, _| None), "agreement", 1, MissingCertificate, "no valid vote certificate");
 }
 
 #[test]
 fn agreement_fails_when_noop_changes_state() {
-    assert_violation(create_run_with_header(|header, _| header.parent_proof = None), "agreement", 1, "no-op changed");
+    assert_violation(
+        create_run_with_header(|header, _| header.parent_proof = None),
+        "agreement",
+        1,
+        NoopChangedState,
+        "no-op changed",
+    );
 }
 
 #[test]
@@ -291,7 +302,7 @@ fn agreement_fails_on_conflicting_signatures_even_after_disk_loss() {
         let mut run = Run::new(OUTCOMES);
         run.add_measurement(get_time(2, 950), 4, Measurement::DiskLost(NodeId(4)));
         run.add_event(get_time(2, 960), 4, Event::Attested(statement));
-        assert_violation(run, "agreement", 2, text);
+        assert_violation(run, "agreement", 2, ConflictingStatement, text);
     }
 }
 
@@ -305,7 +316,7 @@ fn lock_and_timely_view_may_regress_only_after_disk_loss() {
             run
         };
         assert_holds(create_run(true));
-        assert_violation(create_run(false), "agreement", 5, text);
+        assert_violation(create_run(false), "agreement", 5, ConflictingStatement, text);
     }
 }
 
@@ -315,7 +326,7 @@ fn late_view_never_becomes_timely() {
     set_views(&mut run, 4, 4..5, View::Late);
     run.restart_node(4, 5, 5, 0, true);
     run.add_event(get_time(5, 906), 4, create_observation(&run, 5, 3, View::Timely));
-    assert_violation(run, "agreement", 5, "from Late to Timely");
+    assert_violation(run, "agreement", 5, ConflictingStatement, "from Late to Timely");
 }
 
 #[test]
@@ -328,8 +339,8 @@ fn uncertified_view_repeats_the_frozen_view_in_its_own_slot() {
         run
     };
     assert_holds(create_run(Slot(4), View::Timely));
-    assert_violation(create_run(Slot(4), View::Late), "agreement", 4, "from Timely to Late");
-    assert_violation(create_run(Slot(5), View::Timely), "agreement", 5, "uncertified view");
+    assert_violation(create_run(Slot(4), View::Late), "agreement", 4, ConflictingStatement, "from Timely to Late");
+    assert_violation(create_run(Slot(5), View::Timely), "agreement", 5, ConflictingStatement, "uncertified view");
 }
 
 #[test]
@@ -341,7 +352,7 @@ fn validity_requires_one_honest_timely_view() {
     };
     let settings = "[[faults]]\nkind = 'false-observation'\nvalidators = '0'";
     assert_holds(create_run(""));
-    assert_violation(create_run(settings), "validity", 2, "late proof accepted");
+    assert_violation(create_run(settings), "validity", 2, LateProofAccepted, "late proof accepted");
     assert_eq!(create_run(settings).check().0.slots.late_proofs_accepted, 1);
 }
 
@@ -357,7 +368,7 @@ fn validity_accepts_view_that_a_crash_kept_from_being_reported() {
         run
     };
     assert_holds(create_run(true));
-    assert_violation(create_run(false), "validity", 4, "late proof accepted");
+    assert_violation(create_run(false), "validity", 4, LateProofAccepted, "late proof accepted");
 }
 
 #[test]
@@ -373,7 +384,7 @@ fn validity_compares_arrival_times_with_deadline() {
         run
     };
     assert_holds(create_run(get_time(2, 900)));
-    assert_violation(create_run(get_time(2, 900) + 1), "validity", 2, "without having the proof");
+    assert_violation(create_run(get_time(2, 900) + 1), "validity", 2, FalseTimelyView, "without having the proof");
 }
 
 #[test]
@@ -387,9 +398,21 @@ fn validity_fails_on_forged_unbound_or_wrong_proof() {
         })
     };
     assert_holds(create_run(11, |_| {}));
-    assert_violation(create_run(10, |_| {}), "validity", 1, "not signed by builder 1");
-    assert_violation(create_run(11, |claim| claim.block.id = OTHER_DIGEST), "validity", 1, "proof claims");
-    assert_violation(create_run(11, |claim| claim.post_state = OTHER_DIGEST), "validity", 1, "executing the payload");
+    assert_violation(create_run(10, |_| {}), "validity", 1, InvalidProof, "not signed by builder 1");
+    assert_violation(
+        create_run(11, |claim| claim.block.id = OTHER_DIGEST),
+        "validity",
+        1,
+        InvalidProof,
+        "proof claims",
+    );
+    assert_violation(
+        create_run(11, |claim| claim.post_state = OTHER_DIGEST),
+        "validity",
+        1,
+        WrongPostState,
+        "executing the payload",
+    );
 }
 
 #[test]
@@ -400,7 +423,7 @@ fn dropped_timely_proof_is_counted_and_violates_only_view_merge() {
         run
     };
     assert_holds(create_run("view-merge", 6));
-    assert_violation(create_run("view-merge", 7), "validity", 3, "timely proof dropped");
+    assert_violation(create_run("view-merge", 7), "validity", 3, TimelyProofDropped, "timely proof dropped");
     let (summary, rows) = create_run("frozen-only", 7).check();
     assert_eq!((summary.get_exit_status(), summary.slots.timely_proofs_dropped), (0, 1));
     assert_eq!(rows[2].reason, Reason::TimelyProofDropped);
@@ -418,9 +441,9 @@ fn availability_counts_lost_disks_and_byzantine_validators_toward_the_third() {
     assert_holds(create_run("", 7, false));
     assert_holds(create_run("", 6, true));
     assert_holds(create_run(byzantine, 7, false));
-    assert_violation(create_run("", 6, false), "availability", 2, "7 are required");
-    assert_violation(create_run("", 5, true), "availability", 2, "6 are required");
-    assert_violation(create_run(byzantine, 6, false), "availability", 2, "5 honest validators");
+    assert_violation(create_run("", 6, false), "availability", 2, TooFewHolders, "7 are required");
+    assert_violation(create_run("", 5, true), "availability", 2, TooFewHolders, "6 are required");
+    assert_violation(create_run(byzantine, 6, false), "availability", 2, TooFewHolders, "5 honest validators");
 }
 
 #[test]
@@ -430,7 +453,7 @@ fn availability_is_checked_again_at_the_end_within_retention() {
         run.disks.final_holders.insert(Slot(2), create_bitmap(0..6));
         run
     };
-    assert_violation(create_run(""), "availability", 2, "at the end of the run");
+    assert_violation(create_run(""), "availability", 2, TooFewHolders, "at the end of the run");
     assert_holds(create_run("protocol.custody_retention_slots = 10"));
 }
 
@@ -438,7 +461,7 @@ fn availability_is_checked_again_at_the_end_within_retention() {
 fn availability_fails_on_corrupt_shards() {
     let mut run = Run::new(OUTCOMES);
     run.disks.corrupt_slot = Some(Slot(4));
-    assert_violation(run, "availability", 4, "payload lost: 0 shards remained");
+    assert_violation(run, "availability", 4, PayloadLost, "payload lost: 0 shards remained");
 }
 
 #[test]
@@ -466,10 +489,16 @@ fn assert_retrieval_verdicts(create_run: impl Fn() -> Run, is_excused: bool) {
         run
     };
     assert_holds(create_run(RetrievalResult::Correct));
-    assert_violation(create_run(RetrievalResult::Wrong), "availability", 2, "wrong payload");
+    assert_violation(create_run(RetrievalResult::Wrong), "availability", 2, WrongPayloadReturned, "wrong payload");
     match is_excused {
         true => assert_holds(create_run(RetrievalResult::Failed)),
-        false => assert_violation(create_run(RetrievalResult::Failed), "availability", 2, "failed to return"),
+        false => assert_violation(
+            create_run(RetrievalResult::Failed),
+            "availability",
+            2,
+            RetrievalFailed,
+            "failed to return",
+        ),
     }
 }
 
@@ -602,26 +631,26 @@ fn late_payload_does_not_excuse_a_failed_retrieval() {
         true
     });
     add_retrieval(&mut run, RetrievalResult::Failed);
-    assert_violation(run, "availability", 2, "failed to return");
+    assert_violation(run, "availability", 2, RetrievalFailed, "failed to return");
 }
 
 #[test]
 fn order_fails_on_gap_rollback_broken_link_and_fork() {
     let mut run = Run::new(OUTCOMES);
     run.alter_events(|_, node, event| !matches!(event, Event::Saved(record) if node == 2 && record.slot == Slot(5)));
-    assert_violation(run, "order", 6, "gap: validator 2");
+    assert_violation(run, "order", 6, Gap, "gap: validator 2");
 
     let mut run = Run::new(OUTCOMES);
     run.restart_node(2, 8, 9, 3, false);
-    assert_violation(run, "order", 4, "rollback: validator 2");
+    assert_violation(run, "order", 4, Rollback, "rollback: validator 2");
 
     let mut run = Run::new(OUTCOMES);
     alter_record(&mut run, 2, 6, |record| record.parent_id = Some(OTHER_DIGEST));
-    assert_violation(run, "order", 6, "broken link");
+    assert_violation(run, "order", 6, BrokenLink, "broken link");
 
     let mut run = Run::new(OUTCOMES);
     run.disks.blocks.remove(1);
-    assert_violation(run, "order", 1, "fork");
+    assert_violation(run, "order", 1, Fork, "fork");
 }
 
 #[test]
@@ -644,11 +673,17 @@ fn recovery_fails_when_restarted_node_lags_differs_or_never_signs() {
         run.alter_events(|slot, node, event| node != 2 || is_kept(slot, event));
         run
     };
-    assert_violation(create_run(|slot, _| slot < 11), "recovery", 9, "up to slot 9, of 12");
-    assert_violation(create_run(|_, event| !matches!(event, Event::Recovered { .. })), "recovery", 9, "did not sign");
+    assert_violation(create_run(|slot, _| slot < 11), "recovery", 9, NodeNotRecovered, "up to slot 9, of 12");
+    assert_violation(
+        create_run(|_, event| !matches!(event, Event::Recovered { .. })),
+        "recovery",
+        9,
+        NodeNotRecovered,
+        "did not sign",
+    );
     let mut run = create_run(|_, _| true);
     alter_record(&mut run, 2, 6, |record| record.post_state = OTHER_DIGEST);
-    assert_violation(run, "recovery", 6, "after a restart");
+    assert_violation(run, "recovery", 6, ConflictingRecord, "after a restart");
 }
 
 #[test]

@@ -1,0 +1,130 @@
+//! Records what the audits find on the nodes' disks, after each batch and at the end of the run.
+
+use super::Recorder;
+use crate::{
+    directory::RECORDING_FILE,
+    error::{Result, WithPath},
+};
+use slotsim_checker::{Audit, Auditor, list_decidable_losses, read_certified_blocks};
+use slotsim_recording::{Entry, RetrievalAudit};
+use slotsim_types::{Bitmap, Nanos, NodeId, Slot};
+use std::{collections::BTreeMap, ops::Range};
+
+/// The disks that are tried in one batch when the first cannot supply the committed blocks.
+const MAX_CHAIN_SOURCE_COUNT: usize = 8;
+const HOLDINGS_PER_ENTRY: usize = 1024;
+
+impl Recorder {
+    pub(super) fn audit_payloads(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        while let Some(payload) = self.auditor.audit_next_payload(&self.analysis.checker, audit) {
+            // After a `resume`, the payloads since the checkpoint are only executed again: their recorded audits stand.
+            // An old copy of the run directory lacks audits of shards that have since been deleted, which stay missing.
+            let is_released = |audit: &mut dyn Audit| {
+                !(payload.is_rebuilt && self.analysis.checker.run.tolerates_any_third(&payload.holders))
+                    && payload.slot <= audit.get_released_slot()
+            };
+            if payload.slot > self.analysis.checker.availability.audited_slot && !is_released(audit) {
+                self.custody_auditor.add_payload(&payload);
+                self.add_audit_entry(Entry::Payload(payload), audit)?;
+            }
+            self.auditor.restore_state(&self.analysis.checker, audit);
+        }
+        Ok(())
+    }
+
+    /// Every slot up to `saved_slot` was saved before the latest batch.
+    pub(super) fn audit_custody(&mut self, saved_slot: Slot, audit: &mut dyn Audit) -> Result<()> {
+        audit.check_access().with_path(RECORDING_FILE.as_ref())?;
+        audit.take_unread_nodes();
+        if let Some(custody) = self.custody_auditor.audit_batch(&self.analysis.checker, saved_slot, audit) {
+            self.add_unread_disks(list_decidable_losses(&self.analysis.checker, &custody, audit), audit)?;
+            self.add_audit_entry(Entry::Custody(custody), audit)?;
+        }
+        Ok(())
+    }
+
+    /// The arguments are the fields of the `OpenBatch` that was sealed last.
+    pub(super) fn audit_retrievals(
+        &mut self,
+        failed_retrievals: Vec<(NodeId, Slot, Nanos, Nanos)>,
+        holders_at_failure: &BTreeMap<(Slot, Nanos), Bitmap>,
+        audit: &mut dyn Audit,
+    ) -> Result<()> {
+        for (node, slot, requested_at, failed_at) in failed_retrievals {
+            let Some(payload) = self.analysis.checker.run.chain.get_proven_payload(slot) else { continue };
+            let holders = holders_at_failure.get(&(slot, failed_at)).cloned();
+            let holders = holders.unwrap_or_else(|| audit.get_shard_holders(payload));
+            let retrieval = self.audit_retrieval(node, slot, requested_at..failed_at + 1, holders);
+            self.add_audit_entry(Entry::Retrieval(retrieval), audit)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn audit_final_disks(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        let payloads: Vec<_> = self.analysis.checker.run.iter_retained_payloads().collect();
+        for chunk in payloads.chunks(HOLDINGS_PER_ENTRY) {
+            audit.take_unread_nodes();
+            let holdings = chunk.iter().map(|&payload| (payload.slot, audit.get_shard_holders(payload)));
+            let holdings: Vec<_> = holdings.collect();
+            let losses =
+                holdings.iter().filter(|(_, holders)| holders.len() < self.analysis.checker.run.witness_threshold);
+            self.add_unread_disks(losses.map(|&(slot, _)| slot).collect(), audit)?;
+            self.add_audit_entry(Entry::Holdings(holdings), audit)?;
+        }
+        if self.options.config.custody_retention_slots.is_some() {
+            // The validators of a host that has returned stay unobserved while the chain is halted, so only the
+            // reads of this audit tell which disks it lacks.
+            audit.take_unread_nodes();
+            let state = self.auditor.audit_state(&self.analysis.checker, audit);
+            let mut unread = self.analysis.checker.run.timeline.list_unobserved_validators();
+            if let Some(unread_nodes) = audit.take_unread_nodes() {
+                unread = unread.iter().filter(|&validator| unread_nodes.contains(validator)).collect();
+            }
+            let is_undecided = state.base_slot.is_none()
+                && !unread.is_empty()
+                && Auditor::may_unread_disks_recover_state(&self.analysis.checker, audit, &unread);
+            let entry = if is_undecided { Entry::UnreadState(unread) } else { Entry::State(state) };
+            self.add_audit_entry(entry, audit)?;
+        }
+        Ok(())
+    }
+
+    /// Finds the `holders` that `node` could reach during the `times` in which it failed to retrieve the payload of
+    /// `slot`. A request can join a retrieval that is under way, so the faults of one slot before it count too.
+    fn audit_retrieval(&self, node: NodeId, slot: Slot, times: Range<Nanos>, holders: Bitmap) -> RetrievalAudit {
+        let start = (times.start - self.options.config.timing.slot_duration).max(0);
+        let probabilities = self.schedule.list_answer_probabilities(node, start..times.end);
+        let first_slot = self.options.config.get_slot_at(start);
+        let holders = self.custody_auditor.filter_holders_since(holders, slot, first_slot);
+        let holders = holders.iter().map(|holder| (holder, probabilities[holder.as_usize()])).collect();
+        RetrievalAudit { node, slot, first_slot, holders }
+    }
+
+    /// Extends the verified chain to the reported slots, from the disks of nodes that reported them.
+    pub(super) fn audit_chain(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        let mut sources: Vec<(NodeId, Slot)> = self.analysis.checker.run.iter_chain_sources().collect();
+        let first_index = self.analysis.checker.run.timeline.next_batch_slot.0 as usize * MAX_CHAIN_SOURCE_COUNT
+            % sources.len().max(1);
+        sources.rotate_left(first_index);
+        // One node alone may hold the highest vote certificate.
+        sources.sort_by_key(|&(_, saved_slot)| std::cmp::Reverse(saved_slot));
+        for (node, _) in sources.into_iter().take(MAX_CHAIN_SOURCE_COUNT) {
+            while self.analysis.checker.run.chain.get_last_slot() < self.analysis.checker.run.chain.saved_slot {
+                let tip_slot = self.analysis.checker.run.chain.tip.slot;
+                if let Some(entry) = read_certified_blocks(audit, node, tip_slot) {
+                    self.add_entry(entry)?;
+                }
+                if self.analysis.checker.run.chain.tip.slot == tip_slot {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Records for the payloads of `slots` which disks `audit` has missed since [`Audit::take_unread_nodes`].
+    fn add_unread_disks(&mut self, slots: Vec<Slot>, audit: &mut dyn Audit) -> Result<()> {
+        let Some(nodes) = audit.take_unread_nodes().filter(|_| !slots.is_empty()) else { return Ok(()) };
+        self.add_audit_entry(Entry::UnreadDisks(slots.into_iter().map(|slot| (slot, nodes.clone())).collect()), audit)
+    }
+}

@@ -1,0 +1,120 @@
+//! Seals the batch of each slot, and records the entries that describe it.
+
+use super::Recorder;
+use crate::error::Result;
+use slotsim_checker::{Audit, DiskTime, find_early_repairs};
+use slotsim_recording::{
+    BatchFailures, Entry, FailureReport, ShardWrites, SlotBatch, SlotConditions, list_attack_targets,
+    list_slot_economics,
+};
+use slotsim_types::{FrozenView, NodeId, Slot};
+
+impl Recorder {
+    pub(super) fn check_next_batch(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        if self.is_wall_clock && !self.analysis.is_wall_clock() {
+            self.add_entry(Entry::WallClock)?;
+        }
+        let mut open_batch = self.pending.take_first_batch();
+        open_batch.correct_late_arrivals(|key| self.analysis.get_viewers_without_payload(key));
+        if let Some(files) = &mut self.files {
+            files.nodes.add_measurements(&open_batch);
+            files.trace.iter_mut().try_for_each(|trace| trace.write_events(std::mem::take(&mut open_batch.traced)))?;
+        }
+        let timely_views = std::mem::take(&mut open_batch.timely_views);
+        let mut failed_retrievals = std::mem::take(&mut open_batch.failed_retrievals);
+        failed_retrievals.sort();
+        let holders_at_failure = std::mem::take(&mut open_batch.holders_at_failure);
+        self.custody_auditor.add_repairs(open_batch.slot, std::mem::take(&mut open_batch.repairs));
+        if let Some(custody) = find_early_repairs(&self.analysis.checker, &open_batch) {
+            self.add_entry(Entry::Custody(custody))?;
+        }
+        let reports = open_batch.take_failure_reports();
+        if let DiskTime::Ahead(time) = audit.get_disk_time() {
+            let writers = std::mem::take(&mut open_batch.shard_writers);
+            self.custody_auditor.shard_writers = Some(writers.clone());
+            self.custody_auditor.complete_validators = std::mem::take(&mut open_batch.complete_validators);
+            let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
+            self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
+        }
+        let has_clock_offsets = self.options.faults.load().has_fault(slotsim_scenario::FaultKind::ClockOffset);
+        if has_clock_offsets {
+            let analysis = &self.analysis;
+            open_batch
+                .count_early_views(|key| analysis.get_viewers_without_payload(key), |key| analysis.get_receivers(key));
+        }
+        let (mut batch, arrivals, samples) = open_batch
+            .seal(self.analysis.checker.run.timeline.list_start_slots(), |key| self.analysis.get_receivers(key));
+        self.record_faults(&mut batch, &timely_views)?;
+        for economics in list_slot_economics(&self.options.config, &self.workload, &batch) {
+            self.add_entry(Entry::Economics(economics))?;
+        }
+        self.add_entry(Entry::TrueTimes(samples.into_true_times(&self.options.config, &self.schedule.clocks)))?;
+        self.record_clock_offsets(&batch, has_clock_offsets)?;
+        self.add_entry(Entry::Arrivals(arrivals))?;
+        self.record_failures(batch.slot, reports)?;
+        let saved_slot = self.analysis.checker.run.chain.saved_slot;
+        self.add_audit_entry(Entry::Batch(Box::new(batch)), audit)?;
+        self.audit_chain(audit)?;
+        self.audit_payloads(audit)?;
+        self.audit_custody(saved_slot, audit)?;
+        self.audit_retrievals(failed_retrievals, &holders_at_failure, audit)
+    }
+
+    /// Reads the fault schedule up to the end of `batch`.
+    fn record_faults(&mut self, batch: &mut SlotBatch, timely_views: &[(NodeId, FrozenView)]) -> Result<()> {
+        batch.faults = self.schedule.describe_faults(batch, self.analysis.find_proposed_builder(batch.slot));
+        let proposals = self.analysis.iter_proposals(batch.slot).chain(batch.iter_proposals());
+        let block_faults = self.schedule.list_block_faults(batch, proposals);
+        if !block_faults.is_empty() {
+            self.add_entry(Entry::BlockFaults(block_faults))?;
+        }
+        let attack_targets = list_attack_targets(&self.options.config, &self.options.faults.load(), batch);
+        if !attack_targets.is_empty() {
+            self.add_entry(Entry::AttackTargets(attack_targets))?;
+        }
+        let conditions = self.schedule.describe_conditions(batch, timely_views);
+        self.analysis.checker.run.remove_early_byzantine_saves(batch, &conditions);
+        if conditions != SlotConditions::default() {
+            self.add_entry(Entry::Conditions(Box::new(conditions)))?;
+        }
+        let fsync_end_slots = self.schedule.list_fsync_end_slots(batch.slot);
+        if !fsync_end_slots.is_empty() {
+            self.add_entry(Entry::FsyncEndSlots(fsync_end_slots))?;
+        }
+        let paused_nodes = self.schedule.list_fully_paused_nodes(batch.slot);
+        if !paused_nodes.is_empty() {
+            self.add_entry(Entry::FullyPausedNodes(paused_nodes))?;
+        }
+        Ok(())
+    }
+
+    fn record_clock_offsets(&mut self, batch: &SlotBatch, has_clock_offsets: bool) -> Result<()> {
+        let candidate_offsets = self.schedule.clocks.list_candidate_offsets(&self.options.config, batch);
+        if !candidate_offsets.is_empty() {
+            self.add_entry(Entry::CandidateOffsets(candidate_offsets))?;
+        }
+        if has_clock_offsets {
+            self.add_entry(Entry::FastClocks(self.schedule.clocks.list_fast_clocks(&self.options.config, batch.slot)))?;
+            let offsets = self.schedule.clocks.list_max_offsets(&self.options.config, batch.slot);
+            if !offsets.is_empty() {
+                let sparse = Entry::SparseMaxClockOffsets(slotsim_recording::flatten_offsets(&offsets));
+                let dense = Entry::MaxClockOffsets(offsets);
+                self.add_entry(std::cmp::min_by_key(sparse, dense, |entry| borsh::object_length(entry).ok()))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn record_failures(&mut self, slot: Slot, reports: Vec<(FailureReport, Slot)>) -> Result<()> {
+        let has_failures = !reports.is_empty() || self.analysis.needs_crashed_nodes();
+        if has_failures {
+            self.add_entry(Entry::Failures(BatchFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
+        }
+        if (has_failures || self.analysis.needs_quorum_sides())
+            && let Some(sides) = self.schedule.list_quorum_sides(slot)
+        {
+            self.add_entry(Entry::QuorumSides(sides))?;
+        }
+        Ok(())
+    }
+}
