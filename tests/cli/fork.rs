@@ -63,7 +63,9 @@ fn fork_warns_if_earlier_rows_replay_differently() {
     assert_output(&workspace.execute("run small.toml --engine virtual --output out"), 0, "");
     // Another seed stands for a build whose nodes behave differently.
     replace_text(&workspace, "out/scenario.toml", "seed = 5", "seed = 6");
-    assert_output(&workspace.execute("fork out --slot 10 --output new"), 0, "replays slot 1 differently");
+    for options in ["--slot 10 --set prover.cost=1ms --output changed", "--slot 1 --output unchanged"] {
+        assert_output(&workspace.execute(&format!("fork out {options}")), 0, "replays slot 1 differently");
+    }
 }
 
 #[test]
@@ -103,4 +105,11 @@ fn live_run_is_forked_and_explained_through_its_input_log() {
         "cannot reproduce the run from slot 10 on",
     );
     fork_run(&workspace, "out --slot 10", "early");
+
+    fs::remove_file(workspace.get_path("out/inputs.bin")).unwrap();
+    assert_output(
+        &workspace.execute("fork out --slot 10 --output lost"),
+        2,
+        "inputs.bin has only 0 of its 1 fault commands",
+    );
 }

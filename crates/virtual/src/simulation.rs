@@ -56,6 +56,10 @@ pub fn simulate(
     thread::scope(|scope| {
         let writer = directory.map(|directory| spawn_writer(scope, directory, supervisor.next_slot)).transpose()?;
         while run_to_checkpoint(&mut workers, &mut governor, &mut supervisor)?.is_continue() {
+            // After the final slot, several workers return at each slot.
+            if !supervisor.checkpoint_timer.is_due_at(supervisor.next_slot) {
+                continue;
+            }
             let started_at = Instant::now();
             let state = save_run(&supervisor, &mut workers);
             supervisor.checkpoint_timer.record_save(started_at.elapsed());

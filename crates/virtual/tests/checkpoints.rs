@@ -209,3 +209,24 @@ fn trace_from_checkpoint_equals_trace_from_first_slot() {
     fs::remove_dir_all(source.directory.get_path().join("checkpoints")).unwrap();
     assert!(!trace.is_empty() && trace == replay_source(0));
 }
+
+#[test]
+fn parallel_run_without_checkpoints_writes_its_results_after_a_long_sync() {
+    let text = "slots = 1000
+        extra_slots = 2
+        validators.count = 4
+        builders.count = 1
+        payload.size = '1kB'
+        network.classes = [
+            { name = 'slow', share = '25%', uplink = '1Gbit/s', downlink = '500kbit/s', access_latency = '1ms' },
+            { name = 'hosted', share = '75%', uplink = '1Gbit/s', downlink = '1Gbit/s', access_latency = '1ms' },
+        ]
+        faults = [{ kind = 'crash', validators = 'class:slow' }]";
+    let scenario = Scenario::parse("test", text, &Default::default(), &["view-merge"]).unwrap();
+    let (test_run, mut last_slot) = (TestRun::new(&scenario), Slot::GENESIS);
+    let on_progress = &mut |progress: RunProgress| last_slot = progress.slot;
+    let options = RunOptions { thread_count: Some(2), on_progress: Some(on_progress), ..Default::default() };
+    let summary = run(&scenario, &test_run.directory, options).unwrap();
+    assert!(last_slot > scenario.get_final_slot());
+    assert_eq!(test_run.directory.read_results().unwrap().0.digest, summary.digest);
+}

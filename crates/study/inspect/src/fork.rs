@@ -13,6 +13,7 @@ use std::path::Path;
 pub struct Fork {
     source: RunDirectory,
     slot: u64,
+    has_changes: bool,
     pub scenario: Scenario,
     fault_commands: InputLog,
 }
@@ -31,7 +32,7 @@ impl Fork {
         // Transfers change only the ids and roots of a live run.
         let mut fault_commands = InputLog::read_directory(source.get_path())?;
         fault_commands.entries.retain(|entry| matches!(entry.input, LoggedInput::Fault { .. }));
-        Ok(Fork { source, slot, scenario, fault_commands })
+        Ok(Fork { source, slot, has_changes: !assignments.is_empty(), scenario, fault_commands })
     }
 
     /// Creates `output`, or else a new directory under `runs/`, with the inputs of the fork.
@@ -53,11 +54,14 @@ impl Fork {
         slotsim_virtual::fork(&self.source, Slot(self.slot), output, options)
     }
 
-    /// Returns the first slot that was settled before the fork's slot, and whose row in `output` differs from the source's.
+    /// Returns the first slot whose row in `output` differs from the source's, although no change can have affected it.
     pub fn find_differing_slot(&self, output: &RunDirectory) -> Result<Option<u64>> {
         let has_equal_ids = self.source.read_manifest()?.engine == ENGINE_NAME;
-        let is_settled = |row: &SlotRow| row.saved_in_slot.is_some_and(|slot| slot + ROW_DELAY_SLOTS < self.slot);
-        let mut pairs = self.source.read_rows()?.into_iter().zip(output.read_rows()?);
+        let original_rows = self.source.read_rows()?;
+        let is_equal_throughout = !self.has_changes && require_reproducible(&self.source, u64::MAX).is_ok();
+        let end_slot = if is_equal_throughout { original_rows.len() as u64 + 1 } else { self.slot };
+        let is_settled = |row: &SlotRow| row.saved_in_slot.is_some_and(|slot| slot + ROW_DELAY_SLOTS < end_slot);
+        let mut pairs = original_rows.into_iter().zip(output.read_rows()?);
         let pair =
             pairs.find(|(original, row)| is_settled(original) && !have_equal_history(original, row, has_equal_ids));
         Ok(pair.map(|(original, _)| original.slot))

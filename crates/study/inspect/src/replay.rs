@@ -2,7 +2,7 @@
 
 use crate::diff::read_live_plan;
 use anyhow::{Result, ensure};
-use slotsim_input_log::InputLog;
+use slotsim_input_log::{FILE_NAME, InputEntry, InputLog};
 use slotsim_results::{RunDirectory, SlotRow};
 use slotsim_scenario::TraceFilter;
 use slotsim_virtual::{ENGINE_NAME, RunOptions, RunProgress};
@@ -26,10 +26,16 @@ pub fn require_reproducible(directory: &RunDirectory, end_slot: u64) -> Result<(
     let version = manifest.program_version;
     let is_exact = !INEXACT_VERSION_PREFIXES.iter().any(|prefix| version.starts_with(prefix));
     ensure!(is_exact, "cannot reproduce a live run of version {version}, which kept no input log");
-    ensure!(read_live_plan(directory.get_path())?["clock"] != "wall", "cannot reproduce a run with `--clock wall`");
+    let (plan, log) = (read_live_plan(directory.get_path())?, InputLog::read_directory(directory.get_path())?);
+    ensure!(plan["clock"] != "wall", "cannot reproduce a run with `--clock wall`");
+    let command_count = plan["fault_commands"].as_array().map_or(0, Vec::len);
+    let logged_count = log.entries.iter().filter_map(InputEntry::to_fault_command).count();
+    ensure!(
+        logged_count >= command_count,
+        "cannot reproduce the run: {FILE_NAME} has only {logged_count} of its {command_count} fault commands"
+    );
     let config = directory.read_config()?;
-    let logged_slot =
-        InputLog::read_directory(directory.get_path())?.find_failure_time().map(|time| config.get_slot_at(time).0);
+    let logged_slot = log.find_failure_time().map(|time| config.get_slot_at(time).0);
     // An unfinished run has no summary.
     let reported_slot = directory.read_summary().ok().and_then(|summary| summary.disturbed_from_slot);
     let slot = logged_slot.into_iter().chain(reported_slot).fold(end_slot, u64::min);
