@@ -1,14 +1,14 @@
 # One state machine decides every recovery
 
 **Problem.** In 0.5.0 hosts admitted themselves, and guessed the age of their directories. Four known issues were forks or halts after restores, and
-[each earlier fix](../bugs/restored-copies/) had left another case. The decisions were mixed with I/O, so only process tests of about 20 s each reached them.
+[each earlier fix](../bugs/restored-copies/) had left another case. The decisions were mixed with I/O, so only process tests reached them.
 
 ## The library
 
 | | raft-rs 0.7.0 | OmniPaxos 0.2.4 |
 |---|---|---|
 | Build | Runs `protoc`. Without one it runs a prebuilt binary from `protobuf-build`, which has none for macOS on ARM. | Rust only |
-| Crates in its tree | 36 | `serde`, and two small ones of its own |
+| Dependencies | 33 crates, with those of the build | `serde`, and two small ones of its own |
 | Global state | `thread_rng` for election timeouts | None |
 | One voter; learners | Both | Neither. They cost 4 and about 30 lines here. |
 | Change of voters | Joint consensus | A new instance, and the application moves the log |

@@ -342,3 +342,17 @@ fn hosts_that_are_declared_lost_count_while_the_wall_clock_runs() {
     run_until(&mut world, |world| world.machines[COORDINATOR].process.is_none());
     assert!(matches!(world.cause, Some(Cause::TooManyLosses { count: 9, .. })));
 }
+
+/// An open bug, which only a replay can fix: the hosts fail before they report the flush.
+#[test]
+#[should_panic(expected = "has changed")]
+fn quorum_of_copies_that_lack_an_unrecorded_flush_changes_no_record() {
+    let mut world = start_run(false);
+    pause_slots(&mut world);
+    let copies = world.copy_disks();
+    run_slot(&mut world);
+    restart_from_copies(&mut world, 0..3, &copies);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    world.checker.excess = None;
+    assert_running(&mut world);
+}
