@@ -28,3 +28,5 @@ Four other tests of the checker and `node_that_is_killed_during_a_pause_does_not
 **The summary.** `time_to_save_ms` and `wall_time_to_save_ms` of `summary.json` at first pooled only the measured saves, so their p99 and maximum were too low.
 The lost saves now rank last there too, and so do those that a running node still owes at the end. A percentile that falls among them is null.
 `summary_does_not_understate_the_saves_that_a_failure_prevents` was expected to fail. It now requires a median, and neither a p99 nor a maximum.
+
+A model that had not written the change read the replaced test. It keeps the old inputs, and its expectation is stricter.

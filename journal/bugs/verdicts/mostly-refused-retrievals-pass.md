@@ -8,3 +8,5 @@
 
 **Replaced test.** `refusals_are_counted_and_leave_availability_incomplete_only_if_the_answers_end` expected `holds` for 80 refusals between two answers.
 It now expects `incomplete`, has the boundary at 40 of 80, and ends in `if_they_are_the_majority_or_the_answers_end`.
+
+A model that had not written the change read the replaced test. It keeps the old inputs, and its expectation is stricter.

@@ -18,3 +18,6 @@ the exit status are as before. The summary adds the excess, which the fuzzer acc
 
 **Replaced test.** `corrected_slow_clock_and_later_equivocator_cause_no_late_proof` was expected to fail with the late proof. Its unchanged case is now a regression
 case of the fuzzer. `validator_stays_faulty_while_the_view_of_its_slow_clock_can_decide_a_block` requires the exact slots of the excess.
+
+A model that had not written the change read both tests. The case file is unchanged. Its expectation is weaker than the old one, because the late proof is still accepted
+and the excess now excuses it. The second test is an addition, in which the equivocation lasts until slot 24 instead of 17.
