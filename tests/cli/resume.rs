@@ -511,7 +511,7 @@ fn hosts_without_any_data_directory_are_refused() {
 }
 
 #[test]
-fn snapshot_file_that_a_restore_within_one_attempt_has_left_is_refused() {
+fn snapshot_file_that_a_restore_within_one_generation_has_left_is_refused() {
     let workspace = extract_run("0.4.0", "hosts-interrupted");
     let path = workspace.get_path("out/host-data/host-1/nodes/validator-1/data/snapshot-certificate-0000000040");
     fs::write(path, "").unwrap();

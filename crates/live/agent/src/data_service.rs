@@ -86,7 +86,14 @@ impl DataService {
         service.stores.set_parallel(false);
         let (listener, handler) = (bind_listener(cluster.host_addresses[host_index])?, service.clone());
         if let Some(mesh) = mesh.as_ref().filter(|_| service.plan.lock().clock_table.is_some()) {
-            start_lease_renewal(service.clone(), mesh.clone(), config.clone(), host_index, service.plan.clone());
+            let observed = service.clone();
+            start_lease_renewal(
+                move || observed.get_last_request_time().elapsed(),
+                mesh.clone(),
+                config.clone(),
+                host_index,
+                service.plan.clone(),
+            );
         }
         serve_requests(listener, cluster.key, mesh, move |request| handler.handle_request(request));
         Ok(service)

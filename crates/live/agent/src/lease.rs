@@ -10,8 +10,6 @@ use slotsim_clock::get_boot_time;
 use slotsim_control::plan::Plan;
 use slotsim_types::{Config, Nanos, SECOND};
 
-use crate::data_service::DataService;
-
 /// Below the 3 s after which the mesh reports a silent peer. It is independent of `failover_timeout`, because a `resume`
 /// can change that while a host is cut off.
 const LEASE_DURATION: Duration = Duration::from_millis(2500);
@@ -80,7 +78,7 @@ impl SilenceTracker {
 
 /// Starts a thread that renews the lease of the protocol clock, without which the host's nodes do not report its reading.
 pub fn start_lease_renewal(
-    service: Arc<DataService>,
+    get_request_silence: impl Fn() -> Duration + Send + 'static,
     mesh: Arc<Mesh>,
     config: Arc<Config>,
     host_index: usize,
@@ -90,7 +88,7 @@ pub fn start_lease_renewal(
         let mut tracker = SilenceTracker::new(get_boot_time());
         loop {
             let node_hosts = plan.lock().list_node_hosts(&config);
-            let (now, request_silence) = (get_boot_time(), service.get_last_request_time().elapsed());
+            let (now, request_silence) = (get_boot_time(), get_request_silence());
             let silences =
                 combine_silences(&config, &node_hosts, host_index, request_silence, mesh.list_max_silences());
             let [coordinator_silence, peer_silence] = tracker.correct_silences(now, silences);

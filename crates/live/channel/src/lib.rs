@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod greeting;
 mod handshakes;
 mod key;
 mod mesh;
@@ -17,9 +18,3 @@ pub use key::{ServiceKey, generate_random_bytes};
 pub use mesh::{MAX_FRAME_BYTES, Mesh, Peer, Traffic};
 pub use requests::{Client, MAX_REQUEST_BYTES};
 pub use service::serve_requests;
-
-/// A magic number, then the protocol version.
-type Greeting = [u8; 8];
-
-const REQUEST_GREETING: Greeting = *b"slothst\x04";
-const MESH_GREETING: Greeting = *b"slotmsh\x03";

@@ -9,9 +9,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::{ClientConnection, ServerConfig, ServerConnection, StreamOwned};
 
+use crate::ServiceKey;
+use crate::greeting::REQUEST_GREETING;
 use crate::handshakes::HandshakePermit;
 use crate::tls::build_client_config;
-use crate::{REQUEST_GREETING, ServiceKey};
 
 pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 const MAX_RESPONSE_BYTES: usize = 1 << 30;

@@ -9,10 +9,11 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use borsh::BorshDeserialize;
 
+use crate::greeting::{Greeting, MESH_GREETING, REQUEST_GREETING};
 use crate::handshakes::{Handshakes, MAX_HANDSHAKE_COUNT};
 use crate::requests::{answer_requests, configure_socket};
 use crate::tls::build_server_config;
-use crate::{Greeting, MESH_GREETING, Mesh, REQUEST_GREETING, ServiceKey};
+use crate::{Mesh, ServiceKey};
 
 /// Further connections to a service are closed at once.
 const MAX_CONNECTION_COUNT: usize = 4096;

@@ -13,8 +13,8 @@ use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
-use crate::Notification;
 use crate::checking::StreamingCheck;
+use crate::options::Notification;
 use crate::recovery::Recovery;
 use crate::remote::ClusterClient;
 

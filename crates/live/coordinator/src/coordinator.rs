@@ -1,16 +1,16 @@
 //! The coordinator: starts the hosts, chooses the start time, checks the run as it goes and ends it.
 
+mod startup;
+
 use std::collections::{BTreeSet, HashSet};
-use std::path::Path;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use slotsim_agent::host::select_latest_proofs;
 use slotsim_channel::generate_random_bytes;
-use slotsim_clock::{ClockMode, ClockTable, get_monotonic_time};
+use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::Layout;
@@ -18,37 +18,27 @@ use slotsim_control::plan::Plan;
 use slotsim_control::process::lower_thread_priority;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::Genesis;
-use slotsim_preflight::duration::{estimate_cluster_ratio, estimate_duration};
-use slotsim_preflight::{HostDisk, check_shared_disks, raise_soft_limits};
+use slotsim_preflight::raise_soft_limits;
 use slotsim_results::{EngineReport, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::{Cause, HostIndex};
-use slotsim_types::{MILLISECOND, Nanos, SECOND};
+use slotsim_types::{Nanos, SECOND};
 
 use crate::check_loop::CheckLoop;
 use crate::checking::StreamingCheck;
+use crate::disk_timeouts::{CHECKER_STOP_TIMEOUT, start_exit_timer};
 use crate::figures::create_engine_report;
-use crate::hosts::{Hosts, LocalHost};
+use crate::hosts::Hosts;
 use crate::injection::serve_fault_changes;
+use crate::options::{Notification, RunOptions, StartError};
 use crate::recovery::Recovery;
-use crate::remote::{ClusterClient, ClusterHosts, Launcher, serve_failures};
+use crate::remote::{ClusterClient, Launcher};
 use crate::shared_plan::SharedPlan;
-use crate::supervision::{DiskProbe, ExitTimer, Monitor, Reaction, StallMonitor, WallMonitor, run_with_timeout};
-use crate::{DEFAULT_HOST_TIMEOUT, Notification, RunOptions, StartError};
+use crate::supervision::{Monitor, Reaction, StallMonitor, WallMonitor};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How long hosts get to stop their nodes, after a failure has ended the run.
 const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(12);
-/// How long the checker gets for each further step, after a failure has ended the run.
-const CHECKER_STOP_TIMEOUT: Duration = Duration::from_secs(30);
-const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(5);
-const EXIT_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time between the choice of the start time and slot 0, for nodes to connect to their peers.
-const START_LEAD: Nanos = 200 * MILLISECOND;
-const START_LEAD_PER_NODE: Nanos = MILLISECOND;
-/// Time for several hosts to fetch the start time.
-const REMOTE_START_LEAD: Nanos = SECOND;
-
 /// A run whose files are written, and whose evidence is open.
 pub struct OpenRun<'a> {
     pub directory: &'a RunDirectory,
@@ -106,36 +96,6 @@ impl ObservedHosts {
             .for_each(on_notification);
         Ok(())
     }
-}
-
-/// Returns a timer that ends this process, and with it the nodes of a run on one machine. Several hosts wait for `resume`.
-fn start_exit_timer(directory: &Path, host_timeout: Duration) -> ExitTimer {
-    let path = directory.display().to_string();
-    ExitTimer::start(Duration::MAX, move || {
-        // The standard streams may be files on the same disk, so the exit neither waits for them nor flushes them.
-        run_with_timeout(EXIT_MESSAGE_TIMEOUT, move || {
-            eprintln!(
-                "error: the coordinator hangs in a read or write of {path}, and --host-timeout is {host_timeout:?}"
-            );
-            eprintln!("The run is incomplete. Continue it with: slotsim resume {path}");
-        });
-        signal_hook::low_level::exit(slotsim_results::EXIT_INCOMPLETE.into())
-    })
-}
-
-/// Ends this process if `resume` hangs in `directory` before it has read the run's own `--host-timeout` from the plan.
-pub fn start_read_timer(directory: &Path, host_timeout: Option<Duration>) -> ExitTimer {
-    let host_timeout = host_timeout.unwrap_or(DEFAULT_HOST_TIMEOUT);
-    let timer = start_exit_timer(directory, host_timeout);
-    timer.reset_timeout(host_timeout.saturating_add(DISK_PROBE_INTERVAL));
-    timer
-}
-
-/// Ends this process if the disk of the run directory hangs before the result is dropped.
-pub fn start_disk_probe(layout: &Layout, host_timeout: Duration) -> DiskProbe {
-    let timeout = host_timeout + CHECKER_STOP_TIMEOUT - DISK_PROBE_INTERVAL;
-    let timer = start_exit_timer(layout.get_root(), host_timeout);
-    DiskProbe::start(layout.get_root().join("disk-probe"), DISK_PROBE_INTERVAL, timeout, timer)
 }
 
 impl OpenRun<'_> {
@@ -273,120 +233,8 @@ impl Coordinator<'_> {
         Ok(has_ended)
     }
 
-    fn launch_hosts(&mut self, launcher: Option<&Launcher>, states: &[HostState]) -> Result<Box<dyn Hosts>> {
-        let Some(cluster_client) = self.cluster_client.clone() else {
-            return Ok(Box::new(LocalHost::launch(self.plan.clone())?));
-        };
-        match serve_failures(cluster_client.clone()) {
-            // A run may be resumed on another machine than the one that started it.
-            Err(error) if launcher.is_none() && self.plan.get_copy().generation.number > 0 => {
-                (self.options.on_notification)(Notification::Warning(format!(
-                    "{error:#}; only a host itself can say why it exits"
-                )))
-            }
-            result => result.map_err(StartError::from)?,
-        }
-        Ok(Box::new(ClusterHosts::launch(&self.layout, self.genesis.clone(), cluster_client, launcher, states)?))
-    }
-
-    /// Waits until every remaining host `is_ready`, and fails if one cannot start. Returns false if the run was interrupted.
-    fn wait_for_start(
-        &mut self,
-        hosts: &mut ObservedHosts,
-        recovery: Option<&Recovery>,
-        is_ready: impl Fn(&Plan, &HostState) -> bool,
-    ) -> Result<bool> {
-        while !self.is_interrupted() {
-            hosts.read_states(self.options.on_notification)?;
-            let plan = self.plan.get_copy();
-            self.are_disks_checked = self.are_disks_checked || self.check_host_disks(&plan)?;
-            if plan.iter_remaining_hosts().all(|index| is_ready(&plan, &hosts.states[index])) {
-                return Ok(true);
-            }
-            match hosts.hosts.check_start() {
-                Err(error) if self.cluster_client.is_none() && plan.is_admitted() => return Err(error),
-                result => result.map_err(StartError::from)?,
-            }
-            if let Some(cause) = recovery.map(Recovery::take_stop_cause).transpose()?.flatten() {
-                return Err(StartError(cause).into());
-            }
-            sleep(POLL_INTERVAL);
-        }
-        Ok(false)
-    }
-
-    /// The first generation of several hosts needs all of them, with their disk requirements and their proofs.
-    fn wait_for_first_reports(&mut self, hosts: &mut ObservedHosts) -> Result<()> {
-        let Some(client) = self.cluster_client.clone().filter(|_| self.plan.get_copy().generation.number == 0) else {
-            return Ok(());
-        };
-        let has_generation = |index| client.get_contact(index).report.state.generation.is_some();
-        self.wait_for_start(hosts, None, |plan, state| {
-            state.process_id != 0 || plan.iter_remaining_hosts().any(has_generation)
-        })?;
-        let proofs =
-            (0..client.get_host_count()).flat_map(|index| client.get_contact(index).report.latest_proofs.clone());
-        let proofs = select_latest_proofs(proofs);
-        if !proofs.is_empty() {
-            self.plan.update(|plan| plan.latest_proofs = proofs)?;
-            let has_plan = |plan: &Plan, index| client.get_contact(index).plan_version == plan.get_version();
-            self.wait_for_start(hosts, None, |plan, _| plan.iter_remaining_hosts().all(|index| has_plan(plan, index)))?;
-        }
-        Ok(())
-    }
-
     fn is_interrupted(&self) -> bool {
         self.options.interrupt.load(Ordering::Relaxed)
-    }
-
-    /// Fails if several hosts do not fit on a file system that they share. Returns false until all have reported.
-    fn check_host_disks(&self, plan: &Plan) -> Result<bool> {
-        let Some(client) = &self.cluster_client else { return Ok(true) };
-        let reports =
-            Vec::from_iter(plan.iter_remaining_hosts().map(|index| (index, client.get_contact(index).report.clone())));
-        // The requirement of a running host dates from its start.
-        if reports.iter().any(|(_, report)| report.state.phase >= HostPhase::Running) {
-            return Ok(true);
-        }
-        if reports.iter().any(|(_, report)| report.state.process_id == 0) {
-            return Ok(false);
-        }
-        let (first_slot, root) = (self.check.get_open_slot(), self.layout.get_root());
-        let result_bytes = slotsim_results::estimate_remaining_bytes(&self.scenario, first_slot, root);
-        let disks = Vec::from_iter(reports.into_iter().map(|(index, report)| {
-            (index, HostDisk { directory: report.layout.get_root().to_owned(), requirement: report.disk_requirement })
-        }));
-        check_shared_disks(&disks, root, result_bytes).map_err(StartError::from)?;
-        Ok(true)
-    }
-
-    /// Chooses the start time once every node listens. Returns false if the run was interrupted first.
-    fn start_clock(&mut self, recovery: &Recovery, hosts: &mut ObservedHosts) -> Result<bool> {
-        let is_listening = |plan: &Plan, state: &HostState| {
-            state.generation == Some(plan.generation) && state.phase == HostPhase::Listening
-        };
-        if !self.wait_for_start(hosts, Some(recovery), is_listening)? {
-            return Ok(false);
-        }
-        let (plan, config) = (self.plan.get_copy(), &self.genesis.config);
-        let restart_time =
-            plan.log.iter().flat_map(|log| &log.lineage.generations).map(|(_, restart)| restart.time).max();
-        // A resumed clock gets no lead: it would then read a time that the nodes have already seen.
-        let start_time = match restart_time.filter(|&time| time > 0) {
-            Some(time) => time,
-            None if self.cluster_client.is_some() => {
-                -REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos
-            }
-            None => -START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
-        };
-        self.plan.start_clock(get_monotonic_time() - start_time);
-        let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
-        let states: Vec<_> = plan.iter_remaining_hosts().map(|index| &hosts.states[index]).collect();
-        let ratio = self.cluster_client.as_ref().map(|_| estimate_cluster_ratio(&states, config.timing.slot_duration));
-        let estimate =
-            ratio.map(|ratio| estimate_duration(&self.scenario, plan.clock, plan.get_start_slot(config), ratio));
-        (self.options.on_notification)(Notification::Listening { node_count, duration, estimate });
-        Ok(true)
     }
 
     /// Supervises the hosts while another thread checks the slots. Returns true once the run has ended, and false if it

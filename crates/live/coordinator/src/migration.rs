@@ -8,15 +8,15 @@ use slotsim_results::{RECORDING_FILE, RunDirectory, SUMMARY_FILE};
 use slotsim_store::Store;
 use slotsim_types::{Bitmap, Slot};
 
-use crate::StartError;
 use crate::checking::create_backend;
+use crate::options::StartError;
 
 /// Returns whether a power loss has preceded the first sync of the evidence, which then holds only zeros.
 pub fn is_evidence_unwritten(directory: &RunDirectory) -> Result<bool> {
     let (manifest, root) = (directory.read_manifest()?, directory.get_path());
-    let is_first_attempt = manifest.resume_build_ids.is_empty() && !root.join(SUMMARY_FILE).exists();
+    let is_first_start = manifest.resume_build_ids.is_empty() && !root.join(SUMMARY_FILE).exists();
     Ok(manifest.build_id.is_none()
-        && is_first_attempt
+        && is_first_start
         && std::fs::read(root.join(RECORDING_FILE)).is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)))
 }
 

@@ -21,56 +21,16 @@ use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::NodeId;
 
 use crate::checking::create_recorder_options;
-use crate::coordinator::{OpenRun, start_disk_probe};
+use crate::coordinator::OpenRun;
+use crate::disk_timeouts::start_disk_probe;
 use crate::migration::{is_evidence_unwritten, restore_builder_states};
+use crate::options::{Deployment, DeploymentChanges, Notification, RunOptions, StartError};
 use crate::remote::{Launcher, are_hosts_silent, list_admitted_hosts, release_hosts};
+use crate::run::{PreparedRun, check_local_host};
 use crate::start_files::StartFiles;
 use crate::supervision::ExitTimer;
-use crate::{
-    DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, Notification, PreparedRun, RunOptions, StartError,
-    check_local_host,
-};
 
 const HOST_POLL_INTERVAL: Duration = Duration::from_millis(250);
-
-/// What differs from the previous start when the nodes start again. The default changes nothing.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct DeploymentChanges {
-    pub hosts: Option<Vec<String>>,
-    pub first_port: Option<u16>,
-    /// `Some(None)` if the user starts the hosts from now on.
-    pub launcher: Option<Option<String>>,
-    pub host_directory: Option<PathBuf>,
-    /// The indices of the hosts whose copies of the replicated log are lost.
-    pub lost_hosts: Vec<usize>,
-    pub is_overload_allowed: bool,
-    pub host_timeout: Option<Duration>,
-    pub failover_timeout: Option<Duration>,
-}
-
-impl DeploymentChanges {
-    fn update_plan(&self, plan: &mut Plan) {
-        // The plan of an earlier version may have no timeout.
-        let select_timeout = |change: Option<_>, stored: Duration, default| {
-            change.unwrap_or(if stored.is_zero() { default } else { stored })
-        };
-        plan.host_timeout = select_timeout(self.host_timeout, plan.host_timeout, DEFAULT_HOST_TIMEOUT);
-        plan.failover_timeout = select_timeout(self.failover_timeout, plan.failover_timeout, DEFAULT_FAILOVER_TIMEOUT);
-        plan.is_overload_allowed |= self.is_overload_allowed;
-    }
-
-    /// Returns whether any change applies only to the launch of several hosts.
-    fn has_launch_options(&self) -> bool {
-        DeploymentChanges { lost_hosts: Vec::new(), ..self.clone() }.has_host_options()
-    }
-
-    /// Returns whether any change concerns the hosts of a live run.
-    pub fn has_host_options(&self) -> bool {
-        let DeploymentChanges { is_overload_allowed, host_timeout, failover_timeout, .. } = *self;
-        *self
-            != DeploymentChanges { is_overload_allowed, host_timeout, failover_timeout, ..DeploymentChanges::default() }
-    }
-}
 
 /// Finishes an interrupted run.
 ///
@@ -279,7 +239,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
     /// Waits for hosts that may only be stalled or cut off, because a launch would start each of them twice.
     fn wait_for_silent_hosts(&mut self, bundle: &Bundle, changes: &DeploymentChanges) {
         let (started_at, timeout) = (Instant::now(), self.plan.host_timeout);
-        // A stop alone does not rule them out, because the plan may be from a backup that predates their attempt.
+        // A stop alone does not rule them out, because the plan may be from a backup that predates their generation.
         let is_moving = (self.plan.is_interrupted || self.plan.is_released)
             && changes.hosts.as_ref().is_some_and(|hosts| *hosts != self.plan.hosts);
         if is_moving || !are_hosts_silent(&bundle.cluster, &self.plan) {

@@ -29,11 +29,11 @@ pub enum Cause {
     OtherTimeline(BTreeSet<HostIndex>),
     #[error(
         "{count} validators would be lost, unrepaired, Byzantine or about to lose their disks, and the limit is {limit} \
-         ({}); start each host with its latest directory",
+         ({}); start each host with its latest directory, not an old copy",
         format_losses(.losses)
     )]
     TooManyLosses { count: usize, limit: usize, losses: HostLosses },
-    #[error("{error} ({}); start each host with its latest directory", format_losses(.losses))]
+    #[error("{error} ({}); start each host with its latest directory, not an old copy", format_losses(.losses))]
     TooFewShards { error: String, losses: HostLosses },
     /// The stores of these hosts, or else the coordinator's events, have passed the bound.
     #[error(

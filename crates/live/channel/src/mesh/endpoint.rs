@@ -16,8 +16,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::session::Session;
 use super::transfer::{BUFFER_BYTES, SILENCE_TIMEOUT, Stream, Transport};
+use crate::ServiceKey;
+use crate::greeting::MESH_GREETING;
 use crate::tls::{build_client_config, build_server_config};
-use crate::{MESH_GREETING, ServiceKey};
 
 /// Linux repeats a SYN after one second, so this timeout sends one about every second during a partition.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);

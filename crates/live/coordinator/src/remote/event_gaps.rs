@@ -72,7 +72,7 @@ mod tests {
         for (end_time, watermark) in steps {
             assert_eq!(read_event_end(watermark), end_time.min(watermark));
         }
-        // The gaps after the evidence are not those of its continuation.
+        // The gaps after the evidence belong to no check that continues it.
         EventGapFile::read_file(&layout, 20).write_file(&layout).unwrap();
         assert_eq!([30, 40, 60].map(read_event_end), [30, 40, 60]);
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_control::layout::{Durability, Layout, read_json};
 use slotsim_files::replace_file_with_mode;
 
-use crate::DeploymentChanges;
+use crate::options::DeploymentChanges;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launcher {

@@ -11,9 +11,9 @@ use slotsim_results::{FailureKind, Measurement};
 use slotsim_types::Nanos;
 
 use super::health::HostHealth;
-use super::{Monitor, Reaction};
-use crate::Notification;
+use super::monitor::{Monitor, Reaction};
 use crate::hosts::Hosts;
+use crate::options::Notification;
 
 /// A shorter wait is neither shown nor recorded.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(2);
@@ -143,7 +143,7 @@ mod tests {
 
     fn create_monitor() -> (StallMonitor, Plan) {
         let (hosts, clock_table) = (vec![String::new(); HOST_COUNT], Some(ClockTable::create().unwrap().into()));
-        let plan = Plan { hosts, clock_table, host_timeout: crate::DEFAULT_HOST_TIMEOUT, ..Plan::default() };
+        let plan = Plan { hosts, clock_table, host_timeout: crate::options::DEFAULT_HOST_TIMEOUT, ..Plan::default() };
         (StallMonitor::new(HOST_COUNT, Arc::default()), plan)
     }
 

@@ -11,7 +11,7 @@ use slotsim_supervisor::select_cut_hosts;
 use slotsim_types::{Config, Nanos, NodeId, Slot};
 
 use super::health::HostHealth;
-use super::{Monitor, Reaction};
+use super::monitor::{Monitor, Reaction};
 
 use crate::hosts::Hosts;
 

@@ -11,20 +11,12 @@ use slotsim_supervisor::{GenerationId, Input, Inventory, Lineage, Output, StoreR
 use slotsim_switch::Epoch;
 use slotsim_types::{Nanos, NodeId};
 
-use super::{Agent, STARTUP_TIMEOUT};
+use super::{Agent, PendingFence, STARTUP_TIMEOUT};
 use crate::host::bound::start_bound_requests;
 use crate::host::inventory::read_stores;
 use crate::host::migration::{read_latest_proofs, restore_views};
 use crate::host::node::{HostedNode, NodeState, RestartBlocker};
 use crate::host::takeover::{Interruption, Takeover};
-
-/// A fence that the supervisor has no answer to yet.
-pub struct PendingFence {
-    generation: GenerationId,
-    must_stop_nodes: bool,
-    /// `None` unless the protocol clock ran until the fence.
-    clock_time: Option<Nanos>,
-}
 
 impl Agent {
     pub(super) fn handle_supervisor_output(&mut self, output: Output) -> Result<()> {

@@ -26,11 +26,10 @@ use slotsim_control::plan::Plan;
 use slotsim_control::resources::CpuTime;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_scenario::{Scenario, TimedNodeAction};
-use slotsim_supervisor::{Input, Output};
+use slotsim_supervisor::{GenerationId, Input, Output};
 use slotsim_switch::Epoch;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
-use self::generations::PendingFence;
 use super::jobs::{JobContext, NodeProcess};
 use super::node::{ActiveFaults, HostedNode, NodeState, RestartBlocker, RunningNode};
 use super::reporter::Report;
@@ -61,6 +60,14 @@ pub enum AgentEvent {
 
 /// The protocol time, the monotonic time, the CPU time and the switch's counters.
 type CpuMeasurement = (Nanos, Nanos, CpuTime, Vec<(&'static str, u64)>);
+
+/// A fence that the supervisor has no answer to yet.
+struct PendingFence {
+    generation: GenerationId,
+    must_stop_nodes: bool,
+    /// `None` unless the protocol clock ran until the fence.
+    clock_time: Option<Nanos>,
+}
 
 pub struct Agent {
     context: Arc<JobContext>,
