@@ -40,7 +40,7 @@ pub struct RoundMessage {
     sum: RoundResult,
 }
 
-/// One host's side of the rounds of one epoch. A *rank* is an index into `members`.
+/// One host's side of the rounds of one generation. A *rank* is an index into `members`.
 pub struct Rounds {
     members: Vec<usize>,
     rank: usize,

@@ -16,17 +16,12 @@ const SLOT_HISTORY_LENGTH: usize = 256;
 struct Fields {
     time: AtomicI64,
     watermark: AtomicI64,
-    /// The reading to which the clock is about to move.
-    reserved_time: AtomicI64,
     /// The time of the next fault that the host agent must apply.
     barrier: AtomicI64,
     checker_limit: AtomicI64,
     durable_bound: AtomicI64,
     /// The `CLOCK_BOOTTIME` from which the run may have gone on without this host; 0 if it never can.
     lease_end: AtomicI64,
-    /// The clock stands still while the coordinator has added more fault commands than the agent has passed on.
-    added_command_count: AtomicU64,
-    applied_command_count: AtomicU64,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
     slot_starts: [(AtomicU64, AtomicI64); SLOT_HISTORY_LENGTH],
 }
@@ -93,7 +88,7 @@ impl ClockTable {
     /// Returns the latest reading that the barrier, the checker and the durable bound allow.
     pub fn get_limit(&self) -> Nanos {
         let fields = self.get_fields();
-        // The agent lowers the barrier for a fault command before the checker's limit can pass that command.
+        // The agent lowers the barrier for a fault command before the bound can pass that command.
         let limit = fields.checker_limit.load(SeqCst).min(fields.durable_bound.load(SeqCst));
         limit.min(self.get_barrier() - 1)
     }
@@ -118,28 +113,6 @@ impl ClockTable {
     /// Lets the clock run until `time`, after which the host would continue if it lost power.
     pub fn set_durable_bound(&self, time: Nanos) {
         self.get_fields().durable_bound.store(time, SeqCst);
-    }
-
-    /// Announces the clock's next reading. Returns false if a fault command or a limit forbids it.
-    pub fn reserve_time(&self, time: Nanos) -> bool {
-        let fields = self.get_fields();
-        fields.reserved_time.fetch_max(time, SeqCst);
-        fields.applied_command_count.load(SeqCst) >= fields.added_command_count.load(SeqCst) && time <= self.get_limit()
-    }
-
-    /// Stops the clock of a single host until [`ClockTable::set_applied_command_count`] has reached `count`. Returns the
-    /// latest time that it can read until then.
-    pub fn set_added_command_count(&self, count: usize) -> Nanos {
-        self.get_fields().added_command_count.store(count as u64, SeqCst);
-        self.get_fields().reserved_time.load(SeqCst)
-    }
-
-    pub fn get_applied_command_count(&self) -> usize {
-        self.get_fields().applied_command_count.load(SeqCst) as usize
-    }
-
-    pub fn set_applied_command_count(&self, count: usize) {
-        self.get_fields().applied_command_count.store(count as u64, SeqCst);
     }
 
     /// Sets the positive `CLOCK_BOOTTIME` from which the run may have gone on without this host.

@@ -45,7 +45,7 @@ pub trait RemoteHosts: Send {
 
 /// A set of host processes, and the nodes that each runs.
 #[derive(Debug)]
-pub struct Epoch {
+pub struct Generation {
     pub number: u64,
     /// The id of each host's process, by the host's index.
     pub members: BTreeMap<usize, u64>,
@@ -60,21 +60,21 @@ pub(crate) enum BridgeEvent {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Item {
-    /// The first item of an epoch. Every packet of earlier epochs precedes it.
-    EpochStart,
+    /// The first item of a generation. Every packet of earlier generations precedes it.
+    GenerationStart,
     /// The frame's packets count toward this round.
     Batch(u64),
     Round(RoundMessage),
     Data(DataMessage),
 }
 
-/// The number of the sender's epoch with the items, and the packets.
+/// The number of the sender's generation with the items, and the packets.
 type Frame = ((u64, Vec<Item>), Vec<Packet>);
 
-struct CurrentEpoch {
-    epoch: Arc<Epoch>,
+struct CurrentGeneration {
+    generation: Arc<Generation>,
     rounds: Rounds,
-    /// The members whose [`Item::EpochStart`] has arrived, this host included.
+    /// The members whose [`Item::GenerationStart`] has arrived, this host included.
     started_member_count: usize,
     /// The latest result, and when it applied.
     minima: Minima,
@@ -84,8 +84,8 @@ struct CurrentEpoch {
 pub(crate) struct HostBridge {
     switch: Arc<Switch>,
     remote_hosts: Box<dyn RemoteHosts>,
-    current: Option<CurrentEpoch>,
-    /// The frames of epochs that this host has not begun.
+    current: Option<CurrentGeneration>,
+    /// The frames of generations that this host has not begun.
     early_frames: Vec<(usize, Frame)>,
     cache: DataCache,
     outgoing: BTreeMap<usize, (Vec<Item>, Vec<Packet>)>,
@@ -117,43 +117,44 @@ impl HostBridge {
         self.outgoing.entry(host_index).or_default().0.push(item);
     }
 
-    fn begin_epoch(&mut self, epoch: Arc<Epoch>) {
-        let (host_index, members) = (self.switch.settings.host_index, Vec::from_iter(epoch.members.keys().copied()));
+    fn begin_generation(&mut self, generation: Arc<Generation>) {
+        let (host_index, members) =
+            (self.switch.settings.host_index, Vec::from_iter(generation.members.keys().copied()));
         self.send_frames();
         let peers: Vec<_> = members.iter().copied().filter(|&index| index != host_index).collect();
-        peers.iter().for_each(|&index| self.queue_item(index, Item::EpochStart));
-        let previous = self.current.take().map(|previous| previous.epoch);
+        peers.iter().for_each(|&index| self.queue_item(index, Item::GenerationStart));
+        let previous = self.current.take().map(|previous| previous.generation);
         let leader_count =
             if members.len() <= MAX_UNGROUPED_HOST_COUNT { members.len() } else { members.len().isqrt() };
-        self.current = Some(CurrentEpoch {
-            epoch: epoch.clone(),
+        self.current = Some(CurrentGeneration {
+            generation: generation.clone(),
             rounds: Rounds::new(members, host_index, leader_count),
             started_member_count: 1,
             minima: Minima { next_time: Nanos::MIN, send_time: Nanos::MIN },
             round_started_at: Instant::now(),
         });
-        // The sender of a frame of an epoch that this host has skipped may have failed since.
+        // The sender of a frame of a generation that this host has skipped may have failed since.
         let (skipped_frames, other_frames): (Vec<_>, Vec<_>) =
-            mem::take(&mut self.early_frames).into_iter().partition(|(_, frame)| frame.0.0 < epoch.number);
+            mem::take(&mut self.early_frames).into_iter().partition(|(_, frame)| frame.0.0 < generation.number);
         skipped_frames.into_iter().for_each(|(index, frame)| self.handle_frame(index, frame));
-        self.cache.begin_epoch(peers, |index| {
-            previous.as_ref().is_none_or(|it| it.members.get(&index) != epoch.members.get(&index))
+        self.cache.begin_generation(peers, |index| {
+            previous.as_ref().is_none_or(|it| it.members.get(&index) != generation.members.get(&index))
         });
         other_frames.into_iter().for_each(|(index, frame)| self.handle_frame(index, frame));
     }
 
     fn handle_frame(&mut self, host_index: usize, frame: Frame) {
-        let Some(current) = self.current.as_mut().filter(|current| current.epoch.number >= frame.0.0) else {
+        let Some(current) = self.current.as_mut().filter(|current| current.generation.number >= frame.0.0) else {
             return self.early_frames.push((host_index, frame));
         };
-        let ((epoch_number, items), packets) = frame;
-        let is_current = epoch_number == current.epoch.number;
+        let ((generation_number, items), packets) = frame;
+        let is_current = generation_number == current.generation.number;
         packets.into_iter().for_each(|packet| self.cache.receive_packet(host_index, packet, is_current));
         for item in items {
             match item {
                 Item::Data(message) => self.cache.handle_message(host_index, message, is_current),
                 _ if !is_current => {}
-                Item::EpochStart => current.started_member_count += 1,
+                Item::GenerationStart => current.started_member_count += 1,
                 Item::Batch(round) => current.rounds.record_received_batch(round),
                 Item::Round(message) => current.rounds.handle_message(message),
             }
@@ -168,10 +169,13 @@ impl HostBridge {
         for packet in self.cache.complete_packets.drain(..) {
             packet.queue_in(&mut state.scheduler);
         }
-        let Some(epoch) = state.epoch.clone().filter(|epoch| epoch.members.len() > 1) else { return false };
-        let Some(current) = self.current.as_mut().filter(|current| current.epoch.number == epoch.number) else {
+        let Some(generation) = state.generation.clone().filter(|generation| generation.members.len() > 1) else {
+            return false;
+        };
+        let Some(current) = self.current.as_mut().filter(|current| current.generation.number == generation.number)
+        else {
             drop(state);
-            self.begin_epoch(epoch);
+            self.begin_generation(generation);
             return true;
         };
         if let Some(result) = current.rounds.take_result() {
@@ -187,7 +191,7 @@ impl HostBridge {
         let limit = current.find_report_limit(&switch, &state, minima);
         limit.into_iter().for_each(|limit| state.scheduler.promise_minima(limit));
         let is_batch_due =
-            limit.is_some() || self.batch_sent_at.elapsed() >= BATCH_DELAY_PER_MEMBER * epoch.members.len() as u32;
+            limit.is_some() || self.batch_sent_at.elapsed() >= BATCH_DELAY_PER_MEMBER * generation.members.len() as u32;
         let packets = if is_batch_due { mem::take(&mut state.outbox) } else { Vec::new() };
         let has_grant = state.scheduler.has_grant();
         drop(state);
@@ -197,7 +201,7 @@ impl HostBridge {
 
         let mut batch_minima = BTreeMap::new();
         for packet in packets {
-            let (host_index, route) = (epoch.node_hosts[packet.route.to.as_usize()], packet.route);
+            let (host_index, route) = (generation.node_hosts[packet.route.to.as_usize()], packet.route);
             let minima = batch_minima.entry(host_index).or_insert(Minima::NONE);
             *minima = minima.merge(window.get_input_minima(route.to, route.arrival));
             self.outgoing.entry(host_index).or_default().1.push(packet);
@@ -219,7 +223,7 @@ impl HostBridge {
 
     fn send_frames(&mut self) {
         let Some(current) = &mut self.current else { return };
-        let epoch_number = current.epoch.number;
+        let generation_number = current.generation.number;
         for (host_index, message) in current.rounds.take_messages() {
             self.queue_item(host_index, Item::Round(message));
         }
@@ -230,16 +234,16 @@ impl HostBridge {
             self.queue_item(host_index, Item::Data(message));
         }
         for (host_index, (items, packets)) in mem::take(&mut self.outgoing) {
-            self.remote_hosts.send_frame(host_index, encode_frame(&(epoch_number, items), &packets));
+            self.remote_hosts.send_frame(host_index, encode_frame(&(generation_number, items), &packets));
         }
     }
 }
 
-impl CurrentEpoch {
+impl CurrentGeneration {
     /// Returns this host's limit if it should report `minima` now. The host that holds the clock withholds its report,
     /// so that no round is wasted.
     fn find_report_limit(&self, switch: &Switch, state: &State, minima: Minima) -> Option<Nanos> {
-        if self.rounds.has_reported() || self.started_member_count < self.epoch.members.len() {
+        if self.rounds.has_reported() || self.started_member_count < self.generation.members.len() {
             return None;
         }
         let (settings, time) = (&switch.settings, state.scheduler.get_time());
@@ -270,7 +274,7 @@ mod tests {
     }
 
     #[test]
-    fn packet_of_a_skipped_epoch_holds_the_clock_only_if_its_host_is_still_a_member() {
+    fn packet_of_a_skipped_generation_holds_the_clock_only_if_its_host_is_still_a_member() {
         for (members, expected_count) in [(vec![0, 1, 2], 1), (vec![0, 1], 0)] {
             let settings = SwitchSettings {
                 window: Arc::new(Window::new(vec![50; 3])),
@@ -282,16 +286,16 @@ mod tests {
                 on_barrier: Box::new(|| {}),
             };
             let mut bridge = HostBridge::new(Switch::start(settings, None).unwrap(), Box::new(SilentHosts));
-            let create_epoch = |number, members: &[usize]| {
+            let create_generation = |number, members: &[usize]| {
                 let members = members.iter().map(|&index| (index, 1)).collect();
-                Arc::new(Epoch { number, members, node_hosts: [0, 1, 1].into() })
+                Arc::new(Generation { number, members, node_hosts: [0, 1, 1].into() })
             };
-            bridge.begin_epoch(create_epoch(1, &[0, 1, 2]));
+            bridge.begin_generation(create_generation(1, &[0, 1, 2]));
             let route = Route { from: NodeId(2), to: NodeId(0), arrival: 100, order: 0 };
             let mut body = Body::new(vec![0], Bytes::new(), Sharing::OnDemand);
             body.reference = Some(Digest([1; 32]));
             bridge.handle_frame(2, ((2, Vec::new()), vec![Packet { route, body: Arc::new(body) }]));
-            bridge.begin_epoch(create_epoch(3, &members));
+            bridge.begin_generation(create_generation(3, &members));
             assert_eq!(bridge.cache.iter_waiting_packets().count(), expected_count);
         }
     }

@@ -29,7 +29,7 @@ struct Entry {
     data: Bytes,
     /// The entry stays until the watermark has passed this time.
     expiry: Nanos,
-    /// Until this time every host of the current epoch has the data, or is about to get it.
+    /// Until this time every host of the current generation has the data, or is about to get it.
     broadcast_expiry: Option<Nanos>,
     /// The node of this host that sent the data before any other, and the hosts that have it from there.
     origin: Option<(NodeId, Vec<usize>)>,
@@ -56,7 +56,7 @@ impl DataCache {
 
     /// Cancels the waiting packets of the hosts that `has_failed` selects. Those hosts may also have left a broadcast
     /// unfinished, so the data of the other packets is requested from their senders.
-    pub fn begin_epoch(&mut self, peers: Vec<usize>, has_failed: impl Fn(usize) -> bool) {
+    pub fn begin_generation(&mut self, peers: Vec<usize>, has_failed: impl Fn(usize) -> bool) {
         self.peers = peers;
         self.entries.values_mut().for_each(|entry| entry.broadcast_expiry = None);
         for (host_index, packet) in std::mem::take(&mut self.waiting_packets).into_values().flatten() {
@@ -106,7 +106,7 @@ impl DataCache {
     }
 
     /// Adds `packet`, which came from `host_index`, to `complete_packets` now or once its data has arrived.
-    pub fn receive_packet(&mut self, host_index: usize, mut packet: Packet, is_current_epoch: bool) {
+    pub fn receive_packet(&mut self, host_index: usize, mut packet: Packet, is_current_generation: bool) {
         let Some(digest) = packet.body.reference else { return self.complete_packets.push(packet) };
         if !packet.body.data.is_empty() {
             self.insert_data(digest, packet.body.data.clone(), None);
@@ -117,13 +117,13 @@ impl DataCache {
             return self.complete_packets.push(packet);
         }
         let waiting = self.waiting_packets.entry(digest).or_default();
-        if waiting.is_empty() && !(is_current_epoch && packet.body.sharing == Sharing::Broadcast) {
+        if waiting.is_empty() && !(is_current_generation && packet.body.sharing == Sharing::Broadcast) {
             self.messages.push((host_index, DataMessage::Request(digest)));
         }
         waiting.push((host_index, packet));
     }
 
-    pub fn handle_message(&mut self, host_index: usize, message: DataMessage, is_current_epoch: bool) {
+    pub fn handle_message(&mut self, host_index: usize, message: DataMessage, is_current_generation: bool) {
         match message {
             DataMessage::Request(digest) => {
                 // A repeated request can follow the response to the first, after which the data may be gone.
@@ -132,12 +132,12 @@ impl DataCache {
             }
             DataMessage::Response(digest, data) => self.insert_data(digest, data.0, None),
             DataMessage::Broadcast { digest, data, expiry, should_forward } => {
-                if should_forward && is_current_epoch {
+                if should_forward && is_current_generation {
                     let message = DataMessage::Broadcast { digest, data: data.clone(), expiry, should_forward: false };
                     let peers = self.peers.iter().filter(|&&peer| peer != host_index);
                     self.messages.extend(peers.map(|&peer| (peer, message.clone())));
                 }
-                self.insert_data(digest, data.0, is_current_epoch.then_some(expiry));
+                self.insert_data(digest, data.0, is_current_generation.then_some(expiry));
             }
         }
     }

@@ -22,7 +22,7 @@ mod packet;
 mod switch;
 mod worker;
 
-pub use bridge::{Epoch, RemoteHosts, count_round_hops};
+pub use bridge::{Generation, RemoteHosts, count_round_hops};
 pub use forwarding::DeliveredBodies;
 pub use frame::{FrameReader, FrameWriter};
 pub use memory_file::MAX_MEMORY_FILE_COUNT;

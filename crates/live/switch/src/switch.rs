@@ -1,6 +1,6 @@
 //! The state that a switch's threads share, and the host agent's interface to it.
 
-use crate::bridge::{BridgeEvent, Epoch, HostBridge, RemoteHosts};
+use crate::bridge::{BridgeEvent, Generation, HostBridge, RemoteHosts};
 use crate::connection::Connection;
 use crate::pace::Pace;
 use crate::packet::{NodeReport, Packet, ToNode};
@@ -50,8 +50,8 @@ pub struct SwitchFigures {
 pub(crate) struct State {
     pub scheduler: Scheduler<Packet>,
     /// `None` while the hosts agree on the next one. The clock then stands still.
-    pub epoch: Option<Arc<Epoch>>,
-    /// The host of each node in the latest epoch.
+    pub generation: Option<Arc<Generation>>,
+    /// The host of each node in the latest generation.
     pub node_hosts: Arc<[usize]>,
     /// The packets to other hosts that the bridge has not taken.
     pub outbox: Vec<Packet>,
@@ -75,7 +75,7 @@ impl State {
 pub(crate) struct Port {
     pub connection: Mutex<Option<Connection>>,
     /// Increases with each connection, so that a node's next process never gets a grant of the previous one.
-    pub generation: AtomicU64,
+    pub connection_count: AtomicU64,
 }
 
 /// Its threads run until the process ends.
@@ -91,7 +91,7 @@ pub struct Switch {
 }
 
 impl Switch {
-    /// The clock stands still until [`Switch::begin_epoch`].
+    /// The clock stands still until [`Switch::begin_generation`].
     pub fn start(settings: SwitchSettings, remote_hosts: Option<Box<dyn RemoteHosts>>) -> io::Result<Arc<Switch>> {
         let (poller, waker) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
         epoll::add(&poller, &waker, EventData::new_u64(WAKE_TOKEN), EventFlags::IN | EventFlags::ET)?;
@@ -100,7 +100,7 @@ impl Switch {
         let switch = Arc::new(Switch {
             state: Mutex::new(State {
                 scheduler: Scheduler::new(settings.window.clone(), RUNNING_NODES_PER_CORE * core_count),
-                epoch: None,
+                generation: None,
                 node_hosts: Arc::default(),
                 outbox: Vec::new(),
                 reports: vec![None; node_count],
@@ -129,7 +129,7 @@ impl Switch {
         let port = &self.ports[node.as_usize()];
         let mut current = port.connection.lock();
         let (connection, node_socket) = Connection::open(node, &self.poller)?;
-        port.generation.fetch_add(1, Ordering::SeqCst);
+        port.connection_count.fetch_add(1, Ordering::SeqCst);
         *current = Some(connection);
         Ok(node_socket)
     }
@@ -179,19 +179,19 @@ impl Switch {
         self.state.lock().figures
     }
 
-    /// Stops the clock, and returns a time that no node of any host has reached or can reach in the current epoch.
-    pub fn end_epoch(&self) -> Nanos {
+    /// Stops the clock, and returns a time that no node of any host has reached or can reach in the current generation.
+    pub fn end_generation(&self) -> Nanos {
         let mut state = self.state.lock();
-        state.epoch = None;
+        state.generation = None;
         state.scheduler.get_input_time()
     }
 
-    /// Starts the clock. The scheduler must already hold the nodes that start with `epoch`.
-    pub fn begin_epoch(&self, epoch: Epoch) {
+    /// Starts the clock. The scheduler must already hold the nodes that start with `generation`.
+    pub fn begin_generation(&self, generation: Generation) {
         let (mut state, SwitchSettings { is_paced, slot_duration, .. }) = (self.state.lock(), &self.settings);
         let start_time = state.scheduler.get_input_time();
         state.pace = state.pace.or(is_paced.then(|| Pace::start(start_time, *slot_duration)));
-        (state.node_hosts, state.epoch) = (epoch.node_hosts.clone(), Some(Arc::new(epoch)));
+        (state.node_hosts, state.generation) = (generation.node_hosts.clone(), Some(Arc::new(generation)));
         // A recipient may have moved here, and a host has no connection to itself.
         for packet in std::mem::take(&mut state.outbox) {
             state.route_packet(packet, self.settings.host_index);
@@ -217,13 +217,11 @@ impl Switch {
 
     /// Moves the clock of a host that has every node.
     pub(crate) fn advance_local_clock(&self, state: &mut State) {
-        if state.epoch.as_ref().is_some_and(|epoch| epoch.members.len() == 1) {
+        if state.generation.as_ref().is_some_and(|generation| generation.members.len() == 1) {
             let table = &self.settings.table;
             let limit = state.pace.map_or(Nanos::MAX, |pace| pace.get_limit()).min(table.get_limit());
-            let (minima, time) = (state.scheduler.get_minima(), state.scheduler.get_time());
-            let next_time = state.scheduler.predict_time(minima, limit);
-            let is_allowed = next_time > time && table.reserve_time(next_time);
-            self.advance_clock(state, minima, if is_allowed { limit } else { time });
+            let minima = state.scheduler.get_minima();
+            self.advance_clock(state, minima, limit);
         }
     }
 

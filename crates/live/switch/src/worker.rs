@@ -74,14 +74,14 @@ impl Switch {
             let Some((node, grant, packets)) = state.scheduler.take_grant() else { return };
             state.figures.grant_count += 1;
             let port = &self.ports[node.as_usize()];
-            let generation = port.generation.load(Ordering::SeqCst);
+            let connection_count = port.connection_count.load(Ordering::SeqCst);
             let needs_help = grant_count % GRANTS_PER_WAKE == 0 && state.scheduler.has_grant();
             drop(state);
             if needs_help {
                 self.wake_worker();
             }
             if let Some(connection) = &mut *port.connection.lock()
-                && port.generation.load(Ordering::SeqCst) == generation
+                && port.connection_count.load(Ordering::SeqCst) == connection_count
             {
                 connection.send_frame(&ToNode::Grant(grant), &packets, &self.poller);
             }

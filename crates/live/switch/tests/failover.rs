@@ -1,4 +1,4 @@
-//! A switch whose node sends a message between two epochs.
+//! A switch whose node sends a message between two generations.
 
 use bytes::Bytes;
 use slotsim_clock::{ClockTable, Window};
@@ -25,7 +25,7 @@ fn send_report(socket: &UnixStream, packets: &[Packet]) {
 }
 
 #[test]
-fn message_that_is_sent_between_two_epochs_reaches_a_node_that_moves_to_the_same_host() {
+fn message_that_is_sent_between_two_generations_reaches_a_node_that_moves_to_the_same_host() {
     let (table, (barrier_sender, barriers)) = (Arc::new(ClockTable::create().unwrap()), mpsc::channel());
     table.set_checker_limit(END_TIME);
     table.set_durable_bound(END_TIME);
@@ -43,11 +43,11 @@ fn message_that_is_sent_between_two_epochs_reaches_a_node_that_moves_to_the_same
     let [sender_socket, recipient_socket] = NODES.map(|node| switch.connect_node(node).unwrap());
     let attach_node = |node| switch.update_scheduler(|it| (it.hold_node(node), it.attach_node(node)));
     attach_node(NODES[0]);
-    switch.begin_epoch(Epoch { number: 1, members: [(0, 1), (1, 1)].into(), node_hosts: [0, 1].into() });
+    switch.begin_generation(Generation { number: 1, members: [(0, 1), (1, 1)].into(), node_hosts: [0, 1].into() });
     switch.update_scheduler(|scheduler| scheduler.wake_node(NODES[0]));
     assert!(matches!(FrameReader::default().read_frame(&sender_socket), Ok((ToNode::Grant(_), _))));
 
-    switch.end_epoch();
+    switch.end_generation();
     let route = Route { from: NODES[0], to: NODES[1], arrival: ARRIVAL, order: 0 };
     send_report(&sender_socket, &[Packet { route, body: Arc::new(Body::new(vec![0], Bytes::new(), Sharing::None)) }]);
     while switch.list_reports()[0].is_none() {
@@ -62,7 +62,7 @@ fn message_that_is_sent_between_two_epochs_reaches_a_node_that_moves_to_the_same
         }
         routes
     });
-    switch.begin_epoch(Epoch { number: 2, members: [(0, 1)].into(), node_hosts: [0, 0].into() });
+    switch.begin_generation(Generation { number: 2, members: [(0, 1)].into(), node_hosts: [0, 0].into() });
     barriers.recv_timeout(Duration::from_secs(120)).unwrap();
     switch.request_exit(NODES[1]);
     assert_eq!(recipient.join().unwrap(), [route]);

@@ -103,7 +103,7 @@ fn assert_copies_arrive(sharing: Sharing) {
     let nodes: Vec<_> = (0..NODE_COUNT).map(NodeId).map(start_node).collect();
     for switch in switches {
         let members = (0..HOST_COUNT).map(|index| (index, 1)).collect();
-        switch.begin_epoch(Epoch { number: 1, members, node_hosts: node_hosts.clone() });
+        switch.begin_generation(Generation { number: 1, members, node_hosts: node_hosts.clone() });
     }
     (0..HOST_COUNT).for_each(|_| barriers.recv_timeout(Duration::from_secs(120)).unwrap());
 

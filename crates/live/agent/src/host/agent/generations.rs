@@ -8,7 +8,7 @@ use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::iter_nodes;
 
 use slotsim_supervisor::{GenerationId, Input, Inventory, Lineage, Output, StoreReport};
-use slotsim_switch::Epoch;
+use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{Nanos, NodeId};
 
 use super::{Agent, PendingFence, STARTUP_TIMEOUT};
@@ -25,7 +25,7 @@ impl Agent {
             Output::RaiseBound(bound) => self.committed_bound = Some(bound),
             Output::Fence { generation, members, must_stop_nodes } => {
                 let clock_time = self.context.clock.as_ref().map(|clock| {
-                    let time = clock.switch.end_epoch();
+                    let time = clock.switch.end_generation();
                     clock.connect_members(&members, self.context.host_index);
                     time
                 });
@@ -33,7 +33,7 @@ impl Agent {
                     self.nodes.values_mut().for_each(HostedNode::stop_for_recovery);
                 }
                 let clock_time = clock_time.filter(|_| self.has_clock_started);
-                (self.pending_epoch, self.pending_fence) =
+                (self.pending_generation, self.pending_fence) =
                     (None, Some(PendingFence { generation, must_stop_nodes, clock_time }));
             }
             Output::Start(lineage) => self.start_generation(&lineage)?,
@@ -126,7 +126,7 @@ impl Agent {
                 clock.table.raise_watermark(restart.time);
             }
             let (members, node_hosts) = (generation.members.clone(), lineage.node_hosts.as_slice().into());
-            self.pending_epoch = Some(Epoch { number: generation.id.number, members, node_hosts });
+            self.pending_generation = Some(SwitchGeneration { number: generation.id.number, members, node_hosts });
         }
         self.api_addresses = self.plan.membership.list_api_addresses(&context.genesis.addresses);
         if context.bundle.is_some() {
@@ -167,15 +167,16 @@ impl Agent {
         }
     }
 
-    /// Lets the nodes run once the coordinator has started the clock. Returns an epoch that may begin once the protocol clock
+    /// Lets the nodes run once the coordinator has started the clock. Returns a generation that may begin once the protocol clock
     /// holds them.
-    pub(super) fn start_clock(&mut self) -> Result<Option<Epoch>> {
-        if self.state.phase != HostPhase::Running || (self.context.clock.is_some() && self.pending_epoch.is_none()) {
+    pub(super) fn start_clock(&mut self) -> Result<Option<SwitchGeneration>> {
+        if self.state.phase != HostPhase::Running || (self.context.clock.is_some() && self.pending_generation.is_none())
+        {
             return Ok(None);
         }
         if !std::mem::replace(&mut self.has_clock_started, true) {
             start_bound_requests(self.context.clone(), self.clock_reading.clone())?;
         }
-        Ok(self.pending_epoch.take())
+        Ok(self.pending_generation.take())
     }
 }

@@ -27,7 +27,7 @@ use slotsim_control::resources::CpuTime;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_scenario::{Scenario, TimedNodeAction};
 use slotsim_supervisor::{GenerationId, Input, Output};
-use slotsim_switch::Epoch;
+use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
 use super::jobs::{JobContext, NodeProcess};
@@ -92,7 +92,7 @@ pub struct Agent {
     api_addresses: Vec<SocketAddr>,
     pending_fence: Option<PendingFence>,
     /// The generation that has started, until the switch begins it.
-    pending_epoch: Option<Epoch>,
+    pending_generation: Option<SwitchGeneration>,
     /// The latest bound, until the protocol clock has it.
     committed_bound: Option<Nanos>,
     /// The time at which the latest generation started on this host.
@@ -144,7 +144,7 @@ impl Agent {
             clock_reading: clock_reading.context("cannot create the clock")?,
             api_addresses: Vec::new(),
             pending_fence: None,
-            pending_epoch: None,
+            pending_generation: None,
             committed_bound: None,
             start_time: 0,
             has_clock_started: false,
@@ -182,7 +182,7 @@ impl Agent {
             }
             let context = self.context.clone();
             self.answer_fence()?;
-            let epoch = self.start_clock()?;
+            let generation = self.start_clock()?;
             if self.state.phase != HostPhase::Stopped {
                 self.record_clock_reading();
             }
@@ -192,7 +192,7 @@ impl Agent {
             if let Some(clock) = context.clock.as_ref().filter(|_| self.get_running_time().is_some()) {
                 self.nodes.values_mut().for_each(|node| node.update_attachment(&clock.switch));
                 self.move_barrier(clock);
-                epoch.into_iter().for_each(|epoch| clock.switch.begin_epoch(epoch));
+                generation.into_iter().for_each(|generation| clock.switch.begin_generation(generation));
                 self.watch_nodes(clock);
             }
 
@@ -363,7 +363,7 @@ impl Agent {
         if self.stop_requested_at.is_none() {
             self.measure_cpu_time()?;
             if let Some(clock) = self.context.clock.as_ref().filter(|_| self.has_clock_started) {
-                self.state.time = self.state.time.max(clock.switch.end_epoch() - 1);
+                self.state.time = self.state.time.max(clock.switch.end_generation() - 1);
             }
             (self.stop_requested_at, self.state.phase) = (Some(Instant::now()), HostPhase::Stopping);
             self.is_report_due = true;
