@@ -7,7 +7,8 @@ They guessed the age of a store from inodes, file times, event logs and other st
 
 | Question | Options | Choice |
 |---|---|---|
-| Who writes the stamp | The node, in `identity`, or the agent | The agent. A node that a fault holds down would keep an old stamp, and the store's format stays as it is. |
+| Who writes the stamp | The node, in `identity`, or the agent | The agent. A node that a fault holds down would keep an old stamp. |
+| Logs that are restored without their stamp | Trust the stamp, or record the generation in the log too | Both. With the stamp alone, a validator served another chain in `logs_of_an_abandoned_timeline_are_recognized_beside_the_current_stamp`. A single archive file of another timeline is still not recognized. |
 | The stamp's name | `generation.json`, or one with the number | With the number. The fixed name came first. A backup that is extracted over a resumed run would overwrite it, and leave the other later files unnoticed. |
 | The position of a wiped store | Reset the flush position, or ignore it until `ready` | Ignore it. The node needs the old position to report its loss, and an unrepaired store counts as lost anyway. |
 | A kill between a disk fault and its stamp | Stamp before or after | Before, and no fault deletes the stamp. Otherwise a fault that wipes a third of the disks could make `resume` refuse the run for good. |
@@ -39,10 +40,19 @@ The limit for lost stores fell from a quorum to a third, and the coordinator ref
 | `host_that_is_lost_during_a_failover_*` | Host 3 hangs before it accepts the move. | It hangs before it starts the moved nodes. |
 | `node_that_is_killed_before_the_clock_starts_*` | Absent hosts hold the start. | A blocked node holds it. |
 | `resume_beside_running_hosts_does_not_need_its_clock_file` | An empty clock file | An empty `supervisor.log` |
-| `disk_mode_*_applied_once*` | The test edits the bound. | It also removes the log and the stamps to do so. |
+| `disk_mode_*_applied_once*` | The test edits the bound. | It commits the bound to the log. |
+| `five_erased_data_directories_*` | An entry of the event log records a fault's loss. | The entry and a stamp record it. |
 | `fault_after_a_resume_*`, `fault_after_a_restart_*` | Two tests of the command's time | One, with the log's bound |
 | `wall_clock_command_reaches_every_host_*`, `command_is_kept_and_written_again_*` | Delivery through the plan | Deleted. The log commits a command. |
 
 The unit tests of the deleted modules went with them: `consistency`, `clock_history`, `foreign_stores`, `stored_data`, `store_fingerprint`, `rejoin`, `rejoin_check`, `failover_check`, `observed_stores`,
-`admitted_flushes`, `flush_history`, `announcement`, `restart`, `directory`, and the detection of lost hosts, which is now in the supervisor. Eight of them were expected to fail. The supervisor's simulation
-covers their restores, and `store_that_has_run_on_after_a_backup_is_refused` covers a store that differs only after the last saved row.
+`admitted_flushes`, `flush_history`, `announcement`, `restart`, `directory`, and the detection of lost hosts, which is now in the supervisor. Eight of them were expected to fail. These tests replace those:
+
+| Deleted expected failure | Passing test |
+|---|---|
+| `store_that_differs_only_after_the_last_saved_row_is_foreign` | `store_that_has_run_on_after_a_backup_is_refused` |
+| `store_that_skips_the_block_of_a_row_is_foreign`, `store_is_foreign_although_a_lagging_reference_has_its_prefix` | `store_of_an_abandoned_timeline_*` |
+| `store_that_is_restored_without_its_identity_file_counts_as_replaced` | `logs_of_an_abandoned_timeline_*` |
+| `hosts_that_keep_some_stores_and_start_together_form_no_quorum` | The same as a process test |
+| `original_store_is_outdated_after_a_vote_in_an_unrepaired_copy`, `report_expires_while_a_firewall_rejects_connections` | `original_directories_are_outdated_after_a_short_run_*`. No host runs without a committed generation. |
+| `resume_confirms_a_copy_after_an_attempt_in_which_no_host_started` | `host_with_one_lost_store_joins_resumed_copies_*`. A copy needs no confirmation. |

@@ -326,6 +326,35 @@ fn empty_host_waits_beside_outdated_original_directories_on_the_wall_clock() {
     assert_empty_host_waits_beside(&workspace, "disks");
 }
 
+#[test]
+fn original_directories_are_outdated_after_a_short_run_from_copies_and_a_new_coordinator_on_the_wall_clock() {
+    let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 1));
+    kill_all_hosts(&workspace, hosts);
+    copy_directory(&workspace, "disks", "moved");
+    let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "moved"));
+    wait_until("a node has started from a copy", || workspace.fetch_json(1, "/v1/status").is_some());
+    kill_hosts(&workspace, [run].into_iter().chain(hosts));
+    let _hosts =
+        [0, 1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, if index == 1 { "moved" } else { "disks" }));
+    let _run = spawn_logged(&workspace, "resume out", "run.txt");
+    wait_for_refusal(&workspace, "run.txt", "disks/host-4");
+}
+
+/// Each host has three of 15 validators, and keeps the store of one.
+#[test]
+fn hosts_that_keep_some_stores_and_start_together_form_no_quorum_on_the_wall_clock() {
+    let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
+    let options = format!("{options} --clock wall --allow-overload --set validators.count=15");
+    let (_run, hosts) = spawn_logged_cluster(&workspace, &options);
+    workspace.wait_for_saved_slot(0, 1);
+    kill_all_hosts(&workspace, hosts);
+    (0..10).for_each(|validator| fs::remove_dir_all(get_store_path(&workspace, validator)).unwrap());
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    wait_for_refusal(&workspace, "run.txt", "10 validators would be lost");
+}
+
 /// Starts hosts 0, 2 and 3 in `directory`, and host 1 without data. They wait for host 4, and also once that has started.
 fn assert_empty_host_waits_beside(workspace: &Workspace, directory: &str) {
     let generation = workspace.read_generation();

@@ -8,6 +8,7 @@ use slotsim_results::{Measurement, PromiseStatus};
 use slotsim_types::NodeId;
 
 use crate::cluster::{Workspace, assert_output, get_text, wait_until};
+use crate::resume::read_json;
 
 #[test]
 fn erasing_each_disk_once_the_previous_validator_is_ready_loses_no_payload() {
@@ -49,16 +50,21 @@ fn five_erased_data_directories_are_refused_unless_their_loss_is_recorded_and_th
     workspace.wait_for_saved_slot(0, 4);
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+    let get_stamp_path = |index| workspace.get_path(&format!("out/nodes/validator-{index}/data/generation-1.json"));
+    let generation = read_json(&workspace, "out/plan.json")["generation"].take();
     (0..5).for_each(|index| {
         fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap()
     });
 
-    assert_output(&workspace.execute("resume out"), 2, "the store of validator 0 is absent or corrupt");
+    assert_output(&workspace.execute("resume out"), 2, "5 stores of host 0 are absent");
 
-    // A `crash` fault with `disk = "empty"` leaves this entry.
+    // A `crash` fault with `disk = "empty"` leaves this entry and this stamp.
     for index in 0..5 {
         let path = workspace.get_path(&format!("out/nodes/validator-{index}/events.log"));
-        let time = slotsim_files::parse_number(&fs::read(workspace.get_path("out/time-bound.json")).unwrap()).unwrap();
+        let time = read_json(&workspace, "out/hosts/0/state.json")["time"].as_i64().unwrap() + 1;
+        let stamp = serde_json::json!({ "generation": generation, "incarnation": 1, "is_unrepaired": true });
+        fs::create_dir(get_stamp_path(index).parent().unwrap()).unwrap();
+        fs::write(get_stamp_path(index), stamp.to_string()).unwrap();
         let mut log = EventLogWriter::open(&path).unwrap();
         log.append_entry(&LogEntry { time, item: LogItem::Measurement(Measurement::DiskLost(NodeId(index))) });
         log.write_frames().unwrap();

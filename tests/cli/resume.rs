@@ -26,19 +26,44 @@ pub fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     }
 }
 
-/// Makes a killed run on one machine continue at `time`. Only a run without a replicated log has a bound that a test can
-/// write, so this removes the log and the stamps.
+/// Makes a killed run on one machine continue at `time`. It commits a generation that starts no node, and a bound.
 pub fn skip_to_time(workspace: &Workspace, time: i64) {
-    wait_until("the agent has ended", || slotsim_results::lock_directory(&workspace.get_path("out/hosts/0")).is_ok());
-    for path in read_files(&workspace.get_path("out")).into_keys() {
-        if ["supervisor.log", "state.json", "generation-1.json"].iter().any(|name| path.ends_with(name)) {
-            fs::remove_file(path).unwrap();
+    use slotsim_replication::{SupervisorHandle, Transport};
+    use slotsim_supervisor::{CoordinatorSettings, Input, Inventory, Output, Settings, StoreReport, StoreVersion};
+
+    let [root, host_root] = ["out", "out/hosts/0"].map(|name| workspace.get_path(name));
+    wait_until("the agent has ended", || slotsim_results::lock_directory(&host_root).is_ok());
+    let generation = serde_json::from_value(read_json(workspace, "out/plan.json")["generation"].take()).unwrap();
+    let version = StoreVersion { generation, incarnation: u32::MAX, position: (0, 0) };
+    let settings = Settings { validator_count: 7, hosts: [0].into(), node_hosts: vec![0; 9], is_wall_clock: false };
+    let coordinator_settings = CoordinatorSettings {
+        failover_timeout: slotsim_live::DEFAULT_FAILOVER_TIMEOUT,
+        host_timeout: slotsim_live::DEFAULT_HOST_TIMEOUT,
+        is_start_manual: false,
+        lease_duration: Default::default(),
+        declared_lost_hosts: [].into(),
+        reached_time: None,
+    };
+    let create_transport = || Transport::Local(format!("slotsim-test-{}", generation.id));
+    let (host, outputs) = SupervisorHandle::start_host(&host_root, settings.clone(), 0, 1, create_transport()).unwrap();
+    let (coordinator, _outputs) =
+        SupervisorHandle::start_coordinator(&root, settings, coordinator_settings, 2, create_transport()).unwrap();
+    loop {
+        match outputs.recv_timeout(slotsim_live::DEFAULT_HOST_TIMEOUT).unwrap() {
+            Output::Fence { generation, .. } => {
+                let stores =
+                    (0..9).map(|index| (NodeId(index), StoreReport { version, ..StoreReport::default() })).collect();
+                host.send_input(Input::Fenced { generation, inventory: Inventory { stores, ..Inventory::default() } });
+            }
+            Output::Start(_) => host.send_input(Input::RequestBound(time - 1)),
+            Output::RaiseBound(bound) if bound == time - 1 => break,
+            _ => {}
         }
     }
-    fs::write(workspace.get_path("out/time-bound.json"), (time - 1).to_string()).unwrap();
+    [coordinator, host].iter().for_each(SupervisorHandle::stop);
 }
 
-fn read_json(workspace: &Workspace, name: &str) -> Value {
+pub fn read_json(workspace: &Workspace, name: &str) -> Value {
     fs::read(workspace.get_path(name)).map_or(Value::Null, |bytes| serde_json::from_slice(&bytes).unwrap())
 }
 

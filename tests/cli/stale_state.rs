@@ -176,6 +176,16 @@ fn store_of_an_abandoned_timeline_or_of_an_earlier_generation_is_renamed_during_
 }
 
 #[test]
+fn logs_of_an_abandoned_timeline_are_recognized_beside_the_current_stamp() {
+    let (_lock, workspace) = (lock_machine(), Workspace::new(2000, ""));
+    let (_run, _) = spawn_second_timeline(&workspace);
+    let stamps = ["abandoned", STORE].map(|name| workspace.get_path(name).join("generation-2.json"));
+    fs::copy(&stamps[1], &stamps[0]).unwrap();
+    replace_store_during_crash(&workspace, 1, "abandoned", STORE);
+    assert_eq!(count_renamed_stores(&workspace, STORE), 1);
+}
+
+#[test]
 fn run_directory_and_store_of_another_timeline_are_not_accepted_by_hosts() {
     const HOST_STORE: &str = "disks/host-4/nodes/validator-4/data";
     let (workspace, (options, _ports)) = (Workspace::new(2000, ""), create_host_options());

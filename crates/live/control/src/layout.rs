@@ -126,6 +126,7 @@ impl Layout {
             audited_slot_file: Some(self.get_audited_slot_path()),
             flush_position_file: Some(self.get_flush_position_directory().join(node.0.to_string())),
             api_address: None,
+            generation: None,
             secrets: directory.join("secrets.json"),
             data_directory: directory.join("data"),
             event_log: directory.join("events.log"),

@@ -10,7 +10,7 @@
 use serde::{Deserialize, Serialize};
 use slotsim_api::GenerationStart;
 use slotsim_scenario::FaultCommand;
-use slotsim_store::{ExternalPaths, StoreError};
+use slotsim_store::{ExternalPaths, RunGeneration, StoreError};
 use slotsim_types::Slot;
 use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
 
@@ -46,6 +46,9 @@ pub struct NodeArguments {
     /// Where to serve the HTTP API, if the node has moved from its host in the genesis file
     #[arg(long, hide = true)]
     pub api_address: Option<SocketAddr>,
+    /// The number and the id of the generation that the store records
+    #[arg(long, hide = true, value_name = "NUMBER:ID", value_parser = parse_generation)]
+    pub generation: Option<RunGeneration>,
     /// The node's secret file
     #[arg(long)]
     pub secrets: PathBuf,
@@ -55,6 +58,11 @@ pub struct NodeArguments {
     /// The event log to append to, outside the data directory
     #[arg(long)]
     pub event_log: PathBuf,
+}
+
+fn parse_generation(text: &str) -> anyhow::Result<RunGeneration> {
+    let (number, id) = text.split_once(':').ok_or_else(|| anyhow::anyhow!("expected NUMBER:ID"))?;
+    Ok((number.parse()?, id.parse()?))
 }
 
 impl NodeArguments {
@@ -79,7 +87,9 @@ impl NodeArguments {
         ];
         let paths = optional_paths.into_iter().filter_map(|(name, path)| Some((name, path.clone()?.into())));
         let address = self.api_address.map(|address| ("--api-address", address.to_string().into()));
-        options.into_iter().chain(paths).chain(address).flat_map(|(name, value)| [name.into(), value]).collect()
+        let generation = self.generation.map(|(number, id)| ("--generation", format!("{number}:{id}").into()));
+        let options = options.into_iter().chain(paths).chain(address).chain(generation);
+        options.flat_map(|(name, value)| [name.into(), value]).collect()
     }
 }
 

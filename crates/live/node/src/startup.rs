@@ -42,8 +42,13 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     }
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(api_address).with_context(|| format!("cannot listen on {api_address}"))?;
-    let (store, recovered) =
-        Store::open_audited(&arguments.data_directory, config.clone(), id, arguments.get_external_store_paths())?;
+    let (store, recovered) = Store::open_in_generation(
+        &arguments.data_directory,
+        config.clone(),
+        id,
+        arguments.get_external_store_paths(),
+        arguments.generation,
+    )?;
     let secrets = Secrets::read_file(&arguments.secrets)?;
     let mut event_loop: Box<dyn EventLoop> = match clock {
         Clock::Wall => Box::new(WallLoop::bind(&config, id, &genesis.addresses, secrets.transport_key)?),

@@ -102,6 +102,7 @@ impl Cluster {
             audited_slot_file: None,
             flush_position_file: None,
             api_address: None,
+            generation: None,
             secrets,
             data_directory,
             event_log,

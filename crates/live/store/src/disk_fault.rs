@@ -106,7 +106,7 @@ fn remove_items(layout: &Arc<Layout>, damage: DiskDamage, plan_file: Option<Dama
         state.missing_shards.extend(archive.find_proven_payload(slot)?);
     }
 
-    // Replaying the old generations would put the removed items back into the archive. One checkpoint exists throughout.
+    // Replaying the old rotations would put the removed items back into the archive. One checkpoint exists throughout.
     if recovery.has_writes || encode(&recovery.state) != old_checkpoint {
         sync_archive(layout, &recovery.archive.take_unsynced_paths())?;
         delete_file(&layout.get_log_path(recovery.checkpoint_file_index ^ 1))?;

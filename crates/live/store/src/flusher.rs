@@ -20,7 +20,7 @@ struct Tail {
     /// The frames that end at `end` and that no flush has taken yet.
     buffer: Vec<u8>,
     synced_length: u64,
-    /// The offset from which a new generation may start.
+    /// The offset from which a new rotation may start.
     rotation_offset: u64,
     is_disk_full: bool,
     /// Once set, every operation fails with it: after a failed fsync the page cache no longer matches the disk (R4).
@@ -45,11 +45,11 @@ struct Shared {
 pub struct Flusher(Arc<Shared>);
 
 impl Flusher {
-    /// Opens the log for appending after `generation`, whose checkpoint is in file `file_index`. It syncs both files,
-    /// since the next generation overwrites one and relies on the other.
-    pub(crate) fn open(layout: &Arc<Layout>, generation: u64, file_index: usize) -> Result<Flusher> {
+    /// Opens the log for appending after `rotation`, whose checkpoint is in file `file_index`. It syncs both files,
+    /// since the next rotation overwrites one and relies on the other.
+    pub(crate) fn open(layout: &Arc<Layout>, rotation: u64, file_index: usize) -> Result<Flusher> {
         let files = [LogFile::open(layout, 0)?, LogFile::open(layout, 1)?];
-        let tail = Tail { file_index, end: LogPosition { generation, offset: 0 }, ..Tail::default() };
+        let tail = Tail { file_index, end: LogPosition { rotation, offset: 0 }, ..Tail::default() };
         let (tail, files, position_file) = (Mutex::new(tail), Mutex::new(files), FlushPositionFile::open(layout)?);
         Ok(Flusher(Arc::new(Shared { layout: layout.clone(), tail, files, position_file })))
     }
@@ -105,24 +105,24 @@ impl Flusher {
         Ok(())
     }
 
-    /// Returns whether the current generation is long enough to end, and wholly durable.
+    /// Returns whether the current rotation is long enough to end, and wholly durable.
     pub(crate) fn is_rotation_due(&self) -> bool {
         let tail = self.0.tail.lock();
         tail.end.offset >= tail.rotation_offset && tail.synced_length == tail.end.offset
     }
 
-    /// Starts a generation in the other file with a checkpoint of `state`. The caller ensures that the current
-    /// generation is durable, and so is everything that the overwritten one put in the archive.
-    pub(crate) fn start_generation(&self, state: &State) {
+    /// Starts a rotation in the other file with a checkpoint of `state`. The caller ensures that the current
+    /// rotation is durable, and so is everything that the overwritten one put in the archive.
+    pub(crate) fn start_rotation(&self, state: &State) {
         let (checkpoint, layout) = (encode(state), &self.0.layout);
         let mut tail = self.0.tail.lock();
         tail.file_index ^= 1;
-        tail.end = LogPosition { generation: tail.end.generation + 1, offset: 0 };
+        tail.end = LogPosition { rotation: tail.end.rotation + 1, offset: 0 };
         tail.synced_length = 0;
         self.append_frame(&mut tail, &checkpoint);
         // The random part spreads the checkpoints of a cluster over slots. The lower bound amortizes large ones.
         let capacity = get_log_capacity(&layout.config, layout.node);
-        let jitter = derive_index(layout.seed, "rotation", &[tail.end.generation], capacity as usize / 4) as u64;
+        let jitter = derive_index(layout.seed, "rotation", &[tail.end.rotation], capacity as usize / 4) as u64;
         tail.rotation_offset = (capacity / 2 + jitter).max(2 * tail.end.offset);
     }
 
@@ -163,7 +163,7 @@ impl LogFile {
         Ok(())
     }
 
-    /// Frees the space beyond the capacity that an obsolete generation used, as in a long sync.
+    /// Frees the space beyond the capacity that an obsolete rotation used, as in a long sync.
     fn shrink_to_capacity(&mut self, layout: &Layout) -> io::Result<()> {
         let capacity = get_log_capacity(&layout.config, layout.node);
         if self.length > capacity {

@@ -17,8 +17,9 @@ use std::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Version 2 adds compact chain entries, and version 3 `Write::Discard`. Every file of an earlier version is valid.
-const FORMAT_VERSION: u32 = 3;
+/// Version 2 adds compact chain entries, version 3 `Write::Discard`, and version 4 the generation in a checkpoint.
+/// Every file of an earlier version is valid.
+const FORMAT_VERSION: u32 = 4;
 /// The lowest version whose files are valid. It enters every checksum.
 const MIN_FORMAT_VERSION: u32 = 1;
 /// Begins the name of the file in which a host records the generation of a store. No disk fault damages that file.

@@ -44,4 +44,5 @@ pub use loss::{has_lost_flushed_data, read_latest_flush};
 pub use progress::{StoreProgress, read_store_progress};
 pub use reader::Reader;
 pub use repair::ShardSync;
+pub use state::RunGeneration;
 pub use store::{Damage, Recovered, Store};

@@ -1,7 +1,7 @@
 //! The format of the write-ahead log.
 //!
-//! The log alternates between two files. Each use of a file is a *generation*: a checkpoint followed by writes, which
-//! overwrite the frames of an older generation.
+//! The log alternates between two files. Each use of a file is a *rotation*: a checkpoint followed by writes, which
+//! overwrite the frames of an older rotation.
 
 use crate::{
     bad_sector::read_file,
@@ -19,8 +19,8 @@ const HEADER_BYTES: usize = 24 + CHECKSUM_BYTES;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct FrameHeader {
-    generation: u64,
-    /// The bytes of this generation that were durable when the frame was appended.
+    rotation: u64,
+    /// The bytes of this rotation that were durable when the frame was appended.
     synced_length: u64,
     body_length: u64,
 }
@@ -28,17 +28,17 @@ struct FrameHeader {
 /// A position in the log. Later positions are greater.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogPosition {
-    pub generation: u64,
+    pub rotation: u64,
     pub offset: u64,
 }
 
-/// The generation and the offset of a position in the log. Later positions are greater.
+/// The rotation and the offset of a position in the log. Later positions are greater.
 pub type StorePosition = (u64, u64);
 
 impl LogPosition {
     /// Returns `None` for the position of an absent log.
     pub fn to_store_position(self) -> Option<StorePosition> {
-        (self.generation > 0).then_some((self.generation, self.offset))
+        (self.rotation > 0).then_some((self.rotation, self.offset))
     }
 }
 
@@ -48,19 +48,19 @@ fn get_frame_seed(seed: u64, offset: u64) -> u64 {
 
 /// Appends to `output` the frame at `position`. `body` is a [`State`] at offset 0 and a [`Write`] elsewhere.
 pub(crate) fn encode_frame(seed: u64, position: LogPosition, synced_length: u64, body: &[u8], output: &mut Vec<u8>) {
-    let header = FrameHeader { generation: position.generation, synced_length, body_length: body.len() as u64 };
+    let header = FrameHeader { rotation: position.rotation, synced_length, body_length: body.len() as u64 };
     let seed = get_frame_seed(seed, position.offset);
     output.extend(FRAME_MAGIC);
     output.extend(encode_checked(seed, &header));
     output.extend(body);
-    output.extend(xxh3_64_with_seed(body, seed ^ position.generation).to_le_bytes());
+    output.extend(xxh3_64_with_seed(body, seed ^ position.rotation).to_le_bytes());
 }
 
 /// A frame whose checksums are valid.
 pub(crate) struct Frame<'a> {
     pub start: usize,
     pub end: usize,
-    pub generation: u64,
+    pub rotation: u64,
     synced_length: u64,
     body: &'a [u8],
 }
@@ -68,14 +68,14 @@ pub(crate) struct Frame<'a> {
 fn decode_frame(seed: u64, bytes: &[u8], start: usize) -> Option<Frame<'_>> {
     let (header, rest) = bytes[start..].strip_prefix(&FRAME_MAGIC)?.split_at_checked(HEADER_BYTES)?;
     let seed = get_frame_seed(seed, start as u64);
-    let FrameHeader { generation, synced_length, body_length } = decode_checked(seed, header)?;
+    let FrameHeader { rotation, synced_length, body_length } = decode_checked(seed, header)?;
     let (body, rest) = rest.split_at_checked(usize::try_from(body_length).ok()?)?;
     let (checksum, rest) = rest.split_first_chunk()?;
-    let is_valid = xxh3_64_with_seed(body, seed ^ generation) == u64::from_le_bytes(*checksum);
-    is_valid.then_some(Frame { start, end: bytes.len() - rest.len(), generation, synced_length, body })
+    let is_valid = xxh3_64_with_seed(body, seed ^ rotation) == u64::from_le_bytes(*checksum);
+    is_valid.then_some(Frame { start, end: bytes.len() - rest.len(), rotation, synced_length, body })
 }
 
-/// Returns the valid frames of every generation in `bytes`, in increasing offsets.
+/// Returns the valid frames of every rotation in `bytes`, in increasing offsets.
 pub(crate) fn scan_frames(seed: u64, bytes: &[u8]) -> Vec<Frame<'_>> {
     let (mut frames, mut offset) = (Vec::new(), 0);
     while let Some(distance) = bytes[offset..].iter().position(|&byte| byte == FRAME_MAGIC[0]) {
@@ -86,9 +86,9 @@ pub(crate) fn scan_frames(seed: u64, bytes: &[u8]) -> Vec<Frame<'_>> {
     frames
 }
 
-/// What a log file holds of its latest generation.
+/// What a log file holds of its latest rotation.
 #[derive(Default)]
-pub(crate) struct Generation {
+pub(crate) struct Rotation {
     /// 0 if the file has no valid frame.
     pub number: u64,
     /// The offset that follows the last frame that was kept.
@@ -99,33 +99,33 @@ pub(crate) struct Generation {
     pub has_gap: bool,
 }
 
-impl Generation {
+impl Rotation {
     pub fn get_end(&self) -> LogPosition {
-        LogPosition { generation: self.number, offset: self.end_offset }
+        LogPosition { rotation: self.number, offset: self.end_offset }
     }
 
     /// Decodes a log file (R4). Invalid bytes that a later frame shows to have been durable are corruption, and are
-    /// skipped. Other invalid bytes are a torn tail, which ends the generation.
-    pub fn decode(seed: u64, bytes: &[u8]) -> Generation {
+    /// skipped. Other invalid bytes are a torn tail, which ends the rotation.
+    pub fn decode(seed: u64, bytes: &[u8]) -> Rotation {
         let mut frames = scan_frames(seed, bytes);
-        let number = frames.iter().map(|frame| frame.generation).max().unwrap_or(0);
-        frames.retain(|frame| frame.generation == number);
+        let number = frames.iter().map(|frame| frame.rotation).max().unwrap_or(0);
+        frames.retain(|frame| frame.rotation == number);
         let synced_length = frames.iter().map(|frame| frame.synced_length).max().unwrap_or(0);
-        let (mut generation, mut expected_start) = (Generation { number, ..Generation::default() }, 0);
+        let (mut rotation, mut expected_start) = (Rotation { number, ..Rotation::default() }, 0);
         for frame in frames {
             if frame.start != expected_start {
                 if expected_start as u64 >= synced_length {
                     break;
                 }
-                generation.has_gap = true;
+                rotation.has_gap = true;
             }
             expected_start = frame.end;
             match frame.start {
-                0 => generation.checkpoint = borsh::from_slice(frame.body).ok(),
-                _ => generation.writes.extend(borsh::from_slice::<Write>(frame.body).ok()),
+                0 => rotation.checkpoint = borsh::from_slice(frame.body).ok(),
+                _ => rotation.writes.extend(borsh::from_slice::<Write>(frame.body).ok()),
             }
         }
-        Generation { end_offset: expected_start as u64, ..generation }
+        Rotation { end_offset: expected_start as u64, ..rotation }
     }
 }
 
@@ -144,16 +144,16 @@ mod tests {
         Write::Safety(SafetyState { lease_slot: Slot(index), ..SafetyState::default() })
     }
 
-    /// Returns a generation with `write_count` writes, of which the first `synced_count` were each flushed, and the
+    /// Returns a rotation with `write_count` writes, of which the first `synced_count` were each flushed, and the
     /// start of each write's frame.
-    fn encode_generation(write_count: u64, synced_count: u64) -> (Vec<u8>, Vec<usize>) {
+    fn encode_rotation(write_count: u64, synced_count: u64) -> (Vec<u8>, Vec<usize>) {
         let (mut bytes, mut starts, mut synced_length) = (Vec::new(), Vec::new(), 0);
-        encode_frame(7, LogPosition { generation: 3, offset: 0 }, 0, &encode(&State::default()), &mut bytes);
+        encode_frame(7, LogPosition { rotation: 3, offset: 0 }, 0, &encode(&State::default()), &mut bytes);
         for index in 0..write_count {
             let offset = bytes.len() as u64;
             synced_length = if index <= synced_count { offset } else { synced_length };
             starts.push(bytes.len());
-            let position = LogPosition { generation: 3, offset };
+            let position = LogPosition { rotation: 3, offset };
             encode_frame(7, position, synced_length, &encode(&create_write(index)), &mut bytes);
         }
         (bytes, starts)
@@ -161,22 +161,22 @@ mod tests {
 
     #[test]
     fn skips_corrupt_durable_frame_and_truncates_torn_tail() {
-        let (bytes, starts) = encode_generation(6, 3);
+        let (bytes, starts) = encode_rotation(6, 3);
         for (damaged_index, expected) in [(1, vec![0, 2, 3, 4, 5]), (3, vec![0, 1, 2]), (4, vec![0, 1, 2, 3])] {
             for offset in starts[damaged_index]..starts[damaged_index + 1] {
                 let mut bytes = bytes.clone();
                 bytes[offset] ^= 1;
-                let generation = Generation::decode(7, &bytes);
-                assert_eq!(generation.writes, expected.iter().copied().map(create_write).collect::<Vec<_>>());
-                assert_eq!(generation.has_gap, damaged_index == 1);
+                let rotation = Rotation::decode(7, &bytes);
+                assert_eq!(rotation.writes, expected.iter().copied().map(create_write).collect::<Vec<_>>());
+                assert_eq!(rotation.has_gap, damaged_index == 1);
             }
         }
-        assert_eq!(Generation::decode(8, &bytes).number, 0, "frames of another node must not verify");
+        assert_eq!(Rotation::decode(8, &bytes).number, 0, "frames of another node must not verify");
     }
 
     #[test]
     fn fuzzed_log_decodes_to_subsequence_of_its_writes() {
-        let (original, _) = encode_generation(20, 20);
+        let (original, _) = encode_rotation(20, 20);
         for seed in 0..20_000 {
             let mut bytes = original.clone();
             for step in 0..1 + seed % 5 {
@@ -195,7 +195,7 @@ mod tests {
                 }
             }
             let mut remaining = (0..20).map(create_write);
-            for write in Generation::decode(7, &bytes).writes {
+            for write in Rotation::decode(7, &bytes).writes {
                 assert!(remaining.any(|original| original == write), "seed {seed} invented or reordered {write:?}");
             }
         }
@@ -208,10 +208,10 @@ mod tests {
             let body: Vec<u8> = (0..length).map(|index| derive_index(seed, "byte", &[index], 6) as u8).collect();
             let mut bytes = Vec::new();
             for _ in 0..2 {
-                encode_frame(7, LogPosition { generation: 1, offset: bytes.len() as u64 }, 0, &body, &mut bytes);
+                encode_frame(7, LogPosition { rotation: 1, offset: bytes.len() as u64 }, 0, &body, &mut bytes);
             }
-            let generation = Generation::decode(7, &bytes);
-            assert!(generation.checkpoint.is_none() && generation.writes.is_empty(), "seed {seed}");
+            let rotation = Rotation::decode(7, &bytes);
+            assert!(rotation.checkpoint.is_none() && rotation.writes.is_empty(), "seed {seed}");
         }
     }
 }

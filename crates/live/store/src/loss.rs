@@ -4,7 +4,7 @@ use crate::{
     bad_sector::read_file,
     error::{IoContext, Result, allow_missing},
     layout::{ExternalPaths, Layout, decode_checked, encode_checked, open_writable, sync_path},
-    log::{Generation, LogPosition, StorePosition, read_log_file},
+    log::{LogPosition, Rotation, StorePosition, read_log_file},
 };
 use slotsim_files::{Durability, replace_file};
 use slotsim_types::{Config, NodeId};
@@ -64,7 +64,7 @@ pub fn has_lost_flushed_data(
     external_paths: ExternalPaths,
 ) -> Result<bool> {
     let layout = Layout::new_audited(directory, config, node, external_paths);
-    let read_end = |index| read_log_file(&layout, index).map(|bytes| Generation::decode(layout.seed, &bytes).get_end());
+    let read_end = |index| read_log_file(&layout, index).map(|bytes| Rotation::decode(layout.seed, &bytes).get_end());
     Ok(read_loss(&layout)?.is_some() || read_flush_position(&layout)? > read_end(0)?.max(read_end(1)?))
 }
 

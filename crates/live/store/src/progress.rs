@@ -3,7 +3,8 @@
 use crate::{
     error::Result,
     layout::Layout,
-    log::{Generation, StorePosition, read_log_file},
+    log::{Rotation, StorePosition, read_log_file},
+    state::RunGeneration,
     table::TableKind,
 };
 use slotsim_types::{Config, NodeId, Slot, Write};
@@ -20,26 +21,35 @@ pub struct StoreProgress {
     pub log_end: Option<StorePosition>,
     /// The highest slot in the name of an archive or snapshot file.
     pub file_slot: Slot,
+    /// That of the latest intact checkpoint.
+    pub generation: Option<RunGeneration>,
 }
 
 /// Reads the store of `node` in `directory`. It fails only for a store that the node would refuse to open.
 pub fn read_store_progress(directory: &Path, config: &Arc<Config>, node: NodeId) -> Result<StoreProgress> {
     let layout = Layout::new(directory, config.clone(), node);
     layout.check_identity(&fs::read(layout.get_identity_path()).unwrap_or_default())?;
-    let decode_file = |file_index| Ok(Generation::decode(layout.seed, &read_log_file(&layout, file_index)?));
-    let mut generations = (0..2).map(decode_file).collect::<Result<Vec<_>>>().unwrap_or_default();
-    generations.sort_by_key(|generation| generation.number);
-    let log_end = generations.last().and_then(|generation| generation.get_end().to_store_position());
+    let decode_file = |file_index| Ok(Rotation::decode(layout.seed, &read_log_file(&layout, file_index)?));
+    let mut rotations = (0..2).map(decode_file).collect::<Result<Vec<_>>>().unwrap_or_default();
+    rotations.sort_by_key(|rotation| rotation.number);
+    let log_end = rotations.last().and_then(|rotation| rotation.get_end().to_store_position());
     let parse_slot = |path: &Path| TableKind::ALL.iter().find_map(|kind| kind.parse_first_slot(path));
     let file_slot = layout.list_files().iter().flatten().filter_map(|path| parse_slot(path)).max().unwrap_or_default();
     let mut progress = StoreProgress { log_end, file_slot, ..StoreProgress::default() };
-    for generation in generations {
-        if let Some(state) = generation.checkpoint {
+    for rotation in rotations {
+        if let Some(state) = rotation.checkpoint {
             let (tip_slot, lock_slot) = (state.get_tip_slot(), state.working_set.safety.lock.slot);
-            progress = StoreProgress { tip_slot, lock_slot, is_intact: true, log_end, file_slot };
+            progress = StoreProgress {
+                tip_slot,
+                lock_slot,
+                is_intact: true,
+                log_end,
+                file_slot,
+                generation: state.generation,
+            };
         }
-        progress.is_intact &= !generation.has_gap;
-        for write in generation.writes {
+        progress.is_intact &= !rotation.has_gap;
+        for write in rotation.writes {
             match write {
                 Write::Safety(safety) => progress.lock_slot = safety.lock.slot,
                 Write::Commit(segment) => {

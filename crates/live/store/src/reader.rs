@@ -6,7 +6,7 @@ use crate::{
     compact_block::CommittedBlock,
     error::Result,
     layout::Layout,
-    log::{Generation, read_log_file},
+    log::{Rotation, read_log_file},
 };
 use parking_lot::Mutex;
 use slotsim_types::{
@@ -105,12 +105,12 @@ impl Reader {
     }
 
     pub(crate) fn iter_logged_shards(&self, file_index: usize) -> Result<impl Iterator<Item = Fragment> + use<>> {
-        let generation = Generation::decode(self.layout.seed, &read_log_file(&self.layout, file_index)?);
-        let written = generation.writes.into_iter().filter_map(|write| match write {
+        let rotation = Rotation::decode(self.layout.seed, &read_log_file(&self.layout, file_index)?);
+        let written = rotation.writes.into_iter().filter_map(|write| match write {
             Write::Shard(shard) => Some(shard),
             _ => None,
         });
-        Ok(generation.checkpoint.into_iter().flat_map(|state| state.working_set.shards).chain(written))
+        Ok(rotation.checkpoint.into_iter().flat_map(|state| state.working_set.shards).chain(written))
     }
 
     /// Returns at most `limit` consecutive records, starting at slot `from`, which is at least 1.

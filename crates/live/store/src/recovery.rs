@@ -5,7 +5,7 @@ use crate::{
     error::{IoContext, Result, StoreError, allow_missing},
     flusher::Flusher,
     layout::{Layout, sync_path},
-    log::{Generation, read_log_file},
+    log::{Rotation, read_log_file},
     loss::read_flush_position,
     state::State,
     table::{TableKind, rewrite_unsynced_values},
@@ -29,43 +29,42 @@ pub(crate) struct Recovery {
     pub lost_shard_slot: Option<Slot>,
     /// Whether the log holds writes beside its checkpoints.
     pub has_writes: bool,
-    latest_generation: u64,
-    /// The log file with the latest intact checkpoint, which the next generation must not overwrite.
+    latest_rotation: u64,
+    /// The log file with the latest intact checkpoint, which the next rotation must not overwrite.
     pub checkpoint_file_index: usize,
 }
 
 impl Recovery {
-    /// Replays both generations of the log, since the archive may lack what the older one put there, then verifies
+    /// Replays both rotations of the log, since the archive may lack what the older one put there, then verifies
     /// the recent part of the archive.
     pub fn run(layout: &Arc<Layout>) -> Result<Recovery> {
         rewrite_unsynced_files(layout)?;
         evict_archive_pages(layout)?;
-        let decode =
-            |file_index| Ok((file_index, Generation::decode(layout.seed, &read_log_file(layout, file_index)?)));
-        let mut generations = [decode(0)?, decode(1)?];
-        generations.sort_by_key(|(_, generation)| generation.number);
-        let log_end = generations[1].1.get_end();
+        let decode = |file_index| Ok((file_index, Rotation::decode(layout.seed, &read_log_file(layout, file_index)?)));
+        let mut rotations = [decode(0)?, decode(1)?];
+        rotations.sort_by_key(|(_, rotation)| rotation.number);
+        let log_end = rotations[1].1.get_end();
         let flushed_end = read_flush_position(layout)?;
         // Positions must increase also after a loss, or a later restore of a copy could go unnoticed.
-        let latest_generation = log_end.max(flushed_end).generation;
+        let latest_rotation = log_end.max(flushed_end).rotation;
         let (state, archive, loss_causes) = (State::default(), Archive::new(layout), Vec::new());
         let mut recovery = Recovery {
             state,
             archive,
             loss_causes,
             lost_shard_slot: None,
-            has_writes: generations.iter().any(|(_, generation)| !generation.writes.is_empty()),
-            latest_generation,
+            has_writes: rotations.iter().any(|(_, rotation)| !rotation.writes.is_empty()),
+            latest_rotation,
             checkpoint_file_index: 1,
         };
         recovery.archive.snapshots.recover_custody()?;
         let mut has_lost_data = false;
-        for (file_index, generation) in generations {
-            if let Some(checkpoint) = generation.checkpoint {
+        for (file_index, rotation) in rotations {
+            if let Some(checkpoint) = rotation.checkpoint {
                 (recovery.state, recovery.checkpoint_file_index, has_lost_data) = (checkpoint, file_index, false);
             }
-            has_lost_data |= generation.has_gap;
-            for write in generation.writes {
+            has_lost_data |= rotation.has_gap;
+            for write in rotation.writes {
                 match recovery.state.apply(write, &mut recovery.archive) {
                     Err(StoreError::InvalidCommit { .. }) => has_lost_data = true,
                     result => _ = result?,
@@ -95,12 +94,12 @@ impl Recovery {
         (!causes.is_empty()).then(|| format!("{causes}; the chain is intact up to slot {tip_slot}"))
     }
 
-    /// Makes the state durable as the checkpoint of a new generation.
+    /// Makes the state durable as the checkpoint of a new rotation.
     pub fn write_checkpoint(&mut self) -> Result<Flusher> {
         let layout = self.archive.layout.clone();
-        let flusher = Flusher::open(&layout, self.latest_generation, self.checkpoint_file_index)?;
+        let flusher = Flusher::open(&layout, self.latest_rotation, self.checkpoint_file_index)?;
         sync_archive(&layout, &self.archive.take_unsynced_paths())?;
-        flusher.start_generation(&self.state);
+        flusher.start_rotation(&self.state);
         flusher.flush()?;
         delete_expired_shards(&layout, self.state.get_tip_slot(), layout.get_snapshot_slot())?;
         let hint_path = layout.get_damage_hint_path();

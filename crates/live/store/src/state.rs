@@ -6,12 +6,25 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{ChainSegment, CustodyChange, PayloadId, Slot, WorkingSet, Write};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io};
+
+/// The number and the random id of a generation of a live run.
+pub type RunGeneration = (u64, u64);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
     pub working_set: WorkingSet,
     pub missing_shards: BTreeSet<PayloadId>,
+    /// The generation in which a supervised node last opened the store.
+    #[borsh(deserialize_with = "deserialize_generation")]
+    pub generation: Option<RunGeneration>,
+}
+
+/// A checkpoint before format version 4 ends without the field.
+fn deserialize_generation(reader: &mut impl io::Read) -> io::Result<Option<RunGeneration>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    if bytes.is_empty() { Ok(None) } else { borsh::from_slice(&bytes) }
 }
 
 impl State {

@@ -81,12 +81,24 @@ impl Store {
         node: NodeId,
         external_paths: ExternalPaths,
     ) -> Result<(Store, Recovered)> {
+        Store::open_in_generation(directory, config, node, external_paths, None)
+    }
+
+    /// Like [`Store::open_audited`], and records `generation` in the log, which ties the log to one timeline of the run.
+    pub fn open_in_generation(
+        directory: &Path,
+        config: Arc<Config>,
+        node: NodeId,
+        external_paths: ExternalPaths,
+        generation: Option<crate::state::RunGeneration>,
+    ) -> Result<(Store, Recovered)> {
         let layout = Layout::new_audited(directory, config, node, external_paths);
         let lock = layout.acquire_lock()?;
         let mut recovery = Recovery::run(&layout)?;
         if let Some(description) = recovery.describe_loss() {
             write_loss(&layout, &description)?;
         }
+        recovery.state.generation = generation.or(recovery.state.generation);
         let flusher = recovery.write_checkpoint()?;
         sync_path(&directory.join(".."))?;
         let Recovery { state, mut archive, lost_shard_slot, .. } = recovery;
@@ -149,7 +161,7 @@ impl Store {
     /// Applies `write` without waiting for the disk. It is durable after the next [`Flusher::flush`].
     pub fn append(&mut self, write: Write) -> Result<()> {
         if self.flusher.is_rotation_due() && !self.maintenance.is_archive_sync_pending() {
-            self.flusher.start_generation(&self.state);
+            self.flusher.start_rotation(&self.state);
             let (tip_slot, snapshot_slot) = (self.state.get_tip_slot(), self.archive.layout.get_snapshot_slot());
             self.maintenance.request_archive_sync(self.archive.take_unsynced_paths(), tip_slot, snapshot_slot);
         }

@@ -166,6 +166,8 @@ impl JobContext {
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
         let _guard = slotsim_control::job_control::defer_suspension();
         arguments.api_address = api_address;
+        let generation = self.stores.get_report(node).map(|report| report.version.generation);
+        arguments.generation = generation.map(|generation| (generation.number, generation.id));
         let child = create_child_command("node")
             .args(arguments.to_command_line())
             .stdin(OwnedFd::from(stdin))

@@ -10,13 +10,17 @@ use serde::{Deserialize, Serialize};
 use slotsim_control::layout::{
     Durability, Layout, get_role_and_index, iter_nodes, read_json, sync_path, write_checked_json,
 };
-use slotsim_store::{STAMP_FILE_PREFIX, StoreProgress, has_lost_flushed_data, read_latest_flush, read_store_progress};
+use slotsim_store::{
+    RunGeneration, STAMP_FILE_PREFIX, StoreProgress, has_lost_flushed_data, read_latest_flush, read_store_progress,
+};
 use slotsim_supervisor::{GenerationId, LossCause, StoreReport, StoreVersion, StoreVersions};
 use slotsim_types::{Config, NodeId};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Stamp {
     generation: GenerationId,
+    /// The generation in the write-ahead log until the node opens the store. A log with any third one has been replaced.
+    inherited_generation: Option<RunGeneration>,
     /// Increases with each loss of data.
     incarnation: u32,
     /// Such a store counts as lost whatever it holds, so it has no position and no damage until its node is ready.
@@ -25,7 +29,7 @@ struct Stamp {
 
 impl Stamp {
     fn create_report(self) -> StoreReport {
-        let Stamp { generation, incarnation, is_unrepaired } = self;
+        let Stamp { generation, incarnation, is_unrepaired, .. } = self;
         let version = StoreVersion { generation, incarnation, position: (0, 0) };
         StoreReport { version, is_unrepaired, ..StoreReport::default() }
     }
@@ -84,6 +88,8 @@ impl HostedStores {
             fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
             sync_path(&self.layout.get_node_directory(&self.config, node))?;
         }
+        let inherited_generation = read_store_progress(&directory, &self.config, node)?.generation;
+        let stamp = Stamp { inherited_generation, ..stamp };
         write_checked_json(&self.get_stamp_path(node, stamp.generation.number), &stamp, Durability::Synced)?;
         for number in self.iter_stamp_numbers(node).filter(|&number| number != stamp.generation.number) {
             let path = self.get_stamp_path(node, number);
@@ -98,6 +104,9 @@ impl HostedStores {
         let (arguments, stamp) = (self.layout.get_node_arguments(&self.config, node), self.read_stamp(node));
         let (directory, paths) = (&arguments.data_directory, arguments.get_external_store_paths());
         let (mut report, progress) = (stamp.create_report(), read_store_progress(directory, &self.config, node)?);
+        if let Some((number, id)) = progress.generation.filter(|_| progress.generation != stamp.inherited_generation) {
+            report.version.generation = GenerationId { number, id };
+        }
         if !stamp.is_unrepaired {
             report.version.position = progress.log_end.unwrap_or_default();
             report.is_damaged = (progress.log_end.is_some() && !progress.is_intact)
@@ -130,7 +139,7 @@ impl HostedStores {
     }
 
     pub fn read_generation(&self, node: NodeId) -> GenerationId {
-        self.read_stamp(node).generation
+        self.read_store(node).ok().flatten().map(|(report, _)| report.version.generation).unwrap_or_default()
     }
 
     /// Stamps a store that has passed the validation.
@@ -143,7 +152,7 @@ impl HostedStores {
     pub fn mark_unrepaired(&self, node: NodeId, generation: GenerationId) -> Result<()> {
         let _guard = self.stores[node.as_usize()].write_lock.lock();
         let incarnation = self.get_report(node).map_or(0, |report| report.version.incarnation + 1);
-        self.write_stamp(node, Stamp { generation, incarnation, is_unrepaired: true })
+        self.write_stamp(node, Stamp { generation, incarnation, is_unrepaired: true, ..Stamp::default() })
     }
 
     /// Records that the node was ready, unless its store has lost data since `version`.
@@ -187,11 +196,17 @@ mod tests {
     const NODE: NodeId = NodeId(0);
     const GENERATION: GenerationId = GenerationId { number: 2, id: 77 };
 
-    fn flush_write(stores: &HostedStores) {
+    fn flush_write(stores: &HostedStores, GenerationId { number, id }: GenerationId) {
         let arguments = stores.layout.get_node_arguments(&stores.config, NODE);
         let paths = arguments.get_external_store_paths();
-        let (mut store, _) =
-            Store::open_audited(&arguments.data_directory, stores.config.clone(), NODE, paths).unwrap();
+        let (mut store, _) = Store::open_in_generation(
+            &arguments.data_directory,
+            stores.config.clone(),
+            NODE,
+            paths,
+            Some((number, id)),
+        )
+        .unwrap();
         store.acknowledge_loss().unwrap();
         store.append(Write::Safety(SafetyState::default())).unwrap();
         store.get_flusher().flush().unwrap();
@@ -203,7 +218,7 @@ mod tests {
         assert_eq!(stores.read_store(NODE).unwrap(), None);
         fs::create_dir(stores.layout.get_flush_position_directory()).unwrap();
         stores.adopt_store(NODE, GENERATION, false).unwrap();
-        flush_write(&stores);
+        flush_write(&stores, GENERATION);
         (root, stores)
     }
 
@@ -223,10 +238,19 @@ mod tests {
             let version = assert_store_is_valid(true);
             apply_disk_fault(&stores.get_directory(NODE), &stores.config, NODE, fault, None).unwrap();
             assert_store_is_valid(true);
-            flush_write(&stores);
+            flush_write(&stores, GENERATION);
             stores.mark_repaired(NODE, version).unwrap();
             assert_store_is_valid(false);
         }
+    }
+
+    #[test]
+    fn store_has_the_generation_of_its_log_unless_its_stamp_inherited_that() {
+        let ((_root, stores), [next, foreign]) = (create_stores(), [5, 6].map(|id| GenerationId { number: 3, id }));
+        stores.adopt_store(NODE, next, false).unwrap();
+        assert_eq!(stores.read_generation(NODE), next);
+        flush_write(&stores, foreign);
+        assert_eq!(stores.read_generation(NODE), foreign);
     }
 
     #[test]

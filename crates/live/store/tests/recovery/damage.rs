@@ -20,7 +20,7 @@ fn custody_is_unverified_from_the_first_damage_until_every_lost_shard_is_reporte
     let disk = Disk::new(None);
     let chain = create_proven_chain(&disk.config, 4110, 0);
     let mut store = disk.open_store().0;
-    // One flush starts no generation, so the writer still has its descriptor of the second file.
+    // One flush starts no rotation, so the writer still has its descriptor of the second file.
     write_durably(&mut store, chain.iter().flat_map(|block| create_slot_writes(&disk.config, block)).flatten());
     assert!(store.is_custody_verified());
     fs::remove_file(disk.get_path("shards-0000004096")).unwrap();

@@ -45,6 +45,7 @@ fn create_arguments(directory: &Path, id: u32) -> NodeArguments {
         ["genesis", "secrets", "data", "events"].map(|name| directory.join(name));
     let (genesis_cache, clock_table, audited_slot_file, api_address) = Default::default();
     NodeArguments {
+        generation: None,
         id,
         genesis,
         genesis_cache,
