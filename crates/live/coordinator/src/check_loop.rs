@@ -58,6 +58,7 @@ impl CheckLoop<'_> {
             let slot = check.get_open_slot();
             let (slot_end, stop_time) = (config.get_slot_start(slot + 1), self.stop_time.load(Ordering::Relaxed));
             let limit = config.get_slot_start(slot + MAX_UNCHECKED_SLOTS);
+            let limit = check.find_exact_end(plan.clock).map_or(limit, |time| time.clamp(slot_end, limit));
             if let Some(table) = plan.clock_table.as_ref().filter(|table| table.get_checker_limit() != limit) {
                 table.set_checker_limit(limit);
                 cluster_client.iter().for_each(|cluster_client| cluster_client.set_checker_limit(limit));
@@ -87,9 +88,9 @@ impl CheckLoop<'_> {
             check.check_open_slot()?;
             let (results, findings) = (check.get_progress(), Box::new(check.get_findings()));
             let are_restarts_checked = slot_end >= min_end_time || stop_time < Nanos::MAX;
-            // A run that is a function of its inputs ends where the virtual engine does.
-            let is_settled = results.is_settled || (plan.clock != ClockMode::Wall && !results.is_disturbed);
-            let has_ended = slot_end >= end_time || (slot >= final_slot && is_settled && are_restarts_checked);
+            let has_ended = slot_end >= end_time
+                || check.has_reached_exact_end(plan.clock)
+                || (slot >= final_slot && results.is_settled && are_restarts_checked);
             if self.notifications.send(Notification::Progress { slot, final_slot, results, findings }).is_err()
                 || has_ended
             {

@@ -7,6 +7,7 @@ use anyhow::Result;
 use slotsim_agent::audit::{LocalStores, StoreAudit, Stores};
 use slotsim_agent::tail::{EventSource, LogTail, record_entry};
 use slotsim_backend::RealBackend;
+use slotsim_clock::ClockMode;
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_node::Genesis;
 use slotsim_results::{
@@ -173,6 +174,17 @@ impl StreamingCheck {
             false => slot.0.is_multiple_of(PROBE_INTERVAL_SLOTS).into(),
         };
         (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
+    }
+
+    /// Returns the time at which the run ends, as a virtual run does. Returns `None` if the run is no function of its inputs,
+    /// and so continues until its nodes have settled.
+    pub fn find_exact_end(&self, clock: ClockMode) -> Option<Nanos> {
+        let is_exact = clock != ClockMode::Wall && !self.get_progress().is_disturbed;
+        is_exact.then(|| self.config.get_slot_start(self.options.scenario.get_final_slot() + 1))
+    }
+
+    pub fn has_reached_exact_end(&self, clock: ClockMode) -> bool {
+        self.find_exact_end(clock).is_some_and(|time| self.config.get_slot_start(self.get_open_slot()) >= time)
     }
 
     /// Reads the logs of stopped nodes to their end. The slot of the last entry stays open.

@@ -221,13 +221,16 @@ impl Coordinator<'_> {
         lower_thread_priority(plan.clock);
         // An earlier coordinator has then checked the last slot, and was lost during the final check.
         let is_last_slot_checked = (plan.is_stop_requested && !plan.is_interrupted)
+            || self.check.has_reached_exact_end(plan.clock)
             || config.get_slot_start(self.check.get_open_slot()) >= plan.get_end_time(config, &self.scenario);
         let has_ended = has_started && (is_last_slot_checked || self.follow_slots(recovery, hosts)?);
         self.check.stop_following();
         (self.options.on_notification)(Notification::Stopping);
         shared_plan.update(|plan| (plan.is_stop_requested, plan.is_interrupted) = (true, !has_ended))?;
         self.wait_for_stop(hosts, shared_plan.get_copy().host_timeout)?;
-        if has_ended || (has_started && self.cluster_client.is_none()) {
+        if (has_ended || (has_started && self.cluster_client.is_none()))
+            && !self.check.has_reached_exact_end(plan.clock)
+        {
             self.check.drain_logs()?;
         }
         Ok(has_ended)
