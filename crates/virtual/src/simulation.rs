@@ -108,6 +108,7 @@ fn finish_run(mut supervisor: Supervisor) -> Result<RunOutcome> {
     if worker_count > 1 {
         report.figures.insert("lookahead_ms".into(), (placement.lookahead as f64 / 1e6).into());
     }
+    supervisor.recorder.discard_pending_inputs();
     let (summary, rows) = supervisor.recorder.finish_with_rows([], &mut supervisor.image, report)?;
     let workers = supervisor.image.workers.iter();
     let unanswered_request_slot = workers.filter_map(|worker| worker.unanswered_request_slot).min();

@@ -79,7 +79,11 @@ impl SlotActivity {
         match saved_id {
             // A power loss can erase every event that shows its signature.
             Some(id) => self.blocks.iter().find(|block| block.id == id),
-            None => self.iter_signed_blocks().max_by_key(|block| block.prevoters.len()),
+            // A tie must not depend on the blocks' ids, which differ between the engines.
+            None => self.iter_signed_blocks().max_by_key(|block| {
+                let sets = [&block.prevoters, &block.responders, &block.viewers];
+                (block.prevoters.len(), sets.map(|set| set.as_words()), block.proposal)
+            }),
         }
     }
 

@@ -150,6 +150,11 @@ impl Recorder {
         EventCollector::new(self.options.config.clone(), self.options.trace.clone(), Slot::GENESIS)
     }
 
+    /// Discards the inputs from the watermark on: the outputs that a busy core reaches only after the end of the run.
+    pub fn discard_pending_inputs(&mut self) {
+        self.pending = EventCollector::new(self.options.config.clone(), None, self.pending.get_first_open_slot());
+    }
+
     /// Returns the time before which every input has been checked; `Nanos::MIN` until slot 0 has been.
     pub fn get_watermark(&self) -> Nanos {
         match self.pending.get_first_open_slot() {

@@ -222,7 +222,11 @@ impl Backend for ModelledBackend {
         length: u32,
         _transfers: &[Transfer],
     ) -> Arc<dyn EncodedPayload> {
-        let commitment = Digest::compute("slotsim/modelled/payload", &(state.get_root(), slot, builder, length));
+        // Two commitments are equal whenever the real payloads are: one without transfers does not depend on the state, and
+        // one of under four bytes holds only that many bytes of its builder's id.
+        let root = if (length as usize) < MIN_TRANSFER_PAYLOAD_BYTES { Digest::default() } else { state.get_root() };
+        let builder_bits = builder.0 & !u32::MAX.unbounded_shl(length.saturating_mul(u8::BITS));
+        let commitment = Digest::compute("slotsim/modelled/payload", &(root, slot, builder_bits, length));
         self.create_payload(PayloadId { slot, commitment, length })
     }
 }

@@ -16,7 +16,7 @@ use crate::layout::{Durability, Layout, iter_nodes, read_json, write_checked_jso
 use crate::membership::{Membership, list_initial_hosts};
 
 /// The most slots that a run continues past its `extra_slots` while nodes still save blocks or recover.
-const MAX_SETTLING_SLOTS: u64 = 30;
+pub const MAX_SETTLING_SLOTS: u64 = 30;
 /// The protocol clock runs at most this many slots beyond the start of the first unchecked slot.
 pub const MAX_UNCHECKED_SLOTS: u64 = 3;
 
@@ -251,7 +251,10 @@ impl Plan {
 
     /// Returns the time at which a host stops without being asked to.
     pub fn get_end_time(&self, config: &Config, scenario: &Scenario) -> Nanos {
-        config.get_slot_start(self.get_final_slot(config, scenario) + MAX_SETTLING_SLOTS + 1)
+        let final_slot = self.get_final_slot(config, scenario);
+        // On the protocol clock the run also waits for a restarted node that gains on the chain.
+        let sync_slot_count = if self.clock == ClockMode::Wall { 0 } else { final_slot.0 };
+        config.get_slot_start(final_slot + sync_slot_count + MAX_SETTLING_SLOTS + 1)
     }
 
     /// Returns whether the nodes must stop.

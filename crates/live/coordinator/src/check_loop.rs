@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use slotsim_clock::ClockMode;
-use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
+use slotsim_control::plan::{MAX_SETTLING_SLOTS, MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
@@ -88,9 +88,12 @@ impl CheckLoop<'_> {
             check.check_open_slot()?;
             let (results, findings) = (check.get_progress(), Box::new(check.get_findings()));
             let are_restarts_checked = slot_end >= min_end_time || stop_time < Nanos::MAX;
+            let is_settled = (results.is_settled && are_restarts_checked)
+                || (slot >= final_slot + MAX_SETTLING_SLOTS && !results.has_advancing_sync);
+            let is_exact = check.find_exact_end(plan.clock).is_some();
             let has_ended = slot_end >= end_time
                 || check.has_reached_exact_end(plan.clock)
-                || (slot >= final_slot && results.is_settled && are_restarts_checked);
+                || (slot >= final_slot && is_settled && !is_exact);
             if self.notifications.send(Notification::Progress { slot, final_slot, results, findings }).is_err()
                 || has_ended
             {

@@ -30,8 +30,8 @@ pub trait Node: Send {
         panic!("{} does not implement `restore_node`", std::any::type_name::<Self>())
     }
 
-    /// Returns whether the node no longer needs `timer`, which is then not delivered. No later input may make the result false
-    /// again, because an engine may ask before the timer is due.
+    /// Returns whether the node would not need `timer` if it were due now. Such a timer is not delivered. A later input may
+    /// change the result.
     fn is_timer_obsolete(&self, _timer: Timer) -> bool {
         false
     }

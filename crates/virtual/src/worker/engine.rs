@@ -23,8 +23,6 @@ pub struct WorkerEngine<'a> {
     pub(super) setup: &'a Setup,
     pub(super) locations: &'a [Location],
     pub(super) index: u32,
-    /// Outputs that a busy core reaches only from this time on are no part of the run.
-    pub(super) end_time: Nanos,
     pub(super) schedule: Schedule,
     /// The key of the event being handled.
     pub(super) current_key: EventKey,
@@ -54,7 +52,6 @@ impl<'a> WorkerEngine<'a> {
             setup,
             locations: &placement.locations,
             index: index as u32,
-            end_time: setup.model.config.get_slot_start(setup.end_slot),
             schedule: Schedule::new(EventQueue::new(placement.window_lengths[index].clone(), first_interval)),
             current_key: EventKey { time: 0, order: 0, node_index: 0, event_index: 0 },
             outputs: Vec::new(),
@@ -171,9 +168,6 @@ impl Engine for WorkerEngine<'_> {
 
     #[inline(always)]
     fn record_event(&mut self, node: NodeId, time: Nanos, event: &Event) {
-        if time >= self.end_time {
-            return;
-        }
         self.collector.record_event(node, time, event);
         if let Some(observer) = &mut self.observer {
             observer(node, time, event);
@@ -181,17 +175,13 @@ impl Engine for WorkerEngine<'_> {
     }
 
     fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
-        if time < self.end_time {
-            self.collector.record_measurement(time, measurement);
-        }
+        self.collector.record_measurement(time, measurement);
     }
 
     #[inline(always)]
     fn record_sent_message(&mut self, node: NodeId, time: Nanos, wire_size: usize) {
         if time >= self.schedule.queue.get_interval_end() {
-            if time < self.end_time {
-                self.collector.record_traffic(node, time, wire_size as u64, 1);
-            }
+            self.collector.record_traffic(node, time, wire_size as u64, 1);
             return;
         }
         let (byte_count, message_count) = &mut self.sent_counts[self.current_key.node_index as usize];

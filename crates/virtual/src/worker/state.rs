@@ -20,7 +20,6 @@ impl Worker<'_> {
             setup: _,
             locations: _,
             index: _,
-            end_time: _,
             current_key: _,
             outputs: _,
             calendar: _,

@@ -85,11 +85,9 @@ impl<'a> ModelDriver<'a> {
         self.horizon = self.horizon.max(horizon);
         self.load_events();
         let started_at = get_monotonic_time();
-        while !self.is_stopped()
-            && self.get_next_time() <= horizon
-            && let Some((_, event)) = self.engine.peek_event()
-        {
-            let may_block = matches!(get_completion(event), Some(Input::Flushed | Input::ProofComputed(_)));
+        while !self.is_stopped() && self.get_next_time() <= horizon {
+            let completion = self.engine.iter_events().next().and_then(|(_, event)| get_completion(event));
+            let may_block = matches!(completion, Some(Input::Flushed | Input::ProofComputed(_)));
             if !self.engine.outbox.is_empty() && (may_block || get_monotonic_time() - started_at > MAX_BATCH_DURATION) {
                 break;
             }
@@ -129,11 +127,13 @@ impl<'a> ModelDriver<'a> {
     fn get_next_time(&self) -> Nanos {
         let calendar = &self.engine.calendar;
         let limit = calendar.find_crash_time(self.machine.id).unwrap_or(calendar.get_horizon()) - 1;
-        self.engine.peek_event().map_or(limit, |(time, _)| time.min(limit))
+        // An obsolete timer needs no grant of its own. It stays queued, because an earlier message can make it necessary again.
+        let mut events = self.engine.iter_events().skip_while(|(_, event)| self.is_obsolete_timer(event));
+        events.next().map_or(limit, |(time, _)| time.min(limit))
     }
 
     fn handle_next_event(&mut self) -> Result<(), NodeError> {
-        let Some((time, order)) = self.engine.pop_event() else { return Ok(()) };
+        let (time, order) = self.engine.pop_event().expect("an event is due");
         let completion = get_completion(self.engine.get_event());
         let is_deadline = matches!(completion, Some(Input::Timer(Timer::Deadline(_))));
         self.engine.process.has_rebuilt |=
@@ -161,7 +161,6 @@ impl<'a> ModelDriver<'a> {
 
     /// Ends a grant: writes its events to the log, shows its results to clients, and then releases its messages.
     pub fn send_report(&mut self) -> Result<NodeReport, NodeError> {
-        self.discard_obsolete_timers();
         let next_time = self.get_next_time();
         self.engine.log_traffic_before(next_time);
         // A crash cuts the outputs of a handler, after which the node's status can describe writes that never happened.
@@ -198,13 +197,9 @@ impl<'a> ModelDriver<'a> {
         }
     }
 
-    /// Removes the timers that would wake the node next, and that the model would discard.
-    fn discard_obsolete_timers(&mut self) {
-        while let Some(&Input::Timer(timer)) = self.engine.peek_event().and_then(|(_, event)| get_completion(event))
-            && self.machine.process.as_ref().is_some_and(|node| node.is_timer_obsolete(timer))
-        {
-            self.engine.pop_event();
-        }
+    fn is_obsolete_timer(&self, event: &PendingEvent) -> bool {
+        let Some(&Input::Timer(timer)) = get_completion(event) else { return false };
+        self.machine.process.as_ref().is_some_and(|node| node.is_timer_obsolete(timer))
     }
 }
 

@@ -78,9 +78,9 @@ impl<'a> LiveEngine<'a> {
         self.schedule_event(time, order, kind);
     }
 
-    /// Returns the earliest event with its time.
-    pub fn peek_event(&self) -> Option<(Nanos, &PendingEvent)> {
-        self.events.first_key_value().map(|(key, event)| (key.0, event))
+    /// Iterates over the events with their times, earliest first.
+    pub fn iter_events(&self) -> impl Iterator<Item = (Nanos, &PendingEvent)> {
+        self.events.iter().map(|(key, event)| (key.0, event))
     }
 
     /// Makes the earliest event the current one, and returns its time and its order.
