@@ -65,7 +65,11 @@ fn another_build_of_the_same_version_reuses_no_run() {
     run_shell(r#"echo >> "$1""#);
     assert_output(&execute_with(&copy, &workspace, command, &[]), 0, "0 already finished");
     let earlier_rows = std::fs::read(workspace.get_path("out/runs/point-000-seed-1/slots.csv")).unwrap();
+    let other_command = share_command.replace("small.toml", "quickstart");
+    assert_output(&execute_with(&copy, &workspace, &other_command, &[]), 2, "holds a different sweep");
+    std::fs::write(workspace.get_path("out/report.md"), "notes").unwrap();
     let output = execute_with(&copy, &workspace, &share_command, &[]);
+    assert!(workspace.get_path("out/report.md").exists());
     assert_output(&output, 0, "The earlier results are unchanged in out/earlier-results-1");
     assert_output(&output, 0, "Unfinished runs: 1");
     assert_eq!(

@@ -66,7 +66,7 @@ so the test assumed an order between connections that nothing ensures. To avoid 
 Nodes of hosts 1 and 2 now forward once both hosts have the original. The assertions are unchanged. The test passes with that delay, and 200 of 200 times under load without it.
 `reference_that_overtakes_the_original_is_requested_and_delivered_once` covers the other order.
 
-## The browser test `a sweep names the run of a violation, and plots paired differences` (open)
+## The browser test `a sweep names the run of a violation, and plots paired differences`
 
 It compares the page's CSV download with `differences.csv` as text. JavaScript writes a magnitude below 1e-6 with an exponent, and Rust does not.
-It failed once, when a limit of the measured `cpu_seconds_per_slot` was -3.0e-8. The numbers were equal. The download should write no exponent, or the test should compare numbers.
+It failed once, when a limit of the measured `cpu_seconds_per_slot` was -3.0e-8. The numbers were equal. The download now writes no exponent.

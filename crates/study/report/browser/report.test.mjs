@@ -141,7 +141,8 @@ test("a sweep's report plots the means of its table against the chosen key", asy
 
 test("12 s terms scale each point's varied protocol times, and no other value", async () => {
   const costs = 'prover.cost=100ms,3s/12s,{uniform=["0.1s","200 ms"]}';
-  const command = "sweep quickstart --seeds 1 --vary timing.clock_skew=10ms,7ms --vary timing.slot=1.2s,2.4s --set timing.speedup=auto";
+  const command =
+    "sweep quickstart --seeds 1 --vary timing.clock_skew=10ms,7ms --vary timing.slot=1.2s,2.4s --set timing.speedup=auto";
   runSlotsim(0, `${command} --output terms --vary`, costs);
   await inspectPage(getReportUrl("terms"), async (page) => {
     const figure = page.locator("#noop_percent > svg");
@@ -352,7 +353,8 @@ test("the page of a live run updates until the verdict, also with the timers of 
       await waitForRowCount(parseInt(await page.locator(".verdict p").first().innerText()) + 2);
       assert.match(await page.innerText(".verdict"), /in progress/);
       assert.match(await page.innerText("#explanation"), /^Slot 1:/);
-      assert.equal(await page.locator("#host-lateness > svg").count(), 1);
+      assert.equal(await page.locator("#arrival-by-slot > svg").count(), 1);
+      assert.match(await page.innerText("#host-lateness"), /adds no delay/);
       await page.evaluate(() => void (window.setTimeout = () => 0));
       await waitForRowCount(parseInt(await page.locator(".verdict p").first().innerText()) + 4);
       child.kill("SIGINT");

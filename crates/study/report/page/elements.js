@@ -48,6 +48,7 @@ function formatShare(count, total) {
 const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 const describeBuild = ({ program_version, build_id }) =>
   `slotsim ${program_version}${build_id ? `, build ${build_id.slice(0, 8)}` : ""}`;
+const abbreviateHashes = (text) => text.replace(/\b([0-9a-f]{8})[0-9a-f]{24,}\b/g, "$1…");
 const capitalizeText = (text) => text[0].toUpperCase() + text.slice(1);
 
 function downloadBlob(id, extension, blob) {
@@ -61,11 +62,22 @@ function escapeFormula(cell) {
   return typeof cell === "string" && /^[=+\-@\t\r]/.test(cell) && !Number.isFinite(Number(cell)) ? `'${cell}` : cell;
 }
 
+/** Writes a tiny number without an exponent, as the CSV files of a run or sweep do. */
+function expandExponent(cell) {
+  if (typeof cell !== "number") return cell;
+  return String(cell).replace(
+    /(\d)\.?(\d*)e-(\d+)/,
+    (_, first, rest, exponent) => `0.${"0".repeat(exponent - 1)}${first}${rest}`,
+  );
+}
+
 /** `listRows` returns objects with the same keys. */
 function createCsvButton(id, listRows) {
   return createButton("CSV", () => {
-    const rows = listRows().map((row) => (isInRealTerms ? { ...row, protocol_times: REAL_TERMS_LABEL } : row));
-    const lines = [Object.keys(rows[0]), ...rows.map(Object.values)].map((cells) => cells.map(escapeFormula));
+    const rows = listRows().map((row) => (isInRealTerms ? { ...row, protocol_times: realTermsLabel } : row));
+    const lines = [Object.keys(rows[0]), ...rows.map(Object.values)].map((cells) =>
+      cells.map(escapeFormula).map(expandExponent),
+    );
     downloadBlob(id, "csv", new Blob([`${d3.csvFormatRows(lines)}\n`], { type: "text/csv" }));
   });
 }

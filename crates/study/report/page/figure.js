@@ -94,7 +94,7 @@ function drawLegend(svg, entries) {
 function drawPlot({ title, subtitle, legend = [], isWide, hasProtocolTimes }, options) {
   const width = isWide ? WIDE_FIGURE_WIDTH : FIGURE_WIDTH;
   const left = options.marginLeft ?? MARGIN_LEFT;
-  const subtitleText = [subtitle, hasProtocolTimes && isInRealTerms && `Times in ${REAL_TERMS_LABEL}`]
+  const subtitleText = [subtitle, hasProtocolTimes && isInRealTerms && `Times in ${realTermsLabel}`]
     .filter(Boolean)
     .join(" · ");
   const subtitleLines = subtitleText ? wrapText(subtitleText, width - left - MARGIN_RIGHT) : [];

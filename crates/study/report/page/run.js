@@ -81,7 +81,7 @@ function createPromiseCard({ findings, summary }, name, showSlot) {
     createElement("h3", {}, capitalizeText(name)),
     createElement("p", { className: "status" }, statusText),
     createMutedText(PROMISES[name]),
-    finding && createElement("p", {}, createSlotLink(finding.slot, showSlot), " ", finding.message),
+    finding && createElement("p", {}, createSlotLink(finding.slot, showSlot), " ", abbreviateHashes(finding.message)),
     examined.length > 0 &&
       createElement("details", { className: "muted" }, createElement("summary", {}, "Examined"), examined),
   );
@@ -139,9 +139,7 @@ function createTimeBaseNote({ manifest, clock }) {
 
 function createRunHeader({ manifest, parameters, clock, recorded_slot_ms }) {
   const scaledLength =
-    parameters.slot_ms === recorded_slot_ms
-      ? ""
-      : ` (${formatMilliseconds(parameters.slot_ms)} in ${REAL_TERMS_LABEL})`;
+    parameters.slot_ms === recorded_slot_ms ? "" : ` (${formatMilliseconds(parameters.slot_ms)} in ${realTermsLabel})`;
   return createPageHeader(
     manifest.scenario,
     [
@@ -149,10 +147,11 @@ function createRunHeader({ manifest, parameters, clock, recorded_slot_ms }) {
       formatCount(parameters.validator_count, "validator"),
       formatCount(parameters.builder_count, "builder"),
       `${formatCount(parameters.slot_count, "slot")} of ${formatMilliseconds(recorded_slot_ms)}${scaledLength}`,
+      describeSpeedups([parameters.speedup]),
       parameters.voting_rule,
       `seed ${parameters.seed}`,
     ],
-    createTimeScaleControl([recorded_slot_ms]),
+    createTimeScaleControl([parameters.speedup]),
   );
 }
 
@@ -193,6 +192,7 @@ function createRunPage(main) {
   };
   let shownRun = null;
   function showRun(recordedRun) {
+    selectRealTermsLabel([recordedRun.parameters]);
     const run = { ...addPendingSlots(scaleRunTimes(recordedRun)), findings: collectFindings(recordedRun) };
     run.clock ??= run.summary?.clock;
     replaceContent(

@@ -17,7 +17,7 @@ function scalePointTimes({ metrics, results: { axis_types } }, point, factor) {
     ),
     runs: point.runs.map((run) => ({ ...run, values: run.values.map(scaleValue) })),
     estimates: point.estimates.map(scaleEstimate),
-    // The baseline may have another slot length, so no factor scales a difference.
+    // The baseline may have another speedup, so no factor scales a difference.
     differences: point.differences.map((differences, axisIndex) =>
       differences?.map(
         (difference, index) => (isInRealTerms && point.scaled_differences[axisIndex][index]) || difference,
@@ -28,20 +28,22 @@ function scalePointTimes({ metrics, results: { axis_types } }, point, factor) {
 
 /**
  * Returns the sweep's `axes`, `metrics` and `points` with their times in the terms that the page shows. Each point is
- * scaled by its own slot length, so `point.labels` can differ from `axis.labels`; `point.valueIndices` relates them.
+ * scaled by its own speedup, so `point.labels` can differ from `axis.labels`; `point.valueIndices` relates them.
  */
 function prepareSweep(recordedSweep) {
   const { manifest, metrics, results } = recordedSweep;
-  const points = results.points
-    // A point without a run has no known slot length.
-    .filter(({ runs }) => runs.length > 0 || !isInRealTerms)
-    .map((point) => ({
-      ...scalePointTimes(recordedSweep, point, getTimeFactor(point.runs[0]?.slot_ms)),
-      valueIndices: point.labels.map((label, index) => manifest.axes[index].labels.indexOf(label)),
-    }));
+  const points = results.points.map((point) => ({
+    ...scalePointTimes(recordedSweep, point, getTimeFactor(point.runs[0]?.speedup ?? 1)),
+    // A point without a run has no known speedup.
+    ...(point.runs.length === 0 && { labels: point.labels.map(markUnscaled) }),
+    valueIndices: point.labels.map((label, index) => manifest.axes[index].labels.indexOf(label)),
+  }));
   const createAxis = ({ key, labels }, index) => {
     const { unit, has_protocol_times } = results.axis_types[index];
-    const pointsByValue = d3.group(points, (point) => point.valueIndices[index]);
+    const pointsByValue = d3.group(
+      points.filter(({ runs }) => runs.length > 0),
+      (point) => point.valueIndices[index],
+    );
     const scaleLabel = (label, valueIndex) => {
       const scaledLabels = [...new Set(pointsByValue.get(valueIndex)?.map((point) => point.labels[index]))];
       return has_protocol_times && scaledLabels.length === 1 ? scaledLabels[0] : markUnscaled(label);

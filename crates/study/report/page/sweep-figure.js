@@ -107,7 +107,7 @@ function createMetricFigure(sweep, metricIndex, view) {
       rows,
       legend,
       isWide: grid.isWide,
-      hasProtocolTimes: true,
+      hasProtocolTimes: isProtocolTime(metric.name),
     },
     () => ({
       height: grid.height + marginBottom,

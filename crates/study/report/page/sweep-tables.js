@@ -75,7 +75,15 @@ function createViolationSections({ axes }, runs) {
     isWide: true,
     rows,
     listCsvRows: ({ labels, seed, name, promise, slot, message, fault_model_exceeded_in_slot }) => [
-      { ...describeLabels(axes, labels), seed, run: name, promise, slot, message, fault_model_exceeded_in_slot },
+      {
+        ...describeLabels(axes, labels),
+        seed,
+        run: `runs/${name}`,
+        promise,
+        slot,
+        message,
+        fault_model_exceeded_in_slot,
+      },
     ],
     columns: [
       ...defineLabelColumns(axes),
@@ -92,13 +100,14 @@ function createViolationSections({ axes }, runs) {
 
 function createRunTable({ axes, metrics }, runs) {
   const createStatus = ([status, text]) => createElement("span", { className: `status ${status}` }, text);
-  const createCsvRow = ({ labels, seed, exit_status, promises, values, name, digest }) => ({
+  const createCsvRow = ({ labels, seed, exit_status, promises, values, name, digest, speedup }) => ({
     ...describeLabels(axes, labels),
     seed,
     exit_status,
     ...Object.fromEntries([...promises, ...metrics.map((metric, index) => [metric.name, values[index]])]),
-    run: name,
+    run: `runs/${name}`,
     digest,
+    speedup,
   });
   const defineMetricColumn = ({ name, title, unit }, index) => ({
     name,

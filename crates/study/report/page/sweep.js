@@ -179,16 +179,17 @@ function drawSweepPage(main, metricContainer, recordedSweep) {
   const sweep = prepareSweep(recordedSweep);
   const { manifest, points } = sweep;
   const runs = points.flatMap(({ labels, quantities, runs }) => runs.map((run) => ({ ...run, labels, quantities })));
+  const speedups = runs.map((run) => run.speedup);
   const facts = [
     `${manifest.engine} engine`,
     ...manifest.axes.map(({ key, labels }) => `${formatCount(labels.length, "value")} of ${key}`),
     ...sweep.fixedSettings,
     ...(runs.some((run) => run.dropped_faults.length > 0) ? ["--slots dropped faults"] : []),
+    ...(runs.length > 0 ? [describeSpeedups(speedups)] : []),
     formatCount(manifest.seed_count, "seed"),
     describeBuild(manifest),
   ];
-  const slotDurations = runs.map((run) => run.slot_ms);
-  const control = createTimeScaleControl(slotDurations);
+  const control = createTimeScaleControl(speedups);
   replaceContent(metricContainer, createMetricSection(sweep));
   replaceContent(
     main,
@@ -208,8 +209,10 @@ function drawSweepPage(main, metricContainer, recordedSweep) {
 }
 
 function showSweepPage(main, recordedSweep) {
+  selectRealTermsLabel(recordedSweep.results.points.flatMap((point) => point.runs));
   const metricContainer = createElement("div");
   const drawPage = () => drawSweepPage(main, metricContainer, recordedSweep);
   redrawOnViewChange(drawPage, () => replaceContent(metricContainer, createMetricSection(prepareSweep(recordedSweep))));
   drawPage();
+  keepPositionAcrossLinks(main);
 }

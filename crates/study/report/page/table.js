@@ -5,63 +5,16 @@ const INITIAL_CELL_COUNT = 4000;
 const MIN_FILTERED_ROW_COUNT = 11;
 /** A printed table has its key columns and this many more, which fit on a page. */
 const MAX_PRINTED_COLUMN_COUNT = 6;
-const FILTER_HELP =
-  "Rows must match every term. A term is text, or part of a column's title with a comparison, such as seed=2 or lost>0.";
 
-/** The filter and the sort order of each table by its id, so that a redraw keeps them. */
-const tableStates = new Map();
+/** The filter and the sort order of each table by its id, so that a redraw and Back keep them. */
+const tableStates = new Map(history.state?.tableStates);
 
 const defineTextColumn = (title, key) => ({ title, getValue: (row) => row[key] });
 const defineNumberColumn = (title, key) => ({ ...defineTextColumn(title, key), isNumeric: true });
-const getSortValue = (column, row) => (column.getSortValue ?? column.getValue)(row);
-const formatCell = (value) => (typeof value === "number" || value === null ? formatNumber(value) : value);
-const normalizeText = (text) => text.toLowerCase().replaceAll("−", "-");
-
-function getCellText(column, row) {
-  const value = formatCell(column.getValue(row));
-  return normalizeText(String(value?.textContent ?? value ?? ""));
-}
-
-/** Returns the first word of the column's `unit`, or of the parentheses that end its title. */
-const getColumnUnit = ({ unit, title }) => (unit ?? /\((.*)\)$/.exec(title)?.[1] ?? "").split(/[, ]/)[0];
-
-class FilterError extends Error {}
-
-/** Returns a predicate for one term of a filter, which is in lower case. */
-function parseFilterTerm(term, { rows, columns }) {
-  const [, name, operator, operand] = /^([^<>=]+)(<=|>=|[<>=])(.+)$/.exec(term) ?? [];
-  const hasName = (column) => [column.title, column.name].some((text) => text?.toLowerCase().includes(name));
-  const column = name && columns.find(hasName);
-  if (column) {
-    // An operand that is a cell's text, such as `1s`, stands for that cell's value, unless the cell is a rounded number.
-    const hasOperand = (row) => getCellText(column, row) === operand;
-    const [equalRow, quantity] = [rows.find(hasOperand), parseQuantity(operand, getColumnUnit(column))];
-    const isCellValue = equalRow && (!column.isNumeric || Number.isNaN(quantity));
-    const limit = isCellValue ? getSortValue(column, equalRow) : quantity;
-    if (Number.isNaN(limit))
-      throw new FilterError(`"${operand}" is neither a cell of "${column.title}" nor a number in its unit.`);
-    return (row) => {
-      if (operator === "=" && hasOperand(row)) return true;
-      const order = d3.ascending(getSortValue(column, row), limit);
-      return !Number.isNaN(order) && operator.includes("<=>"[order + 1]);
-    };
-  }
-  const textColumns = columns.filter(({ isNumeric }) => !isNumeric);
-  const hasEqualCell = (row) => textColumns.some((column) => getCellText(column, row) === term);
-  // `view-merge` selects that rule, and not `view-merge-unsigned` as well.
-  if (rows.some(hasEqualCell)) return hasEqualCell;
-  return (row) => textColumns.some((column) => getCellText(column, row).includes(term));
-}
 
 /** Returns the rows that match `filter`, in order. Rows without a value are last in either direction. */
 function selectRows(table, { filter, sortIndex, isDescending }) {
-  const terms =
-    normalizeText(filter)
-      .replace(/\s*([<>=]+)\s*/g, "$1")
-      .replace(/(?<=\d)\s+(\S+)/g, (text, word) => (isUnitSuffix(word) ? word : text))
-      .match(/\S+/g) ?? [];
-  const predicates = terms.map((term) => parseFilterTerm(term, table));
-  const rows = table.rows.filter((row) => predicates.every((matchesRow) => matchesRow(row)));
+  const rows = filterRows(table, filter);
   if (sortIndex === null) return rows;
   const compareValues = isDescending ? d3.descending : d3.ascending;
   const entries = rows.map((row) => ({ row, value: getSortValue(table.columns[sortIndex], row) }));

@@ -1,4 +1,4 @@
-// Shows times as they would be with the 12 s slots of the real network.
+// Shows times as they would be in the real world.
 
 const REAL_SLOT_MS = 12_000;
 
@@ -18,13 +18,20 @@ function redrawOnViewChange(redrawPage, redrawView) {
   });
 }
 
-/** Returns the factor by which the page multiplies the protocol times of a run with slots of `slotMs`. */
-const getTimeFactor = (slotMs) => (isInRealTerms ? REAL_SLOT_MS / slotMs : 1);
-const REAL_TERMS_LABEL = "12 s terms";
+/** Returns the factor by which the page multiplies the protocol times of a run with `speedup`. */
+const getTimeFactor = (speedup) => (isInRealTerms ? speedup : 1);
+let realTermsLabel;
+
+function selectRealTermsLabel(runs) {
+  const hasRealSlot = ({ slot_ms, speedup }) => Math.round(slot_ms * speedup) === REAL_SLOT_MS;
+  realTermsLabel = runs.every(hasRealSlot) ? "12 s terms" : "real-world terms";
+}
+
+const describeSpeedups = (speedups) => `speedup ${[...new Set(d3.extent(speedups))].map(formatNumber).join(" to ")}`;
 /** Marks a varied duration that keeps its value in 12 s terms. */
 const UNSCALED_LABEL = "not scaled";
 /** The unit of a protocol time in a table, or on an axis that has room for it. */
-const getTimeUnit = () => (isInRealTerms ? `ms, ${REAL_TERMS_LABEL}` : "ms");
+const getTimeUnit = () => (isInRealTerms ? `ms, ${realTermsLabel}` : "ms");
 /** Rounds to a microsecond, so that a product has no binary remainder. */
 const scaleTime = (time, factor) => (time === null || factor === 1 ? time : Math.round(time * factor * 1000) / 1000);
 
@@ -65,16 +72,16 @@ function scaleTimeFields(value, factor, isTime = false) {
 
 /** Returns `run` with its times in the terms that the page shows, and its `recorded_slot_ms`. */
 function scaleRunTimes(run) {
-  const { slot_ms } = run.parameters;
-  return { ...(isInRealTerms ? scaleTimeFields(run, getTimeFactor(slot_ms)) : run), recorded_slot_ms: slot_ms };
+  const { slot_ms, speedup } = run.parameters;
+  return { ...(isInRealTerms ? scaleTimeFields(run, getTimeFactor(speedup)) : run), recorded_slot_ms: slot_ms };
 }
 
-/** Returns the checkbox that selects the terms, or false if every one of `slotDurations` is 12 s. */
-function createTimeScaleControl(slotDurations) {
+/** Returns the checkbox that selects the terms, or false if every one of `speedups` is 1. */
+function createTimeScaleControl(speedups) {
   const onchange = ({ target }) => updateView({ terms: target.checked ? REAL_TERMS_VALUE : null });
   const checkbox = createElement("input", { type: "checkbox", checked: isInRealTerms, onchange });
   return (
-    slotDurations.some((slotMs) => slotMs !== REAL_SLOT_MS) &&
-    createElement("label", { className: "time-scale" }, checkbox, " Show times in 12 s terms")
+    speedups.some((speedup) => speedup !== 1) &&
+    createElement("label", { className: "time-scale" }, checkbox, ` Show times in ${realTermsLabel}`)
   );
 }

@@ -126,7 +126,7 @@ function createSeriesFigure(columns, range, { series, axisLabel, unit = "ms", di
   );
   const legend = createLineLegend(series.map(({ label }) => label));
   const position = { x: (row) => (row.first_slot + row.last_slot) / 2, y: "value" };
-  const caption = bins.length < range[1] - range[0] + 1 && options.caption;
+  const caption = [bins.length < range[1] - range[0] + 1 && options.caption, options.note].filter(Boolean).join(" ");
   return createFigure({ ...options, caption, legend, rows: rows.filter((row) => !Number.isNaN(row.value)) }, () => ({
     height: 240,
     x: createSlotAxis(range, 5),
@@ -147,7 +147,18 @@ function createSeriesFigure(columns, range, { series, axisLabel, unit = "ms", di
   }));
 }
 
-function createRangeFigures({ columns, parameters, manifest, recorded_slot_ms }, range) {
+function describeMissingArrivals(columns, [first, last]) {
+  const isMissing = (index) =>
+    ["proven", "noop"].includes(columns.outcome[index]) &&
+    ["block", "payload", "proof"].some((kind) => columns[`${kind}_p99_ms`][index] === null);
+  const count = d3.range(first - 1, last).filter(isMissing).length;
+  return (
+    count > 0 &&
+    `A p99 is missing in ${formatCount(count, "slot")}, because the item did not reach 99% of the validators.`
+  );
+}
+
+function createRangeFigures({ columns, parameters, clock, recorded_slot_ms }, range) {
   const defineSeries = (label, column, reduce) => ({ label, column, reduce });
   const definitions = [
     {
@@ -158,6 +169,7 @@ function createRangeFigures({ columns, parameters, manifest, recorded_slot_ms },
       series: ["block", "payload", "proof"].map((kind) => defineSeries(kind, `${kind}_p99_ms`, d3.median)),
       threshold: [parameters.observation_deadline_ms, "observation deadline"],
       caption: "Each point is the median of several slots.",
+      note: describeMissingArrivals(columns, range),
     },
     {
       id: "time-to-save-by-slot",
@@ -193,7 +205,7 @@ function createRangeFigures({ columns, parameters, manifest, recorded_slot_ms },
       ],
       threshold: [recorded_slot_ms * 0.02, "limit for p99: 2% of the slot"],
       caption: "Each point is the highest value of several slots.",
-      placeholder: manifest.engine === "virtual" ? "The virtual engine has no host delay." : undefined,
+      placeholder: clock === "wall" ? undefined : "The host adds no delay to protocol time.",
     },
   ];
   return definitions.map((definition) => createSeriesFigure(columns, range, definition));

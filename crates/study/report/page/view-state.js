@@ -44,3 +44,14 @@ function replaceContent(container, ...children) {
     if (hasFocus && selection) element.setSelectionRange(...selection);
   }
 }
+
+/** Stores the tables' state and the scroll positions in the history entry at a click on a link, and restores the positions. */
+function keepPositionAcrossLinks(main) {
+  const listScrollers = () => [document.scrollingElement, ...main.querySelectorAll(".scroll")];
+  history.state?.positions.forEach((position, index) => listScrollers()[index]?.scrollTo(...position));
+  main.addEventListener("click", ({ target }) => {
+    if (!target.closest("a")) return;
+    const positions = listScrollers().map(({ scrollLeft, scrollTop }) => [scrollLeft, scrollTop]);
+    history.replaceState({ tableStates, positions }, "");
+  });
+}

@@ -22,6 +22,7 @@ pub const SCRIPT: &str = concat!(
     include_str!("../page/elements.js"),
     include_str!("../page/view-state.js"),
     include_str!("../page/quantity.js"),
+    include_str!("../page/table-filter.js"),
     include_str!("../page/table.js"),
     include_str!("../page/time-scale.js"),
     include_str!("../page/figure.js"),

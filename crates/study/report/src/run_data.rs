@@ -70,6 +70,7 @@ struct Parameters {
     quorum: usize,
     voting_rule: String,
     slot_ms: f64,
+    speedup: f64,
     prevote_deadline_ms: f64,
     observation_deadline_ms: f64,
 }
@@ -144,6 +145,7 @@ impl RunData {
                 quorum: config.get_quorum(),
                 voting_rule: scenario.get_settings().protocol.voting_rule.clone(),
                 slot_ms: convert_to_milliseconds(config.timing.slot_duration),
+                speedup: scenario.get_settings().get_speedup(),
                 prevote_deadline_ms: convert_to_milliseconds(config.timing.prevote_deadline),
                 observation_deadline_ms: convert_to_milliseconds(config.timing.observation_deadline),
             },

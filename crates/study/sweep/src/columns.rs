@@ -32,7 +32,7 @@ pub(crate) fn list_run_columns() -> Vec<Column<'static>> {
     let mut columns = vec![("seed", ColumnType::Integer), ("exit_status", ColumnType::Integer)];
     columns.extend(Promises::default().iter().map(|(name, _)| (name, ColumnType::Text)));
     columns.extend(METRICS.iter().map(|metric| (metric.name, ColumnType::Float)));
-    columns.extend([("run", ColumnType::Text), ("digest", ColumnType::Text)]);
+    columns.extend([("run", ColumnType::Text), ("digest", ColumnType::Text), ("speedup", ColumnType::Float)]);
     columns
 }
 

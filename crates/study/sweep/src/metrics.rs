@@ -47,6 +47,15 @@ pub enum Sample {
 }
 
 impl Sample {
+    pub(crate) fn subtract_figure(self, baseline: Sample) -> PairSample {
+        match (self, baseline) {
+            (Sample::Percentile(sample), Sample::Percentile(baseline)) => {
+                PairSample::Percentile(sample.subtract_baseline(baseline))
+            }
+            _ => PairSample::Figure(self.get_value() - baseline.get_value()),
+        }
+    }
+
     pub fn get_known_value(self) -> Option<f64> {
         Some(self.get_value()).filter(|value| value.is_finite())
     }
@@ -85,11 +94,8 @@ impl Measurement {
 
     /// Rates whose slots cannot be matched keep their common events, which only widens the interval.
     pub fn subtract_baseline(&self, baseline: &Measurement) -> PairSample {
-        if let (Sample::Percentile(sample), Sample::Percentile(baseline)) = (self.sample, baseline.sample) {
-            return PairSample::Percentile(sample.subtract_baseline(baseline));
-        }
         let (Sample::Rate(added), Sample::Rate(removed)) = (self.sample, baseline.sample) else {
-            return PairSample::Figure(self.sample.get_value() - baseline.sample.get_value());
+            return self.sample.subtract_figure(baseline.sample);
         };
         let match_slots = || RatePair::from_events(self.events.as_ref()?, baseline.events.as_ref()?);
         PairSample::Rate(match_slots().unwrap_or(RatePair { added, removed }))

@@ -40,6 +40,12 @@ impl PercentileSample {
         PercentileSample { value, replicates }
     }
 
+    /// Rounds to a microsecond, as the report does.
+    pub(crate) fn scale_times(self, factor: f64) -> PercentileSample {
+        let scale_time = |time: f64| (time * factor * 1000.0).round() / 1000.0;
+        PercentileSample { value: scale_time(self.value), replicates: self.replicates.map(scale_time) }
+    }
+
     pub(crate) fn subtract_baseline(self, baseline: PercentileSample) -> PercentileSample {
         let replicates = std::array::from_fn(|index| self.replicates[index] - baseline.replicates[index]);
         PercentileSample { value: self.value - baseline.value, replicates }

@@ -8,9 +8,6 @@ use serde::{Serialize, Serializer};
 use slotsim_results::{EXIT_INCOMPLETE, Finding, PromiseStatus, RunDirectory, Summary};
 use slotsim_types::Digest;
 
-/// The slot length to which the report's "12 s terms" scale protocol times. `page/time-scale.js` must have the same value.
-const REAL_SLOT_MS: f64 = 12_000.0;
-
 #[derive(Debug, Serialize)]
 pub struct SweepResults {
     /// For each varied key.
@@ -33,8 +30,8 @@ pub struct PointResult {
     /// For each varied key, the difference in each of [`METRICS`] from the point with that key's first value; `None` if
     /// this point has the first value.
     pub differences: Vec<Option<Vec<Option<Difference>>>>,
-    /// Like `differences`, in 12 s terms, and `None` for a metric that is not a time. Each run is scaled by its own slot
-    /// length before the subtraction.
+    /// Like `differences`, in real-world time, and `None` for a metric that is not a time. Each run is scaled by its own
+    /// speedup before the subtraction.
     pub scaled_differences: Vec<Option<Vec<Option<Difference>>>>,
 }
 
@@ -58,8 +55,8 @@ struct Comparison {
     baseline_index: usize,
     /// For each of [`METRICS`], a sample of each seed at which both points have a value.
     samples: Vec<Vec<PairSample>>,
-    /// The same in 12 s terms; empty for a metric that is not a time.
-    scaled_samples: Vec<Vec<f64>>,
+    /// The same in real-world time; empty for a metric that is not a time.
+    scaled_samples: Vec<Vec<PairSample>>,
 }
 
 impl Comparison {
@@ -73,13 +70,13 @@ impl Comparison {
 
     fn add_scaled_seed(&mut self, run: &RunResult, baseline: &RunResult) {
         for (index, samples) in self.scaled_samples.iter_mut().enumerate() {
-            let times = run.get_scaled_time(index).zip(baseline.get_scaled_time(index));
-            samples.extend(times.map(|(time, baseline_time)| time - baseline_time));
+            let times = run.scale_time(index).zip(baseline.scale_time(index));
+            samples.extend(times.map(|(time, baseline_time)| time.subtract_figure(baseline_time)));
         }
     }
 
     fn estimate_scaled_differences(&self) -> Vec<Option<Difference>> {
-        self.scaled_samples.iter().map(|samples| Difference::from_values(samples)).collect()
+        self.scaled_samples.iter().map(|samples| estimate_difference(samples)).collect()
     }
 
     fn estimate_differences(self) -> Vec<Option<Difference>> {
@@ -96,6 +93,7 @@ pub struct RunResult {
     pub exit_status: u8,
     pub is_complete: bool,
     pub slot_ms: f64,
+    pub speedup: f64,
     pub promises: Vec<(&'static str, PromiseStatus)>,
     pub unexercised_promises: Vec<&'static str>,
     pub violations: Vec<Violation>,
@@ -185,10 +183,13 @@ pub fn combine_exit_statuses(statuses: impl IntoIterator<Item = Option<u8>>) -> 
 }
 
 impl RunResult {
-    /// Returns the metric at `metric_index` in 12 s terms, rounded to a microsecond as in the report, if it is a time.
-    fn get_scaled_time(&self, metric_index: usize) -> Option<f64> {
-        let time = self.samples[metric_index].filter(|_| METRICS[metric_index].unit == "ms")?.get_value();
-        Some((time * (REAL_SLOT_MS / self.slot_ms) * 1000.0).round() / 1000.0)
+    /// Returns the metric at `metric_index` in real-world time, if it is a time.
+    fn scale_time(&self, metric_index: usize) -> Option<Sample> {
+        match self.samples[metric_index]? {
+            Sample::Percentile(sample) => Some(Sample::Percentile(sample.scale_times(self.speedup))),
+            sample @ Sample::Censored { .. } => Some(sample),
+            Sample::Rate(_) | Sample::Figure(_) => None,
+        }
     }
 
     fn read(run: Run, directory: &RunDirectory) -> Result<(RunResult, Vec<Option<Measurement>>)> {
@@ -208,6 +209,7 @@ impl RunResult {
             exit_status: summary.get_exit_status(),
             is_complete: summary.complete,
             slot_ms: summary.slot_ms,
+            speedup: summary.speedup,
             promises: summary.promises.iter().map(|(name, promise)| (name, promise.status)).collect(),
             unexercised_promises: (summary.promises.iter())
                 .filter_map(|(name, promise)| (!promise.is_exercised).then_some(name))

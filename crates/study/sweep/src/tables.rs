@@ -51,7 +51,11 @@ fn write_selected_tables(
             let mut cells = vec![run.seed.to_string(), run.exit_status.to_string()];
             cells.extend(run.promises.iter().map(|(_, status)| format!("{status:?}").to_lowercase()));
             cells.extend(run.values.iter().copied().map(format_number));
-            cells.extend([format!("{RUNS_DIRECTORY}/{}", run.name), serialize_text(run.digest)?]);
+            cells.extend([
+                format!("{RUNS_DIRECTORY}/{}", run.name),
+                serialize_text(run.digest)?,
+                run.speedup.to_string(),
+            ]);
             run_rows.push((point, cells));
         }
         for (metric, &estimate) in METRICS.iter().zip(&point.estimates) {

@@ -38,6 +38,8 @@ pub fn format_results(manifest: &Manifest, results: &SweepResults) -> String {
         text += "\n*  The 95% interval excludes zero. It holds for the networks that these seeds drew.\n\
             ** So does the interval for all seeds, which is in differences.csv and may need more --seeds.\n";
     }
+    let speedups = results.points.iter().flat_map(|point| &point.runs).map(|run| run.speedup);
+    text += &format!("\nSpeedup: {}.\n", describe_speedups(speedups));
     text + &format_dropped_faults(manifest, results)
 }
 

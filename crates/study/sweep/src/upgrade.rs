@@ -7,8 +7,17 @@ use slotsim_results::replace_file;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// The stems of the runs' directory, the tables and the report.
-const RESULT_STEMS: [&str; 4] = [RUNS_DIRECTORY, "means", "differences", "report"];
+const RESULT_NAMES: [&str; 9] = [
+    RUNS_DIRECTORY,
+    "runs.csv",
+    "runs.parquet",
+    "means.csv",
+    "means.parquet",
+    "differences.csv",
+    "differences.parquet",
+    "report.html",
+    "report.js",
+];
 
 /// If `path` holds an unfinished sweep of another build with the options of `manifest`, moves that sweep into a
 /// subdirectory, whose path it returns.
@@ -44,9 +53,14 @@ fn open_earlier_sweep(path: &Path, manifest: &Manifest) -> Result<Option<SweepDi
     Ok(directory.filter(|directory| {
         let stored = directory.get_manifest();
         // The digests cover the defaults, which differ between versions.
+        let has_same_scenario = match stored.program_version == manifest.program_version {
+            true => stored.scenario_digest == manifest.scenario_digest,
+            false => Path::new(&stored.scenario).file_name() == Path::new(&manifest.scenario).file_name(),
+        };
         let Manifest { program_version, build_id, scenario_digest, .. } = manifest.clone();
         let upgraded = Manifest { program_version, build_id, scenario_digest, ..stored.clone() };
-        stored.build_id != build_id
+        has_same_scenario
+            && stored.build_id != build_id
             && (stored.format_version < 3 || stored.fixed_settings == manifest.fixed_settings)
             && describe_difference(&upgraded, manifest).is_none()
     }))
@@ -56,7 +70,7 @@ fn move_results(path: &Path, archive_path: &Path) -> std::io::Result<()> {
     fs::create_dir_all(archive_path)?;
     for entry in fs::read_dir(path)? {
         let entry = entry?;
-        if RESULT_STEMS.iter().any(|stem| entry.path().file_stem() == Some(stem.as_ref())) {
+        if RESULT_NAMES.iter().any(|&name| entry.file_name() == name) {
             fs::rename(entry.path(), archive_path.join(entry.file_name()))?;
         }
     }
