@@ -42,6 +42,29 @@ fn node_faults_give_the_virtual_rows_on_the_fast_clock() {
 }
 
 #[test]
+fn node_that_restarts_in_a_pause_reports_no_status_before_its_start() {
+    let settings = "faults = [{ kind = 'crash', validators = '1', slots = '3,8' }, { kind = 'pause', validators = '1', slots = '8-10' }]";
+    assert_engines_agree(&Workspace::new(16, settings), "--clock fast");
+}
+
+#[test]
+fn clock_step_at_a_restart_reaches_no_node() {
+    let settings = "faults = [
+        { kind = 'crash', validators = '1', builders = '0', slots = '3' },
+        { kind = 'clock-offset', validators = '1', builders = '0', slots = '3', amount = '20ms' },
+        { kind = 'withhold-proof', slots = '4' },
+    ]";
+    assert_engines_agree(&Workspace::new(8, settings), "--clock fast");
+}
+
+#[test]
+fn empty_payloads_of_two_builders_are_one_payload_on_both_engines() {
+    let settings =
+        "payload.overrides = [{ slots = '1-14', size = '0B' }]\nfaults = [{ kind = 'equivocate', validators = '0-1' }]";
+    assert_engines_agree(&Workspace::new(14, settings), "--clock fast");
+}
+
+#[test]
 #[ignore = "runs in real time"]
 fn node_faults_give_the_virtual_rows_on_the_paced_clock() {
     assert_engines_agree(&Workspace::new(40, NODE_FAULTS), "--clock paced");

@@ -138,6 +138,11 @@ impl<C> Machine<C> {
         (self.downlink, self.uplink) = (Downlink::new(id), Uplink::new(id));
     }
 
+    /// Returns the process unless a pause still holds its start, before which its status has no meaning.
+    pub fn get_started_process(&self) -> Option<&dyn Node> {
+        self.process.as_deref().filter(|_| !matches!(self.cold.held_inputs.first(), Some(Input::Start(_))))
+    }
+
     pub fn is_paused(&self) -> bool {
         self.is_paused
     }

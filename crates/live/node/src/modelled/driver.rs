@@ -172,7 +172,7 @@ impl<'a> ModelDriver<'a> {
         let has_changed = std::mem::take(&mut self.has_unpublished_state) && !is_cut;
         let (time, LiveEngine { process, store, connection, outbox, .. }) =
             (self.engine.get_log_time(), &mut self.engine);
-        process.finish_batch(time, self.machine.process.as_deref().filter(|_| has_changed), store)?;
+        process.finish_batch(time, self.machine.get_started_process().filter(|_| has_changed), store)?;
         process.api.set_paused(self.machine.is_paused());
         release_messages(process, connection, outbox, NodeReport { next_time, ..NodeReport::default() })
     }

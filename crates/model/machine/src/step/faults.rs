@@ -48,7 +48,10 @@ impl<E: Engine> Step<'_, E> {
                 let step = machine.cold.clock_skew + offset - machine.clock_offset;
                 machine.clock_offset += step;
                 machine.update_trace_offset();
-                self.schedule_completion(self.now, Input::ClockStepped(step));
+                // A node that restarts at this time has never read the old clock.
+                if machine.process.is_some() {
+                    self.schedule_completion(self.now, Input::ClockStepped(step));
+                }
             }
             NodeAction::SetDiskFull(is_disk_full) => {
                 machine.is_disk_full = is_disk_full;

@@ -28,7 +28,7 @@ impl<E: Engine> Step<'_, E> {
         if u64::from(index) >= count_retrievals(self.model, faults, config.get_slot_at(self.now)) {
             return Ok(());
         }
-        let status = self.machine.process.as_ref().map(|process| process.get_status());
+        let status = self.machine.get_started_process().map(|process| process.get_status());
         let Some(status) = status.filter(|status| status.is_caught_up) else { return Ok(()) };
         let Some(payload) = self.select_payload(status.saved_slot)? else { return Ok(()) };
         self.machine.cold.retrievals.push((payload, self.now));
