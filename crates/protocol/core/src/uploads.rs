@@ -157,14 +157,9 @@ fn get_idle_time(context: &Context, message: &Message) -> Nanos {
     if is_stale { config.timing.round_to_tick(get_upload_time(context, message) / 2) } else { 0 }
 }
 
-/// Includes the packet headers under `whole` gossip. Otherwise they would accumulate in the uplink's queue for as long as
-/// a burst lasts, and only in that mode do blocks and votes wait behind them.
+/// Includes the packet headers. Otherwise they would accumulate in the uplink's queue for as long as a burst lasts.
 fn get_upload_time(context: &Context, message: &Message) -> Nanos {
     let config = context.config;
-    let data_bytes = message.get_wire_size(config) as u64;
-    let byte_count = match config.gossip.mode {
-        GossipMode::Whole => data_bytes * PACKET_BYTES / config.transport.get_packet_data_bytes(),
-        GossipMode::Announced | GossipMode::Segmented => data_bytes,
-    };
+    let byte_count = message.get_wire_size(config) as u64 * PACKET_BYTES / config.transport.get_packet_data_bytes();
     config.get_upload_time(context.node, byte_count as usize)
 }

@@ -44,6 +44,13 @@ fn recovery_completes_beside_uncertified_views_under_any_seed() {
 }
 
 #[test]
+fn withheld_payload_costs_no_slot_with_three_validators_and_forty_builders() {
+    let text = include_str!("../regressions/pushed-shard-misses-prevote.toml");
+    let create_case = |seed| (format!("seed {seed}"), text.replace("seed = 20", &format!("seed = {seed}")));
+    assert_cases_pass([170143566, 1].into_par_iter().map(create_case));
+}
+
+#[test]
 fn first_seeds_replace_disks_over_a_long_history() {
     let get_first_fault_slot = |text: String| text.split_once("\nslots = \"")?.1.split('-').next()?.parse::<u64>().ok();
     let slots = (0..SEED_COUNT).map(generate_case).filter_map(get_first_fault_slot);

@@ -12,10 +12,3 @@ fn slow_root_of_a_stripe_makes_no_honest_block_a_noop() {
 fn crash_after_an_equivocating_vote_is_no_rollback() {
     slotsim_fuzz::check_case(include_str!("byzantine-vote-implies-flush.toml")).unwrap();
 }
-
-/// See journal/bugs/protocol/pushed-shard-misses-prevote.md.
-#[test]
-#[should_panic(expected = "Stall { slot: 7")]
-fn withheld_payload_costs_no_slot_with_three_validators_and_forty_builders() {
-    slotsim_fuzz::check_case(include_str!("pushed-shard-misses-prevote.toml")).unwrap();
-}

@@ -8,8 +8,8 @@ use slotsim_spec::ProposerRules;
 use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId, PayloadPart, Read,
-    ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,
+    Aggregate, Availability, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId,
+    PayloadPart, Read, ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,
 };
 use smallvec::SmallVec;
 use std::{collections::VecDeque, sync::Arc};
@@ -145,6 +145,20 @@ impl Custody {
             && follower.chain.tree.find_payload_entry(&payload).is_some()
         {
             self.store_shard(context, HeldShard { shard, received_at: context.now });
+        }
+    }
+
+    /// A6: under `sampling`, a validator without its shard rebuilds the payload as the builders do, if they outnumber the
+    /// validators. Their requests then fill the holders' uplinks, so no builder may have the payload in time for A5.
+    pub fn rebuild_missing_shards(&self, context: &mut Context, follower: &mut Follower, slot: Slot) {
+        if context.config.availability == Availability::Full || !context.config.has_builder_majority() {
+            return;
+        }
+        for entry in follower.chain.tree.get_slot_entries(slot) {
+            let payload = entry.block.get_payload_id();
+            if !self.has_shard(&payload) {
+                follower.payloads.rebuild_from_every_validator(context, payload);
+            }
         }
     }
 

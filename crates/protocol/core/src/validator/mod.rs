@@ -165,6 +165,7 @@ impl Validator {
             Timer::ObservationCollection(slot) => self.proposer.request_observations(context, &self.follower, slot),
             Timer::ObservationDemand(slot) => {
                 proofs::query_next_group(context, &self.follower.protocol.groups, &self.follower.chain, slot);
+                self.custody.rebuild_missing_shards(context, &mut self.follower, slot);
                 if !self.relay.is_observation_solicited(slot) {
                     self.follower.handle_input(context, Input::Timer(timer));
                 }
