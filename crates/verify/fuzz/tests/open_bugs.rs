@@ -2,7 +2,7 @@
 
 /// See journal/bugs/gossip-and-links/slow-root-delays-stripe.md.
 #[test]
-#[should_panic(expected = "LostSlot { slot: 11")]
+#[should_panic(expected = "LostSlot { slot: 6")]
 fn slow_root_of_a_stripe_makes_no_honest_block_a_noop() {
     slotsim_fuzz::check_case(include_str!("slow-root-delays-stripe.toml")).unwrap();
 }

@@ -92,6 +92,31 @@ impl Segmented {
             }
         }
     }
+
+    /// Subscribes to the peers that served the stripes of `entry` in place of their parents.
+    fn update_subscriptions(&mut self, context: &mut Context, entry: &Entry<State>) {
+        let Entry { state, builder, .. } = entry;
+        if state.repair.is_none() && self.subscriptions.is_empty() {
+            return;
+        }
+        for stripe in 0..self.stripes.count {
+            let has_publisher_chunk = state.publisher_stripes >> stripe & 1 == 1;
+            if state.parent_stripes >> stripe & 1 == 1 {
+                self.subscriptions.cancel(context, stripe);
+            } else if let Some(server) = state.repair.as_ref().and_then(|repair| repair.get_server(stripe)) {
+                let source = if Some(server) == *builder { PUBLISHER } else { server };
+                // One builder that withholds its payload must not end a subscription that serves every builder's.
+                if has_publisher_chunk || !self.subscriptions.has_confirmed_publisher(stripe) {
+                    self.subscriptions.replace(context, stripe, source);
+                } else if let Some(builder) = *builder {
+                    // A restart may have erased the subscription at this builder.
+                    subscriptions::send_to_source(context, builder, GossipMessage::Subscribe(stripe as u8));
+                }
+            } else if has_publisher_chunk {
+                self.subscriptions.confirm_publisher(stripe);
+            }
+        }
+    }
 }
 
 impl Strategy for Segmented {
@@ -159,6 +184,14 @@ impl Strategy for Segmented {
         {
             serving.send_offers(context, self.stripes.get_complete(assembly));
         }
+        // A repair that misses the deadline would otherwise miss it again in every slot.
+        let slot = assembly.id.slot;
+        if assembly.is_complete()
+            && (context.config.get_observation_deadline(slot)..context.config.get_observation_deadline(slot + 1))
+                .contains(&context.now)
+        {
+            self.update_subscriptions(context, entry);
+        }
     }
 
     fn handle_control(
@@ -222,7 +255,7 @@ impl Strategy for Segmented {
     }
 
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<State>], slot: Slot) {
-        for Entry { assembly, state, builder, last_received_at, .. } in entries.iter() {
+        for entry @ Entry { assembly, state, builder, last_received_at, .. } in entries.iter() {
             if assembly.id.slot != slot || builder.is_none() {
                 continue;
             }
@@ -231,26 +264,7 @@ impl Strategy for Segmented {
                 self.push_duration =
                     if was_pushed { last_received_at.saturating_sub(state.expected_at).max(0) } else { 0 };
             }
-            if state.repair.is_none() && self.subscriptions.is_empty() {
-                continue;
-            }
-            for stripe in 0..self.stripes.count {
-                let has_publisher_chunk = state.publisher_stripes >> stripe & 1 == 1;
-                if state.parent_stripes >> stripe & 1 == 1 {
-                    self.subscriptions.cancel(context, stripe);
-                } else if let Some(server) = state.repair.as_ref().and_then(|repair| repair.get_server(stripe)) {
-                    let source = if Some(server) == *builder { PUBLISHER } else { server };
-                    // One builder that withholds its payload must not end a subscription that serves every builder's.
-                    if has_publisher_chunk || !self.subscriptions.has_confirmed_publisher(stripe) {
-                        self.subscriptions.replace(context, stripe, source);
-                    } else if let Some(builder) = *builder {
-                        // A restart may have erased the subscription at this builder.
-                        subscriptions::send_to_source(context, builder, GossipMessage::Subscribe(stripe as u8));
-                    }
-                } else if has_publisher_chunk {
-                    self.subscriptions.confirm_publisher(stripe);
-                }
-            }
+            self.update_subscriptions(context, entry);
         }
         self.subscriptions.renew(context);
         self.subscribers.remove_expired(slot);
