@@ -28,6 +28,8 @@ Even for small proofs the formula gave 840 ms. A right chance needs the mean to 
 
 Three pilot runs of 12, 32 and 128 slots narrow the range of proving times, and the last gives the mean and the deviation. Bids in the case above are now 92% at both costs.
 
+In the study of the heavy tail, the fast builder's share of the profit fell from 20% to 13%. Its table of no-ops is unchanged.
+
 **A wrong guess.** At first each range followed only from the previous deviation. With 20 validators and 1 MB proofs, half of the blocks are proven between 810 and 840 ms,
 and the second pilot missed that plateau. The chance was 35 points too low there. A range is now at least as wide as the time from the mean to the deadline.
 
