@@ -1,7 +1,9 @@
 // A filter finds every row that the CSV file has, and the page keeps it.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { runInNewContext } from "node:vm";
 import { getReportUrl, inspectPage, runSlotsim, writeScenario } from "./support.mjs";
 
 function prepareViolatingSweep() {
@@ -84,11 +86,6 @@ test("real-world terms follow the speedup, and keep the points of an unfinished 
     assert.match(await page.innerText("header"), /speedup 3/);
     assert.deepEqual(await page.locator("#means td.key").allInnerTexts(), ["30ms", "20ms (not scaled)"]);
     assert.doesNotMatch(await page.textContent("#cpu_seconds_per_slot"), /Times in/);
-    assert.deepEqual(await page.evaluate(() => [-3.05e-8, 1e-7, 0.5].map(expandExponent)), [
-      "-0.0000000305",
-      "0.0000001",
-      "0.5",
-    ]);
   });
 });
 
@@ -98,4 +95,10 @@ test("the plot of arrivals names the slots whose percentile is unknown", async (
   await inspectPage(getReportUrl("cut"), async (page) =>
     assert.match(await page.innerText("#arrival-by-slot figcaption"), /A p99 is missing in 1 slot/),
   );
+});
+
+test("a CSV download writes a tiny number without an exponent", () => {
+  const source = readFileSync(new URL("../page/elements.js", import.meta.url), "utf8");
+  const expandExponent = runInNewContext(`${source}; expandExponent`);
+  assert.deepEqual([-3.05e-8, 1e-7, 0.5].map(expandExponent), ["-0.0000000305", "0.0000001", "0.5"]);
 });
