@@ -14,6 +14,9 @@ same history and the verdict on each outcome. A violation has a kind, and a colu
 
 **Check.** The summaries, `slots.csv` and `nodes.csv` of 1,014 fuzz cases were equal before and after. They have no unplanned failures, which the 203 scripted tests cover.
 
+**Cost.** `checker_throughput` in release builds, alternating on three shared cores, nine passes each: 468 to 849 µs a slot before (median 557), and
+422 to 788 after (median 491). That is within the noise. The later build also has the unrounded times, which raise the recording from 1,329 to 1,575 bytes a slot.
+
 **What remains coupled.** The marks change the timeline through `mark_observed` and `record_possible_start`, and pass `failed_nodes` to `Checker::finish`.
 They also group the reports into the entries of `unplanned_failures`. The rest of the prediction is in `metrics/src/marks/`.
 

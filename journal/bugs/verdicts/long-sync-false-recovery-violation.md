@@ -19,4 +19,8 @@ must fall, so the run ends. The fuzzer fails any case that needs those slots, so
 
 **Tests.** `long_syncs.rs` of the run directory, and `run_continues_until_a_long_sync_has_ended_or_has_stopped`.
 
-**Limits.** A live run waits for at most 30 slots, and recovery is then incomplete. A builder's replay reports no progress, so no virtual run waits for it.
+**Run.** `standard` with 330 of 1,000 validators down exited with 0 after 50,000 virtual slots. The slowest validator needed 9 slots to catch up.
+
+**Wrong guess.** A sync later seemed to stall after a dropped message. The virtual engine had begun to discard the events after the extra slots.
+
+**Limits.** A run on the wall clock waits for at most 30 slots, and recovery is then incomplete. A builder's replay reports no progress, so no virtual run waits for it.
