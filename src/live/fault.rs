@@ -6,6 +6,8 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use slotsim_scenario::FaultChange;
 
+const UNKNOWN_OUTCOME_EXIT_STATUS: u8 = 3;
+
 const EXAMPLES: &str = "\
 Examples:
   slotsim fault DIR crash --validators 0-332 --disk empty
@@ -34,7 +36,14 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         true => FaultChange::parse_end(&arguments.kind)?,
         false => FaultChange::parse_add(&arguments.kind, &convert_to_assignments(&arguments.options)?)?,
     };
-    println!("{}", slotsim_live::send_fault_change(&arguments.directory, &change)?);
+    let Some(confirmation) = slotsim_live::send_fault_change(&arguments.directory, &change)? else {
+        eprintln!(
+            "the coordinator has ended before it answered, so the outcome is unknown; after `slotsim resume`, plan.json \
+             lists the command if it takes effect"
+        );
+        return Ok(ExitCode::from(UNKNOWN_OUTCOME_EXIT_STATUS));
+    };
+    println!("{confirmation}");
     Ok(ExitCode::SUCCESS)
 }
 

@@ -96,23 +96,22 @@ pub fn serve_fault_changes(
     })
 }
 
-/// Sends `change` to the run in `directory`, and returns the confirmation. After an error it never takes effect,
-/// unless the error says otherwise.
-pub fn send_fault_change(directory: &Path, change: &FaultChange) -> Result<String> {
+/// Sends `change` to the run in `directory`, and returns the confirmation. After an error it never takes effect.
+///
+/// Returns `None` if the coordinator has ended during the commit. Only the next one can learn whether that succeeded.
+pub fn send_fault_change(directory: &Path, change: &FaultChange) -> Result<Option<String>> {
     let (layout, handle) = (Layout::new(directory)?, File::open(directory));
     let handle = handle.with_context(|| format!("no live cluster is listening in {}", directory.display()))?;
     let command_index = match send_request(&layout.get_control_directory(), change)? {
-        Response::Applied(confirmation) => return Ok(confirmation),
+        Response::Applied(confirmation) => return Ok(Some(confirmation)),
         Response::Lost { offer } => offer,
     };
     // The directory may have been renamed meanwhile.
-    let plan = Plan::read(&Layout::new(Path::new(&format!("/proc/self/fd/{}", handle.as_raw_fd())))?)?;
-    ensure!(
-        plan.fault_commands.get(command_index).is_some_and(|command| command.change == *change),
-        "the coordinator has ended before it answered, so the outcome is unknown; after `slotsim resume`, plan.json lists \
-     the command if it takes effect"
-    );
-    Ok("accepted; the coordinator has ended since".into())
+    let plan =
+        Layout::new(Path::new(&format!("/proc/self/fd/{}", handle.as_raw_fd()))).and_then(|layout| Plan::read(&layout));
+    let is_recorded =
+        plan.is_ok_and(|plan| plan.fault_commands.get(command_index).is_some_and(|command| command.change == *change));
+    Ok(is_recorded.then(|| "accepted; the coordinator has ended since".into()))
 }
 
 #[cfg(test)]

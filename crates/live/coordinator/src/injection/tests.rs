@@ -54,7 +54,7 @@ impl FaultServer {
     /// Returns the confirmation or the error.
     fn add_fault(&self, kind: &str, options: &str) -> String {
         let change = FaultChange::parse_add(kind, &Vec::from_iter(options.split(' ').map(String::from))).unwrap();
-        send_fault_change(self.directory.path(), &change).unwrap_or_else(|error| error.to_string())
+        send_fault_change(self.directory.path(), &change).map_or_else(|error| error.to_string(), Option::unwrap)
     }
 }
 
@@ -126,6 +126,9 @@ fn command_whose_coordinator_ends_before_it_answers_reports_what_the_plan_holds(
             panic!("the coordinator is killed")
         };
         let _server = serve_requests(&control_directory, || 0, record_and_panic).unwrap();
-        assert_eq!(send_fault_change(directory.path(), &FaultChange::parse_end("crash").unwrap()).is_ok(), is_recorded);
+        assert_eq!(
+            send_fault_change(directory.path(), &FaultChange::parse_end("crash").unwrap()).unwrap().is_some(),
+            is_recorded
+        );
     }
 }
