@@ -77,3 +77,23 @@ fn download_needs_w_validators_that_are_up_and_reachable() {
     let failure = (2..=6).map(download).find(|(status, _)| *status != 200);
     assert_eq!(failure.unwrap().1["error"], "payload_timeout");
 }
+
+#[test]
+fn downloads_and_transfers_change_no_model_column() {
+    let settings = r#"protocol.custody_retention_slots = 32
+        faults = [{ kind = "crash", builders = "all", slots = "24", disk = "empty" }]"#;
+    let workspace = Workspace::new(36, settings);
+    let run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(0, 7);
+    let paths = Vec::from_iter((0..5).map(|nonce| submit_transfer(&workspace, nonce)));
+    for node_index in 0..9 {
+        assert_eq!(send_request(&workspace, node_index, "/v1/slots/3/payload", None).unwrap().0, 200);
+    }
+    wait_for_transfer_status(&workspace, &paths[4], "executed");
+    workspace.assert_promises_hold(&run.wait_for_output());
+    assert_output(&workspace.execute("run small.toml --engine virtual --output expected"), 0, "promises hold");
+    let expected = slotsim_results::RunDirectory::open(&workspace.get_path("expected")).unwrap();
+    let [digest, expected_digest] =
+        [workspace.open_run(), expected].map(|run| run.read_summary().unwrap().model_digest.unwrap());
+    assert_eq!(digest, expected_digest);
+}

@@ -2,6 +2,7 @@
 
 pub mod bundle;
 pub mod host_state;
+pub mod input_copies;
 pub mod job_control;
 pub mod layout;
 pub mod log_follower;

@@ -1,14 +1,13 @@
 //! Applies the replicated log in one process, which is a host or the coordinator.
 
-use std::fs;
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use slotsim_input_log::{InputEntry, InputLog, InputLogWriter, LoggedInput};
+use slotsim_input_log::{InputEntry, LoggedInput};
 use slotsim_scenario::{FaultSchedule, Scenario, SharedFaultSchedule};
 use slotsim_supervisor::{Lineage, Output, Restart};
 
+use crate::input_copies::{InputCopies, MemoryCopy};
 use crate::layout::Layout;
 use crate::plan::{AppliedLog, Plan};
 
@@ -18,9 +17,10 @@ pub struct LogFollower {
     log: AppliedLog,
     schedule: SharedFaultSchedule,
     /// `None` until the first generation of this process has started.
-    writer: Option<InputLogWriter>,
+    copies: Option<InputCopies>,
+    memory_copy: MemoryCopy,
     unwritten_entries: Vec<InputEntry>,
-    /// The failures of the lineage that the file has.
+    /// The failures of the lineage that the copies have.
     written_failure_count: usize,
 }
 
@@ -38,13 +38,26 @@ fn list_failures(lineage: &Lineage) -> Vec<InputEntry> {
 }
 
 impl LogFollower {
-    pub fn new(layout: Option<Layout>, scenario: &Scenario, plan: &Plan) -> Result<LogFollower> {
+    pub fn new(
+        layout: Option<Layout>,
+        memory_copy: MemoryCopy,
+        scenario: &Scenario,
+        plan: &Plan,
+    ) -> Result<LogFollower> {
         let fault_commands =
             Vec::from_iter(plan.fault_commands.iter().take(plan.get_origin().fault_command_count).cloned());
         let schedule = scenario.create_shared_fault_schedule();
         fault_commands.iter().try_for_each(|command| schedule.apply_command(command))?;
         let log = AppliedLog { fault_commands, ..AppliedLog::default() };
-        Ok(LogFollower { layout, log, schedule, writer: None, unwritten_entries: Vec::new(), written_failure_count: 0 })
+        Ok(LogFollower {
+            layout,
+            log,
+            schedule,
+            copies: None,
+            memory_copy,
+            unwritten_entries: Vec::new(),
+            written_failure_count: 0,
+        })
     }
 
     /// Takes every output of the supervisor, and keeps the input log's file current. Returns the log if the plan needs it.
@@ -59,10 +72,7 @@ impl LogFollower {
             }
             Output::Start(lineage) => {
                 self.log.lineage.clone_from(lineage);
-                if let Some(layout) = self.layout.clone().filter(|_| self.writer.is_none()) {
-                    self.writer = Some(self.open_writer(layout.get_root())?);
-                }
-                if self.writer.is_some() {
+                if self.layout.is_some() {
                     let failures = list_failures(lineage);
                     let written_count = std::mem::replace(&mut self.written_failure_count, failures.len());
                     self.unwritten_entries.extend(failures.into_iter().skip(written_count));
@@ -71,26 +81,13 @@ impl LogFollower {
             }
             _ => false,
         };
-        if let Some(writer) = &mut self.writer {
-            writer.append_entries(&std::mem::take(&mut self.unwritten_entries))?;
+        if let Some(copies) = &mut self.copies {
+            copies.append_entries(&std::mem::take(&mut self.unwritten_entries))?;
+        } else if let (Some(layout), Output::Start(_)) = (&self.layout, output) {
+            let entries = std::mem::take(&mut self.unwritten_entries);
+            self.copies = Some(InputCopies::create(self.memory_copy.clone(), layout.get_root(), &entries)?);
         }
         Ok((has_changed && !self.log.lineage.generations.is_empty()).then(|| Arc::new(self.log.clone())))
-    }
-
-    /// Continues the file if it is a prefix of the committed inputs. A damaged one, or that of another timeline, is replaced.
-    fn open_writer(&mut self, directory: &Path) -> Result<InputLogWriter> {
-        let stored = InputLog::read_directory(directory);
-        match stored.map(|log| log.entries.into_iter().partition::<Vec<_>, _>(InputEntry::is_failure)) {
-            Ok((failures, inputs))
-                if self.unwritten_entries.starts_with(&inputs)
-                    && list_failures(&self.log.lineage).starts_with(&failures) =>
-            {
-                self.unwritten_entries.drain(..inputs.len());
-                self.written_failure_count = failures.len();
-            }
-            _ => fs::remove_file(directory.join(slotsim_input_log::FILE_NAME))?,
-        }
-        Ok(InputLogWriter::open(directory)?)
     }
 
     /// Returns the fault schedule as it would be after `pending_inputs`.

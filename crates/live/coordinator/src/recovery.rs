@@ -11,6 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use slotsim_agent::audit::LocalStores;
 use slotsim_agent::lease::LEASE_EXPIRY_DELAY;
 use slotsim_agent::requests::create_transport;
+use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::log_follower::LogFollower;
 use slotsim_control::plan::AppliedLog;
 use slotsim_input_log::LoggedInput;
@@ -86,7 +87,7 @@ impl Recovery {
         };
         let (settings, follower) = (
             plan.create_supervisor_settings(config),
-            LogFollower::new(cluster_client.is_some().then(|| layout.clone()), scenario, &plan)?,
+            LogFollower::new(cluster_client.is_some().then(|| layout.clone()), MemoryCopy::create()?, scenario, &plan)?,
         );
         let (supervisor, outputs) = SupervisorHandle::start_coordinator(
             layout.get_root(),

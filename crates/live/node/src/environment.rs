@@ -11,7 +11,7 @@ use slotsim_scenario::{
     FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule, TraceFilter,
 };
 use slotsim_types::{Backend, Config, Nanos, Node, NodeId};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 /// Every method takes a true time.
@@ -19,8 +19,7 @@ pub struct Environment {
     /// Multiplies CPU and disk time in the model.
     pub work_time_factor: f64,
     node: NodeId,
-    /// It holds the input log.
-    run_directory: PathBuf,
+    input_log_path: Option<PathBuf>,
     protocol: Arc<Protocol>,
     model: Arc<Model>,
     clock_skew: Nanos,
@@ -39,7 +38,7 @@ impl Environment {
         config: Arc<Config>,
         backend: Arc<dyn Backend>,
         node: NodeId,
-        run_directory: &Path,
+        input_log_path: Option<PathBuf>,
     ) -> Result<Environment> {
         let scenario = Scenario::parse("genesis file", scenario_text, &Overrides::default(), &list_rule_names())?;
         let shared_schedule = scenario.create_shared_fault_schedule();
@@ -47,7 +46,7 @@ impl Environment {
         Ok(Environment {
             work_time_factor: scenario.get_settings().get_work_time_factor(),
             node,
-            run_directory: run_directory.into(),
+            input_log_path,
             protocol: Protocol::new(config.clone(), &*backend, Arc::new(scenario.create_workload(&shared_schedule)))?,
             model: Arc::new(Model::new(&scenario, config, backend)),
             clock_skew: scenario.get_clock_skew(node),
@@ -64,7 +63,7 @@ impl Environment {
         let node = slotsim_faults::create_node(&self.protocol, &self.shared_schedule, self.node);
         let node = slotsim_results::add_message_tracing(node, self.node, self.trace_filter.as_ref());
         match self.protocol.config.is_builder(self.node) {
-            true => add_transfer_feed(node, follow_input_log(&self.run_directory)),
+            true => add_transfer_feed(node, follow_input_log(self.input_log_path.as_deref())),
             false => node,
         }
     }

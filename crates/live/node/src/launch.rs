@@ -37,6 +37,9 @@ pub struct NodeArguments {
     /// The host's protocol clock, to use instead of the wall clock
     #[arg(long, hide = true)]
     pub clock_table: Option<PathBuf>,
+    /// The host's copy of the input log, without which a builder gets no transfers
+    #[arg(long, hide = true)]
+    pub input_log: Option<PathBuf>,
     /// The file with the last slot that the checker has audited. Expired shards of later slots are kept
     #[arg(long, hide = true)]
     pub audited_slot_file: Option<PathBuf>,
@@ -82,6 +85,7 @@ impl NodeArguments {
         let optional_paths = [
             ("--genesis-cache", &self.genesis_cache),
             ("--clock-table", &self.clock_table),
+            ("--input-log", &self.input_log),
             ("--audited-slot-file", &self.audited_slot_file),
             ("--flush-position-file", &self.flush_position_file),
         ];

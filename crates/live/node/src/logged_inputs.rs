@@ -9,11 +9,11 @@ use std::sync::{Arc, Mutex};
 
 /// Yields the committed entries from the first on, and `None` whenever it has reached the current end. An unreadable log
 /// ends the process, because a builder without it would build other payloads.
-pub fn follow_input_log(run_directory: &Path) -> impl Iterator<Item = InputEntry> + use<> {
-    let (mut reader, mut entries) = (InputLogReader::follow(run_directory), VecDeque::new());
+pub fn follow_input_log(path: Option<&Path>) -> impl Iterator<Item = InputEntry> + use<> {
+    let (mut reader, mut entries) = (path.map(InputLogReader::follow), VecDeque::new());
     std::iter::from_fn(move || {
         if entries.is_empty() {
-            entries.extend(reader.read_entries().unwrap_or_else(|error| {
+            entries.extend(reader.as_mut()?.read_entries().unwrap_or_else(|error| {
                 slotsim_console::eprintln!("error: {error}");
                 std::process::exit(DISK_FAILURE_EXIT_STATUS.into())
             })?);
@@ -23,8 +23,8 @@ pub fn follow_input_log(run_directory: &Path) -> impl Iterator<Item = InputEntry
 }
 
 /// Returns [`slotsim_api::ApiOptions::read_logged_transfers`].
-pub fn create_transfer_reader(run_directory: &Path) -> impl Fn() -> Option<Arc<[Transfer]>> + use<> {
-    let entries = Mutex::new(follow_input_log(run_directory));
+pub fn create_transfer_reader(path: Option<&Path>) -> impl Fn() -> Option<Arc<[Transfer]>> + use<> {
+    let entries = Mutex::new(follow_input_log(path));
     move || {
         entries.lock().expect("no reader panics").find_map(|entry| match entry.input {
             LoggedInput::Transfers(transfers) => Some(transfers),

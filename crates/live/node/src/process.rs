@@ -55,8 +55,13 @@ impl Process {
         let backend: Arc<dyn Backend> =
             Arc::new(RealBackend::from_key_table(config.clone(), genesis.keys.clone(), [(id, secrets.signing_keys)])?);
         let run_directory = arguments.genesis.with_file_name(".");
-        let environment =
-            Environment::new(genesis.get_scenario_text(id)?, config.clone(), backend.clone(), id, &run_directory)?;
+        let environment = Environment::new(
+            genesis.get_scenario_text(id)?,
+            config.clone(),
+            backend.clone(),
+            id,
+            arguments.input_log.clone(),
+        )?;
 
         let notifier = Arc::new(Notifier::new()?);
         let (lookup_notifier, api_clock) = (notifier.clone(), clock.clone());
@@ -76,7 +81,7 @@ impl Process {
             is_time_current: Box::new(move || leased_clock.is_current()),
             list_shard_sources: Box::new(environment.create_shard_source_reader()),
             list_api_addresses: Box::new(move || read_api_addresses(cache_path.as_deref(), &addresses)),
-            read_logged_transfers: Box::new(create_transfer_reader(&run_directory)),
+            read_logged_transfers: Box::new(create_transfer_reader(arguments.input_log.as_deref())),
             commit_transfers: Box::new(move |transfers| commit_transfers(&run_directory, transfers).is_ok()),
             wake_node: Box::new(move || lookup_notifier.set_readable()),
         };

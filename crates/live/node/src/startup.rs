@@ -62,6 +62,9 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     let result = event_loop.run_node(&mut process, store, stored_state);
     // Events of the last batch remain after an error, and that error matters more than one from here.
     let _ = process.log.write_frames();
+    if result.is_ok() {
+        process.api.finish_downloads();
+    }
     result
 }
 

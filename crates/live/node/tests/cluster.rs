@@ -103,6 +103,7 @@ impl Cluster {
             flush_position_file: None,
             api_address: None,
             generation: None,
+            input_log: None,
             secrets,
             data_directory,
             event_log,

@@ -34,9 +34,9 @@ impl InputLogReader {
         }
     }
 
-    /// Returns a reader of the entries that a running writer in `directory` has committed.
-    pub fn follow(directory: &Path) -> InputLogReader {
-        InputLogReader { requires_marker: true, ..InputLogReader::open(directory) }
+    /// Returns a reader of the entries that a running writer has committed to the file at `path`.
+    pub fn follow(path: &Path) -> InputLogReader {
+        InputLogReader { path: path.into(), file: None, offset: FILE_HEADER_BYTES, requires_marker: true }
     }
 
     /// Returns the entries of the next append; `None` at the current end of the log.

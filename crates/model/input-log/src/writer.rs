@@ -35,6 +35,13 @@ impl InputLogWriter {
         Ok(InputLogWriter { path, file, offset: reader.offset, entry_count })
     }
 
+    /// Starts a log in the empty file at `path`.
+    pub fn initialize(path: &Path) -> Result<InputLogWriter, InputLogError> {
+        let file = std::fs::write(path, encode_file_header()).and_then(|()| File::options().write(true).open(path));
+        let file = file.map_err(|cause| InputLogError::new(path, cause))?;
+        Ok(InputLogWriter { path: path.into(), file, offset: FILE_HEADER_BYTES, entry_count: 0 })
+    }
+
     pub fn get_entry_count(&self) -> u64 {
         self.entry_count
     }

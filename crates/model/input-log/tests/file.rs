@@ -64,7 +64,7 @@ fn flipped_bit_is_an_error_or_changes_no_entry() {
 fn follower_sees_an_entry_only_once_it_is_durable() {
     let (source, directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (bytes, lengths) = write_entries(source.path());
-    let mut reader = InputLogReader::follow(directory.path());
+    let mut reader = InputLogReader::follow(&directory.path().join(FILE_NAME));
     assert_eq!(reader.read_entries().unwrap(), None);
     for length in lengths[0]..=bytes.len() {
         fs::write(directory.path().join(FILE_NAME), &bytes[..length]).unwrap();

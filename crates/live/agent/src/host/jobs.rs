@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use slotsim_control::bundle::Bundle;
+use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::layout::{Durability, Layout, write_number};
 use slotsim_control::process::create_child_command;
 use slotsim_control::setup::write_node_files;
@@ -81,6 +82,7 @@ pub struct JobContext {
     pub bundle: Option<Arc<Bundle>>,
     pub genesis: Arc<Genesis>,
     pub supervisor: SupervisorHandle,
+    pub input_log: MemoryCopy,
     pub stores: HostedStores,
     /// Keeps other host processes out of the directory, from the admission on.
     pub lock: OnceLock<fs::File>,
@@ -163,6 +165,7 @@ impl JobContext {
         };
         let mut arguments = self.layout.get_node_arguments(&self.config, node);
         arguments.genesis_cache = Some(self.layout.get_genesis_cache_path(self.host_index));
+        arguments.input_log = Some(self.input_log.get_path());
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
         let _guard = slotsim_control::job_control::defer_suspension();
         arguments.api_address = api_address;

@@ -13,6 +13,7 @@ use signal_hook::iterator::Signals;
 use slotsim_channel::{Mesh, Peer, generate_random_bytes};
 use slotsim_control::bundle::{Bundle, ClusterSettings};
 use slotsim_control::host_state::HostState;
+use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::layout::Layout;
 use slotsim_control::log_follower::LogFollower;
 use slotsim_control::plan::Plan;
@@ -45,6 +46,7 @@ pub struct HostProcess {
     pub state: HostState,
     clock: Option<ProtocolClock>,
     heartbeat_mesh: Option<Arc<Mesh>>,
+    input_log: MemoryCopy,
     pub event_sender: Sender<AgentEvent>,
     events: Receiver<AgentEvent>,
 }
@@ -74,6 +76,7 @@ impl HostProcess {
             cluster.filter(|_| clock.is_none()).map(|cluster| start_heartbeat_mesh(cluster, index)).transpose()?;
         let (genesis, plan) = (Arc::new(genesis), Arc::new(Mutex::new(plan)));
         Ok(HostProcess {
+            input_log: MemoryCopy::create()?,
             layout,
             index,
             genesis,
@@ -101,7 +104,7 @@ impl HostProcess {
             None => Transport::Local(plan.get_supervisor_socket_name()),
         };
         let settings = plan.create_supervisor_settings(&self.genesis.config);
-        let mut follower = LogFollower::new(Some(self.layout.clone()), &self.scenario, &plan)?;
+        let mut follower = LogFollower::new(Some(self.layout.clone()), self.input_log.clone(), &self.scenario, &plan)?;
         let (supervisor, outputs) = SupervisorHandle::start_host(
             &self.layout.get_host_directory(self.index),
             settings,
@@ -129,6 +132,7 @@ impl HostProcess {
         is_needed: impl FnMut(&Plan) -> bool,
     ) -> Result<()> {
         let HostProcess {
+            input_log,
             layout,
             index: host_index,
             genesis,
@@ -150,6 +154,7 @@ impl HostProcess {
             genesis: genesis.clone(),
             supervisor: supervisor.clone(),
             lock: Default::default(),
+            input_log,
             host_index,
             bundle,
             clock,
