@@ -14,7 +14,7 @@ use tokio::{
 };
 
 /// The connections to validators. They take at most a quarter of the spare descriptors.
-const MAX_CONNECTIONS: u64 = 256;
+const MAX_CONNECTIONS: u64 = 64;
 /// While a download runs, timeouts, faults and addresses are checked at this interval.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 
