@@ -215,3 +215,18 @@ fn log_of_format_1_opens() {
     cluster.start_processes(7);
     assert_eq!(cluster.wait_for_start(), Ok((100, vec![b"input".to_vec()])));
 }
+
+#[test]
+fn failed_write_is_reported_and_repeated() {
+    let mut cluster = Cluster::new(1);
+    let temporary_path = cluster.get_log_path(0).with_added_extension("tmp");
+    fs::create_dir_all(&temporary_path).unwrap();
+    cluster.start_processes(0);
+    let started_at = std::time::Instant::now();
+    while cluster.get_host(0).get_write_error().is_none() {
+        assert!(started_at.elapsed() < TIMEOUT, "no error is reported");
+        thread::sleep(Duration::from_millis(5));
+    }
+    fs::remove_dir(temporary_path).unwrap();
+    assert_eq!((cluster.wait_for_start(), cluster.get_host(0).get_write_error()), (Ok((0, vec![])), None));
+}
