@@ -10,7 +10,7 @@
 | Mean arrival times were 2.5 to 16 ms too high with 12 s slots. | They averaged the upper edges of bins. | They average the times. |
 | An equivocator had 99 prevotes for 68 blocks. | Its wrapper and its honest node both report a statement. | Each statement counts once. |
 | The payload histogram had 1,056 arrivals, and the rows 960. | It included the other block of an equivocator. | Those arrivals are removed when the row selects its block. |
-| A live run counted one prevote more than a virtual one. | Its nodes run into the next slot before they stop. | Counts end with the extra slots. |
+| A live run counted one prevote more than a virtual one. | Its nodes ran into the next slot before they stopped. A clock that is ahead can also prevote for that slot early. | Counts end with the extra slots. |
 | polars read `profit` as text. | It infers types from 100 rows, in which the validators' cells were empty. | Those cells are 0. A Parquet copy would have left the CSV file misread. |
 
 **Tests.** `figures.rs` of the virtual engine, `node_table.rs` of the run directory, and `vote_delay_starts_at_the_unrounded_time_of_the_quorum`.

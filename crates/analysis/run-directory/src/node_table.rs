@@ -112,13 +112,14 @@ impl NodeTable {
     }
 
     pub fn add_batch(&mut self, batch: &SlotBatch) {
+        let final_slot = self.options.scenario.get_final_slot();
         let is_counted = !self.is_after_final_slot(batch.slot);
         for history in &batch.histories {
             for node in history.nodes.iter() {
                 let row = &mut self.rows[node.as_usize()];
                 for action in history.action_indices.iter().map(|&index| &batch.actions[index as usize]) {
                     row.update_lifecycle(action);
-                    if is_counted {
+                    if is_counted && action.get_slot() <= final_slot {
                         row.count_action(action);
                     }
                 }

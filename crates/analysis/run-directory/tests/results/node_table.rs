@@ -45,6 +45,10 @@ fn repeated_report_of_a_statement_counts_once() {
 
 #[test]
 fn counts_end_with_the_extra_slots() {
-    let rows = read_node_rows(Run::with_scenario(10, "ppp", "extra_slots = 2", |_, _| {}));
+    let mut run = Run::with_scenario(10, "ppp", "extra_slots = 2", |_, _| {});
+    // A clock that is ahead lets validator 0 prevote in slot 6 before that slot begins.
+    run.inputs.iter_mut().find(|(time, ..)| *time == get_time(6, 30)).unwrap().0 = get_time(6, -1);
+    let rows = read_node_rows(run);
+    assert_eq!(rows[0]["prevote_count"], "5");
     assert_eq!([&rows[0]["vote_count"], &rows[0]["timely_view_count"], &rows[0]["saved_slot"]], ["5", "5", "10"]);
 }
