@@ -22,9 +22,10 @@ def run_scenario(options: argparse.Namespace, arguments: list[str]) -> tuple[int
     with tempfile.TemporaryDirectory(dir=options.directory) as output_directory:
         command = [options.binary, "run", *arguments, "--output", output_directory]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
-        if not Path(output_directory, "summary.json").exists():
+        results = read_results(Path(output_directory))
+        if results is None:
             sys.exit(f"{' '.join(command)} exited with {result.returncode}:\n{result.stderr}")
-        return result.returncode, read_results(Path(output_directory)).summary["model_digest"]
+        return result.returncode, results.summary["model_digest"]
 
 
 def compare_scenario(options: argparse.Namespace, name: str, seed: int) -> bool:
