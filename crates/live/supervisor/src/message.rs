@@ -53,6 +53,8 @@ pub(crate) enum Body {
     },
     Committed(Span),
     Record(Arc<StoreVersions>),
+    /// Asks a voter for a `Record` of every store.
+    FetchVersions,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

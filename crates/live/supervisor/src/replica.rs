@@ -16,6 +16,9 @@ use crate::store::StoreVersions;
 /// A request that has had no effect is repeated after this many ticks.
 pub(crate) const RETRY_TICKS: u64 = 5;
 
+/// The voters together relay about this many versions in a tick.
+const RELAYED_VERSION_COUNT: usize = 10_000;
+
 pub(crate) struct Replica {
     pub settings: Settings,
     pub address: Address,
@@ -144,6 +147,9 @@ impl Replica {
         let sender = session.voters.iter().position(|&voter| voter == from);
         match (body, sender, &mut session.consensus) {
             (Body::Fetch { start }, ..) => self.send_committed_batch(from, start),
+            (Body::FetchVersions, ..) => {
+                self.send_message(from, Body::Record(Arc::new(self.recorded_versions.clone())))
+            }
             (Body::Propose(entry), _, Some(_)) => self.send_proposal(entry),
             (Body::Paxos(message), Some(sender), Some(consensus)) => {
                 consensus.handle_message(sender, *message, &mut self.log);
@@ -175,6 +181,15 @@ impl Replica {
         }
         session.contact = (session.contact + usize::from(has_timed_out)) % session.voters.len();
         let voter = session.voters[self.tick as usize % session.voters.len()];
+        // Hosts report only to the voters, but any one host must be able to show that all the others are old copies.
+        if session.consensus.is_none() && self.address.get_host().is_some() {
+            let version_count =
+                (session.generation.members.len() - session.voters.len()) * self.settings.node_hosts.len();
+            // An interval that is coprime to the five voters rotates among them.
+            if self.tick.is_multiple_of(version_count.div_ceil(RELAYED_VERSION_COUNT).next_power_of_two() as u64) {
+                self.send_message(voter, Body::FetchVersions);
+            }
+        }
         if voter != self.address {
             self.send_message(voter, Body::Fetch { start: self.log.get_committed_length() });
         }

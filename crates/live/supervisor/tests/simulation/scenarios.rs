@@ -356,3 +356,16 @@ fn quorum_of_copies_that_lack_an_unrecorded_flush_changes_no_record() {
     world.checker.excess = None;
     assert_running(&mut world);
 }
+
+#[test]
+fn one_host_without_a_vote_shows_that_all_other_machines_are_old_copies() {
+    for is_wall_clock in [false, true] {
+        let mut world = World::new(1, 6, 12, is_wall_clock);
+        assert_running(&mut world);
+        let copies = world.copy_disks();
+        run_ticks(&mut world, 20);
+        cut_power(&mut world);
+        restart_from_copies(&mut world, [0, 1, 2, 3, 4, 6], &copies);
+        assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { count: 10, .. }));
+    }
+}
