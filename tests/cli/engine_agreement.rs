@@ -64,6 +64,55 @@ fn empty_payloads_of_two_builders_are_one_payload_on_both_engines() {
     assert_engines_agree(&Workspace::new(14, settings), "--clock fast");
 }
 
+/// After a clock step, the demand timer of a slot is due when the next block is the tip. It is obsolete only until then.
+#[test]
+fn timer_that_was_obsolete_for_a_while_is_delivered() {
+    assert_engines_agree_on_scenario(
+        "seed = 7000023
+         slots = 32
+         extra_slots = 2
+         validators.count = 15
+         builders = { count = 3, win_shares = [] }
+         timing = { slot = '300ms', prevote_deadline = '37%', observation_deadline = '79%', bid_cutoff = '6%' }
+         payload.size = '1kB'
+         prover.cost = '1ms'
+         network = { profile = 'lan', time_scale = 120 }
+         faults = [{ kind = 'clock-offset', slots = '18-19', validators = 'all', builders = 'all', amount = '-149400us', offset = '9ms', every = 2, until = 28 }]",
+    );
+}
+
+fn assert_engines_agree_on_scenario(text: &str) {
+    let workspace = Workspace::new(1, "");
+    std::fs::write(workspace.get_path("small.toml"), text).unwrap();
+    assert_output(&workspace.execute("fuzz --engine live --replay small.toml"), 0, "passed");
+}
+
+/// A difference of 0.1 ms in the time of an fsync changes the outcomes here.
+#[test]
+#[ignore = "takes minutes"]
+fn saturated_disks_give_the_virtual_rows() {
+    for amount in ["699.8ms", "699.9ms", "700ms", "700.1ms", "700.2ms"] {
+        assert_engines_agree_on_scenario(&format!(
+            "slots = 120\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\nprover.cost = '1ms'\n\
+             faults = [{{ kind = 'slow-disk', validators = 'all', amount = '{amount}' }}]"
+        ));
+    }
+}
+
+/// A connection carries any difference in its messages into all later slots here.
+#[test]
+#[ignore = "takes minutes"]
+fn connections_that_packet_loss_overloads_give_the_virtual_rows() {
+    for seed in 81..=100 {
+        for crash in ["", "{ kind = 'crash', validators = '1', slots = '5' }"] {
+            assert_engines_agree_on_scenario(&format!(
+                "seed = {seed}\nslots = 36\nvalidators.count = 4\nbuilders.count = 1\npayload.size = '300kB'\nprover.cost = '2ms'\n\
+                 network = {{ time_scale = 3, packet_loss = '1%' }}\nfaults = [{crash}]"
+            ));
+        }
+    }
+}
+
 #[test]
 #[ignore = "runs in real time"]
 fn node_faults_give_the_virtual_rows_on_the_paced_clock() {

@@ -33,17 +33,18 @@ fn proposer_collects_prevotes_after_its_broadcast_has_ended() {
     assert!(rows.iter().any(|row| row.prevote_certificate_ms > Some(1200.0)));
 }
 
-/// Open: journal/bugs/engine-differences/core-late-votes-differ-between-engines.md
+/// Some slots are empty, and have two blocks with equally many prevotes. The backends order their ids differently.
 #[test]
-#[should_panic(expected = "the outcomes depend on the fsync time")]
-fn outcomes_on_slow_disks_do_not_depend_on_microseconds_of_fsync_time() {
-    let outcomes = ["699.8ms", "699.9ms", "700ms", "700.1ms", "700.2ms"].map(|amount| {
-        list_outcomes(&format!(
-            "slots = 120\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\nprover.cost = '1ms'\n\
-             faults = [{{ kind = 'slow-disk', validators = 'all', amount = '{amount}' }}]"
-        ))
+fn row_of_a_slot_with_two_blocks_does_not_depend_on_their_ids() {
+    let [modelled, real] = [false, true].map(|is_real| {
+        let rows = list_rows(&format!(
+            "seed = 4\nslots = 24\nextra_slots = 2\nvalidators.count = 17\nbuilders.count = 6\npayload.size = '1kB'
+             timing.slot = '4s'\nnetwork.profile = 'lan'\nvirtual = {{ work_time_factor = 0.0, real_backend = {is_real} }}
+             faults = [{{ kind = 'equivocate', validators = '5,6,8,12,14' }}]"
+        ));
+        rows.iter().fold(Default::default(), |digest, row| row.extend_model_digest(digest))
     });
-    assert!(outcomes.iter().all(|other| *other == outcomes[0]), "the outcomes depend on the fsync time");
+    assert_eq!(modelled, real);
 }
 
 #[test]
@@ -115,21 +116,6 @@ fn late_noop_bid_that_overtakes_the_proven_bid_costs_no_slot() {
         ));
         let rejected_row = rows.iter().find(|row| row.reason == slotsim_results::Reason::OutcomeRejected);
         assert!(rejected_row.is_none(), "factor {factor}: {rejected_row:?}");
-    }
-}
-
-/// Open: journal/bugs/marked-slots/marks-packet-loss-changes-unmarked-slots.md
-#[test]
-#[should_panic(expected = "a restart changes much later outcomes")]
-fn outcomes_under_packet_loss_do_not_depend_on_earlier_messages() {
-    for seed in 81..=100 {
-        let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '1', slots = '5' }"].map(|crash| {
-            list_outcomes(&format!(
-                "seed = {seed}\nslots = 36\nvalidators.count = 4\nbuilders.count = 1\npayload.size = '300kB'\nprover.cost = '2ms'\n\
-                 network = {{ time_scale = 3, packet_loss = '1%' }}\nfaults = [{crash}]"
-            ))
-        });
-        assert!(undisturbed[12..] == restarted[12..], "a restart changes much later outcomes of seed {seed}");
     }
 }
 

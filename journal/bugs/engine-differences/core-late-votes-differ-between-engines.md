@@ -1,4 +1,4 @@
-# Outcomes on slow disks differ between the engines (partly open)
+# Outcomes on slow disks differ between the engines
 
 **Found by.** An independent test of the protocol core, by a model.
 
@@ -20,3 +20,5 @@ with modelled CPU time. A change of the fsync time by 0.1 ms still changes outco
 is expected to fail, and shows the second cause on one engine.
 
 **Cost.** None.
+
+**Closed** by [one machine model](../../decisions/machine-model.md). `saturated_disks_give_the_virtual_rows` replaces the test that was expected to fail.

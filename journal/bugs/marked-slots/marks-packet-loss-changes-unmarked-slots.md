@@ -1,4 +1,4 @@
-# Live runs differ if packet loss overloads the connections (open)
+# Live runs differ if packet loss overloads the connections
 
 **Found by.** An independent test of the marking of slots, by a model.
 
@@ -21,3 +21,6 @@ The [backoff of gossip](../gossip-and-links/slow-downlink-collapse.md) removes m
 An early restart still changes one of those outcomes in about half of the seeds, but no longer in seed 88, so the test now runs seeds 81 to 100.
 
 **Test.** `outcomes_under_packet_loss_do_not_depend_on_earlier_messages` is expected to fail. The script was not rerun.
+
+**Closed** by [one machine model](../../decisions/machine-model.md): undisturbed runs are equal, and an unplanned restart makes the run disturbed.
+`connections_that_packet_loss_overloads_give_the_virtual_rows` replaces the test, with the same seeds and crashes.

@@ -73,3 +73,26 @@ fn deleted_directory_has_no_snapshot_like_an_emptied_one() {
     let reader = Reader::open(&disk.get_path("deleted"), disk.config.clone(), NODE);
     assert_eq!(reader.read_snapshot_custody().unwrap(), SnapshotCustody::default());
 }
+
+#[test]
+fn only_clients_see_a_staged_commit_and_a_stop_removes_it() {
+    for is_appended in [false, true] {
+        let disk = Disk::new(None);
+        let (mut store, chain) = (disk.open_store().0, create_proven_chain(&disk.config, 2, 1000));
+        write_durably(&mut store, create_slot_writes(&disk.config, &chain[0]).into_iter().flatten());
+        let (commit, reader, payload) =
+            (create_commit(&disk.config, &chain[1..]), store.get_reader(), chain[0].get_payload_id());
+        let Write::Commit(segment) = &commit else { unreachable!() };
+        let read_as_client =
+            || [reader.read_chain(Slot(1), 1).unwrap().is_some(), reader.read_shard(payload).unwrap().is_some()];
+        let read_as_node = |store: &Store| {
+            matches!(store.read(Read::Chain { after_slot: Slot(1), limit: 1 }), Ok(ReadResult::Chain(Some(_))))
+        };
+
+        store.stage_commit(segment).unwrap();
+        assert_eq!((read_as_client(), read_as_node(&store)), ([true; 2], false));
+        write_durably(&mut store, is_appended.then_some(commit));
+        store.discard_staged_commits().unwrap();
+        assert_eq!((read_as_client(), read_as_node(&store)), ([is_appended; 2], is_appended));
+    }
+}
