@@ -49,14 +49,15 @@ A node depends on the schedule only through `Grant::horizon`, and refuses a mess
 
 ## Replaced and deleted tests
 
-No independent check of these has been made yet.
+A model that did not write them checked these. It objected that the first test had lost its seed's own limit, that the third would pass if both engines
+were wrong alike, and that the limit on held messages had no test. All three are corrected below.
 
 | Test | Old expectation | New expectation |
 |---|---|---|
-| `builders_on_lossy_links_cost_at_most_15_slots` | At most 15 empty slots with seed 100739 | A mean of at most 15 over that seed and the next 39. The reset at a restart moved that seed from 15 to 16. Over the 40 seeds, 0.5.0 has a mean of 14.6 and a range of 4 to 36, and the new model 14.2 and 4 to 40. The bug that it guards against had a mean of 22. |
+| `builders_on_lossy_links_cost_at_most_15_slots` | At most 15 empty slots with seed 100739 | That, and a mean of at most 15 over 40 seeds. The reset at a restart moved that seed from 15 to 16, and later changes of the protocol to 5. Over the 40 seeds, 0.5.0 has a mean of 14.6 and a range of 4 to 36, and the new model 14.2 and 4 to 40. The bug that it guards against had a mean of 22. |
 | `injects_and_ends_faults`, `resumes_after_sigkill_and_after_ctrl_c`, both `ctrl_z_*` tests | A paused process is in state T. | It holds a request without an answer. |
-| `partition_in_the_last_slot_of_a_failed_retrieval_excuses_it_on_the_fast_clock` | Every promise holds, and a retrieval is excused. | Exit status, violation counts and `model_digest` equal the virtual run's, and a retrieval is excused. A live run now has the seeded retrievals, of which one falls between two partitions and fails on a 6 s round trip. The virtual engine of 0.5.0 reports that violation too. |
+| `partition_in_the_last_slot_of_a_failed_retrieval_excuses_it_on_the_fast_clock` | Every promise holds, and a retrieval is excused. | Exit status, violation counts and `model_digest` equal the virtual run's, there is exactly one violation, of availability, and a retrieval is excused. A live run now has the seeded retrievals, of which one falls between two partitions and fails on a 6 s round trip. The virtual engine of 0.5.0 reports that violation too. |
 | `repeated_corruption_changes_each_byte_once` | Equal bytes after an interrupted fault | `repeated_corruption_loses_each_item_once`: an equal recovered state, for 8 seeds |
 | `corrupt_disk_serves_nothing_wrong_and_heals_by_syncing` | | Unchanged, but the test inverts the bytes itself. |
 | `outcomes_on_slow_disks_do_not_depend_on_microseconds_of_fsync_time`, `outcomes_under_packet_loss_do_not_depend_on_earlier_messages` | Expected to fail | `saturated_disks_give_the_virtual_rows` and `connections_that_packet_loss_overloads_give_the_virtual_rows` require equal rows for the same scenarios. |
-| The scheduler's tests of gates, impacts and pauses, `deadline_holds_the_gate_*`, `pause_stops_the_process_*`, `impact_changes_the_hold_time_*`, `client_notification_outlasts_the_wait_for_a_proof` | | Deleted with their mechanisms. A seeded test requires that no message arrives within a granted horizon. |
+| The scheduler's tests of gates, impacts and pauses, `deadline_holds_the_gate_*`, `pause_stops_the_process_*`, `impact_changes_the_hold_time_*`, `client_notification_outlasts_the_wait_for_a_proof` | | Deleted with their mechanisms. A seeded test requires that no message arrives within a granted horizon. The test of the limit on held messages moved to the model. |

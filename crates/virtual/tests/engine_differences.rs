@@ -33,18 +33,23 @@ fn proposer_collects_prevotes_after_its_broadcast_has_ended() {
     assert!(rows.iter().any(|row| row.prevote_certificate_ms > Some(1200.0)));
 }
 
-/// Some slots are empty, and have two blocks with equally many prevotes. The backends order their ids differently.
+/// Two blocks of a slot tie in their prevotes, or have builders with different faults. The backends order their ids differently.
 #[test]
 fn row_of_a_slot_with_two_blocks_does_not_depend_on_their_ids() {
-    let [modelled, real] = [false, true].map(|is_real| {
-        let rows = list_rows(&format!(
-            "seed = 4\nslots = 24\nextra_slots = 2\nvalidators.count = 17\nbuilders.count = 6\npayload.size = '1kB'
-             timing.slot = '4s'\nnetwork.profile = 'lan'\nvirtual = {{ work_time_factor = 0.0, real_backend = {is_real} }}
-             faults = [{{ kind = 'equivocate', validators = '5,6,8,12,14' }}]"
-        ));
-        rows.iter().fold(Default::default(), |digest, row| row.extend_model_digest(digest))
-    });
-    assert_eq!(modelled, real);
+    for (validator_count, faults) in [
+        (17, "{ kind = 'equivocate', validators = '5,6,8,12,14' }"),
+        (10, "{ kind = 'equivocate', validators = '3,7,9' }, { kind = 'invalid-proof', builders = '5' }"),
+    ] {
+        let [modelled, real] = [false, true].map(|is_real| {
+            let rows = list_rows(&format!(
+                "seed = 4\nslots = 24\nextra_slots = 2\nvalidators.count = {validator_count}\nbuilders.count = 6
+                 payload.size = '1kB'\ntiming.slot = '4s'\nnetwork.profile = 'lan'\nfaults = [{faults}]
+                 virtual = {{ work_time_factor = 0.0, real_backend = {is_real} }}"
+            ));
+            rows.iter().fold(Default::default(), |digest, row| row.extend_model_digest(digest))
+        });
+        assert_eq!(modelled, real, "{faults}");
+    }
 }
 
 #[test]

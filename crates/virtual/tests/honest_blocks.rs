@@ -284,7 +284,7 @@ fn split_block_is_proven_after_two_slots_without_a_quorum() {
 }
 
 /// C6. Builder 3 is ahead of the other three, so it does not pause for them. The order of simultaneous events
-/// changes the count of one seed by up to 10, so the limit applies to the mean.
+/// changes the count of one seed by up to 10, so the limit also applies to the mean.
 #[test]
 fn builders_on_lossy_links_cost_at_most_15_slots() {
     const SEED_COUNT: usize = 40;
@@ -296,8 +296,12 @@ fn builders_on_lossy_links_cost_at_most_15_slots() {
              { kind = 'crash', slots = '50', builders = 'all', disk = 'empty' },
              { kind = 'loss', amount = '30%', slots = '50-90', groups = [{ builders = '0-2' }] },
          ]";
-    let rows = (100739..).take(SEED_COUNT).flat_map(|seed| run_scenario(&format!("seed = {seed}\n{text}")));
-    let empty_count = rows.filter(|row| row.outcome == RowOutcome::Empty).count();
+    let count_empty_slots = |seed| {
+        run_scenario(&format!("seed = {seed}\n{text}")).iter().filter(|row| row.outcome == RowOutcome::Empty).count()
+    };
+    let empty_counts = Vec::from_iter((100739..).take(SEED_COUNT).map(count_empty_slots));
+    assert!(empty_counts[0] <= 15, "{} slots are empty", empty_counts[0]);
+    let empty_count: usize = empty_counts.iter().sum();
     assert!(empty_count <= 15 * SEED_COUNT, "{empty_count} slots of {SEED_COUNT} runs are empty");
 }
 

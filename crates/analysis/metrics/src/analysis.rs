@@ -270,6 +270,10 @@ impl Analysis {
         let run = &self.checker.run;
         let other_arrivals = activity.select_arrivals(record);
         activity.include_reported_payloads(&run.config, block_id);
+        // The slot's label names the faults of any one of its proposed builders.
+        if let Some(label) = activity.find_main_block(block_id).and_then(|block| block.fault_label.clone()) {
+            activity.fault_label = label;
+        }
         let block = activity.find_main_block(block_id).unwrap_or(&inactive_block);
         let data = SlotData { run, slot, record, terms, activity: &activity, block };
         let (explanation, deliveries) =

@@ -117,7 +117,7 @@ define_row! {
     vote_count: u32 [Model] = data.block.voters.len() as u32,
     saved_in_slot: Option<u64> [Model] = data.record.and(data.activity.saved_in_slot).map(|slot| slot.0),
     /// The kinds of the injected faults, joined by `+`.
-    fault: String [Model] = data.block.fault_label.as_ref().unwrap_or(&data.activity.fault_label).clone(),
+    fault: String [Model] = data.activity.fault_label.clone(),
     proposer_down: bool [Model] = data.activity.is_proposer_down(data.run, data.slot),
     down_validator_count: u32 [Model] = data.activity.down_validator_count,
     bid_value: Option<u64> [Model] = data.terms.map(|terms| terms.bid_value),

@@ -195,3 +195,44 @@ impl<C> Machine<C> {
         self.process.iter_mut().for_each(|process| process.set_trace_offset(self.clock_offset));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::{Blob, Context, Fragment, Slot, Status};
+
+    struct IdleNode;
+
+    impl Node for IdleNode {
+        fn handle_input(&mut self, _context: &mut Context, _input: Input) {}
+
+        fn get_status(&self) -> Status {
+            Status::default()
+        }
+    }
+
+    #[test]
+    fn paused_node_holds_the_first_messages_up_to_a_limit_and_every_other_input() {
+        let config = Config::new_uniform(4, 1);
+        for (length, is_limited_by_bytes) in [(0, false), (2_000_000, true)] {
+            let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length };
+            let message = Message::Shard(Fragment { payload, index: 0, data: Blob::default() });
+            let mut machine = Machine::new(NodeId(0), 0, ());
+            machine.process = Some(Box::new(IdleNode));
+            for received_at in 0..2 * MAX_HELD_INPUT_COUNT as Nanos {
+                machine.hold_input(Input::Message { from: NodeId(1), received_at, message: message.clone() }, &config);
+                machine.hold_input(Input::Flushed, &config);
+            }
+            let expected_count = match is_limited_by_bytes {
+                true => MAX_HELD_BYTES.div_ceil(message.get_wire_size(&config)),
+                false => MAX_HELD_INPUT_COUNT,
+            };
+            let times = machine.cold.held_inputs.iter().filter_map(|input| match input {
+                Input::Message { received_at, .. } => Some(*received_at),
+                _ => None,
+            });
+            assert!(times.eq(0..expected_count as Nanos), "length {length}");
+            assert_eq!(machine.cold.held_inputs.len(), expected_count + 2 * MAX_HELD_INPUT_COUNT);
+        }
+    }
+}
