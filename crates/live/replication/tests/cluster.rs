@@ -190,7 +190,8 @@ fn hosts_join_once_their_directories_appear() {
     [1, 2].into_iter().for_each(|index| cluster.start_host(index, 7));
     cluster.get_host(0).stop();
     cluster.start_host(0, 7);
-    assert_eq!(cluster.wait_for_start(), Err(Cause::NoMajority([1, 2].into())));
+    // The cause also names host 0 while its last status predates the generation.
+    while cluster.wait_for_start().unwrap_err() != Cause::NoMajority([1, 2].into()) {}
     for (directory, moved_directory) in [1, 2].map(get_paths) {
         assert!(!directory.exists());
         if directory.ends_with("2") {
