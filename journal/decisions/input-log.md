@@ -65,5 +65,6 @@ Each of its seven properties held over 132,000 operations, on one host and on th
 | `pool_stays_bounded_if_replacements_*`, `executed_replacement_evicts_only_*` | The pool evicts beyond 20,000 | One test: it evicts nothing, and refuses beyond 30,000. |
 | `full_pool_of_blocked_transfers_admits_*` | A cluster executes the admitted transfers | The API's pool admits them as executable. |
 | `every_affordable_transfer_of_one_nonce_is_executable`, `pool_of_the_builder_decides_*` | A full pool refuses any blocked transfer | It refuses those beyond a sender's 16. The second test now publishes each state. |
-| The mutants `client-age`, `a6-late-samples` and `c6-slow-replay` | A regression case fails | Those cases stay, but pass without the rules. Each mutant has a new test or case. |
+| The mutants `client-age`, `a6-late-samples` and `c6-slow-replay` | A regression case fails | Those cases stay, but pass without the rules. Each mutant has a new test. |
+| The case `builders-replay-under-heavier-loss`, a first attempt for `c6-slow-replay` | Passes with seed 15 and 0.3% packet loss | It keeps both, with 30 extra slots instead of 8. On a later build one shard was under repair in the last slot, because the packet loss never ends. It passed with 10, 12, 16, 30 and 60. `slow_replay_pauses_while_three_earlier_builders_recover` tests the rule itself. |
 | The mutant `executable-transfers` | A test of the core fails | Deleted, because the pool has left the core. |

@@ -106,14 +106,16 @@ fn late_acknowledgement_stops_the_requests_to_further_rebuilders() {
 
 #[test]
 fn clock_steps_before_genesis_do_not_shorten_a_retrieval() {
-    let (mut cluster, ..) =
-        start_retrieval(|slot, message| drop_shards(slot, message).or((slot >= REQUEST_SLOT + 5).then_some(0)));
-    for step_index in 0..8 {
-        cluster.set_clock_offset(CLIENT_NODE, -100 * SECOND + step_index * MILLISECOND);
-        cluster.run_until(cluster.now + 130 * MILLISECOND);
+    for step_count in [8, 24] {
+        let (mut cluster, ..) =
+            start_retrieval(|slot, message| drop_shards(slot, message).or((slot >= REQUEST_SLOT + 5).then_some(0)));
+        for step_index in 0..step_count {
+            cluster.set_clock_offset(CLIENT_NODE, -100 * SECOND + step_index * MILLISECOND);
+            cluster.run_until(cluster.now + 130 * MILLISECOND);
+        }
+        cluster.run_until_slot(REQUEST_SLOT + 8);
+        assert_eq!(list_successes(&cluster), [true], "step_count {step_count}");
     }
-    cluster.run_until_slot(REQUEST_SLOT + 8);
-    assert_eq!(list_successes(&cluster), [true]);
 }
 
 #[test]
@@ -141,6 +143,29 @@ fn samples_that_would_be_late_leave_the_uplink_to_a_retrieval() {
     }
     cluster.run_until_slot(REQUEST_SLOT + 8);
     assert!(payloads.borrow().contains(&retrieved));
+}
+
+/// C6
+#[test]
+fn slow_replay_pauses_while_three_earlier_builders_recover() {
+    let mut cluster = create_cluster(4, 4);
+    cluster.run_until_slot(100);
+    for builder in (4..8).map(NodeId) {
+        cluster.crash_node(builder);
+        cluster.hosts[builder.as_usize()].disk = Default::default();
+        cluster.restart_node(builder);
+    }
+    let (request_counts, config) = (Rc::new(RefCell::new([0; 8])), cluster.protocol.config.clone());
+    let counts = request_counts.clone();
+    cluster.filter = Box::new(move |now, from, to, message| {
+        let is_request = matches!(message, Message::PayloadRequest { .. } | Message::ShardRequest(_));
+        counts.borrow_mut()[from.as_usize()] += u32::from(is_request && config.get_slot_at(now).0 >= 109);
+        let is_slow = config.is_builder(to) && matches!(message, Message::PayloadChunk(_) | Message::Shard(_));
+        Some(if is_slow { 1500 * MILLISECOND } else { 0 })
+    });
+    cluster.run_until_slot(112);
+    let counts = request_counts.take();
+    assert!(counts[4..7].iter().all(|&count| count > 10 * counts[7]), "{counts:?}");
 }
 
 /// Runs 4 retrievals at a time, and returns the number of failures in 60. Each connection to
