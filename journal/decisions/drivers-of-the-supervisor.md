@@ -17,6 +17,19 @@ They guessed the age of a store from inodes, file times, event logs and other st
 | How a host gets the plan and the time | Pull with other hosts as fallback, or push | Push. A host needs a coordinator for its admission anyway, and one that has moved has no service at the old address. |
 
 A run without a replicated log has no stamps. `agent/src/host/migration.rs` derives its losses from the event logs, and its time from `time-bound.json`.
+The first version did no more, on the wrong guess that old copies of such a run were too rare to matter. An independent test by a model then forked a run of 0.5.0 from copies that 0.5.0 refuses.
+`coordinator/src/unstamped_run.rs` therefore keeps three of the old comparisons, for the first generation of such a run only: the hosts' times, the validators' locks, and the saved rows.
+
+## Speed
+
+These are wall milliseconds a slot under `--clock fast`, before and after the change, from alternating runs of the dev profile. They had 4 cores of a machine with a load
+average near 200, so they rule out only a large loss. A bound now takes a commit instead of one local sync.
+
+| Run | Before | After |
+|---|---|---|
+| 7 validators | 64, 20, 33 | 33, 23, 23 |
+| 64 validators | 64, 105, 79 | 66, 83, 73 |
+| 32 validators on 3 hosts | 62, 81, 97, 97, 114, 100, 105 | 78, 110, 110, 94, 98, 98, 99 |
 
 ## Replaced tests
 

@@ -35,7 +35,7 @@ struct ClusterArguments {
     /// Where the hosts that the launcher starts have their data
     #[arg(long, value_name = "DIR")]
     host_directory: Option<PathBuf>,
-    /// The indices of hosts whose data is lost. Their nodes start with lost disks
+    /// The indices of hosts to declare dead, if the run's log has no majority without them
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     lost_hosts: Vec<usize>,
 }

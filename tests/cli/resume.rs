@@ -188,7 +188,10 @@ fn assert_host_refusal_keeps_files(names: &[&str]) {
     // The loss of one host would be tolerated.
     let is_restored =
         |path: &PathBuf| (2..5).any(|index| path.starts_with(workspace.get_path(&format!("disks/host-{index}"))));
-    old_files.iter().filter(|(path, _)| is_restored(path)).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    old_files
+        .iter()
+        .filter(|(path, _)| is_restored(path) && path.is_file())
+        .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     let expected_results = read_results();
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     assert_output(&workspace.execute("resume out"), 2, "of host 2 are older than recorded");
@@ -466,6 +469,24 @@ fn clock_file_that_version_0_4_0_kept_is_accepted_after_failed_starts() {
 }
 
 #[test]
+fn host_directory_with_files_of_an_abandoned_attempt_is_refused() {
+    for name in ["clock-1.json", "nodes/validator-0"] {
+        let (workspace, (options, _ports)) = (extract_run("0.4.0", "hosts-interrupted"), create_host_options());
+        fs::write(workspace.get_path("out/host-data/host-1").join(name), "1").unwrap();
+        write_launcher(&workspace, "[ $i -lt 2 ] || exit");
+        let command = format!("resume out --first-port {} --launcher ./launch", options.rsplit(' ').next().unwrap());
+        assert_output(&workspace.execute(&command), 2, &format!("{name} is of a later start"));
+    }
+}
+
+#[test]
+fn clock_file_without_a_restart_is_refused_after_version_0_4_0_has_lowered_the_attempt() {
+    let workspace = extract_run_with_lowered_attempt();
+    fs::write(workspace.get_path("out/host-data/host-1/clock-3.json"), "1").unwrap();
+    assert_output(&resume_host_fixture(&workspace), 2, "is of a later start");
+}
+
+#[test]
 fn changed_key_is_refused_before_any_file_changes() {
     let workspace = extract_run("0.2.0", "live-interrupted");
     copy_directory(&workspace, "out", "backup");
@@ -532,7 +553,7 @@ fn hosts_without_any_data_directory_are_refused() {
             fs::remove_dir_all(entry.unwrap().path().join("data")).unwrap();
         }
     }
-    assert_output(&resume_host_fixture(&workspace), 2, "stores of host 0 are absent");
+    assert_output(&resume_host_fixture(&workspace), 2, "absent or old copies");
 }
 
 #[test]

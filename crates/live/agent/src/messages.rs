@@ -16,6 +16,7 @@ use slotsim_supervisor::ProcessId;
 use slotsim_types::{Bitmap, Nanos, NodeId, PayloadId, Slot};
 
 use crate::audit::ShardSearch;
+use crate::host::UnstampedData;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -94,6 +95,8 @@ pub struct HostReport {
     pub sample: Option<ResourceSample>,
     /// For [`slotsim_control::plan::Plan::latest_proofs`].
     pub latest_proofs: Vec<EncodedProof>,
+    /// Until the admission of the host.
+    pub unstamped_data: Option<UnstampedData>,
     pub disk_requirement: Option<DiskRequirement>,
 }
 

@@ -59,12 +59,18 @@ pub struct Plan {
     /// The checker had the events before this time when the coordinator started.
     #[serde(default)]
     pub checked_time: Nanos,
+    /// The slot at which the stores of a run that predates the replicated log are compared with its rows.
+    #[serde(default)]
+    pub last_row_slot: Slot,
     /// The proofs from which the hosts restore the views of a run under `on-demand-volatile`.
     #[serde(default)]
     pub latest_proofs: Vec<EncodedProof>,
     /// `None` in a file that predates the replicated log.
     #[serde(default)]
     pub origin: Option<LogOrigin>,
+    /// The number of the last `clock-<number>.json` that such a run has written.
+    #[serde(default, alias = "attempt")]
+    pub clock_file_number: u32,
 
     /// This field and the next three are derived from `origin` and the replicated log.
     #[serde(default)]

@@ -35,6 +35,7 @@ use crate::recovery::Recovery;
 use crate::remote::{ClusterClient, Launcher};
 use crate::shared_plan::SharedPlan;
 use crate::supervision::{Monitor, Reaction, StallMonitor, WallMonitor};
+use crate::unstamped_run::RecordedRun;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How long hosts get to stop their nodes, after a failure has ended the run.
@@ -68,6 +69,8 @@ struct Coordinator<'a> {
     options: RunOptions<'a>,
     started_at: Instant,
     are_disks_checked: bool,
+    /// `None` if the run has had a generation.
+    recorded_run: Option<RecordedRun>,
 }
 
 /// The hosts of a run, with their latest reports.
@@ -112,6 +115,9 @@ impl OpenRun<'_> {
             plan.clock_table_path = cluster.is_none().then(|| table.get_path());
             plan.clock_table = Some(table);
         }
+        let recorded_run =
+            (plan.generation.number == 0).then(|| RecordedRun::read(directory, &recorder.get_progress()));
+        plan.last_row_slot = recorded_run.as_ref().map(RecordedRun::get_last_row_slot).unwrap_or_default();
         let (layout, faults) = (Layout::new(directory.get_path())?, recorder.get_options().faults.clone());
         let (plan, genesis) = (SharedPlan::new(layout.clone(), plan), Arc::new(genesis));
         let create_client =
@@ -131,6 +137,7 @@ impl OpenRun<'_> {
             options,
             started_at,
             are_disks_checked: false,
+            recorded_run,
         }
         .run_plan(launcher.as_ref(), (self.declared_lost_hosts, is_start_manual))
     }
@@ -147,6 +154,7 @@ impl Coordinator<'_> {
         // A power loss can leave a report empty.
         let read_state = |index| HostState::read(&self.layout, index).unwrap_or_default().into_totals();
         let states: Vec<_> = (0..plan.get_host_count()).map(read_state).collect();
+        self.recorded_run.iter_mut().for_each(|run| run.host_times = states.iter().map(|state| state.time).collect());
         let measured_duration = states.iter().map(|state| state.measured_wall_duration).max();
         let mut hosts = ObservedHosts {
             hosts: self.launch_hosts(launcher, &states)?,
@@ -156,6 +164,10 @@ impl Coordinator<'_> {
         };
         let mut recovery = None;
         let result = self.wait_for_first_reports(&mut hosts).and_then(|()| {
+            if cluster_client.is_some() && self.is_interrupted() {
+                return Ok(false);
+            }
+            self.check_unstamped_hosts(&lost_hosts).map_err(StartError::from)?;
             let (run, shared) = ((&self.genesis.config, &self.scenario), (&shared_plan, &self.faults));
             let guard = Recovery::start(run, shared, cluster_client.clone(), lost_hosts, is_start_manual)?;
             self.run_hosts(&recovery.insert(guard).0, &mut hosts)

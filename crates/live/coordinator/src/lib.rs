@@ -26,6 +26,7 @@ mod shard_audit;
 mod shared_plan;
 mod start_files;
 mod supervision;
+mod unstamped_run;
 
 use std::sync::Arc;
 

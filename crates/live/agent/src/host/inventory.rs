@@ -22,7 +22,7 @@ const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
 pub fn read_stores(context: &JobContext, scenario: &Scenario, plan: &Plan) -> Result<BTreeMap<NodeId, StoreReport>> {
     let JobContext { layout, config, stores, .. } = context;
     let state = HostState::read(layout, context.host_index)?;
-    let unstamped_host = UnstampedHost::read(layout, plan, &state)?;
+    let unstamped_host = UnstampedHost::read(context, plan, &state)?;
     // Nodes whose clocks are ahead store slots that the run has not reached.
     let are_slots_reached = !plan.create_fault_schedule(scenario)?.has_fault(FaultKind::ClockOffset);
     let read_report = |node| {
@@ -38,7 +38,8 @@ pub fn read_stores(context: &JobContext, scenario: &Scenario, plan: &Plan) -> Re
             Some(lock_slot.max(progress.file_slot)).filter(|&slot| are_slots_reached && slot > Slot::GENESIS);
         if let Some((slot, time)) = stored_slot.zip(host_time).filter(|_| progress.is_intact && !report.is_unrepaired) {
             ensure!(
-                slot <= lock_slot.max(config.get_slot_at(time + MAX_UNSTORED_DURATION)),
+                slot <= config.get_slot_at(time + MAX_UNSTORED_DURATION)
+                    || (slot == lock_slot && plan.clock == ClockMode::Wall),
                 "the store of node {node} has a file of slot {slot}, which its host had not reached, as after a restore \
                  over the run; restore a complete copy into an empty directory"
             );

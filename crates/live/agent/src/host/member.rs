@@ -18,7 +18,7 @@ use slotsim_preflight::{DiskRequirement, Preflight};
 
 use super::agent::AgentEvent;
 use super::directory::{has_other_run, lock_directory, remove_other_run};
-use super::migration::read_latest_proofs;
+use super::migration::{UnstampedData, read_latest_proofs};
 use super::process::HostProcess;
 use crate::data_service::DataService;
 use crate::messages::HostReport;
@@ -121,12 +121,14 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, layout: Layout, linger_time
     }
     wait_for_ports(list_node_ports(bundle, &plan, host_index));
     host.state.estimated_time_ratio = preflight.estimate_time_ratio();
+    let unstamped_data = UnstampedData::read(&layout, config, &plan, host_index)?;
     let supervisor = host.start_supervisor()?;
     service.set_supervisor(supervisor.clone());
     *report.lock() = HostReport {
         layout: layout.clone(),
         state: host.state.clone(),
         latest_proofs: read_latest_proofs(&layout, config),
+        unstamped_data,
         disk_requirement: DiskRequirement::new(&preflight.requirements, layout.get_root()),
         ..HostReport::default()
     };

@@ -1,25 +1,114 @@
 //! Admits the directory of a run that predates the replicated log, and whose stores therefore have no stamps.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
 use slotsim_control::host_state::{HostPhase, HostState};
-use slotsim_control::layout::{Layout, read_json, read_number};
+use slotsim_control::layout::{Layout, iter_nodes, read_json, read_number};
 use slotsim_control::plan::{EncodedProof, Plan};
 use slotsim_node::{LogEntry, LogItem};
-use slotsim_results::Measurement;
-use slotsim_store::Store;
+use slotsim_results::{FailureKind, Measurement};
+use slotsim_store::{Reader, Store, read_store_progress};
 use slotsim_supervisor::StoreReport;
-use slotsim_types::{Config, Event, Nanos, NodeId, ObservationMode, Proof, Slot, StatementKind, View, Write};
+use slotsim_types::{Config, Digest, Event, Nanos, NodeId, ObservationMode, Proof, Slot, StatementKind, View, Write};
 
 use super::jobs::JobContext;
 use crate::log_entries::iter_log_entries;
 
 /// Only the view of a validator's latest block can be unflushed, and few proofs are of that slot or a later one.
 const MAX_PROOF_COUNT: usize = 4;
+/// The archive can trail the log, so its last block is searched in this many slots up to the tip.
+const SEARCHED_SLOT_COUNT: u32 = 8;
+
+#[derive(Default)]
+struct LogSummary {
+    end_time: Nanos,
+    voted_at: Nanos,
+    voted_slot: Slot,
+    /// Whether the node has lost its disk since its last vote.
+    has_loss: bool,
+}
+
+impl LogSummary {
+    fn read(layout: &Layout, config: &Config, node: NodeId) -> LogSummary {
+        let mut summary = LogSummary::default();
+        for LogEntry { time, item } in iter_log_entries(&layout.get_node_arguments(config, node).event_log) {
+            summary.end_time = summary.end_time.max(time);
+            match item {
+                LogItem::Event(Event::Attested(statement)) if statement.kind == StatementKind::Vote => {
+                    (summary.voted_at, summary.voted_slot, summary.has_loss) = (time, statement.block.slot, false);
+                }
+                LogItem::Measurement(Measurement::DiskLost(_)) => summary.has_loss = true,
+                _ => {}
+            }
+        }
+        summary
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct UnstampedStore {
+    pub node: NodeId,
+    pub lock_slot: Slot,
+    pub saved_slot: Slot,
+    pub voted_at: Nanos,
+    pub has_recorded_loss: bool,
+    /// The slot and the id of its last block up to [`Plan::last_row_slot`].
+    pub block: Option<(Slot, Digest)>,
+}
+
+/// What the coordinator compares with the rest of the run.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct UnstampedData {
+    pub stores: Vec<UnstampedStore>,
+    /// The last time at which the host can have run.
+    pub end_time: Nanos,
+}
+
+impl UnstampedData {
+    /// Returns `None` if the plan or the directory shows a generation.
+    pub fn read(
+        layout: &Layout,
+        config: &Arc<Config>,
+        plan: &Plan,
+        host_index: usize,
+    ) -> Result<Option<UnstampedData>> {
+        let state = HostState::read(layout, host_index)?;
+        if plan.generation.number > 0 || state.generation.is_some() {
+            return Ok(None);
+        }
+        let read_store = |node| {
+            let directory = layout.get_node_arguments(config, node).data_directory;
+            let (progress, log) =
+                (read_store_progress(&directory, config, node)?, LogSummary::read(layout, config, node));
+            let reader = Reader::open(&directory, config.clone(), node);
+            let read_last_block = |after_slot, limit| reader.read_chain(after_slot, limit).ok()??.blocks.pop();
+            let block = read_last_block(plan.last_row_slot, 1).map(|child| child.get_parent()).or_else(|| {
+                read_last_block(progress.tip_slot - u64::from(SEARCHED_SLOT_COUNT), SEARCHED_SLOT_COUNT)
+                    .map(|tip| tip.get_ref())
+            });
+            Ok(UnstampedStore {
+                node,
+                lock_slot: progress.lock_slot.max(progress.tip_slot),
+                saved_slot: progress.tip_slot - 1,
+                voted_at: log.voted_at,
+                has_recorded_loss: log.has_loss,
+                block: block.map(|block| (block.slot, block.id)),
+            })
+        };
+        let mut nodes = plan.list_host_nodes(config, host_index);
+        nodes.retain(|&node| layout.get_node_arguments(config, node).data_directory.exists());
+        let stores = nodes.into_par_iter().map(read_store).collect::<Result<_>>()?;
+        // Without a bound, nothing limits the time that a power loss has erased.
+        let bound = read_number(&layout.get_time_bound_path())?.unwrap_or(Nanos::MAX / 2);
+        Ok(Some(UnstampedData { stores, end_time: bound.max(state.time) }))
+    }
+}
 
 pub struct UnstampedHost<'a> {
     plan: &'a Plan,
@@ -30,12 +119,20 @@ pub struct UnstampedHost<'a> {
 
 impl<'a> UnstampedHost<'a> {
     /// Fails if the host's copy of the plan has a fault command or a move that `plan` lacks.
-    pub fn read(layout: &Layout, plan: &'a Plan, state: &'a HostState) -> Result<UnstampedHost<'a>> {
+    pub fn read(context: &JobContext, plan: &'a Plan, state: &'a HostState) -> Result<UnstampedHost<'a>> {
+        let layout = &context.layout;
         if state.generation.is_some() {
             return Ok(UnstampedHost { plan, state, bound: None });
         }
-        if let Some(stored) = read_json::<Plan>(&layout.get_plan_path())?.map(|plan| plan.get_origin()) {
-            let origin = plan.get_origin();
+        if let Some(stored_plan) = read_json::<Plan>(&layout.get_plan_path())? {
+            if let Some(path) = find_later_file(context, &stored_plan)?.filter(|_| plan.generation.number == 0) {
+                bail!(
+                    "{} is of a later start than the host's plan.json, as after a restore over the run; restore a complete \
+         copy into an empty directory",
+                    path.display()
+                );
+            }
+            let (stored, origin) = (stored_plan.get_origin(), plan.get_origin());
             ensure!(
                 stored.fault_command_count <= origin.fault_command_count
                     && stored.membership.moves.len() <= origin.membership.moves.len(),
@@ -55,17 +152,7 @@ impl<'a> UnstampedHost<'a> {
         report: &mut StoreReport,
     ) -> Result<Nanos> {
         let JobContext { layout, config, .. } = context;
-        let (mut recorded_time, mut voted_slot, mut has_loss) = (self.state.time.max(0), Slot::GENESIS, false);
-        for LogEntry { time, item } in iter_log_entries(&layout.get_node_arguments(config, node).event_log) {
-            recorded_time = recorded_time.max(time);
-            match item {
-                LogItem::Event(Event::Attested(statement)) if statement.kind == StatementKind::Vote => {
-                    (voted_slot, has_loss) = (statement.block.slot, false);
-                }
-                LogItem::Measurement(Measurement::DiskLost(_)) => has_loss = true,
-                _ => {}
-            }
-        }
+        let LogSummary { end_time, voted_slot, has_loss, .. } = LogSummary::read(layout, config, node);
         report.is_unrepaired = has_loss || self.state.unrepaired_nodes.contains(&node);
         report.is_damaged = !has_loss && (report.is_damaged || lock_slot < voted_slot);
         let limit = self.bound.filter(|_| self.plan.clock != ClockMode::Wall);
@@ -85,8 +172,34 @@ impl<'a> UnstampedHost<'a> {
             _ if lock_slot > Slot::GENESIS => config.get_slot_start(lock_slot + 1),
             _ => 0,
         };
-        Ok(recorded_time.max(possible_time))
+        Ok(end_time.max(self.state.time).max(possible_time))
     }
+}
+
+/// Returns the clock file of a later start than that of `stored_plan`, or the directory of a node that moved here later.
+fn find_later_file(context: &JobContext, stored_plan: &Plan) -> Result<Option<PathBuf>> {
+    let JobContext { layout, config, host_index, .. } = context;
+    let nodes = stored_plan.list_host_nodes(config, *host_index);
+    let parse_clock_file = |path: PathBuf| {
+        let number: u32 = path.file_name()?.to_str()?.strip_prefix("clock-")?.strip_suffix(".json")?.parse().ok()?;
+        (number > 0 && std::fs::read(&path).ok()? != b"null").then_some((number, path))
+    };
+    let mut clock_files =
+        Vec::from_iter(layout.get_root().read_dir()?.flatten().filter_map(|entry| parse_clock_file(entry.path())));
+    // A plan without a checksum is from a version that kept later clock files when it continued from an old run directory.
+    // An event log then has a restart for each.
+    let is_restart = |entry: &LogEntry| {
+        matches!(entry.item, LogItem::Measurement(Measurement::UnplannedFailure { kind: FailureKind::Resume, .. }))
+    };
+    let count_restarts =
+        |&node| iter_log_entries(&layout.get_node_arguments(config, node).event_log).filter(is_restart).count();
+    let are_files_obsolete = read_json::<serde_json::Value>(&layout.get_plan_path())?
+        .is_some_and(|plan| plan["checksum"].is_null())
+        && nodes.iter().map(count_restarts).any(|count| count >= clock_files.len());
+    clock_files.retain(|&(number, _)| number > stored_plan.clock_file_number && !are_files_obsolete);
+    let directories =
+        iter_nodes(config).filter(|node| !nodes.contains(node)).map(|node| layout.get_node_directory(config, node));
+    Ok(clock_files.into_iter().map(|(_, path)| path).chain(directories).find(|path| path.exists()))
 }
 
 pub fn select_latest_proofs(proofs: impl IntoIterator<Item = EncodedProof>) -> Vec<EncodedProof> {

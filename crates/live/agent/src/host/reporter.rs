@@ -91,6 +91,7 @@ impl Reporter {
                     state: state.clone(),
                     pids: raw_pids,
                     sample: latest_sample.clone(),
+                    unstamped_data: report.unstamped_data.take().filter(|_| !is_admitted),
                     latest_proofs: report.latest_proofs.drain(..).filter(|_| !is_admitted).collect(),
                     ..std::mem::take(&mut *report)
                 };

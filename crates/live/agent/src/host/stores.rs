@@ -138,6 +138,10 @@ impl HostedStores {
         iter_nodes(&self.config).filter_map(read_version).collect()
     }
 
+    pub fn has_stamp(&self, node: NodeId) -> bool {
+        self.iter_stamp_numbers(node).next().is_some()
+    }
+
     pub fn read_generation(&self, node: NodeId) -> GenerationId {
         self.read_store(node).ok().flatten().map(|(report, _)| report.version.generation).unwrap_or_default()
     }

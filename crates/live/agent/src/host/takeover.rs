@@ -102,7 +102,9 @@ impl Takeover<'_> {
                 Measurement::UnplannedFailure { kind, node: Some(node), host, wall_time_lost: self.wall_time_lost };
             context.log_measurements(node, time, [Measurement::NodeDown(node)])?;
             self.apply_loss(node, time)?;
-            context.log_measurements(node, time, [failure])?;
+            // Nothing has recorded the version of a store without a stamp, so only its start shows whether it is an old copy.
+            let replacement = (!context.stores.has_stamp(node)).then_some(Measurement::DiskReplaced(node));
+            context.log_measurements(node, time, [failure].into_iter().chain(replacement))?;
             adopt_store(&node)
         })
     }

@@ -1,9 +1,10 @@
 //! The coordinator's steps from the launch of the hosts to the start of the clock.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread::sleep;
 
 use anyhow::Result;
-use slotsim_agent::host::select_latest_proofs;
+use slotsim_agent::host::{UnstampedData, select_latest_proofs};
 use slotsim_clock::get_monotonic_time;
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::plan::Plan;
@@ -84,6 +85,23 @@ impl Coordinator<'_> {
             self.wait_for_start(hosts, None, |plan, _| plan.iter_remaining_hosts().all(|index| has_plan(plan, index)))?;
         }
         Ok(())
+    }
+
+    /// It does nothing if any host has had a generation, whose log then decides.
+    pub(super) fn check_unstamped_hosts(&self, lost_hosts: &BTreeSet<usize>) -> Result<()> {
+        let (Some(run), plan, config) = (&self.recorded_run, self.plan.get_copy(), &self.genesis.config) else {
+            return Ok(());
+        };
+        let mut hosts = BTreeMap::new();
+        for index in plan.iter_remaining_hosts() {
+            let data = match &self.cluster_client {
+                Some(client) => client.get_contact(index).report.unstamped_data.clone(),
+                None => UnstampedData::read(&self.layout, config, &plan, index)?,
+            };
+            let Some(data) = data else { return Ok(()) };
+            hosts.insert(index, data);
+        }
+        run.check_hosts((config, &plan), &hosts, lost_hosts)
     }
 
     /// Fails if several hosts do not fit on a file system that they share. Returns false until all have reported.
