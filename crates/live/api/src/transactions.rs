@@ -25,6 +25,9 @@ use utoipa::ToSchema;
 
 const MAX_BODY_BYTES: usize = 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A transfer is acknowledged once a majority has it, so this host's copy of the log may get it slightly later.
+const MAX_LOG_LAG: Duration = Duration::from_millis(500);
+const LOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A transfer. It executes once, when `nonce` equals the sender's nonce.
 #[derive(Deserialize, ToSchema)]
@@ -196,11 +199,18 @@ pub(crate) async fn get_transfer(
     hex::decode_to_slice(&text, &mut id.0).map_err(|_| {
         ApiError::new(ErrorCode::InvalidRequest, format!("the id is {text:?}; expected 64 hexadecimal digits"))
     })?;
-    let snapshot = get_saved_state(&shared)?;
-    if let Some(slot) = snapshot.state.get_execution_slot(&id) {
-        return Ok(ReceiptBody::new(id, Some(slot)));
-    }
-    let status = shared.lock_transfer_pool(&snapshot).get_status(&id);
+    let started_at = Instant::now();
+    let status = loop {
+        let snapshot = get_saved_state(&shared)?;
+        if let Some(slot) = snapshot.state.get_execution_slot(&id) {
+            return Ok(ReceiptBody::new(id, Some(slot)));
+        }
+        let status = shared.lock_transfer_pool(&snapshot).get_status(&id);
+        if status.is_some() || started_at.elapsed() >= MAX_LOG_LAG {
+            break status;
+        }
+        tokio::time::sleep(LOG_POLL_INTERVAL).await;
+    };
     match status {
         Some(PoolStatus::Pending) => Ok(ReceiptBody::new(id, None)),
         Some(PoolStatus::Replaced) => {

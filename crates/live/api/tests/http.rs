@@ -914,3 +914,13 @@ fn node_that_stops_answers_the_downloads_that_wait() {
     drop(node);
     assert_eq!(read_json(client).1["error"], "not_ready");
 }
+
+#[test]
+fn transfer_that_reaches_this_host_just_after_the_request_is_pending() {
+    let (transfer, read_count) = (Transfer { from: 1, to: 2, amount: 5, nonce: 0 }, AtomicI64::new(0));
+    let read_log = move || (read_count.fetch_add(1, Ordering::Relaxed) == 1).then(|| [transfer].into());
+    let node = TestNode::start_with(BUILDER, |options| options.read_logged_transfers = Box::new(read_log));
+    node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+    node.publish_status(true, 0);
+    assert_eq!(node.get_json(&format!("/v1/transactions/{}", transfer.get_id())).1["status"], "pending");
+}
