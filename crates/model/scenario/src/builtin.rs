@@ -1,6 +1,7 @@
 //! The scenarios that are compiled into the program.
 
-use crate::{ScenarioError, error::describe_unknown_name};
+use crate::ScenarioError;
+use slotsim_values::error::describe_unknown_name;
 
 /// A commented scenario file whose first line is a summary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

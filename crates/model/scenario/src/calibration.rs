@@ -3,9 +3,11 @@
 
 use crate::periods::{append_period, list_periods};
 use crate::settings::{CostOverride, ProvingBudgetSettings};
-use crate::units::{Share, SlotTime};
-use crate::{Distribution, IndexRanges, Scenario, Settings};
+use crate::{Scenario, Settings};
 use slotsim_types::Outcome;
+use slotsim_values::distribution::Distribution;
+use slotsim_values::selection::IndexRanges;
+use slotsim_values::units::{Share, SlotTime};
 use std::f64::consts::FRAC_PI_2;
 
 /// Each pilot run narrows the range of proving times for the next. The last leaves a standard error of about 7 points

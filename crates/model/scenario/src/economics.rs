@@ -1,13 +1,12 @@
 //! What a block is worth, what builders bid for it, and when a rational builder withholds its proof
 //! (`docs/concepts/economics.md`, `journal/decisions/economics.md`). Amounts are in gwei.
 
-use crate::distribution::{convert_to_lognormal, convert_to_normal};
-use crate::error::{SettingResult, check_range};
-use crate::selection::SelectionScope;
 use crate::settings::{Settings, Strategy};
-use crate::units::{Duration, Share, SlotTime};
-use crate::{NodeGroup, NodeSet};
 use slotsim_types::{Config, GossipMode, INITIAL_WINDOW_BYTES, Nanos, Slot, derive_random};
+use slotsim_values::distribution::{convert_to_lognormal, convert_to_normal};
+use slotsim_values::error::{SettingResult, check_range};
+use slotsim_values::selection::{NodeGroup, NodeSet, SelectionScope};
+use slotsim_values::units::{Duration, Share, SlotTime};
 use std::f64::consts::SQRT_2;
 
 /// The median and the lognormal sigma of [`draw_base_value`].

@@ -1,8 +1,9 @@
 //! Derives the scenario of a fork.
 
-use crate::error::{SettingError, check_range};
+use crate::error::LocateError;
 use crate::periods::{append_period, check_changes, list_periods};
 use crate::{FileCache, Overrides, Scenario, ScenarioError, Settings};
+use slotsim_values::error::{SettingError, check_range};
 
 impl Scenario {
     /// Returns the scenario that equals this one before `slot`, and has the `KEY=VALUE` of `assignments` from then on.

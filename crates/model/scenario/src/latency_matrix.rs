@@ -1,9 +1,11 @@
 //! Completes `network.round_trip_times`, which may be a square matrix or one triangle of it.
 
-use crate::error::{SettingError, SettingResult, check_range};
-use crate::network::LATENCY_RANGE;
-use crate::units::{Duration, MatrixEntry};
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, SECOND};
+use slotsim_values::error::{SettingError, SettingResult, check_range};
+use slotsim_values::units::{Duration, MatrixEntry};
+use std::ops::RangeInclusive;
+
+pub(crate) const LATENCY_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(60 * SECOND);
 
 const KEY: &str = "round_trip_times";
 

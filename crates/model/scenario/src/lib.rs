@@ -20,10 +20,11 @@
 
 mod builtin;
 mod calibration;
+mod clock_skew;
 mod data_files;
-mod distribution;
 mod economics;
 mod error;
+mod fault_settings;
 mod faults;
 mod file_cache;
 mod fork;
@@ -35,21 +36,23 @@ mod periods;
 mod protocol;
 mod rule_parameters;
 mod scenario;
-mod selection;
 pub mod settings;
-pub mod units;
+mod toml_tree;
 mod workload;
 
 pub use builtin::{BUILTIN_SCENARIOS, BuiltinScenario, find_builtin_scenario};
-pub use data_files::DataFile;
-pub use distribution::{Distribution, MixtureComponent, RandomDistribution};
 pub use economics::draw_base_value;
 pub use error::ScenarioError;
+pub use fault_settings::{CostBase, DiskMode, FaultKind, FaultSettings, VanishPoint};
 pub use faults::*;
 pub use file_cache::FileCache;
 pub use load::Overrides;
 pub use overlap::{Overlap, compute_overlap};
 pub use scenario::{Scenario, TraceFilter};
-pub use selection::{IndexRanges, LabelKind, NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize};
-pub use settings::{Settings, generate_json_schema};
+pub use settings::{DataFile, Settings, generate_json_schema};
+pub use slotsim_values::distribution::{Distribution, MixtureComponent, RandomDistribution};
+pub use slotsim_values::selection::{
+    IndexRanges, LabelKind, NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize,
+};
+pub use slotsim_values::units;
 pub use workload::{ScenarioWorkload, remove_workload_tables};

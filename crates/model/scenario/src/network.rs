@@ -1,19 +1,17 @@
 //! Validates the `[network]` table and resolves it to a [`Topology`].
 
-use crate::error::{SettingError, SettingResult, check_range};
-use crate::latency_matrix::resolve_matrix;
-use crate::selection::{LabelKind, NodeLabels, SelectionScope};
+use crate::latency_matrix::{LATENCY_RANGE, resolve_matrix};
 use crate::settings::{ClassSettings, GossipName, NodeOverride, ProfileName, Settings};
-use crate::units::{Bandwidth, Duration, Proportion, Share};
-use crate::{NodeGroup, NodeSet};
 use slotsim_link::{LinkClass, NodeAssignment, Profile, Region, Topology, TopologyOptions};
 use slotsim_types::{Config, CongestionControl, MILLISECOND, Nanos, Placement, SECOND, TransportModel, derive_random};
+use slotsim_values::error::{SettingError, SettingResult, check_range};
+use slotsim_values::selection::{LabelKind, NodeGroup, NodeLabels, NodeSet, SelectionScope};
+use slotsim_values::units::{Bandwidth, Duration, Proportion, Share};
 use std::ops::RangeInclusive;
 
 /// The most regions, and the most classes.
 pub(crate) const MAX_ENTRY_COUNT: usize = 256;
 
-pub(crate) const LATENCY_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(60 * SECOND);
 const BANDWIDTH_RANGE: RangeInclusive<Bandwidth> = Bandwidth(10_000)..=Bandwidth(1_000_000_000_000);
 
 const PACKET_LOSS_RANGE: RangeInclusive<Share> = Share::ZERO..=Share::from_percent(20);

@@ -1,8 +1,8 @@
 //! Settings that change during a run. A scenario's own tables hold the last values, and `[[before]]` the earlier ones.
 
-use crate::error::{SettingError, SettingResult};
 use crate::settings::{EarlierSettings, Settings};
 use serde_json::Value;
+use slotsim_values::error::{SettingError, SettingResult};
 
 /// Every other key is part of the genesis or of the machines.
 const CHANGEABLE_KEYS: [&str; 13] = [

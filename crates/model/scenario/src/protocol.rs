@@ -1,17 +1,17 @@
 //! Validates the protocol parameters of a scenario and resolves them to a [`Config`].
 
-use crate::error::{SettingError, SettingResult, check_range, find_name};
 use crate::rule_parameters::resolve_rule_parameters;
 use crate::settings::{
     AvailabilityMode, CongestionControlName, GossipName, LibraryName, NetworkSettings, ObservationModeName,
     ProposerSelectionName, Settings, TimingSettings, TransportName,
 };
-use crate::units::{Duration, Size, SlotTime};
 use slotsim_types::{
     Availability, Config, CongestionControl, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES,
     MAX_STRIPE_COUNT, MILLISECOND, MIN_SHARD_MESSAGE_LIMIT, ObservationMode, ProposerSelection, SECOND, Timing,
     TransportModel,
 };
+use slotsim_values::error::{SettingError, SettingResult, check_range, find_name};
+use slotsim_values::units::{Duration, Size, SlotTime};
 
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
 const MAX_BUILDER_COUNT: u32 = 1_000;

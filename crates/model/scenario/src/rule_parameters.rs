@@ -1,9 +1,9 @@
 //! Resolves `protocol.rule_parameters` against the parameters that the voting rule declares.
 
-use crate::error::{SettingError, SettingResult, check_range, find_name};
-use crate::units::{Duration, Share, SlotTime};
 use slotsim_spec::voting::{Parameter, Unit};
 use slotsim_types::Config;
+use slotsim_values::error::{SettingError, SettingResult, check_range, find_name};
+use slotsim_values::units::{Duration, Share, SlotTime};
 use std::collections::BTreeMap;
 
 /// A value that only another rule declares, in `all_parameters`, is ignored, so that a sweep can compare the rules.
@@ -46,6 +46,7 @@ fn resolve_value(config: &Config, parameters: &[Parameter], name: &str, value: S
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::error::LocateError;
 
     const PARAMETERS: &[Parameter] = &[
         Parameter { name: "deadline", unit: Unit::Time, default_percent: 50 },

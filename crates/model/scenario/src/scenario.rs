@@ -1,19 +1,18 @@
 //! A validated scenario, and what the engines take from it.
 
+use crate::clock_skew::draw_clock_skew;
 use crate::data_files::embed_data_files;
 use crate::economics::Economics;
-use crate::error::{SettingError, SettingResult, check_range};
+use crate::error::LocateError;
 use crate::periods::{check_changes, find_earlier_settings};
-use crate::selection::SelectionScope;
 use crate::settings::{FORMAT_VERSION, Settings, TraceSettings};
-use crate::units::Duration;
 use crate::workload::{SlotDistributions, get_size_distribution, get_win_shares, resolve_workload};
-use crate::{
-    FaultSchedule, FileCache, IndexRanges, NodeGroup, NodeSet, ScenarioError, ScenarioWorkload, SharedFaultSchedule,
-    network, protocol,
-};
+use crate::{FaultSchedule, FileCache, ScenarioError, ScenarioWorkload, SharedFaultSchedule, network, protocol};
 use slotsim_link::Topology;
-use slotsim_types::{Config, Digest, Nanos, NodeId, Slot, derive_index, derive_random};
+use slotsim_types::{Config, Digest, Nanos, NodeId, Slot, derive_random};
+use slotsim_values::error::{SettingError, SettingResult, check_range};
+use slotsim_values::selection::{IndexRanges, NodeGroup, NodeSet, SelectionScope};
+use slotsim_values::units::Duration;
 use std::{path::Path, sync::Arc};
 
 const MAX_SLOT_COUNT: u64 = 10_000_000;
@@ -207,13 +206,6 @@ impl Scenario {
     pub fn with_trace_filter(&self, filter: TraceFilter) -> Scenario {
         Scenario { trace_filter: Some(filter), ..self.clone() }
     }
-}
-
-pub(crate) fn draw_clock_skew(config: &Config, max_clock_skew: Nanos, node: NodeId) -> Nanos {
-    let tick = config.timing.get_tick();
-    let max_tick_count = max_clock_skew / tick;
-    let index = derive_index(config.seed, "clock-skew", &[node.0.into()], 2 * max_tick_count as usize + 1);
-    (index as Nanos - max_tick_count) * tick
 }
 
 impl TraceFilter {

@@ -1,13 +1,20 @@
 //! The keys of a scenario file and their defaults. The doc comments become the descriptions in the JSON Schema.
 
-use crate::error::{ScenarioError, SettingError};
-use crate::units::{Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT, Share, Size, SlotTime, Speedup};
-use crate::{DataFile, Distribution, FaultSettings, IndexRanges, NodeSelection, RandomDistribution};
+use crate::FaultSettings;
+use crate::error::{LocateError, ScenarioError};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
-use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND, Nanos};
-use std::{collections::BTreeMap, sync::Arc};
+use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND, Nanos, SECOND};
+use slotsim_values::distribution::{Distribution, RandomDistribution};
+use slotsim_values::error::SettingError;
+use slotsim_values::selection::{IndexRanges, NodeSelection};
+use slotsim_values::units::{
+    Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT, Share, Size, SlotTime, Speedup,
+};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+
+pub(crate) const COST_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(3600 * SECOND);
 
 /// The version of the scenario format that this program writes. It also reads the earlier ones.
 pub const FORMAT_VERSION: u32 = 5;
@@ -465,6 +472,16 @@ pub enum CongestionControlName {
     Cubic,
     Bbr,
     Reno,
+}
+
+/// The unchanged contents of a data file, for the copy in a run directory.
+#[derive(Clone, Debug, PartialEq)]
+pub struct DataFile {
+    /// The file name of the copy.
+    pub name: &'static str,
+    pub bytes: Arc<[u8]>,
+    /// Lines for the user: the path, the row count, the columns that were used and ignored, and their figures.
+    pub description: String,
 }
 
 impl Settings {

@@ -1,22 +1,19 @@
 //! The builders' bids, payload sizes and proving costs. Every draw depends only on the seed and the slot.
 
 use crate::data_files::{WorkloadRow, parse_workload_rows};
-use crate::distribution::{Sampler, convert_to_uniform, find_median};
 use crate::economics::{Economics, ProvingBudget};
-use crate::error::{SettingError, SettingResult, check_range};
-use crate::settings::{RowOrder, Settings, Strategy};
-use crate::units::{Duration, REAL_WORLD_SLOT, Share, Size, SlotTime};
-use crate::{BuilderFaults, Distribution, IndexRanges, InjectedCost, RandomDistribution, SharedFaultSchedule};
+use crate::settings::{COST_RANGE, RowOrder, Settings, Strategy};
+use crate::{BuilderFaults, InjectedCost, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
-use slotsim_types::{
-    BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, SECOND, Slot, Workload, derive_index, derive_random,
-};
-use std::{ops::RangeInclusive, sync::Arc};
+use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random};
+use slotsim_values::distribution::{Distribution, RandomDistribution, Sampler, convert_to_uniform, find_median};
+use slotsim_values::error::{SettingError, SettingResult, check_range};
+use slotsim_values::selection::IndexRanges;
+use slotsim_values::units::{REAL_WORLD_SLOT, Share, Size, SlotTime};
+use std::sync::Arc;
 
 const DEFAULT_WIN_PERCENTS: [u64; 3] = [44, 42, 10];
 const DEFAULT_MIN_SIZE: Size = Size(50_000);
-
-pub(crate) const COST_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(3600 * SECOND);
 
 /// A bid is between these shares of the bid with an expected profit of zero.
 const MIN_BID_SHARE: f64 = 0.8;

@@ -1,7 +1,7 @@
 //! Describes what was read from a data file, so that a user can notice a misread one.
 
 use super::table::Row;
-use crate::distribution::find_median;
+use slotsim_values::distribution::find_median;
 
 /// Returns a line with the median and the maximum of `values`, of which there is at least one.
 pub(super) fn describe_values(name: &str, unit: &str, values: Vec<f64>) -> String {

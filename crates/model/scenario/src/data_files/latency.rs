@@ -5,13 +5,13 @@ use super::labels::{is_statistic_name, strip_numbers};
 use super::numbers::NumberFormat;
 use super::table::{Row, Table, normalize_name, refuse_ambiguous_labels};
 use super::{DataError, DataResult};
-use crate::error::describe_unknown_name;
-use crate::latency_matrix::resolve_matrix;
-use crate::network::{LATENCY_RANGE, MAX_ENTRY_COUNT, create_base_profile};
+use crate::latency_matrix::{LATENCY_RANGE, resolve_matrix};
+use crate::network::{MAX_ENTRY_COUNT, create_base_profile};
 use crate::settings::{NetworkSettings, RegionSettings};
-use crate::units::{Duration, MatrixEntry, Proportion};
 use slotsim_link::Region;
 use slotsim_types::{MILLISECOND, Nanos};
+use slotsim_values::error::describe_unknown_name;
+use slotsim_values::units::{Duration, MatrixEntry, Proportion};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 

@@ -10,25 +10,15 @@ mod statistics;
 mod table;
 mod workload;
 
-use crate::error::{SettingError, SettingResult};
-use crate::settings::WorkloadTable;
-use crate::units::Size;
+use crate::settings::{DataFile, WorkloadTable};
 use crate::{FileCache, Settings};
+use slotsim_values::error::{SettingError, SettingResult};
+use slotsim_values::units::Size;
 use std::{fmt::Display, path::Path, sync::Arc};
 
 pub(crate) use workload::{WorkloadRow, parse_workload_rows};
 
 const MAX_FILE_SIZE: Size = Size(64_000_000);
-
-/// The unchanged contents of a data file, for the copy in a run directory.
-#[derive(Clone, Debug, PartialEq)]
-pub struct DataFile {
-    /// The file name of the copy.
-    pub name: &'static str,
-    pub bytes: Arc<[u8]>,
-    /// Lines for the user: the path, the row count, the columns that were used and ignored, and their figures.
-    pub description: String,
-}
 
 /// Why a data file was refused.
 #[derive(Debug, thiserror::Error)]

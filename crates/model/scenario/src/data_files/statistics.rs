@@ -5,7 +5,7 @@ use super::footer::{MAX_FOOTER_ROW_COUNT, MIN_BODY_ROW_COUNT};
 use super::labels::{is_statistic_name, strip_numbers};
 use super::table::{Row, create_aggregate_error, normalize_name, starts_with_digit};
 use super::{DataResult, WorkloadRow};
-use crate::distribution::find_median;
+use slotsim_values::distribution::find_median;
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 

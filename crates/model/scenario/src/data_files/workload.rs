@@ -7,7 +7,7 @@ use super::statistics::refuse_statistic_rows;
 use super::table::{Row, Table, normalize_name, refuse_ambiguous_labels, starts_with_digit};
 use super::{DataError, DataResult};
 use crate::economics::MAX_BLOCK_VALUE;
-use crate::units::Size;
+use slotsim_values::units::Size;
 use std::collections::HashMap;
 
 const MAX_ROW_COUNT: usize = 1_000_000;

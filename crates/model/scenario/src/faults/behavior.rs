@@ -1,7 +1,8 @@
 //! What a faulty builder or validator does in one slot.
 
-use crate::{NodeSet, VanishPoint};
+use crate::VanishPoint;
 use slotsim_types::Nanos;
+use slotsim_values::selection::NodeSet;
 
 /// The proving cost that a `prover-killer` declares: the higher of these two.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

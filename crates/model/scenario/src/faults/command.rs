@@ -2,7 +2,8 @@
 
 use super::{FaultKind, FaultSchedule, FaultSettings};
 use crate::ScenarioError;
-use crate::load::{apply_assignment, deserialize_value};
+use crate::error::LocateError;
+use crate::toml_tree::{apply_assignment, deserialize_value};
 use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
 use slotsim_types::Nanos;

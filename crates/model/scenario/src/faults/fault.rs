@@ -3,13 +3,14 @@
 use super::node_actions::NodeFault;
 use super::timing::FaultTiming;
 use super::{CostBase, DiskMode, FaultKind, FaultSettings, SplitView, VanishPoint, Withholding};
-use crate::error::{SettingError, SettingResult, check_range};
-use crate::selection::{NodeLabels, SelectionScope};
-use crate::units::{Amount, Duration, Share, SlotTime};
-use crate::workload::COST_RANGE;
-use crate::{NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize};
+use crate::settings::COST_RANGE;
 use slotsim_link::{NetworkEffect, NetworkRule, Topology};
 use slotsim_types::{Config, Nanos, Slot, derive_random};
+use slotsim_values::error::{SettingError, SettingResult, check_range};
+use slotsim_values::selection::{
+    NodeGroup, NodeLabels, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionScope, SelectionSize,
+};
+use slotsim_values::units::{Amount, Duration, Share, SlotTime};
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
 
 const DEFAULT_SLOW_FACTOR: f64 = 6.0;

@@ -11,7 +11,6 @@ mod fault;
 mod interval_cache;
 mod node_actions;
 mod schedule;
-mod settings;
 mod shard_sources;
 mod slot_cache;
 mod targets;
@@ -23,4 +22,5 @@ pub use disk_damage::{count_stale_slots, derive_disk_seed};
 pub use interval_cache::IntervalCache;
 pub use node_actions::{LocalFaults, NodeAction, NodeActionCursor, TimedNodeAction};
 pub use schedule::FaultSchedule;
-pub use settings::{CostBase, DiskMode, FaultKind, FaultSettings, VanishPoint};
+
+use crate::fault_settings::{CostBase, DiskMode, FaultKind, FaultSettings, VanishPoint};

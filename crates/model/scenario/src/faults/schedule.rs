@@ -7,13 +7,14 @@ use super::{
     BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, LocalFaults, SplitView, ValidatorFaults,
     Withholding,
 };
-use crate::distribution::convert_to_uniform;
-use crate::error::{SettingError, SettingResult};
-use crate::scenario::draw_clock_skew;
-use crate::selection::NodeLabels;
-use crate::{IndexRanges, NodeSet, ScenarioError, Settings};
+use crate::clock_skew::draw_clock_skew;
+use crate::error::LocateError;
+use crate::{ScenarioError, Settings};
 use slotsim_link::{NetworkConditions, NetworkRule, Topology};
 use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot, derive_random};
+use slotsim_values::distribution::convert_to_uniform;
+use slotsim_values::error::{SettingError, SettingResult};
+use slotsim_values::selection::{IndexRanges, NodeLabels, NodeSet};
 use std::collections::{BTreeSet, HashMap};
 use std::{iter, ops::Range, sync::Arc};
 

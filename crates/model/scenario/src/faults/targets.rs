@@ -2,8 +2,8 @@
 
 use super::fault::Effect;
 use super::{FaultKind, FaultSchedule};
-use crate::NodeSet;
 use slotsim_types::{NodeId, Slot};
+use slotsim_values::selection::NodeSet;
 
 impl FaultSchedule {
     /// Returns each fault of `slot` with its nodes. A builder fault applies only to `builder`, whose block was proposed.

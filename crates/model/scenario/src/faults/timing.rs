@@ -1,10 +1,10 @@
 //! When a fault applies.
 
 use super::FaultSettings;
-use crate::IndexRanges;
-use crate::error::{SettingError, SettingResult, check_range};
-use crate::units::{Duration, Share, SlotTime};
 use slotsim_types::{Config, Nanos, Slot, derive_index};
+use slotsim_values::error::{SettingError, SettingResult, check_range};
+use slotsim_values::selection::IndexRanges;
+use slotsim_values::units::{Duration, Share, SlotTime};
 use std::ops::{Range, RangeInclusive};
 
 /// The slots of one fault, with its repetitions and its probability.

@@ -40,7 +40,7 @@ pub enum LabelKind {
 
 /// The region and the link class of every node.
 #[derive(Clone, Debug)]
-pub(crate) struct NodeLabels {
+pub struct NodeLabels {
     /// Of the scenario. A stored run must keep its selections.
     pub format_version: u32,
     /// False if the scenario may be that of a stored run, which must open although a share of it selects no node.
@@ -53,7 +53,7 @@ pub(crate) struct NodeLabels {
 
 /// What a selection is resolved against.
 #[derive(Clone, Copy)]
-pub(crate) struct SelectionScope<'a> {
+pub struct SelectionScope<'a> {
     pub config: &'a Config,
     pub labels: &'a NodeLabels,
     /// `None` for a selection that holds for the whole run, and so has no proposer.
@@ -122,7 +122,7 @@ impl IndexRanges {
         *self.0[self.0.len() - 1].end()
     }
 
-    pub(crate) fn get_ranges(&self) -> &[RangeInclusive<u64>] {
+    pub fn get_ranges(&self) -> &[RangeInclusive<u64>] {
         &self.0
     }
 
@@ -131,13 +131,13 @@ impl IndexRanges {
     }
 
     /// Returns the indices up to `last`, if there are any.
-    pub(crate) fn truncate(&self, last: u64) -> Option<IndexRanges> {
+    pub fn truncate(&self, last: u64) -> Option<IndexRanges> {
         let ranges = self.0.iter().map(|range| *range.start()..=last.min(*range.end()));
         (self.get_first() <= last).then(|| IndexRanges(ranges.filter(|range| !range.is_empty()).collect()))
     }
 
     /// Checks that these are slots of a run of `slot_count` slots.
-    pub(crate) fn check_slots(&self, slot_count: u64) -> SettingResult {
+    pub fn check_slots(&self, slot_count: u64) -> SettingResult {
         match [self.get_first(), self.get_last()].into_iter().find(|slot| !(1..=slot_count).contains(slot)) {
             Some(slot) => Err(SettingError::new(
                 "slots",
@@ -327,12 +327,12 @@ impl NodeSelection {
     }
 
     /// Returns the validator that `proposer` or `next-proposer` selects in `slot`; `None` for any other selection.
-    pub(crate) fn find_proposer(&self, config: &Config, slot: Slot) -> Option<NodeId> {
+    pub fn find_proposer(&self, config: &Config, slot: Slot) -> Option<NodeId> {
         self.is_proposer()
             .then(|| config.get_scheduled_proposer(slot + u64::from(*self == NodeSelection::NextProposer)))
     }
 
-    pub(crate) fn is_proposer(&self) -> bool {
+    pub fn is_proposer(&self) -> bool {
         matches!(self, NodeSelection::Proposer | NodeSelection::NextProposer)
     }
 }
@@ -377,31 +377,31 @@ fn move_lowest_first<Rank: Ord>(nodes: &mut Vec<NodeId>, count: usize, get_rank:
 }
 
 impl Recipients {
-    pub(crate) fn select_validators(&self, scope: SelectionScope, seed: u64) -> SettingResult<NodeSet> {
+    pub fn select_validators(&self, scope: SelectionScope, seed: u64) -> SettingResult<NodeSet> {
         let nodes = self.0.select_nodes(scope, "validator", 0..scope.config.validator_count, seed, &NodeSet::default());
         nodes.map(NodeSet::from_iter).map_err(|message| SettingError::new("recipients", message))
     }
 }
 
 impl NodeGroup {
-    pub(crate) fn new(validators: &Option<NodeSelection>, builders: &Option<NodeSelection>) -> NodeGroup {
+    pub fn new(validators: &Option<NodeSelection>, builders: &Option<NodeSelection>) -> NodeGroup {
         NodeGroup { validators: validators.clone(), builders: builders.clone() }
     }
 
-    pub(crate) fn is_random(&self) -> bool {
+    pub fn is_random(&self) -> bool {
         self.validators.iter().chain(&self.builders).any(NodeSelection::is_random)
     }
 
-    pub(crate) fn has_proposer(&self) -> bool {
+    pub fn has_proposer(&self) -> bool {
         self.validators.as_ref().is_some_and(NodeSelection::is_proposer)
     }
 
-    pub(crate) fn has_label(&self) -> bool {
+    pub fn has_label(&self) -> bool {
         self.validators.iter().chain(&self.builders).any(|selection| matches!(selection, NodeSelection::Labelled(..)))
     }
 
     /// Fails if the group has only shares, of which one is above zero, and they all round down to no node.
-    pub(crate) fn check_rounding(&self, SelectionScope { config, labels, .. }: SelectionScope) -> SettingResult {
+    pub fn check_rounding(&self, SelectionScope { config, labels, .. }: SelectionScope) -> SettingResult {
         let mut result = Ok(());
         for (key, selection, role_count) in [
             ("validators", &self.validators, config.validator_count),
@@ -423,12 +423,12 @@ impl NodeGroup {
         result
     }
 
-    pub(crate) fn has_indices(&self) -> bool {
+    pub fn has_indices(&self) -> bool {
         self.validators.iter().chain(&self.builders).any(|selection| matches!(selection, NodeSelection::Indices(_)))
     }
 
     /// Returns one group for each role that this one selects from.
-    pub(crate) fn split_by_role(&self) -> Vec<NodeGroup> {
+    pub fn split_by_role(&self) -> Vec<NodeGroup> {
         match (&self.validators, &self.builders) {
             (Some(_), Some(_)) => vec![NodeGroup::new(&self.validators, &None), NodeGroup::new(&None, &self.builders)],
             _ => vec![self.clone()],
@@ -436,7 +436,7 @@ impl NodeGroup {
     }
 
     /// Resolves the group among the nodes that are not `excluded`. `seed` decides a random selection.
-    pub(crate) fn select_nodes(&self, scope: SelectionScope, seed: u64, excluded: &NodeSet) -> SettingResult<NodeSet> {
+    pub fn select_nodes(&self, scope: SelectionScope, seed: u64, excluded: &NodeSet) -> SettingResult<NodeSet> {
         let config = scope.config;
         if *self == NodeGroup::default() {
             return Err(SettingError::new("", "no node is selected; set `validators` or `builders`"));
@@ -460,7 +460,7 @@ impl NodeSet {
         self.0.binary_search(&node).is_ok()
     }
 
-    pub(crate) fn intersect_with(&mut self, other: &NodeSet) {
+    pub fn intersect_with(&mut self, other: &NodeSet) {
         *self = self.iter().filter(|&node| other.contains(node)).collect();
     }
 

@@ -172,7 +172,7 @@ impl SlotTime {
     }
 
     /// Resolves a time that hardware decides. Unlike in a deadline, a ratio such as `3s/12s` follows the speedup there.
-    pub(crate) fn to_physical_duration(self, slot_duration: Nanos, scaled_real_world_slot: Duration) -> Duration {
+    pub fn to_physical_duration(self, slot_duration: Nanos, scaled_real_world_slot: Duration) -> Duration {
         self.to_duration(if matches!(self, SlotTime::Ratio { .. }) { scaled_real_world_slot.0 } else { slot_duration })
     }
 

@@ -60,23 +60,23 @@ impl Quantity for Duration {
 }
 
 /// Maps 64 random bits to a number that is uniform in the open interval (0, 1).
-pub(crate) fn convert_to_uniform(random_bits: u64) -> f64 {
+pub fn convert_to_uniform(random_bits: u64) -> f64 {
     ((random_bits >> 12) as f64 + 0.5) / (1u64 << 52) as f64
 }
 
 /// Maps 64 random bits to a standard normal number, by the Box-Muller transform.
-pub(crate) fn convert_to_normal(random_bits: u64) -> f64 {
+pub fn convert_to_normal(random_bits: u64) -> f64 {
     let radius = libm::sqrt(-2.0 * libm::log(convert_to_uniform(random_bits)));
     radius * libm::cos(TAU * convert_to_uniform(mix_bits(random_bits)))
 }
 
 /// Maps 64 random bits to a lognormal number with median 1.
-pub(crate) fn convert_to_lognormal(random_bits: u64, sigma: f64) -> f64 {
+pub fn convert_to_lognormal(random_bits: u64, sigma: f64) -> f64 {
     libm::exp(sigma * convert_to_normal(random_bits))
 }
 
 impl Distribution<SlotTime> {
-    pub(crate) fn to_durations(&self, resolve_time: &impl Fn(SlotTime) -> Duration) -> Distribution<Duration> {
+    pub fn to_durations(&self, resolve_time: &impl Fn(SlotTime) -> Duration) -> Distribution<Duration> {
         let random = match self {
             Distribution::Fixed(time) => return Distribution::Fixed(resolve_time(*time)),
             Distribution::Random(random) => random,
@@ -104,7 +104,7 @@ impl Distribution<SlotTime> {
 
 /// A validated distribution of bytes or nanoseconds, prepared for draws.
 #[derive(Debug)]
-pub(crate) enum Sampler {
+pub enum Sampler {
     Fixed(f64),
     Uniform {
         lowest: f64,
@@ -154,14 +154,14 @@ impl Sampler {
 }
 
 /// Returns the upper median of `values`, which must not be empty.
-pub(crate) fn find_median(mut values: Vec<f64>) -> f64 {
+pub fn find_median(mut values: Vec<f64>) -> f64 {
     let index = values.len() / 2;
     *values.select_nth_unstable_by(index, f64::total_cmp).1
 }
 
 impl<T: Quantity> Distribution<T> {
     /// The distribution must be validated.
-    pub(crate) fn create_sampler(&self) -> Sampler {
+    pub fn create_sampler(&self) -> Sampler {
         match self {
             Distribution::Fixed(value) => Sampler::Fixed(value.as_f64()),
             Distribution::Random(RandomDistribution::Uniform(bounds)) => {
@@ -185,7 +185,7 @@ impl<T: Quantity> Distribution<T> {
     }
 
     /// Checks the parameters, and that every stated value is in `range`.
-    pub(crate) fn validate(&self, key: &str, range: &RangeInclusive<T>) -> SettingResult {
+    pub fn validate(&self, key: &str, range: &RangeInclusive<T>) -> SettingResult {
         match self {
             Distribution::Fixed(value) => {
                 check_range(key, *value, range.clone())?;

@@ -1,11 +1,11 @@
 //! The keys of a `[[faults]]` entry.
 
-use crate::error::{SettingError, SettingResult};
-use crate::units::{Amount, Share, SlotTime};
-use crate::{IndexRanges, NodeGroup, NodeSelection, Recipients};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
+use slotsim_values::error::{SettingError, SettingResult};
+use slotsim_values::selection::{IndexRanges, NodeGroup, NodeSelection, Recipients};
+use slotsim_values::units::{Amount, Share, SlotTime};
 
 /// The keys that every kind accepts.
 const COMMON_KEYS: [&str; 5] = ["kind", "slots", "every", "until", "probability"];
@@ -152,13 +152,13 @@ impl FaultKind {
 
 impl FaultSettings {
     /// Returns whether the fault selects a proposer, which makes each of its slots an occurrence of its own.
-    pub(super) fn has_proposer(&self) -> bool {
+    pub(crate) fn has_proposer(&self) -> bool {
         let mut selections = self.validators.iter().chain(self.recipients.iter().map(|recipients| &recipients.0));
         selections.any(NodeSelection::is_proposer) || self.groups.iter().flatten().any(NodeGroup::has_proposer)
     }
 
     /// Rejects a key that has no effect on this kind of fault.
-    pub(super) fn check_keys(&self) -> SettingResult {
+    pub(crate) fn check_keys(&self) -> SettingResult {
         let accepted_keys = [&COMMON_KEYS, self.kind.get_parameter_keys()].concat();
         let table = toml::Table::try_from(self).map_err(|error| SettingError::new("", error))?;
         match table.keys().find(|key| !accepted_keys.contains(&key.as_str())) {

@@ -1,0 +1,10 @@
+//! The value types of a scenario's settings: quantities with units, distributions and selections of nodes.
+//!
+//! Each type parses, prints and validates itself. `docs/reference/scenarios.md` describes their syntax.
+
+#![forbid(unsafe_code)]
+
+pub mod distribution;
+pub mod error;
+pub mod selection;
+pub mod units;
