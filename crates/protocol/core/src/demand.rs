@@ -4,7 +4,7 @@
 //! request take three hops, so the request reaches every validator by the deadline.
 
 use crate::chain::Chain;
-use crate::follower::set_periodic_timer;
+use crate::periodic_timer::set_periodic_timer;
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
 use slotsim_types::{Context, Message, Nanos, Slot, Timer};

@@ -5,6 +5,7 @@ use crate::demand::{self, RequestedSlots};
 use crate::early_proof_chunks::EarlyProofChunks;
 use crate::head_query::HeadQuery;
 use crate::payloads::{Payloads, Requester};
+use crate::periodic_timer::set_periodic_timer;
 use crate::proof_receiver::{ProofInput, ProofReceiver};
 use crate::{Protocol, proofs};
 use slotsim_gossip::{Completion, PayloadGossip};
@@ -295,10 +296,4 @@ impl Follower {
             _ => {}
         }
     }
-}
-
-/// Sets a timer whose handler sets the next one. It fires within a slot, because a clock that reads hours before
-/// genesis would otherwise suspend the sequence for hours after its correction.
-pub fn set_periodic_timer(context: &mut Context, at: Nanos, timer: Timer) {
-    context.set_timer(at.min(context.now + context.config.timing.slot_duration), timer);
 }

@@ -14,9 +14,11 @@ mod early_proof_chunks;
 mod follower;
 mod head_query;
 mod payloads;
+mod periodic_timer;
 mod proof_receiver;
 mod proofs;
 mod protocol;
+mod round;
 mod shard_relay;
 mod state_download;
 #[cfg(feature = "testing")]

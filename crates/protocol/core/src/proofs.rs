@@ -7,7 +7,6 @@
 use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry};
 use slotsim_spec::{ProposerRules, auction::list_timeouts, draws};
-use slotsim_state::Saveable;
 use slotsim_types::{
     Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, Output, Proof, ProofTimer,
     Slot, Timer,
@@ -18,30 +17,6 @@ use std::sync::Arc;
 /// late once in 6,561.
 const URGENT_QUERY_COUNT: u32 = 8;
 const VALIDATOR_QUERY_COUNT: u32 = 2;
-
-/// A node's part in spreading the proof of one block.
-#[derive(Default, Saveable)]
-pub struct Forwarding {
-    /// This node has relayed the proof, or has handed it to the relays.
-    is_forwarded: bool,
-    /// Another member of this validator's group has sent the proof.
-    is_received_from_group: bool,
-    /// The peers whose `ProofQuery` waits for the proof.
-    waiting_peers: Vec<NodeId>,
-    /// The peers that have offered a large proof and have not been asked for it, in order of arrival.
-    offering_peers: Vec<NodeId>,
-    is_request_scheduled: bool,
-    /// If [`tracks_holders`], the peers that have sent an IDONTWANT for the proof or have been sent a copy.
-    holders: Bitmap,
-}
-
-impl Forwarding {
-    /// F6: sends `peer` no direct copy unless it asks again. Blocks and votes would wait behind that copy.
-    pub fn add_holder(&mut self, peer: NodeId) {
-        self.waiting_peers.retain(|&waiting_peer| waiting_peer != peer);
-        self.holders.insert(peer);
-    }
-}
 
 /// F6: returns whether relays omit the members that have a copy. If builders outnumber the validators, the builder sends
 /// several validators the proof at once, and they exchange copies over the connections that blocks and votes need.

@@ -1,6 +1,6 @@
 //! A1: which outcomes of its head an honest builder bids.
 
-use crate::views::Arrivals;
+use crate::arrivals::Arrivals;
 use crate::voting::{Ballot, VotingRule};
 use slotsim_types::{Config, Nanos, Slot, View};
 

@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod arrivals;
 pub mod auction;
 pub mod bidding;
 pub mod blocks;

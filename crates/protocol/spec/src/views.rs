@@ -1,25 +1,9 @@
 //! O1, O2, O4, O5 and O7: frozen views, and the statements that report them. Evidence (O3) is in [`crate::voting`].
 
 use crate::{signing::SigningState, voting::VotingRule};
-use slotsim_types::{BlockRef, Config, Nanos, NodeId, Slot, Statement, StatementKind, View};
+use slotsim_types::{BlockRef, Config, NodeId, Slot, Statement, StatementKind, View};
 
-/// When the parts of the block of `slot` reached a node, on its clock. What it loaded from disk has `Nanos::MAX`.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Arrivals {
-    pub slot: Slot,
-    pub block: Nanos,
-    pub payload: Option<Nanos>,
-    /// The first valid proof.
-    pub proof: Option<Nanos>,
-}
-
-impl Arrivals {
-    /// O1: returns whether the block, a valid proof and the payload had all arrived by `deadline`.
-    #[inline]
-    pub fn is_complete_at(&self, deadline: Nanos) -> bool {
-        [Some(self.block), self.proof, self.payload].iter().all(|time| time.is_some_and(|time| time <= deadline))
-    }
-}
+pub use crate::arrivals::Arrivals;
 
 impl SigningState {
     /// O1: returns whether views of the blocks of `slot` are final.

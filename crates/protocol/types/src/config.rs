@@ -4,6 +4,8 @@ use crate::{CongestionControl, Digest, Nanos, NodeId, Slot, TransportModel};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+pub const MAX_CHUNK_BYTES: u32 = 65_536;
+
 /// The protocol parameters of a run. A scenario resolves to one `Config`, which the genesis file holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Config {
@@ -137,7 +139,7 @@ pub enum GossipMode {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GossipConfig {
     pub mode: GossipMode,
-    /// At most [`crate::MAX_CHUNK_BYTES`].
+    /// At most [`MAX_CHUNK_BYTES`].
     pub chunk_bytes: u32,
     /// Trees over which `segmented` spreads the chunks of a payload: 1 to [`crate::MAX_STRIPE_COUNT`].
     pub stripe_count: u32,
@@ -345,7 +347,7 @@ impl Config {
             custody_retention_slots: None,
             gossip: GossipConfig {
                 mode: GossipMode::Segmented,
-                chunk_bytes: crate::MAX_CHUNK_BYTES,
+                chunk_bytes: MAX_CHUNK_BYTES,
                 stripe_count: 4,
                 peer_count: 20,
                 mesh_degree: 8,

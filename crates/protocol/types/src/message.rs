@@ -2,8 +2,8 @@
 
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
-    GossipMessage, GossipMode, Header, Nanos, NodeId, PayloadId, Proof, ProofGossipMessage, RepairMessage, Slot,
-    SnapshotCertificate, SnapshotPage, Statement, VerificationHint,
+    GossipMessage, GossipMode, Header, Nanos, NodeId, PayloadId, Priority, Proof, ProofGossipMessage, RepairMessage,
+    Slot, SnapshotCertificate, SnapshotPage, Statement, VerificationHint,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
@@ -141,17 +141,6 @@ pub enum Message {
     /// V8: from a validator to the proposer of this slot, a vote for the parent of that proposer's block, and the prevote
     /// for that block unless it goes through relays.
     LateVote(Slot, Box<Attestation>, Option<Box<Attestation>>),
-}
-
-/// The queue of a link that a message uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
-pub enum Priority {
-    /// Small messages, which overtake bulk data.
-    Control,
-    /// Payload data and large proofs on the slot path.
-    Bulk,
-    /// Sync, retrieval and repair data, which yields to the slot path.
-    Background,
 }
 
 impl Config {

@@ -1,8 +1,8 @@
 //! The contract between a node and the engine that drives it.
 
 use crate::{
-    BackgroundJob, BackgroundResult, BlockRef, BroadcastId, Context, Event, GossipTimer, Message, Nanos, NodeId,
-    Payload, PayloadId, PrefetchStage, Read, ReadResult, Slot, Snapshot, StoredState, Transfer, Write,
+    BackgroundResult, BlockRef, Context, Message, Nanos, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
+    ReadResult, Slot, Snapshot, StoredState, Timer, Transfer,
 };
 use slotsim_state::{LoadResult, Loader, Saveable, Saver, Section};
 
@@ -107,16 +107,16 @@ pub enum Input {
     /// stand for a reading of its clock. It holds the step, which is positive if it is forward. An engine with clients must deliver
     /// it before any other input on the stepped clock.
     ClockStepped(Nanos),
-    /// The oldest outstanding [`Output::Flush`] has completed. There is one for each, even if they shared an fsync.
+    /// The oldest outstanding [`crate::Output::Flush`] has completed. There is one for each, even if they shared an fsync.
     Flushed,
     ReadCompleted {
         purpose: ReadPurpose,
         result: ReadResult,
     },
-    /// The prover finished an [`Output::Prove`] that was not cancelled.
+    /// The prover finished an [`crate::Output::Prove`] that was not cancelled.
     ProofComputed(BlockRef),
     /// One of the run's seeded retrievals asks for the payload of a proven record. The answer is one
-    /// [`Output::PayloadRetrieved`], which may serve several requests.
+    /// [`crate::Output::PayloadRetrieved`], which may serve several requests.
     PayloadRequested(PayloadId),
     /// Transfers from the input log, for a builder. It causes no output, and may repeat earlier transfers.
     TransfersLogged(std::sync::Arc<[Transfer]>),
@@ -125,143 +125,4 @@ pub enum Input {
     /// The disk has its shard of a block that the latest commit proved. It kept the shard when its chain was damaged.
     ShardFound(PayloadId),
     BackgroundCompleted(BackgroundResult),
-}
-
-#[derive(Clone, Debug, Saveable)]
-pub enum Output {
-    /// The recipient may be the node itself, in which case no link is involved.
-    Send {
-        to: NodeId,
-        message: Message,
-    },
-    /// Delivers `timer` when as much time has elapsed as `at` is ahead of the node's clock now, and never before the
-    /// clock reads `at` unless the clock steps meanwhile. Timers cannot be cancelled.
-    SetTimer {
-        at: Nanos,
-        timer: Timer,
-    },
-    Write(Write),
-    /// Makes every earlier write durable, then delivers [`Input::Flushed`].
-    Flush,
-    /// Replaces the builder's stored snapshot in the background. Losing it costs only time.
-    WriteSnapshot(Snapshot),
-    /// Reads data whose flush has completed, and perhaps later data, then delivers [`Input::ReadCompleted`].
-    Read {
-        purpose: ReadPurpose,
-        read: Read,
-    },
-    /// Burns `cpu_time` on a core of its own, and cancels the unfinished jobs of other slots. Jobs of one slot run in
-    /// parallel, because an equivocating proposer decides only later which of a builder's blocks is certified.
-    Prove {
-        block: BlockRef,
-        cpu_time: Nanos,
-    },
-    /// Runs a job after the earlier ones, then delivers [`Input::BackgroundCompleted`].
-    Background(BackgroundJob),
-    PayloadRetrieved {
-        id: PayloadId,
-        result: Result<Payload, RetrievalError>,
-    },
-    /// The handler did this work before its following outputs. The virtual engine charges it as time.
-    Work(Work),
-    Report(Event),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
-pub enum RetrievalError {
-    /// More than N - W validators have denied their shards, or the shards do not encode the payload.
-    Unavailable,
-    /// Too few shards have arrived in the 8 slots after the latest request.
-    Timeout,
-    /// The node is at its limit of retrievals.
-    Overloaded,
-}
-
-/// Why a node reads from its disk. The engine returns it unchanged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
-pub enum ReadPurpose {
-    /// To answer this peer.
-    Serve(NodeId),
-    /// To send this peer a shard, or a denial.
-    ServeShard { peer: NodeId, slot: Slot },
-    /// To send this peer a part of a snapshot's shard.
-    ServePart { peer: NodeId, part_index: u32 },
-    /// To execute saved blocks again.
-    Replay,
-    /// To reopen the snapshot of the restored tip's interval (C5).
-    SnapshotBlock,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
-pub enum Timer {
-    /// The observation deadline of this slot.
-    Deadline(Slot),
-    /// The start of a slot that the validator proposes, or for which it holds an early block.
-    SlotStart(Slot),
-    /// The time to bid for this slot.
-    Bid(Slot),
-    /// A builder sends the shards of its block, after the prover and the gossip have started.
-    Shards,
-    Broadcast(BroadcastId),
-    /// A relay's batch of attestations is due.
-    Batch(u64),
-    /// A proposer checks whether it has enough observations of this slot.
-    ObservationCollection(Slot),
-    Sampling(Slot),
-    Sync(u64),
-    Retrieval(u64),
-    /// A round of repair may start, or its requests may have timed out.
-    Repair,
-    /// A rebuilder checks the progress of the collection with this id.
-    RepairCollection(u64),
-    Gossip(GossipTimer),
-    /// Reserved for the wrappers that inject faults.
-    Fault(u64),
-    /// A step in spreading the proofs of this slot's blocks.
-    Proof(ProofTimer, Slot),
-    /// A builder asks validators for what it lacks of this slot's blocks (A6).
-    EarlyRequests(Slot),
-    /// A validator's uplink is free for further answers to builders (A6).
-    Uploads,
-    /// A node for which this slot is not complete demands its observations (O5).
-    ObservationDemand(Slot),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
-pub enum ProofTimer {
-    Forward,
-    Query,
-    Request,
-    /// The oldest pending verification has ended. This timer and the next have no slot.
-    Verification,
-    GossipHeartbeat,
-    GossipRepair,
-}
-
-/// CPU work whose duration the virtual engine models.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
-pub enum Work {
-    Ed25519Signing,
-    Ed25519Verification,
-    BlsSigning,
-    BlsVerification,
-    BlsHintComputation,
-    BlsHintedVerification,
-    BlsAggregation {
-        signature_count: u32,
-    },
-    Hashing {
-        byte_count: u32,
-    },
-    /// Erasure coding of a payload, and both Merkle trees.
-    Encoding {
-        byte_count: u32,
-    },
-    Decoding {
-        byte_count: u32,
-    },
-    /// Generating or executing the transfers of a payload.
-    Execution {
-        byte_count: u32,
-    },
 }

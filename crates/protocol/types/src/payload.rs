@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
 use std::{fmt, io};
 
-pub const MAX_CHUNK_BYTES: u32 = 65_536;
-
 /// Shared immutable bytes. Modelled payloads, fragments and snapshots leave it empty or nearly so.
 #[derive(Clone, Default, PartialEq, Eq, Saveable)]
 pub struct Blob(pub Bytes);

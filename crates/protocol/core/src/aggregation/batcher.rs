@@ -1,7 +1,7 @@
 //! A relay's aggregation of its group's attestations.
 
-use super::Round;
 use crate::chain::BlockTree;
+use crate::round::Round;
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Attestation, Bitmap, Context, Message, NodeId, Slot, Statement, Timer};

@@ -1,7 +1,7 @@
 //! V8: sends a validator's late vote, and repeats it when the proposer solicits a prevote or a vote.
 
 use super::LateVote;
-use crate::aggregation::Round;
+use crate::round::Round;
 use slotsim_state::Saveable;
 use slotsim_types::{Context, Message, Nanos, Statement};
 

@@ -1,5 +1,6 @@
 //! The block tree and the committed chain: import, fork choice, saving (V5) and catch-up.
 
+mod forwarding;
 mod import;
 mod late_vote_sender;
 mod read_ahead;

@@ -1,6 +1,6 @@
 //! The valid blocks that descend from the tip of the committed chain, with what a node knows about each.
 
-use crate::proofs::Forwarding;
+use super::forwarding::Forwarding;
 use slotsim_spec::{stalls, views::Arrivals};
 use slotsim_state::Saveable;
 use slotsim_types::{Aggregate, Block, BlockRef, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};

@@ -11,11 +11,11 @@ mod sampling;
 mod snapshots;
 mod voter;
 
-use crate::aggregation::Round;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::payloads::RetrievalResult;
 use crate::proof_receiver::{ProofInput, ProofReceiver};
+use crate::round::Round;
 use crate::uploads::UploadQueue;
 use crate::{Protocol, proofs, shard_relay};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};

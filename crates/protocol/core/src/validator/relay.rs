@@ -1,9 +1,10 @@
 //! A validator's two parts in its group: relaying for the members, and answering the relays that solicit it.
 
 use crate::Protocol;
-use crate::aggregation::{Batcher, Phase, Round};
+use crate::aggregation::Batcher;
 use crate::chain::Chain;
 use crate::follower::Follower;
+use crate::round::{Phase, Round};
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
 use slotsim_types::{Announcement, Attestation, Bitmap, BroadcastId, Context, Event, Message, NodeId, Slot, Statement};

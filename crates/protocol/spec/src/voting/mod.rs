@@ -10,7 +10,7 @@ mod view_merge_unsigned;
 
 pub use parameter::{Parameter, Unit};
 
-use crate::{require, signing::PrevoteRejection, views::Arrivals};
+use crate::{arrivals::Arrivals, require, signing::PrevoteRejection};
 use slotsim_types::{Aggregate, BlockRef, Config, NodeId, ObservationMode, Slot, View};
 use std::sync::Arc;
 

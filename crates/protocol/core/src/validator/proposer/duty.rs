@@ -9,8 +9,9 @@ use super::{
     support::{AuctionInputs, BidAssessment},
     takeover,
 };
-use crate::aggregation::{Broadcast, Collector, Phase, RELAY_GROWTH_FACTOR, Round};
+use crate::aggregation::{Broadcast, Collector, RELAY_GROWTH_FACTOR};
 use crate::follower::Follower;
+use crate::round::{Phase, Round};
 use crate::validator::head_certificate;
 use slotsim_spec::auction::{list_timeouts, may_propose};
 use slotsim_state::Saveable;

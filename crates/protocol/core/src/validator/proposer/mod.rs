@@ -10,9 +10,9 @@ mod supply;
 mod support;
 mod takeover;
 
-use crate::aggregation::Round;
 use crate::follower::Follower;
 use crate::proofs;
+use crate::round::Round;
 use duty::Duty;
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;

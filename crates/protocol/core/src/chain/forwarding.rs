@@ -1,0 +1,28 @@
+//! The state of proof forwarding that each entry of the block tree holds.
+
+use slotsim_state::Saveable;
+use slotsim_types::{Bitmap, NodeId};
+
+/// A node's part in spreading the proof of one block.
+#[derive(Default, Saveable)]
+pub struct Forwarding {
+    /// This node has relayed the proof, or has handed it to the relays.
+    pub is_forwarded: bool,
+    /// Another member of this validator's group has sent the proof.
+    pub is_received_from_group: bool,
+    /// The peers whose `ProofQuery` waits for the proof.
+    pub waiting_peers: Vec<NodeId>,
+    /// The peers that have offered a large proof and have not been asked for it, in order of arrival.
+    pub offering_peers: Vec<NodeId>,
+    pub is_request_scheduled: bool,
+    /// If [`crate::proofs::tracks_holders`], the peers that have sent an IDONTWANT for the proof or have been sent a copy.
+    pub holders: Bitmap,
+}
+
+impl Forwarding {
+    /// F6: sends `peer` no direct copy unless it asks again. Blocks and votes would wait behind that copy.
+    pub fn add_holder(&mut self, peer: NodeId) {
+        self.waiting_peers.retain(|&waiting_peer| waiting_peer != peer);
+        self.holders.insert(peer);
+    }
+}

@@ -1,0 +1,21 @@
+//! O1: the arrival times from which a node derives its view of a block.
+
+use slotsim_types::{Nanos, Slot};
+
+/// When the parts of the block of `slot` reached a node, on its clock. What it loaded from disk has `Nanos::MAX`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Arrivals {
+    pub slot: Slot,
+    pub block: Nanos,
+    pub payload: Option<Nanos>,
+    /// The first valid proof.
+    pub proof: Option<Nanos>,
+}
+
+impl Arrivals {
+    /// O1: returns whether the block, a valid proof and the payload had all arrived by `deadline`.
+    #[inline]
+    pub fn is_complete_at(&self, deadline: Nanos) -> bool {
+        [Some(self.block), self.proof, self.payload].iter().all(|time| time.is_some_and(|time| time <= deadline))
+    }
+}

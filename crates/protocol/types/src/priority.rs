@@ -1,0 +1,14 @@
+//! The priorities of messages on a link.
+
+use slotsim_state::Saveable;
+
+/// The queue of a link that a message uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
+pub enum Priority {
+    /// Small messages, which overtake bulk data.
+    Control,
+    /// Payload data and large proofs on the slot path.
+    Bulk,
+    /// Sync, retrieval and repair data, which yields to the slot path.
+    Background,
+}
