@@ -1,19 +1,10 @@
 //! The generations of the run, by which a client tells one history from another.
 
-use crate::handle::Shared;
+use crate::handle::{GenerationStart, Shared};
 use axum::{Json, extract::State};
-use serde::{Deserialize, Serialize};
-use slotsim_types::Nanos;
+use serde::Serialize;
 use std::sync::Arc;
 use utoipa::ToSchema;
-
-/// A generation, and the time on the run's clock at which it started.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct GenerationStart {
-    pub number: u64,
-    pub id: u64,
-    pub time: Nanos,
-}
 
 #[derive(Serialize, ToSchema)]
 pub(crate) struct GenerationBody {

@@ -2,7 +2,6 @@
 
 use crate::{
     error::{ApiError, ApiResult, ErrorCode},
-    generations::GenerationStart,
     ledger::Ledger,
     payload_cache::{PayloadCache, ShardJob},
     transfer_pool::TransferPool,
@@ -10,6 +9,7 @@ use crate::{
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
+use serde::{Deserialize, Serialize};
 use slotsim_backend::PublicKeys;
 use slotsim_store::{Reader, StoreError};
 use slotsim_types::{Backend, Bitmap, Config, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status, Transfer};
@@ -24,6 +24,14 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::sync::{mpsc, oneshot, watch};
+
+/// A generation, and the time on the run's clock at which it started.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GenerationStart {
+    pub number: u64,
+    pub id: u64,
+    pub time: Nanos,
+}
 
 /// The timeout of a download is this many slots or [`MIN_PAYLOAD_TIMEOUT`], whichever is longer.
 const PAYLOAD_TIMEOUT_SLOTS: u32 = 8;

@@ -35,8 +35,7 @@ mod timeout;
 mod transactions;
 mod transfer_pool;
 
-pub use generations::GenerationStart;
-pub use handle::{ApiHandle, ApiOptions, Counters};
+pub use handle::{ApiHandle, ApiOptions, Counters, GenerationStart};
 pub use server::start_server;
 pub use submissions::MAX_BATCH_SIZE;
 pub use transfer_pool::MAX_PENDING_TRANSFERS;

@@ -4,10 +4,7 @@
 //! An error of a whole file or disk stays an error. It may end, and nodes that share the disk would all have discarded
 //! intact data meanwhile.
 
-use crate::{
-    error::{IoContext, Result, allow_missing},
-    layout::PAGE_BYTES,
-};
+use crate::error::{IoContext, Result, allow_missing};
 use std::{
     fs::File,
     io::{self, Seek, SeekFrom},
@@ -15,6 +12,8 @@ use std::{
     os::unix::fs::FileExt,
     path::Path,
 };
+
+pub(crate) const PAGE_BYTES: u64 = 4096;
 
 /// A page is a bad sector if this many reads of it fail, each after a successful read of another page from the disk.
 const CONFIRMATION_COUNT: usize = 3;

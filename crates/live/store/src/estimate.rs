@@ -1,7 +1,8 @@
 //! Predicts disk use, for the preflight.
 
 use crate::{
-    layout::{CHECKSUM_BYTES, PAGE_BYTES, get_log_capacity},
+    bad_sector::PAGE_BYTES,
+    layout::{CHECKSUM_BYTES, get_log_capacity},
     table::{INDEX_ENTRY_BYTES, TableKind},
 };
 use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, SNAPSHOT_BYTES, Slot};

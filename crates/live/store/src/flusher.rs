@@ -1,9 +1,9 @@
 //! Buffers log frames and makes them durable.
 
 use crate::{
-    bad_sector::write_range,
+    bad_sector::{PAGE_BYTES, write_range},
     error::{IoContext, Result, StoreError},
-    layout::{Layout, PAGE_BYTES, encode, get_log_capacity, open_writable},
+    layout::{Layout, encode, get_log_capacity, open_writable},
     log::{LogPosition, encode_frame},
     loss::FlushPositionFile,
     state::State,

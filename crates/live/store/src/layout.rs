@@ -1,6 +1,6 @@
 //! The files of a store, their sizes, and the checksums that bind them to one chain and node.
 
-use crate::bad_sector::read_file;
+use crate::bad_sector::{PAGE_BYTES, read_file};
 use crate::compact_block::BlockCodec;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,7 +24,6 @@ const FORMAT_VERSION: u32 = 4;
 const MIN_FORMAT_VERSION: u32 = 1;
 /// Begins the name of the file in which a host records the generation of a store. No disk fault damages that file.
 pub const STAMP_FILE_PREFIX: &str = "generation-";
-pub(crate) const PAGE_BYTES: u64 = 4096;
 pub(crate) const CHECKSUM_BYTES: usize = 8;
 
 /// Returns whether validators may have dropped their shards of `slot` once `saved_slot` is saved.

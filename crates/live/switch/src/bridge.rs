@@ -3,7 +3,7 @@
 use crate::data_cache::{DataCache, DataMessage};
 use crate::frame::{decode_frame, encode_frame};
 use crate::packet::Packet;
-use crate::switch::{State, Switch};
+use crate::switch::{BridgeEvent, Generation, State, Switch};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use slotsim_clock::{Minima, RoundMessage, Rounds};
@@ -41,21 +41,6 @@ pub fn count_round_hops(host_count: usize) -> u32 {
 pub trait RemoteHosts: Send {
     /// Sends the concatenation of `parts`, without blocking.
     fn send_frame(&self, host_index: usize, parts: Vec<Bytes>);
-}
-
-/// A set of host processes, and the nodes that each runs.
-#[derive(Debug)]
-pub struct Generation {
-    pub number: u64,
-    /// The id of each host's process, by the host's index.
-    pub members: BTreeMap<usize, u64>,
-    /// Indexed by node.
-    pub node_hosts: Arc<[usize]>,
-}
-
-pub(crate) enum BridgeEvent {
-    Frame(usize, Bytes),
-    Changed,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -19,12 +19,14 @@ mod frame;
 mod memory_file;
 mod pace;
 mod packet;
+mod startup;
 mod switch;
 mod worker;
 
-pub use bridge::{Generation, RemoteHosts, count_round_hops};
+pub use bridge::{RemoteHosts, count_round_hops};
 pub use forwarding::DeliveredBodies;
 pub use frame::{FrameReader, FrameWriter};
 pub use memory_file::MAX_MEMORY_FILE_COUNT;
 pub use packet::{Body, FromNode, NodeReport, Packet, Route, Sharing, ToNode};
-pub use switch::{Switch, SwitchFigures, SwitchSettings, count_workers};
+pub use startup::count_workers;
+pub use switch::{Generation, Switch, SwitchFigures, SwitchSettings};

@@ -1,31 +1,32 @@
 //! The state that a switch's threads share, and the host agent's interface to it.
 
-use crate::bridge::{BridgeEvent, Generation, HostBridge, RemoteHosts};
 use crate::connection::Connection;
 use crate::pace::Pace;
 use crate::packet::{NodeReport, Packet, ToNode};
-use crate::worker::{WAKE_TOKEN, run_worker};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
-use rustix::event::{EventfdFlags, eventfd};
 use slotsim_clock::{ClockTable, Minima, Scheduler, Window, get_monotonic_time};
 use slotsim_types::{Nanos, NodeId, Slot};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Sender};
-use std::{io, thread};
+use std::sync::mpsc::Sender;
+use std::{collections::BTreeMap, io};
 
-/// More nodes than cores have a grant, so that a core has work while the switch prepares the next one. With still
-/// more, each grant would end at an earlier horizon, and more grants would be needed.
-const RUNNING_NODES_PER_CORE: usize = 2;
-const CORES_PER_WORKER: usize = 4;
+/// A set of host processes, and the nodes that each runs.
+#[derive(Debug)]
+pub struct Generation {
+    pub number: u64,
+    /// The id of each host's process, by the host's index.
+    pub members: BTreeMap<usize, u64>,
+    /// Indexed by node.
+    pub node_hosts: Arc<[usize]>,
+}
 
-/// Returns the number of threads that serve the nodes' sockets.
-pub fn count_workers(core_count: usize) -> usize {
-    core_count.div_ceil(CORES_PER_WORKER)
+pub(crate) enum BridgeEvent {
+    Frame(usize, Bytes),
+    Changed,
 }
 
 pub struct SwitchSettings {
@@ -85,45 +86,12 @@ pub struct Switch {
     pub(crate) state: Mutex<State>,
     pub(crate) ports: Vec<Port>,
     pub(crate) poller: OwnedFd,
-    waker: OwnedFd,
+    pub(crate) waker: OwnedFd,
     /// `None` in a run on one machine.
     pub(crate) bridge: Option<Sender<BridgeEvent>>,
 }
 
 impl Switch {
-    /// The clock stands still until [`Switch::begin_generation`].
-    pub fn start(settings: SwitchSettings, remote_hosts: Option<Box<dyn RemoteHosts>>) -> io::Result<Arc<Switch>> {
-        let (poller, waker) = (epoll::create(CreateFlags::CLOEXEC)?, eventfd(0, EventfdFlags::CLOEXEC)?);
-        epoll::add(&poller, &waker, EventData::new_u64(WAKE_TOKEN), EventFlags::IN | EventFlags::ET)?;
-        let (node_count, core_count) = (settings.window.get_node_count(), settings.core_count);
-        let (sender, events) = mpsc::channel();
-        let switch = Arc::new(Switch {
-            state: Mutex::new(State {
-                scheduler: Scheduler::new(settings.window.clone(), RUNNING_NODES_PER_CORE * core_count),
-                generation: None,
-                node_hosts: Arc::default(),
-                outbox: Vec::new(),
-                reports: vec![None; node_count],
-                pace: None,
-                figures: SwitchFigures::default(),
-            }),
-            ports: (0..node_count).map(|_| Port::default()).collect(),
-            bridge: remote_hosts.is_some().then_some(sender),
-            settings,
-            poller,
-            waker,
-        });
-        for index in 0..count_workers(core_count) {
-            let switch = switch.clone();
-            thread::Builder::new().name("switch".into()).spawn(move || run_worker(&switch, index == 0))?;
-        }
-        if let Some(remote_hosts) = remote_hosts {
-            let bridge = HostBridge::new(switch.clone(), remote_hosts);
-            thread::Builder::new().name("bridge".into()).spawn(move || bridge.run_to_end(&events))?;
-        }
-        Ok(switch)
-    }
-
     /// Returns the socket for the next process of `node`.
     pub fn connect_node(&self, node: NodeId) -> io::Result<UnixStream> {
         let port = &self.ports[node.as_usize()];

@@ -1,8 +1,7 @@
 //! The threads that read the nodes' reports and write their grants.
 
-use crate::bridge::BridgeEvent;
 use crate::packet::{FromNode, Packet, ToNode};
-use crate::switch::Switch;
+use crate::switch::{BridgeEvent, Switch};
 use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
 use rustix::io::retry_on_intr;

@@ -1,9 +1,17 @@
 //! Injected network faults, as they apply at one instant.
 
-use crate::DropCause;
 use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId, mix_bits};
 use std::sync::Arc;
+
+/// Why a message does not leave an uplink, or does not arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DropCause {
+    /// It would wait longer than the topology's `max_queue_delay`.
+    QueueFull,
+    /// An injected partition or loss.
+    Fault,
+}
 
 /// The network faults in effect. The default is a healthy network.
 #[derive(Clone, Debug, Default, PartialEq)]

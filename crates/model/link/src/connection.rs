@@ -3,7 +3,7 @@
 //! It has Linux's initial window, minimum timeout and window validation (RFC 2861). A [`Controller`] resizes it.
 
 use crate::congestion::{Controller, Loss, Reno, Round, Window};
-use crate::{Topology, tcp::Transmission};
+use crate::{Topology, transmission::Transmission};
 use slotsim_state::Saveable;
 use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, SEGMENT_BYTES, mix_bits};
 

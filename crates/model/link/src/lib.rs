@@ -24,11 +24,12 @@ mod queue;
 mod sockets;
 mod tcp;
 mod topology;
+mod transmission;
 
-pub use conditions::{NetworkConditions, NetworkEffect, NetworkRule};
+pub use conditions::{DropCause, NetworkConditions, NetworkEffect, NetworkRule};
 pub use fair_queue::FairQueue;
 pub use profile::{LinkClass, NodeAssignment, Profile, Region};
-pub use queue::{Downlink, DropCause, Uplink};
+pub use queue::{Downlink, Uplink};
 pub use sockets::SocketQueues;
 pub use tcp::MAX_IDLE_CONNECTION_COUNT;
 pub use topology::{Topology, TopologyOptions};

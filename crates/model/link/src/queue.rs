@@ -2,24 +2,13 @@
 
 use crate::{
     NetworkConditions, Topology,
-    conditions::Impairment,
+    conditions::{DropCause, Impairment},
     draws::MessageCounters,
-    tcp::{TcpSender, Transmission},
+    tcp::TcpSender,
+    transmission::{LEVEL_COUNT, Transmission},
 };
 use slotsim_state::Saveable;
 use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority};
-
-/// The number of priority levels. Level 0 is the highest.
-pub(crate) const LEVEL_COUNT: usize = 3;
-
-/// Why a message does not leave an uplink, or does not arrive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DropCause {
-    /// It would wait longer than the topology's `max_queue_delay`.
-    QueueFull,
-    /// An injected partition or loss.
-    Fault,
-}
 
 /// The sending side of a node's link.
 #[derive(Clone, Debug, Saveable)]

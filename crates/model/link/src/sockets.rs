@@ -11,7 +11,8 @@ use crate::{
     congestion::{Algorithm, BURST_BYTES, FlightReport},
     connection::Connection,
     connection_table::ConnectionKey,
-    tcp::{MAX_IDLE_CONNECTION_COUNT, Transmission},
+    tcp::MAX_IDLE_CONNECTION_COUNT,
+    transmission::Transmission,
 };
 use rustc_hash::FxHashMap;
 use slotsim_state::Saveable;

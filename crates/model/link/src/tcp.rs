@@ -5,11 +5,15 @@
 //! acknowledgements delays no other.
 
 use crate::{
-    Topology, calendar::Calendar, congestion::Reno, connection::Connection, connection_table::ConnectionTable,
-    queue::LEVEL_COUNT,
+    Topology,
+    calendar::Calendar,
+    congestion::Reno,
+    connection::Connection,
+    connection_table::ConnectionTable,
+    transmission::{LEVEL_COUNT, Transmission},
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Nanos, NodeId, SEGMENT_BYTES};
+use slotsim_types::{Nanos, SEGMENT_BYTES};
 
 /// The idle connections whose windows a node remembers. It closes those that it has used least recently.
 pub const MAX_IDLE_CONNECTION_COUNT: usize = 256;
@@ -30,20 +34,6 @@ pub(crate) struct TcpSender {
     sweep_count: usize,
     /// When the last message that overtook the sockets of other connections leaves the uplink.
     overtaking_finish: Nanos,
-}
-
-/// One message on its way from the application to a connection.
-#[derive(Saveable)]
-pub(crate) struct Transmission {
-    pub from: NodeId,
-    pub to: NodeId,
-    pub level: usize,
-    pub byte_count: u32,
-    /// The message is a small one of control priority, which waits for the uplink's queue but not for other sockets.
-    pub is_sparse: bool,
-    /// The one-way latency, with this message's jitter.
-    pub latency: Nanos,
-    pub random_bits: u64,
 }
 
 impl TcpSender {

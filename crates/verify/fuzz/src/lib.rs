@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod case;
 mod check;
 mod consistency;
 mod engines;
@@ -16,7 +17,8 @@ mod requirement;
 mod shrink;
 mod weaker_rules;
 
-pub use check::{Failure, check_case, check_completeness, check_results};
+pub use case::{check_case, check_results};
+pub use check::{Failure, check_completeness};
 pub use consistency::find_contradiction;
 pub use engines::{compare_engines, find_row_difference};
 pub use generator::generate_case;
