@@ -15,6 +15,8 @@ The false observers had reported `timely` without a shard. They requested it the
 By reasoning, the slot can still be lost if the proposer's uplink is too slow for N shards, or if it leaves the shards to builders and a false observer asks only withholders. We have no seed of either kind.
 
 **Test.** The regression cases `false-observers-lack-shards`, which was expected to fail, and `false-observers-request-shards-late`. Both fail without the fix, which is the mutant `a5-remaining-shards`.
+Later the mutant passed the second case, probably because the draws of peers had changed. It also passed about 700 other seeds of that case, and 300 variants with one `withhold-payload` fault in many slots and no `release_at`.
+Repeating both of the case's `withhold-payload` faults in six slots catches it under seed 687, which is the case `false-observers-repeated-withholding`. The second case remains, unchanged.
 
 **Cost.** Up to three times the payload on that proposer's uplink, instead of two. In 2,884 random runs with withheld payloads under `sampling`, beside false observers, crashes or loss, the traffic of 561 changed.
 No run gained or lost an empty slot. Two runs had one more no-op, each of a withheld payload, and one run had one fewer.

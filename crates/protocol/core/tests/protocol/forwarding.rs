@@ -3,7 +3,9 @@
 use crate::support::*;
 use slotsim_core::testing::Cluster;
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Announcement, Config, Event, Input, MILLISECOND, Message, NodeId, PrevoteRefusal, Slot, View};
+use slotsim_types::{
+    Announcement, Config, Event, GossipMode, Input, MILLISECOND, Message, NodeId, PrevoteRefusal, Slot, View,
+};
 use std::{cell::RefCell, rc::Rc};
 
 /// Six groups, so that no group passes a proof to every other.
@@ -115,6 +117,32 @@ fn block_is_charged_for_the_small_proof_inside_it() {
         Announcement::Block(block).get_wire_size(&cluster.protocol.config)
     };
     assert_eq!(get_block_size(8000) - get_block_size(1000), 7000);
+}
+
+/// Returns the number of other validators that the proposer of slot 4 queries for a withheld proof of 4 MB.
+fn count_proposer_queries(mode: GossipMode, uplink_bits_per_second: u64) -> usize {
+    let mut config = Config { proof_wire_bytes: 4_000_000, ..Config::new_uniform(12, 3) };
+    let proposer = config.get_scheduled_proposer(Slot(4));
+    config.gossip.mode = mode;
+    config.placements[proposer.as_usize()].uplink_bits_per_second = uplink_bits_per_second;
+    let mut cluster = create_configured_cluster(config.clone());
+    let query_count = Rc::new(RefCell::new(0));
+    let (counter, deadline) = (query_count.clone(), config.get_observation_deadline(Slot(3)));
+    cluster.filter = Box::new(move |now, from, to, message| {
+        let is_query = matches!(message, Message::ProofQuery(block) if block.slot == Slot(3));
+        *counter.borrow_mut() += usize::from(is_query && now == deadline && from == proposer && to != proposer);
+        (!is_proof_of(message, 3) && !matches!(message, Message::ProofGossip(_))).then_some(0)
+    });
+    cluster.run_until_slot(4);
+    query_count.take()
+}
+
+/// F5: under `whole` gossip the bids share the proposer's downlink with the copies of the proof.
+#[test]
+fn proposer_limits_proof_queries_to_its_link_rate_under_whole_gossip() {
+    let count_queries = |mode| [50_000_000, 500_000_000, 10_000_000_000].map(|rate| count_proposer_queries(mode, rate));
+    assert_eq!(count_queries(GossipMode::Whole), [2, 3, 8]);
+    assert_eq!(count_queries(GossipMode::Segmented), [8, 8, 8]);
 }
 
 /// Seven validators are timely, three late and two down, so only `proven` has evidence and it needs a late one.
