@@ -92,7 +92,10 @@ The past depended on later settings in three ways, which had to go:
 - 800 forks of 400 fuzz cases, which removed or added all faults at a random slot, equalled a run of their scenario from slot 1.
 - `explain_shows_no_messages_of_a_different_replay_or_an_untraced_live_run` expected exit status 3 for an untraced live run. Such a run is now
   replayed. The test keeps that expectation for a run that is marked as version 0.5.0, and `live_run_is_forked_and_explained_through_its_input_log`
-  requires the timeline. No one else has checked this replacement yet.
+  requires the timeline.
+- A model that did not write that replacement checked it, and found it as strict. The seeds, the workload and every assertion are unchanged. It found
+  one gap: no test covers an untraced run on the wall clock, which is the remaining refusal of a new, undisturbed run. By hand, with 4 validators and
+  6 slots, `explain` of such a run exited with 3 without a timeline, and `fork` refused it. Both worked for the same run under `fast`.
 
 ## A bug on the way
 

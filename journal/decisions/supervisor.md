@@ -68,3 +68,26 @@ The checker was too strict in three cases, each of which is the documented start
 resumed copy. It also attributes a lost entry to the attempt that dropped it, which may have been followed by a failover or may never have started.
 
 Eight of the first 36 mutants survived 8,000 random histories. Most need three exact coincidences, or only turn an admission into a refusal. Each has a scripted history now.
+
+## Independent check of the simulation's checker
+
+A model that did not write the checker read it as of 415f3a43, and compared its excuses with the design. It ran no history, so it does not know how often
+each excuse applies, and it has shown no bug of the supervisor. The design allows another timeline after `--lost-hosts`, after a second copy is resumed,
+and after every machine is restored. On the wall clock it also excuses a third of the validators that lose flushed data unnoticed.
+
+**Verdict: the three accepted cases are legitimate, but the checker excuses more than they need.**
+
+| Excuse | What passes beyond the design | Stricter condition |
+|---|---|---|
+| `has_lost_majority` is never cleared. | Most voters are restored once, and nothing is lost. Any later generation may then commit different entries on two processes, or commit after its successor has started. Only a new generation's first check has further conditions. | Excuse only the processes of generations up to the one that lost its majority. |
+| `!has_diverged` compares only counts of generations, and needs no lost majority. | One host with a copy's log replaces an intact majority that has committed inputs since the copy, within one generation. `check_single_timeline` refuses that, but the checker would not notice if it stopped. | Compare inputs and bounds too. |
+| `is_copy_resumed` tests `is_restored`. | An old backup of the same timeline sets that flag, and so does a current copy for a second coordinator. So most voters need not come from the resumed copy. This branch also does not require that every host was asked. | Require the foreign generation in those logs. |
+| `list_forks` takes every installed attempt, and for an earlier one every coordinator that was alive. | The `--lost-hosts` of a coordinator that led nothing excuses a loss. So does an attempt whose log was not adopted. | Record each attempt's leader, and require the attempt in the adopted log. |
+
+The first two rows predate the three changes. Two further excuses are limits of the supervisor that the design does not have:
+
+- Most voters are restored, a minority is intact, and nobody is declared lost. An entry may be lost if no intact member has applied it. That is undetectable if
+  only the restored voters had it, and the manual now states this limit. The checker also excuses an entry that an intact voter has on disk without having applied it.
+- `UnrecordedFlushesLost` also applies on the protocol clock. The README lists that as a known issue. Limit it to the wall clock once a replay exists.
+
+A history ends at its first excuse, as 8.4% of the million did. Nothing checks the new timeline of those histories.

@@ -23,7 +23,7 @@ other losses. Every race of that size then went either way, for the rest of the 
 The last variant was not taken. It does not make the engines equal either, and the live engine would no longer measure its CPU time.
 
 **What stays open.** Four of the six slots had [another cause](../protocol/late-noop-bid-overtakes-proven-bid.md), which is fixed. The others are races that no draw decides.
-[The manual](../../../docs/concepts/clock.md#when-two-runs-differ) lists them.
+[Exact order](../../decisions/machine-model.md) has since removed them.
 
 - A restarted builder finishes its replay near the close of bidding. A payload that a client's request had left in a validator's cache came 11 ms earlier.
 - Under `skip-absent`, the proposer depends on which Q prevotes came first. The outcomes of these slots were equal.
