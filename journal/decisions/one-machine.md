@@ -47,7 +47,7 @@ series took 344, 320 and 301 ms, and the first run on a machine was the slowest.
 - Huge pages and fixed addresses may each save 3% of CPU time. One rounds up every node's memory, and the other removes a protection from
   processes that serve HTTP.
 
-Together with the changes to the protocol and the cryptography, [the result](../../docs/reference/performance.md#live-engine-one-machine) is 0.56 times the wall
+Together with the changes to the protocol and the cryptography, [the result](speed-0.5.0.md#live-engine-one-machine) is 0.56 times the wall
 time of 0.3.0, 0.66 times its CPU time and 0.55 times its p99 time to save. The wall time misses its target. A run of 16 validators with small payloads
 went from 61 to 33 ms a slot.
 

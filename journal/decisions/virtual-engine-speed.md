@@ -2,7 +2,7 @@
 
 Targets: half the one-thread time of 0.2.0 (02b9965), and the 50,000 standard slots in 90 s on 32 cores. **Both were missed.**
 The changes below recover part of what 0.3.0 had added, and it is still slower than 0.2.0: by 23% on one thread and by 11% in the
-full run (medians; [the runs](../../docs/reference/performance.md#virtual-engine)). No change altered the digest of `standard`, `noop-run`,
+full run (medians; [the runs](speed-0.5.0.md#virtual-engine)). No change altered the digest of `standard`, `noop-run`,
 `partition`, `gossip-overload` or a `sampling` run.
 
 ## Roofline

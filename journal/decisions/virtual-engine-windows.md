@@ -1,7 +1,7 @@
 # Virtual engine: a window for each node
 
 Targets: 0.7 times the one-thread time of 0.3.0 (f8c1ad2), and the 50,000 standard slots in 90 s on 32 cores. **Both were missed**
-([the runs](../../docs/reference/performance.md#virtual-engine)): the changes below gain 8%, which only offsets what 0.4.0 added.
+([the runs](speed-0.5.0.md#virtual-engine)): the changes below gain 8%, which only offsets what 0.4.0 added.
 None altered the digest of `standard`, or of 9 built-in scenarios with 100
 validators on both network profiles and on 1 or 4 threads.
 
