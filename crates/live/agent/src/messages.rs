@@ -13,10 +13,9 @@ use slotsim_control::resources::ResourceSample;
 use slotsim_node::LogEntry;
 use slotsim_preflight::DiskRequirement;
 use slotsim_supervisor::ProcessId;
-use slotsim_types::{Bitmap, Nanos, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, Digest, Nanos, NodeId, PayloadId, Slot};
 
 use crate::audit::ShardSearch;
-use crate::host::UnstampedData;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -114,4 +113,23 @@ impl<T: DeserializeOwned> BorshDeserialize for Json<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(Json(serde_json::from_slice(&Vec::<u8>::deserialize_reader(reader)?)?))
     }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct UnstampedStore {
+    pub node: NodeId,
+    pub lock_slot: Slot,
+    pub saved_slot: Slot,
+    pub voted_at: Nanos,
+    pub has_recorded_loss: bool,
+    /// The slot and the id of its last block up to [`slotsim_control::plan::Plan::last_row_slot`].
+    pub block: Option<(Slot, Digest)>,
+}
+
+/// What the coordinator compares with the rest of the run.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct UnstampedData {
+    pub stores: Vec<UnstampedStore>,
+    /// The last time at which the host can have run.
+    pub end_time: Nanos,
 }

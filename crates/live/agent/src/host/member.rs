@@ -16,9 +16,10 @@ use slotsim_control::stopwatch::{ChangeTimer, Stopwatch};
 use slotsim_node::wait_for_ports;
 use slotsim_preflight::{DiskRequirement, Preflight};
 
+use super::UnstampedData;
 use super::agent::AgentEvent;
 use super::directory::{has_other_run, lock_directory, remove_other_run};
-use super::migration::{UnstampedData, read_latest_proofs};
+use super::migration::read_latest_proofs;
 use super::process::HostProcess;
 use crate::data_service::DataService;
 use crate::messages::HostReport;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::{Layout, iter_nodes, read_json, read_number};
@@ -15,10 +14,11 @@ use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_store::{Reader, Store, read_store_progress};
 use slotsim_supervisor::StoreReport;
-use slotsim_types::{Config, Digest, Event, Nanos, NodeId, ObservationMode, Proof, Slot, StatementKind, View, Write};
+use slotsim_types::{Config, Event, Nanos, NodeId, ObservationMode, Proof, Slot, StatementKind, View, Write};
 
 use super::jobs::JobContext;
 use crate::log_entries::iter_log_entries;
+use crate::messages::{UnstampedData, UnstampedStore};
 
 /// Only the view of a validator's latest block can be unflushed, and few proofs are of that slot or a later one.
 const MAX_PROOF_COUNT: usize = 4;
@@ -49,25 +49,6 @@ impl LogSummary {
         }
         summary
     }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct UnstampedStore {
-    pub node: NodeId,
-    pub lock_slot: Slot,
-    pub saved_slot: Slot,
-    pub voted_at: Nanos,
-    pub has_recorded_loss: bool,
-    /// The slot and the id of its last block up to [`Plan::last_row_slot`].
-    pub block: Option<(Slot, Digest)>,
-}
-
-/// What the coordinator compares with the rest of the run.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct UnstampedData {
-    pub stores: Vec<UnstampedStore>,
-    /// The last time at which the host can have run.
-    pub end_time: Nanos,
 }
 
 impl UnstampedData {

@@ -22,5 +22,6 @@ mod watchdog;
 
 pub use self::local::run_local_host;
 pub use self::member::run_cluster_host;
-pub use self::migration::{UnstampedData, UnstampedStore, select_latest_proofs};
+pub use self::migration::select_latest_proofs;
 pub use self::reporter::{Endpoint, reset_endpoints, write_endpoints};
+pub use crate::messages::{UnstampedData, UnstampedStore};
