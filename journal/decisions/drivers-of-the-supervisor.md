@@ -20,6 +20,8 @@ A run without a replicated log has no stamps. `agent/src/host/migration.rs` deri
 The first version did no more, on the wrong guess that old copies of such a run were too rare to matter. An independent test by a model then forked a run of 0.5.0 from copies that 0.5.0 refuses.
 `coordinator/src/unstamped_run.rs` therefore keeps three of the old comparisons, for the first generation of such a run only: the hosts' times, the validators' locks, and the saved rows.
 
+The same test found waits without an end. The start waited for hosts that were declared dead, and the final check for a host that was refused. Both now end with the supervisor's decision.
+
 ## Speed
 
 These are wall milliseconds a slot under `--clock fast`, before and after the change, from alternating runs of the dev profile. They had 4 cores of a machine with a load
@@ -54,6 +56,11 @@ The limit for lost stores fell from a quorum to a third, and the coordinator ref
 | `node_that_is_killed_before_the_clock_starts_*` | Absent hosts hold the start. | A blocked node holds it. |
 | `resume_beside_running_hosts_does_not_need_its_clock_file` | An empty clock file | An empty `supervisor.log` |
 | `disk_mode_*_applied_once*` | The test edits the bound. | It commits the bound to the log. |
+| `store_damage::host_*snapshot*` | They restore `time-bound.json` or `events.store`. | They restore `supervisor.log` or the stamp. |
+| `change_of_the_store_is_logged_once_*` | A new inode or file time is logged. | Those two cases are gone. |
+| `hosts_restart_from_complete_copies_*` | Host 1 starts after the others have reported. | It starts right after them. |
+| `wall_clock_records_the_time_*` | It first waits for `time-bound.json`. | It waits for `state.json`. |
+| `return_to_the_original_directory_is_no_rollback`, `same_start_in_the_latest_directory_is_a_rollback`, `outage_of_a_lost_host_is_not_dated_*`, `corrupt_time_bound_*`, and unit tests of the old plan, exclusion, service and lease wait | Internals that are gone | Deleted. `host_that_returns_to_its_original_directory_*` still passes. |
 | `five_erased_data_directories_*` | An entry of the event log records a fault's loss. | The entry and a stamp record it. |
 | `fault_after_a_resume_*`, `fault_after_a_restart_*` | Two tests of the command's time | One, with the log's bound |
 | `wall_clock_command_reaches_every_host_*`, `command_is_kept_and_written_again_*` | Delivery through the plan | Deleted. The log commits a command. |

@@ -79,7 +79,7 @@ fn stop_that_is_reported_many_slots_late_disturbs_the_run_on_the_wall_clock() {
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "node-stopped");
     let summary = workspace.open_run().read_summary().unwrap();
-    assert!(summary.disturbed_from_slot.is_some() && !summary.timing_valid, "{summary}");
+    assert!(summary.disturbed_from_slot.is_some_and(|slot| slot <= stop_slot) && !summary.timing_valid, "{summary}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 
-use crate::cluster::{Workspace, get_text, reserve_cores, wait_until};
+use crate::cluster::{Workspace, assert_output, get_text, reserve_cores, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 
 fn wait_for_slot(workspace: &Workspace, slot: u64) {
@@ -99,4 +99,26 @@ fn old_process_of_a_moved_node_reports_no_run_time() {
     let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
     let status = agent.get(format!("{old_url}/v1/status")).call().unwrap().body_mut().read_to_string().unwrap();
     assert!(status.contains(r#""run_time_ms":null"#), "{status}");
+}
+
+/// Kills the cluster, and returns the output of a `resume` without the last `lost_count` hosts and without a launcher.
+fn resume_without_hosts(workspace: &Workspace, clock: &str, lost_count: usize) -> std::process::Output {
+    let (options, _ports) = create_host_options();
+    let (run, hosts) =
+        spawn_cluster(workspace, &format!("{options} --clock {clock} --failover-timeout 3s --host-timeout 10s"));
+    workspace.wait_for_saved_slot(0, 2);
+    [run].into_iter().chain(hosts).for_each(kill_process);
+    let _hosts = Vec::from_iter((0..5 - lost_count).map(|index| spawn_host(workspace, index)));
+    workspace.execute(&format!("resume out --lost-hosts {}", ["4", "3", "2"][..lost_count].join(",")))
+}
+
+#[test]
+fn resume_does_not_wait_for_a_host_that_it_declares_dead_on_the_wall_clock() {
+    let (_lock, workspace) = (reserve_cores(), Workspace::new(12, ""));
+    workspace.assert_promises_hold(&resume_without_hosts(&workspace, "wall", 1));
+}
+
+#[test]
+fn resume_names_the_cause_if_it_declares_too_many_hosts_dead() {
+    assert_output(&resume_without_hosts(&Workspace::new(12, ""), "paced", 3), 2, "3 validators would be lost");
 }

@@ -220,6 +220,13 @@ impl Plan {
         (0..self.get_host_count()).filter(|index| !self.membership.lost_hosts.contains_key(index))
     }
 
+    /// Iterates over the hosts of the current generation, which on the wall clock may lack some that remain. Before the
+    /// admission these are all remaining hosts.
+    pub fn iter_members(&self) -> impl Iterator<Item = usize> {
+        let latest = self.log.as_ref().and_then(|log| log.lineage.generations.last());
+        self.iter_remaining_hosts().filter(move |index| latest.is_none_or(|(it, _)| it.members.contains_key(index)))
+    }
+
     pub fn get_host_name(&self, host_index: usize) -> String {
         self.hosts.get(host_index).map_or("this machine".into(), |name| format!("host {host_index} ({name})"))
     }

@@ -21,7 +21,7 @@ use slotsim_node::Genesis;
 use slotsim_preflight::raise_soft_limits;
 use slotsim_results::{EngineReport, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_supervisor::{Cause, HostIndex};
+use slotsim_supervisor::HostIndex;
 use slotsim_types::{Nanos, SECOND};
 
 use crate::check_loop::CheckLoop;
@@ -163,7 +163,7 @@ impl Coordinator<'_> {
             has_stop_timed_out: false,
         };
         let mut recovery = None;
-        let result = self.wait_for_first_reports(&mut hosts).and_then(|()| {
+        let result = self.wait_for_first_reports(&mut hosts, &lost_hosts).and_then(|()| {
             if cluster_client.is_some() && self.is_interrupted() {
                 return Ok(false);
             }
@@ -172,8 +172,9 @@ impl Coordinator<'_> {
             let guard = Recovery::start(run, shared, cluster_client.clone(), lost_hosts, is_start_manual)?;
             self.run_hosts(&recovery.insert(guard).0, &mut hosts)
         });
-        if hosts.stop_cause.is_none()
-            && let Some(cause) = cluster_client.as_ref().and_then(|it| it.describe_timeout())
+        let take_stop_cause = || recovery.as_ref().map_or(Ok(None), |guard| guard.0.take_stop_cause());
+        if let Some(cause) = take_stop_cause()?.or_else(|| cluster_client.as_ref()?.describe_timeout())
+            && hosts.stop_cause.is_none()
         {
             (self.options.on_notification)(Notification::Warning(format!("the run stops, because {cause}")));
             hosts.stop_cause = Some(cause);
@@ -203,6 +204,11 @@ impl Coordinator<'_> {
             let report = EngineReport { is_complete: has_ended, wall_seconds, ..report };
             if is_abandoned { self.check.finish_abandoned(report) } else { self.check.finish(report) }
         });
+        if let Ok(Some(cause)) = take_stop_cause() {
+            (self.options.on_notification)(Notification::Warning(format!(
+                "no host can rejoin the final check, because {cause}"
+            )));
+        }
         let is_stopped = hosts.stop_cause.is_some() || self.options.interrupt.load(Ordering::Relaxed);
         let result = result.map_err(|error| hosts.stop_cause.take().into_iter().fold(error, anyhow::Error::context));
         // After any other failure of the coordinator, the hosts wait for `resume`, or on the wall clock run on.
@@ -217,7 +223,7 @@ impl Coordinator<'_> {
     /// Returns true once the run has ended, and false if it was interrupted.
     fn run_hosts(&mut self, recovery: &Arc<Recovery>, hosts: &mut ObservedHosts) -> Result<bool> {
         let shared_plan = self.plan.clone();
-        let is_admitted = self.wait_for_start(hosts, Some(recovery), |plan, _| plan.is_admitted())?;
+        let is_admitted = self.wait_for_start(hosts, Some(recovery), |plan, _, _| plan.is_admitted())?;
         let (config, input_log) = (self.genesis.config.clone(), recovery.clone());
         let commit_input = move |min_time, input| input_log.commit_input(min_time, &input);
         let shared = (shared_plan.clone(), self.faults.clone());
@@ -319,17 +325,14 @@ impl Coordinator<'_> {
                         stop_time
                             .store(hosts.states.iter().map(|state| state.time).fold(0, Nanos::max), Ordering::Relaxed);
                     }
-                    let (warnings, wait_cause, is_checking_shards) = {
+                    let (warnings, is_checking_shards) = {
                         let mut status = recovery.get_status();
-                        (std::mem::take(&mut status.warnings), status.wait_cause.clone(), status.shard_check_count > 0)
+                        (std::mem::take(&mut status.warnings), status.shard_check_count > 0)
                     };
                     warnings.into_iter().map(Notification::Warning).for_each(&mut *notify);
-                    let cause = wait_cause
-                        .filter(|it| !matches!(it, Cause::SilentHosts(_)))
-                        .map(|it| recovery.describe_cause(&it));
                     // A refusal explains the wait until the clock moves, also if a generation with the same hosts follows it.
                     let time = shared_plan.get_copy().get_time();
-                    if let Some(cause) = cause {
+                    if let Some(cause) = recovery.describe_refusal() {
                         if refusal.as_ref().is_none_or(|(known, _)| *known != cause) {
                             notify(Notification::Warning(format!("the recovery waits, because {cause}")));
                         }

@@ -33,7 +33,7 @@ const MAX_UNAPPLIED_SLOT_COUNT: Nanos = 2;
 pub struct RecoveryStatus {
     /// The coordinator has every input up to this time.
     pub bound: Nanos,
-    pub wait_cause: Option<Cause>,
+    wait_cause: Option<Cause>,
     /// Whether lost stores are being validated, which assumes that no further fault damages a disk.
     pub has_pending_losses: bool,
     /// The number of checks of the remaining shards that are running.
@@ -101,8 +101,11 @@ impl Recovery {
             Arc::new(Recovery { supervisor, status: Mutex::default(), config, plan, faults, cluster_client });
         let guard = RecoveryGuard(recovery.clone());
         thread::spawn(move || {
-            let result = recovery.follow_outputs(follower, outputs);
-            recovery.get_status().failure = result.err();
+            if let Err(error) = recovery.follow_outputs(follower, outputs) {
+                recovery.get_status().failure = Some(error);
+                // No host is admitted from now on, so the check must wait for none.
+                recovery.cluster_client.iter().for_each(|client| client.abandon_waits());
+            }
         });
         Ok(guard)
     }
@@ -129,8 +132,14 @@ impl Recovery {
         }
     }
 
+    /// Returns why the latest attempt at a generation has failed, unless only a silent host delays it.
+    pub fn describe_refusal(&self) -> Option<String> {
+        let cause = self.get_status().wait_cause.clone().filter(|cause| !matches!(cause, Cause::SilentHosts(_)))?;
+        Some(self.describe_cause(&cause))
+    }
+
     /// Returns `cause` with the directories of the hosts that it names.
-    pub fn describe_cause(&self, cause: &Cause) -> String {
+    fn describe_cause(&self, cause: &Cause) -> String {
         let describe_host = |index| {
             let root = self.cluster_client.as_ref()?.get_contact(index).report.layout.get_root().to_owned();
             root.is_absolute()

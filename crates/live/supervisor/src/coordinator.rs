@@ -214,7 +214,8 @@ impl Coordinator {
     }
 
     fn check_timeout(&mut self, replica: &mut Replica) -> Result<(), Cause> {
-        let is_unstarted = |host| !self.statuses.contains_key(host);
+        let is_unstarted =
+            |host| !self.statuses.contains_key(host) && !self.settings.declared_lost_hosts.contains(host);
         if self.settings.is_start_manual
             && !replica.has_had_generation()
             && self.remaining_hosts.iter().any(is_unstarted)

@@ -41,18 +41,19 @@ impl Coordinator<'_> {
         Ok(Box::new(ClusterHosts::launch(&self.layout, self.genesis.clone(), cluster_client, launcher, states)?))
     }
 
-    /// Waits until every remaining host `is_ready`, and fails if one cannot start. Returns false if the run was interrupted.
+    /// Waits until every member `is_ready`, and fails if one cannot start. Returns false if the run was interrupted.
     pub(super) fn wait_for_start(
         &mut self,
         hosts: &mut ObservedHosts,
         recovery: Option<&Recovery>,
-        is_ready: impl Fn(&Plan, &HostState) -> bool,
+        is_ready: impl Fn(&Plan, usize, &HostState) -> bool,
     ) -> Result<bool> {
+        let mut shown_refusal = None;
         while !self.is_interrupted() {
             hosts.read_states(self.options.on_notification)?;
             let plan = self.plan.get_copy();
             self.are_disks_checked = self.are_disks_checked || self.check_host_disks(&plan)?;
-            if plan.iter_remaining_hosts().all(|index| is_ready(&plan, &hosts.states[index])) {
+            if plan.iter_members().all(|index| is_ready(&plan, index, &hosts.states[index])) {
                 return Ok(true);
             }
             match hosts.hosts.check_start() {
@@ -62,19 +63,28 @@ impl Coordinator<'_> {
             if let Some(cause) = recovery.map(Recovery::take_stop_cause).transpose()?.flatten() {
                 return Err(StartError(cause).into());
             }
+            if std::mem::replace(&mut shown_refusal, recovery.and_then(Recovery::describe_refusal)) != shown_refusal
+                && let Some(cause) = &shown_refusal
+            {
+                (self.options.on_notification)(Notification::Warning(format!("the recovery waits, because {cause}")));
+            }
             sleep(POLL_INTERVAL);
         }
         Ok(false)
     }
 
-    /// The first generation of several hosts needs all of them, with their disk requirements and their proofs.
-    pub(super) fn wait_for_first_reports(&mut self, hosts: &mut ObservedHosts) -> Result<()> {
+    /// The first generation of several hosts needs all but `lost_hosts`, with their disk requirements and their proofs.
+    pub(super) fn wait_for_first_reports(
+        &mut self,
+        hosts: &mut ObservedHosts,
+        lost_hosts: &BTreeSet<usize>,
+    ) -> Result<()> {
         let Some(client) = self.cluster_client.clone().filter(|_| self.plan.get_copy().generation.number == 0) else {
             return Ok(());
         };
         let has_generation = |index| client.get_contact(index).report.state.generation.is_some();
-        self.wait_for_start(hosts, None, |plan, state| {
-            state.process_id != 0 || plan.iter_remaining_hosts().any(has_generation)
+        self.wait_for_start(hosts, None, |plan, index, state| {
+            state.process_id != 0 || lost_hosts.contains(&index) || plan.iter_remaining_hosts().any(has_generation)
         })?;
         let proofs =
             (0..client.get_host_count()).flat_map(|index| client.get_contact(index).report.latest_proofs.clone());
@@ -82,7 +92,7 @@ impl Coordinator<'_> {
         if !proofs.is_empty() {
             self.plan.update(|plan| plan.latest_proofs = proofs)?;
             let has_plan = |plan: &Plan, index| client.get_contact(index).plan_version == plan.get_version();
-            self.wait_for_start(hosts, None, |plan, _| plan.iter_remaining_hosts().all(|index| has_plan(plan, index)))?;
+            self.wait_for_start(hosts, None, |plan, index, _| has_plan(plan, index) || lost_hosts.contains(&index))?;
         }
         Ok(())
     }
@@ -98,8 +108,11 @@ impl Coordinator<'_> {
                 Some(client) => client.get_contact(index).report.unstamped_data.clone(),
                 None => UnstampedData::read(&self.layout, config, &plan, index)?,
             };
-            let Some(data) = data else { return Ok(()) };
-            hosts.insert(index, data);
+            match data {
+                Some(data) => _ = hosts.insert(index, data),
+                None if lost_hosts.contains(&index) => {}
+                None => return Ok(()),
+            }
         }
         run.check_hosts((config, &plan), &hosts, lost_hosts)
     }
@@ -127,7 +140,7 @@ impl Coordinator<'_> {
 
     /// Chooses the start time once every node listens. Returns false if the run was interrupted first.
     pub(super) fn start_clock(&mut self, recovery: &Recovery, hosts: &mut ObservedHosts) -> Result<bool> {
-        let is_listening = |plan: &Plan, state: &HostState| {
+        let is_listening = |plan: &Plan, _, state: &HostState| {
             state.generation == Some(plan.generation) && state.phase == HostPhase::Listening
         };
         if !self.wait_for_start(hosts, Some(recovery), is_listening)? {

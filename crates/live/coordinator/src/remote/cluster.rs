@@ -164,7 +164,7 @@ impl ClusterHosts {
             }
         }
         let is_started = |index: usize| self.hosts[index].report.state.phase != HostPhase::Starting;
-        let has_started = self.cluster_client.get_plan().iter_remaining_hosts().all(is_started);
+        let has_started = self.cluster_client.get_plan().iter_members().all(is_started);
         if pids != self.published_pids && (has_started || !self.published_pids.is_empty()) {
             let get_layout = |node: NodeId| &self.hosts[self.cluster_client.get_node_host(node)].report.layout;
             write_endpoints(
@@ -199,11 +199,13 @@ impl Hosts for ClusterHosts {
         let launcher_status = self.launcher.as_mut().map(Child::try_wait).transpose()?.flatten();
         let describe_host =
             |index: usize| format!("host {index} ({})", self.cluster_client.cluster.host_addresses[index].ip());
-        for index in self.cluster_client.get_plan().iter_remaining_hosts() {
+        for index in self.cluster_client.get_plan().iter_members() {
             let (is_lost, contact) = (self.cluster_client.has_timed_out(index), self.cluster_client.get_contact(index));
             match (&contact.exit_cause, &contact.failure) {
                 (Some(cause), _) => bail!("{} cannot start: {cause}", describe_host(index)),
-                (None, Some((_, cause))) if is_lost && self.launcher.is_some() => {
+                (None, Some((_, cause)))
+                    if is_lost && (self.launcher.is_some() || self.cluster_client.get_plan().is_admitted()) =>
+                {
                     bail!("{} has not answered within --host-timeout: {cause}", describe_host(index))
                 }
                 _ => {}

@@ -225,7 +225,9 @@ impl ClusterClient {
 
     /// Returns whether the check must end instead of waiting for a host or continuing without it.
     pub fn is_abandoned(&self) -> bool {
-        let is_awaited = |index| !self.is_lost(index) && self.get_contact(index).has_failed_last();
+        let serves_data =
+            |contact: &HostContact| !contact.has_failed_last() && contact.report.state.generation.is_some();
+        let is_awaited = |index| !self.is_lost(index) && !serves_data(&self.get_contact(index));
         self.is_unreachable() || (self.is_interrupted() && (0..self.get_host_count()).any(is_awaited))
     }
 
@@ -365,6 +367,17 @@ mod tests {
             contact.failure = Some((contact.answered_at + Duration::from_secs(seconds), String::new()));
         }
         cluster_client
+    }
+
+    #[test]
+    fn check_does_not_wait_for_a_host_that_answers_and_will_not_be_admitted() {
+        for (generation, expected) in [(Some(Default::default()), false), (None, true)] {
+            let cluster_client = create_cluster_client([0, 0], false);
+            (0..2).for_each(|index| cluster_client.get_contact(index).report.state.generation = generation);
+            assert!(!cluster_client.is_abandoned());
+            cluster_client.abandon_waits();
+            assert_eq!(cluster_client.is_abandoned(), expected);
+        }
     }
 
     #[test]
