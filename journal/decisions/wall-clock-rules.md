@@ -21,6 +21,6 @@ A correction for drift never lowers a node's reading. A host keeps only its firs
 |---|---|---|
 | `corrected_forward_step_delays_no_message` (expected to fail) | A node recovers after its time is taken back by 30 s. | Replaced by `wall_clock_follows_the_monotonic_clock_and_never_decreases`: that input cannot occur. |
 | `loss_is_found_if_its_sender_ends_right_after_it` (expected to fail) | The loss marks its slot. | Deleted. It is the limit above. |
-| `stop_that_is_reported_many_slots_late_marks_its_own_slots_on_the_wall_clock` | Ten slots are marked. | `..._disturbs_the_run_...`: the failure is listed. |
+| `stop_that_is_reported_many_slots_late_marks_its_own_slots_on_the_wall_clock` | Ten slots are marked. | `..._disturbs_the_run_...`: `disturbed_from_slot` is at most the slot of the stop. |
 | `host_that_is_unreachable_on_the_wall_clock_marks_slots_also_if_no_coordinator_sees_it` | `host-unreachable` of host 4 from the slot of the kill | `..._disturbs_the_run_...`: any failure from that slot |
 | `resume_marks_an_unchecked_slot_that_the_failure_log_names`, two tests of late stop reports in `checking.rs`, and 15 unit tests of the detectors | Single slots are marked. | Deleted with their code |

@@ -11,7 +11,7 @@ use slotsim_clock::ClockMode;
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_node::Genesis;
 use slotsim_results::{
-    DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, Findings, Measurement, Progress, Recorder,
+    DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, FailureKind, Findings, Measurement, Progress, Recorder,
     RecorderOptions, RunDirectory, Summary, is_disrupted,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
@@ -196,9 +196,13 @@ impl StreamingCheck {
         Ok(())
     }
 
-    /// Records what the coordinator has measured at `time`, or in the open slot if that is later.
+    /// Records what the coordinator has measured at `time`, or in the open slot if that is later. A failure that
+    /// disturbs the run keeps its time, which `disturbed_from_slot` needs.
     pub fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
-        self.collector.record_measurement(time.max(self.recorder.get_watermark()), measurement);
+        let is_disturbance =
+            matches!(measurement, Measurement::UnplannedFailure { kind, .. } if kind != FailureKind::Stall);
+        let time = if is_disturbance { time } else { time.max(self.recorder.get_watermark()) };
+        self.collector.record_measurement(time, measurement);
     }
 
     pub fn finish(mut self, mut report: EngineReport) -> Result<Summary> {
