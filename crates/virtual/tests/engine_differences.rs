@@ -53,6 +53,16 @@ fn row_of_a_slot_with_two_blocks_does_not_depend_on_their_ids() {
 }
 
 #[test]
+fn row_of_simultaneous_proposals_does_not_depend_on_their_ids() {
+    let [modelled, real] = [false, true].map(|is_real| {
+        let text = include_str!("simultaneous-proposals.toml");
+        let rows = list_rows(&text.replace("virtual = {", &format!("virtual = {{ real_backend = {is_real},")));
+        rows[89].extend_model_digest(Default::default())
+    });
+    assert_eq!(modelled, real);
+}
+
+#[test]
 fn outcomes_of_a_split_view_beside_equivocators_do_not_depend_on_cpu_time() {
     let [modelled, slower] = [0.1, 0.2].map(|factor| {
         list_outcomes(&format!(

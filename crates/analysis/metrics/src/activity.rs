@@ -82,7 +82,8 @@ impl SlotActivity {
             // A tie must not depend on the blocks' ids, which differ between the engines.
             None => self.iter_signed_blocks().max_by_key(|block| {
                 let sets = [&block.prevoters, &block.responders, &block.viewers];
-                (block.prevoters.len(), sets.map(|set| set.as_words()), block.proposal)
+                let times = Vec::from_iter(block.milestones.iter().map(|&(_, time)| time));
+                (block.prevoters.len(), sets.map(|set| set.as_words()), block.proposal, times)
             }),
         }
     }
