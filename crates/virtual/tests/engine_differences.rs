@@ -62,6 +62,29 @@ fn row_of_simultaneous_proposals_does_not_depend_on_their_ids() {
     assert_eq!(modelled, real);
 }
 
+/// A builder that has executed one of two sibling blocks finds the other's post-state by its root, if they are equal.
+#[test]
+fn post_states_of_two_payloads_are_equal_on_both_backends_or_on_neither() {
+    use slotsim_backend::{ModelledBackend, RealBackend};
+    use slotsim_types::{Backend, Config, NodeId, Slot};
+    let config = std::sync::Arc::new(Config::new_uniform(4, 2));
+    let list_equalities = |backend: &dyn Backend| {
+        let state = backend.create_genesis_state();
+        let roots = [(1, 4, 1000), (2, 5, 1000), (1, 4, 1001), (1, 4, 2000), (1, 4, 0), (2, 5, 50)].map(
+            |(slot, builder, length)| {
+                state
+                    .execute(&backend.build_payload(&*state, Slot(slot), NodeId(builder), length, &[]).get_payload())
+                    .get_root()
+            },
+        );
+        roots.map(|root| roots.map(|other| root == other))
+    };
+    assert_eq!(
+        list_equalities(&ModelledBackend::new(config.clone())),
+        list_equalities(&RealBackend::from_seed(config).unwrap())
+    );
+}
+
 #[test]
 fn outcomes_of_a_split_view_beside_equivocators_do_not_depend_on_cpu_time() {
     let [modelled, slower] = [0.1, 0.2].map(|factor| {

@@ -3,7 +3,7 @@
 //! Signatures are checksums: they reject whatever a built-in fault or a bug produces, but anyone can compute them.
 //! Fragments carry no data, and any data makes them invalid.
 
-use crate::real::MIN_TRANSFER_PAYLOAD_BYTES;
+use crate::real::{MIN_TRANSFER_PAYLOAD_BYTES, TRANSFER_BYTES};
 use bytes::Bytes;
 use slotsim_state::{LoadResult, Loader, Saveable};
 use slotsim_types::{
@@ -269,7 +269,8 @@ impl EncodedPayload for ModelledPayload {
     }
 }
 
-/// A state that is only a hash chain of the executed commitments.
+/// A state that is only a hash chain of the executed payloads' transfer counts. Generated transfers depend only on the state,
+/// so real states are equal exactly when these are, and a builder that finds a state by its root behaves alike.
 #[derive(Debug, Saveable)]
 struct ModelledState {
     root: Digest,
@@ -284,7 +285,8 @@ impl ExecutionState for ModelledState {
         if (payload.id.length as usize) < MIN_TRANSFER_PAYLOAD_BYTES {
             return Arc::new(ModelledState { root: self.root });
         }
-        Arc::new(ModelledState { root: Digest::compute("slotsim/modelled/state", &(self.root, payload.id.commitment)) })
+        let transfer_count = 1 + (payload.id.length as usize - MIN_TRANSFER_PAYLOAD_BYTES) / TRANSFER_BYTES;
+        Arc::new(ModelledState { root: Digest::compute("slotsim/modelled/state", &(self.root, transfer_count as u64)) })
     }
 
     fn encode_snapshot(&self) -> Blob {
