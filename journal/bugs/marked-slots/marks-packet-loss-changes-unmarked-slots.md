@@ -22,5 +22,5 @@ An early restart still changes one of those outcomes in about half of the seeds,
 
 **Test.** `outcomes_under_packet_loss_do_not_depend_on_earlier_messages` is expected to fail. The script was not rerun.
 
-**Closed** by [one machine model](../../decisions/machine-model.md): undisturbed runs are equal, and an unplanned restart makes the run disturbed.
+**Partly closed** by [one machine model](../../decisions/machine-model.md): undisturbed runs are equal. An unplanned restart still changes unmarked slots, until it is replayed.
 `connections_that_packet_loss_overloads_give_the_virtual_rows` replaces the test, with the same seeds and crashes.
