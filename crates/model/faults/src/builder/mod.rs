@@ -14,8 +14,8 @@ use proof_release::ProofRelease;
 use slotsim_scenario::{BuilderFaults, SharedFaultSchedule};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
-    Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Proof, SavedNode,
-    Slot, Snapshot, Status, Timer, Workload,
+    Aggregate, Announcement, Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload,
+    PayloadId, Proof, SavedNode, Slot, Snapshot, Status, Timer, Workload,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -25,6 +25,8 @@ const MAX_FAULTY_BLOCK_COUNT: usize = 64;
 /// A block of this builder. A field is `None` if the builder publishes that item honestly.
 #[derive(Saveable)]
 struct FaultyBlock {
+    /// An equivocating proposer can sign both of this builder's bids.
+    blocks: Vec<BlockRef>,
     /// The payloads of this builder's bids. An equivocating proposer can also sign another builder's in that slot.
     payloads: Vec<PayloadId>,
     payload_release: Option<PayloadRelease>,
@@ -152,10 +154,27 @@ impl BuilderWrapper {
             ProofRelease::new(context, &self.schedule.load(), block.slot, &faults, self.state.earlier_proof.clone());
         if payload_release.is_some() || proof_release.is_some() {
             let payloads = self.state.bid_payloads.clone();
-            self.state.faulty_blocks.insert(block.slot, FaultyBlock { payloads, payload_release, proof_release });
+            let mut blocks = self.state.faulty_blocks.remove(&block.slot).map_or(Vec::new(), |earlier| earlier.blocks);
+            blocks.push(block);
+            self.state
+                .faulty_blocks
+                .insert(block.slot, FaultyBlock { blocks, payloads, payload_release, proof_release });
             if self.state.faulty_blocks.len() > MAX_FAULTY_BLOCK_COUNT {
                 self.state.faulty_blocks.pop_first();
             }
+        }
+    }
+
+    /// Stops withholding a payload once another builder's block of its slot is certified. Both blocks have the same
+    /// payload if it is empty.
+    fn handle_certificate(&mut self, context: &Context, certificate: &Aggregate) {
+        let block = certificate.statement.block;
+        if let Some(faulty) = self.state.faulty_blocks.get_mut(&block.slot)
+            && !faulty.blocks.contains(&block)
+            && certificate.signers.len() >= context.config.get_quorum()
+            && context.backend.verify_aggregate(certificate)
+        {
+            faulty.payload_release = None;
         }
     }
 
@@ -187,6 +206,10 @@ impl Node for BuilderWrapper {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
         match input {
             Input::Timer(Timer::Fault(timer_id)) => return self.state.delayed_outputs.handle_timer(context, timer_id),
+            Input::Message {
+                message: Message::Announcement(Announcement::PrevoteCertificate(ref certificate, _)),
+                ..
+            } => self.handle_certificate(context, certificate),
             Input::Timer(Timer::Deadline(_)) if !self.state.faulty_blocks.is_empty() => {
                 let saved_slot = self.honest_node.get_status().saved_slot;
                 self.state.faulty_blocks.retain(|&slot, _| slot > saved_slot);

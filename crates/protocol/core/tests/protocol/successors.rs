@@ -315,6 +315,29 @@ fn proposer_with_early_samples_waits_for_a_proven_bid() {
     assert_eq!(run_slots(cluster), "PPPPP");
 }
 
+/// A2: four validators get their shards and samples early, but only three of them serve theirs. A second builder gets
+/// the payload, bids `proven`, and withholds it too.
+#[test]
+fn early_samples_and_a_colluding_bidder_cost_no_successor() {
+    let (proposer, others) = {
+        let cluster = create_cluster(VALIDATOR_COUNT, 3);
+        (cluster.protocol.config.get_scheduled_proposer(Slot(4)), list_non_proposers(&cluster, 1..=6))
+    };
+    let cluster = create_delayed_cluster(SAMPLING, move |_, from, to, message| {
+        let payload = match message {
+            Message::Shard(fragment) | Message::PayloadChunk(fragment) => Some(&fragment.payload),
+            Message::Gossip(gossip) => gossip.get_payload_id(),
+            _ => None,
+        };
+        let (withholders, recipients) = ([SLOT_3_BUILDER, NodeId(14), others[0]], [proposer, others[1], others[2]]);
+        let is_withheld = withholders.contains(&from)
+            && !withholders.contains(&to)
+            && (from == others[0] || !recipients.contains(&to));
+        (!is_withheld || payload.is_none_or(|payload| payload.slot != Slot(3))).then_some(LATENCY - HOP_DELAY)
+    });
+    assert_eq!(run_slots(cluster), "PPNPP");
+}
+
 /// A4: `late` evidence forms before the slot, and the `timely` observations reach the proposer 50 ms into it.
 #[test]
 fn proposer_with_early_data_waits_for_timely_observations() {

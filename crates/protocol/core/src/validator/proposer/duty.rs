@@ -276,8 +276,8 @@ impl Duty {
         }
     }
 
-    /// A5: under `sampling`, rebuilds a payload whose samples were early and that has `late` evidence nonetheless. No
-    /// other builder may bid `proven`, and the observations alone do not show that enough shards exist.
+    /// A5: under `sampling`, rebuilds a payload whose samples were early and that has `late` evidence nonetheless.
+    /// Neither the bids nor the observations show that enough shards exist.
     pub fn rebuild_parent_payload(&self, context: &mut Context, follower: &mut Follower) {
         let (config, head) = (context.config, follower.chain.tree.get_head());
         if config.availability != Availability::Full
@@ -291,7 +291,6 @@ impl Duty {
                 self.observations.get_viewers(head.reference, View::Late).len(),
                 list_timeouts(config)[0],
             )
-            && self.auction.iter_bidders(head.reference, View::Timely).all(|builder| builder == head.block.builder)
         {
             follower.payloads.rebuild_from_every_validator(context, head.block.get_payload_id());
         }

@@ -116,6 +116,7 @@ impl<'a> BidAssessment<'a> {
 
     /// Returns whether an honest builder or this proposer holds the payload, and so sends the missing shards (A5).
     /// Some bids may come from accomplices of the parent's builder, so they count only beside the proposer's own arrival.
+    /// Samples are no such arrival, because that builder can answer the proposer's and withhold the other shards.
     fn can_quorum_have_shards(&self, context: &Context) -> bool {
         let config = context.config;
         match self.get_other_bidders(View::Timely).len() {
@@ -134,7 +135,8 @@ impl<'a> BidAssessment<'a> {
             0 => self.can_send_shards(context, list_timeouts(config)[0]),
             holder_count => {
                 holder_count + 1 == config.builder_count as usize
-                    || is_payload_early(config, self.parent)
+                    || (is_payload_early(config, self.parent)
+                        && (config.availability == Availability::Full || self.is_payload_held()))
                     || ((self.parent.payload_received_at.is_some() || self.is_half_timely(config))
                         && self.has_every_bidder_payload())
                     || self.is_timely_shard_source(context)
