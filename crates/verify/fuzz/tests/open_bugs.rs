@@ -12,3 +12,10 @@ fn slow_root_of_a_stripe_makes_no_honest_block_a_noop() {
 fn crash_after_an_equivocating_vote_is_no_rollback() {
     slotsim_fuzz::check_case(include_str!("byzantine-vote-implies-flush.toml")).unwrap();
 }
+
+/// See journal/bugs/tests/final-status-under-packet-loss.md. The checks of the promises and of the stall precede this one.
+#[test]
+#[should_panic(expected = "UnrecoveredNode { node: 2, final_slot: 178")]
+fn every_node_is_ready_in_the_last_slot_under_packet_loss() {
+    slotsim_fuzz::check_case(include_str!("builders-replay-under-heavier-loss.toml")).unwrap();
+}
