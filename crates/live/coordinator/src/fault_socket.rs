@@ -52,6 +52,16 @@ fn read_message<T: DeserializeOwned>(stream: &UnixStream, timeout: Option<Durati
     Ok(serde_json::from_str(&line)?)
 }
 
+/// The context of an error after which a request may still take effect. Its client gets [`Response::Lost`].
+#[derive(Debug)]
+pub struct UnknownOutcome;
+
+impl std::fmt::Display for UnknownOutcome {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the outcome of the request is unknown")
+    }
+}
+
 /// Dropping it closes the socket and ends its thread.
 pub struct RequestServer(Arc<UnixListener>);
 
@@ -79,6 +89,9 @@ pub fn serve_requests<T: DeserializeOwned>(
         write_message(&stream, &create_offer())?;
         read_message::<()>(&stream, Some(TIMEOUT))?;
         let response = serde_json::from_value(request).map_err(Into::into).and_then(&handle_request);
+        if response.as_ref().is_err_and(|error| error.is::<UnknownOutcome>()) {
+            return Ok(());
+        }
         write_message(&stream, &response.map_err(|error| format!("{error:#}")))
     };
     let server = RequestServer(Arc::new(listener));
@@ -152,6 +165,14 @@ mod tests {
         drop(stream);
         send_request(directory.path(), &2).unwrap();
         assert_eq!(Vec::from_iter(requests.try_iter()), [2]);
+    }
+
+    #[test]
+    fn request_with_an_unknown_outcome_is_not_reported_as_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let handle_request = |_: u32| Err(anyhow::anyhow!("no majority")).context(UnknownOutcome);
+        let _server = serve_requests(directory.path(), || 4, handle_request).unwrap();
+        assert_eq!(send_request(directory.path(), &1).unwrap(), Response::Lost { offer: 4 });
     }
 
     #[test]

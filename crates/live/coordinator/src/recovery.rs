@@ -6,7 +6,7 @@ use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
 use slotsim_agent::audit::LocalStores;
 use slotsim_agent::lease::LEASE_EXPIRY_DELAY;
@@ -21,6 +21,7 @@ use slotsim_supervisor::{Cause, CoordinatorSettings, HostIndex, Input, Lineage, 
 use slotsim_types::{Bitmap, Config, Nanos};
 
 use crate::fault_model::list_scheduled_faulty_validators;
+use crate::fault_socket::UnknownOutcome;
 use crate::remote::{ClusterClient, ShardAuditClient};
 use crate::shard_audit::check_shards;
 use crate::shared_plan::SharedPlan;
@@ -120,7 +121,7 @@ impl Recovery {
             !self.get_status().has_pending_losses,
             "the run is recovering from lost data; repeat the command later"
         );
-        self.supervisor.commit_input(min_time, input.encode(), Duration::MAX)
+        self.supervisor.commit_input(min_time, input.encode(), Duration::MAX).context(UnknownOutcome)
     }
 
     /// Returns why no generation can start, once that is final. Fails if this coordinator must leave the hosts alone.
