@@ -47,7 +47,39 @@ Builders now follow a copy in memory, from which each process restores the file.
 ## Fault commands
 
 The virtual engine knows a command from the start, and a live node only from its entry's time. A command therefore takes effect after the longest time for which a node reads the schedule ahead.
-That includes the lead of the fastest clock, up to four slots. A builder or Byzantine validator whose clock is further ahead can behave differently in a replay.
+
+**Wrong guess: four slots of a clock's lead are enough.** With every clock ten slots ahead, `withhold-proof` made slots 13 to 17 no-ops in the fork, and the live run had proven them.
+With a lead of 2 s the digests were equal. The limit existed so that a fast clock could not delay its own `clock-offset --end`. The rule also ignored a clock that had stepped back, and one that stepped before the commit.
+
+| Option | Assessment |
+|---|---|
+| Add every offset of the schedule | An offset late in the run would delay every earlier command. |
+| The coordinator computes the lead | The log chooses the entry's time later, and a clock can step in between. |
+| **Each process adds the lead when it applies the entry** | The lead is the highest reading of a clock until the entry's time. `inputs.bin` stores the sum. |
+
+Only builder faults wait for builders' clocks, and validator faults for validators' clocks. Node and network faults follow true time, so they need no lead and no limit.
+A command whose lead passes the last slot is refused.
+
+## Reading a transfer's status
+
+A builder waited 500 ms for its host's log and then answered 404, also for an acknowledged transfer. It now answers 404 only after a read barrier that began after the request, and 503 without one.
+
+| Option | Assessment |
+|---|---|
+| Ask a majority for the committed length | It writes nothing, but adds messages to the supervisor and its simulation. It was not built. |
+| **Commit an entry without effect, and wait until the builders' copy has passed it** | It uses the commit path as it is. The commit alone is too early, because another thread writes the copy. |
+
+**Cost.** A barrier stays in the replicated log, but not in `inputs.bin`. Concurrent reads share one, and a host commits at most five a second.
+At an estimated 150 bytes each, a client that polls unknown ids all day adds 65 MB for each host that it asks.
+
+## Exits of single nodes
+
+A node's restart starts no generation, so its exit was only in the summary, which an unfinished run lacks. Its host now submits a `NodeExit` entry with the time of the exit.
+The restart does not wait for the commit. If the host fails first, the log has only the failure of that host, with its later time.
+
+## Commands with an unknown outcome
+
+If the run stopped while a command waited for a majority, `slotsim fault` exited with 2, and the command took effect after `resume`. Any failure of the commit now gives status 3.
 
 ## Result
 
@@ -66,5 +98,6 @@ Each of its seven properties held over 132,000 operations, on one host and on th
 | `full_pool_of_blocked_transfers_admits_*` | A cluster executes the admitted transfers | The API's pool admits them as executable. |
 | `every_affordable_transfer_of_one_nonce_is_executable`, `pool_of_the_builder_decides_*` | A full pool refuses any blocked transfer | It refuses those beyond a sender's 16. The second test now publishes each state. |
 | The mutants `client-age`, `a6-late-samples` and `c6-slow-replay` | A regression case fails | Those cases stay, but pass without the rules. Each mutant has a new test. |
-| The case `builders-replay-under-heavier-loss`, a first attempt for `c6-slow-replay` | Passes with seed 15 and 0.3% packet loss | It keeps both, with 30 extra slots instead of 8. On a later build one shard was under repair in the last slot, because the packet loss never ends. It passed with 10, 12, 16, 30 and 60. `slow_replay_pauses_while_three_earlier_builders_recover` tests the rule itself. |
+| The case `builders-replay-under-heavier-loss`, a first attempt for `c6-slow-replay` | Passes with seed 15 and 0.3% packet loss | Expected to fail, with its original 8 extra slots. [A check rejected](../bugs/tests/final-status-under-packet-loss.md) the change to 30. `slow_replay_pauses_while_three_earlier_builders_recover` tests the rule itself. |
+| `transfer_that_reaches_this_host_just_after_the_request_is_pending` | Passes by polling | Unchanged, and passes by the barrier. |
 | The mutant `executable-transfers` | A test of the core fails | Deleted, because the pool has left the core. |

@@ -6,6 +6,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::cluster::{Workspace, assert_output, wait_until};
+use crate::hosts::{create_host_options, spawn_cluster};
 
 const BUILDER_INDICES: [usize; 2] = [7, 8];
 
@@ -57,6 +58,28 @@ fn acknowledged_transfer_survives_a_killed_run() {
     workspace.assert_promises_hold_after_outage(&run.wait_for_output());
     let log = slotsim_input_log::InputLog::read_directory(&workspace.get_path("out")).unwrap();
     assert!(log.find_failure_time().is_some(), "{log:?}");
+}
+
+#[test]
+fn builder_of_a_lagging_host_never_denies_an_acknowledged_transfer() {
+    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --failover-timeout 100s"));
+    BUILDER_INDICES.into_iter().for_each(|index| workspace.wait_for_saved_slot(index, 2));
+    let fetch_status_code = |path: &str| send_request(&workspace, BUILDER_INDICES[1], path, None).unwrap().0;
+    assert_eq!(fetch_status_code(&format!("/v1/transactions/{}", "0".repeat(64))), 404);
+    assert_eq!(slotsim_input_log::InputLog::read_directory(&workspace.get_path("disks/host-3")).unwrap().entries, []);
+
+    // Host 3 has the second builder, whose process keeps running.
+    hosts[3].send_signal(Signal::SIGSTOP);
+    let path = submit_transfer(&workspace, 1);
+    let status_code = fetch_status_code(&path);
+    hosts[3].send_signal(Signal::SIGCONT);
+    assert_eq!(status_code, 503);
+    wait_until("the second builder has the transfer", || {
+        let status_code = fetch_status_code(&path);
+        assert_ne!(status_code, 404);
+        status_code == 200
+    });
 }
 
 #[test]

@@ -2,8 +2,11 @@
 
 use std::fs;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use slotsim_input_log::{InputEntry, InputLog, LoggedInput};
 use slotsim_results::{RowOutcome, RunDirectory};
+use slotsim_types::NodeId;
 
 use crate::cluster::{Workspace, assert_output, get_text, wait_until};
 
@@ -112,4 +115,38 @@ fn live_run_is_forked_and_explained_through_its_input_log() {
         2,
         "inputs.bin has only 0 of its 1 fault commands",
     );
+}
+
+#[test]
+fn commands_replay_equally_while_clocks_are_ten_slots_ahead() {
+    let fault =
+        "faults = [{ kind = 'clock-offset', validators = 'all', builders = 'all', slots = '2-50', amount = '1000%' }]";
+    let workspace = Workspace::new(50, fault);
+    let run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(0, 14);
+    for arguments in ["withhold-proof", "false-observation --validators 1", "pause --validators 2 duration=100%"] {
+        assert_output(&workspace.execute(&format!("fault out {arguments}")), 0, "accepted");
+    }
+    workspace.assert_promises_hold(&run.wait_for_output());
+    let digest = fork_run(&workspace, "out --slot 50", "new").read_summary().unwrap().model_digest;
+    assert_eq!(digest, workspace.open_run().read_summary().unwrap().model_digest);
+}
+
+#[test]
+fn unplanned_exit_of_a_node_is_in_the_input_log_and_a_crash_fault_is_not() {
+    let workspace = Workspace::new(24, "faults = [{ kind = 'crash', validators = '1', slots = '2' }]");
+    let run = workspace.spawn_run();
+    workspace.wait_for_saved_slot(3, 5);
+    kill(Pid::from_raw(workspace.read_pid(3).unwrap()), Signal::SIGKILL).unwrap();
+    workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+
+    let (log, directory) = (InputLog::read_directory(&workspace.get_path("out")).unwrap(), workspace.open_run());
+    let time = log.find_failure_time().expect("the log has a failure");
+    assert_eq!(log.entries, [InputEntry { time, input: LoggedInput::NodeExit { node: NodeId(3), exit_time: time } }]);
+    let slot = directory.read_config().unwrap().get_slot_at(time).0;
+    assert_eq!(Some(slot), directory.read_summary().unwrap().disturbed_from_slot);
+    // An unfinished run has no summary, so only the log shows the failure.
+    fs::remove_file(workspace.get_path("out/summary.json")).unwrap();
+    let expected = format!("cannot reproduce the run from slot {slot} on");
+    assert_output(&workspace.execute("fork out --slot 24 --output new"), 2, &expected);
 }

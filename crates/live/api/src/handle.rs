@@ -71,6 +71,8 @@ pub struct ApiOptions {
     pub commit_transfers: Box<CommitTransfers>,
     /// Returns the next transfers of the input log, from its start; `None` at its current end.
     pub read_logged_transfers: Box<ReadTransfers>,
+    /// Blocks until `read_logged_transfers` has every transfer that was committed before the call. Returns false if it fails.
+    pub synchronize_log: Box<dyn Fn() -> bool + Send + Sync>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
     pub wake_node: Box<dyn Fn() + Send + Sync>,
 }
@@ -112,6 +114,8 @@ pub(crate) struct Shared {
     pub ledger: Mutex<Ledger>,
     transfer_pool: Mutex<TransferPool>,
     pub submissions: mpsc::Sender<Submission>,
+    /// The start and the result of the latest call of [`ApiOptions::synchronize_log`]. It is locked during a call.
+    pub last_barrier: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
     /// Each download holds a receiver.
     pub is_stopping: watch::Sender<bool>,
     pub counters: Counters,
@@ -134,6 +138,7 @@ impl Shared {
             ledger: Mutex::default(),
             transfer_pool: Mutex::default(),
             submissions,
+            last_barrier: Arc::default(),
             is_stopping: watch::Sender::default(),
             counters: Counters::default(),
             connection_count: AtomicUsize::default(),

@@ -257,6 +257,7 @@ mod tests {
             get_time: Box::new(|| 0),
             get_clock_offset: Box::new(|_| 0),
             is_time_current: Box::new(|| true),
+            synchronize_log: Box::new(|| false),
             commit_transfers: Box::new(|_| false),
             read_logged_transfers: Box::new(|| None),
             wake_node: Box::new(|| {}),

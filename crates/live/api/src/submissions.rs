@@ -1,7 +1,7 @@
-//! Commits the admitted transfers to the input log, in batches.
+//! Commits the admitted transfers to the input log, in batches, and keeps the view of that log current.
 
 use crate::handle::{Shared, Submission};
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 use tokio::sync::mpsc;
 
 /// The most transfers in one call of [`crate::ApiOptions::commit_transfers`], and the most that wait for the next call.
@@ -19,6 +19,18 @@ pub(crate) async fn commit_submissions(shared: Arc<Shared>, mut submissions: mps
             let _ = submission.is_committed.send(is_committed);
         }
     }
+}
+
+/// Returns true once this host has every transfer that was committed before the call. Concurrent calls share a barrier.
+pub(crate) async fn wait_for_read_barrier(shared: Arc<Shared>) -> bool {
+    let called_at = Instant::now();
+    let mut last_barrier = shared.last_barrier.clone().lock_owned().await;
+    if let Some((_, is_current)) = last_barrier.filter(|&(started_at, _)| started_at > called_at) {
+        return is_current;
+    }
+    // The task owns the lock, so a client that disconnects causes no second barrier beside this one.
+    let run_barrier = move || last_barrier.insert((Instant::now(), (shared.options.synchronize_log)())).1;
+    tokio::task::spawn_blocking(run_barrier).await.expect("a barrier does not panic")
 }
 
 /// Keeps a builder's pending transfers current also while no client asks for them, because receipts expire.

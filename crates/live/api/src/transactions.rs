@@ -5,6 +5,7 @@ use crate::{
     handle::{Shared, Submission},
     origin::check_post_headers,
     records::create_not_ready_error,
+    submissions::wait_for_read_barrier,
     transfer_pool::{MAX_PENDING_TRANSFERS, PoolStatus},
 };
 use axum::{
@@ -25,9 +26,6 @@ use utoipa::ToSchema;
 
 const MAX_BODY_BYTES: usize = 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
-/// A transfer is acknowledged once a majority has it, so this host's copy of the log may get it slightly later.
-const MAX_LOG_LAG: Duration = Duration::from_millis(500);
-const LOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A transfer. It executes once, when `nonce` equals the sender's nonce.
 #[derive(Deserialize, ToSchema)]
@@ -189,7 +187,7 @@ async fn commit_transfer(shared: &Shared, transfer: Transfer) -> ApiResult<()> {
     (status = 200, description = "The transfer has executed, or is pending on this builder", body = ReceiptBody),
     (status = 404, description = "The transfer is unknown, or the node is not a builder", body = ApiError),
     (status = 409, description = "Another transfer has used its nonce", body = ApiError),
-    (status = 503, description = "The builder is recovering", body = ApiError),
+    (status = 503, description = "The builder is recovering, or the input log does not answer", body = ApiError),
 ))]
 pub(crate) async fn get_transfer(
     State(shared): State<Arc<Shared>>,
@@ -199,28 +197,33 @@ pub(crate) async fn get_transfer(
     hex::decode_to_slice(&text, &mut id.0).map_err(|_| {
         ApiError::new(ErrorCode::InvalidRequest, format!("the id is {text:?}; expected 64 hexadecimal digits"))
     })?;
-    let started_at = Instant::now();
-    let status = loop {
-        let snapshot = get_saved_state(&shared)?;
-        if let Some(slot) = snapshot.state.get_execution_slot(&id) {
-            return Ok(ReceiptBody::new(id, Some(slot)));
-        }
-        let status = shared.lock_transfer_pool(&snapshot).get_status(&id);
-        if status.is_some() || started_at.elapsed() >= MAX_LOG_LAG {
-            break status;
-        }
-        tokio::time::sleep(LOG_POLL_INTERVAL).await;
-    };
-    match status {
-        Some(PoolStatus::Pending) => Ok(ReceiptBody::new(id, None)),
+    if let Some(receipt) = find_receipt(&shared, id)? {
+        return Ok(receipt);
+    }
+    // Another builder may have acknowledged the transfer before this host's copy of the log got it.
+    if !wait_for_read_barrier(shared.clone()).await {
+        let message =
+            format!("transfer {id} is unknown here, and this host cannot confirm that its input log is current");
+        return Err(ApiError::new(ErrorCode::NotReady, message));
+    }
+    find_receipt(&shared, id)?.ok_or_else(|| {
+        let message = format!("transfer {id} is neither pending nor among the last {MAX_RECEIPT_COUNT} executed");
+        ApiError::new(ErrorCode::NotFound, message)
+    })
+}
+
+/// Looks `id` up in the saved state and in this host's copy of the input log.
+fn find_receipt(shared: &Shared, id: Digest) -> ApiResult<Option<Json<ReceiptBody>>> {
+    let snapshot = get_saved_state(shared)?;
+    if let Some(slot) = snapshot.state.get_execution_slot(&id) {
+        return Ok(Some(ReceiptBody::new(id, Some(slot))));
+    }
+    match shared.lock_transfer_pool(&snapshot).get_status(&id) {
+        Some(PoolStatus::Pending) => Ok(Some(ReceiptBody::new(id, None))),
         Some(PoolStatus::Replaced) => {
             Err(ApiError::new(ErrorCode::NonceUsed, format!("another transfer has used the nonce of transfer {id}")))
         }
-        None => {
-            let message =
-                format!("transfer {id} is neither pending here nor among the last {MAX_RECEIPT_COUNT} executed");
-            Err(ApiError::new(ErrorCode::NotFound, message))
-        }
+        None => Ok(None),
     }
 }
 

@@ -90,6 +90,7 @@ impl TestNode {
             list_api_addresses: Box::new(move || [validator_address; 5].into()),
             commit_transfers: Box::new(move |transfers| sender.send(transfers.to_vec()).is_ok()),
             read_logged_transfers: Box::new(move || log_reader.lock().try_recv().ok()),
+            synchronize_log: Box::new(|| true),
             wake_node: Box::new(|| {}),
         };
         edit_options(&mut options);
@@ -923,4 +924,33 @@ fn transfer_that_reaches_this_host_just_after_the_request_is_pending() {
     node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
     node.publish_status(true, 0);
     assert_eq!(node.get_json(&format!("/v1/transactions/{}", transfer.get_id())).1["status"], "pending");
+}
+
+#[test]
+fn transfer_is_unknown_only_after_a_read_barrier_that_started_after_the_request() {
+    let ((start_sender, barrier_starts), (results, result_receiver)) = (mpsc::channel(), mpsc::channel());
+    let (log, log_reader) = mpsc::channel();
+    let (result_receiver, log_reader) = (parking_lot::Mutex::new(result_receiver), parking_lot::Mutex::new(log_reader));
+    let node = TestNode::start_with(BUILDER, |options| {
+        options.read_logged_transfers = Box::new(move || log_reader.lock().try_recv().ok());
+        options.synchronize_log =
+            Box::new(move || start_sender.send(()).is_ok() && result_receiver.lock().recv().unwrap());
+    });
+    node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+    node.publish_status(true, 0);
+    let transfer = Transfer { from: 1, to: 2, amount: 5, nonce: 0 };
+    let request_receipt = || node.send_request("GET", &format!("/v1/transactions/{}", transfer.get_id()), "", "");
+    let mut client = request_receipt();
+    for (is_current, is_logged, expected_status) in [(false, false, 503), (true, false, 404), (true, true, 200)] {
+        barrier_starts.recv_timeout(TIMEOUT).unwrap();
+        let next_client = request_receipt();
+        if is_logged {
+            log.send([transfer].into()).unwrap();
+        }
+        results.send(is_current).unwrap();
+        assert_eq!(read_json(std::mem::replace(&mut client, next_client)).0, expected_status);
+    }
+    // The last request needs a barrier only if it has arrived before the transfer.
+    results.send(true).unwrap();
+    assert_eq!(read_json(client).0, 200);
 }

@@ -24,8 +24,16 @@ pub struct LogFollower {
     written_failure_count: usize,
 }
 
-fn decode_input(entry: &slotsim_supervisor::InputEntry) -> Result<InputEntry> {
-    Ok(InputEntry { time: entry.time, input: LoggedInput::decode(&entry.data)? })
+/// Converts an entry of the replicated log to one of the input log. `schedule` has the commands of all earlier entries.
+fn decode_input(entry: &slotsim_supervisor::InputEntry, schedule: &SharedFaultSchedule) -> Result<InputEntry> {
+    let (mut time, mut input) = (entry.time, LoggedInput::decode(&entry.data)?);
+    match &mut input {
+        // The submitter cannot add the lead, because it depends on the time that the log chooses.
+        LoggedInput::Fault { change, delay } => *delay += schedule.load().get_clock_lead(change, time),
+        LoggedInput::NodeExit { exit_time, .. } => time = *exit_time,
+        _ => {}
+    }
+    Ok(InputEntry { time, input })
 }
 
 /// Returns an entry for each generation that has restarted nodes after the start of the run.
@@ -64,10 +72,11 @@ impl LogFollower {
     pub fn apply_output(&mut self, output: &Output) -> Result<Option<Arc<AppliedLog>>> {
         let has_changed = match output {
             Output::ApplyInput(entry) => {
-                let entry = decode_input(entry)?;
+                let entry = decode_input(entry, &self.schedule)?;
                 // A command that was committed too late to be valid has no effect in any process.
                 let command = entry.to_fault_command().filter(|command| self.schedule.apply_command(command).is_ok());
-                self.unwritten_entries.extend(self.layout.is_some().then_some(entry));
+                let is_written = self.layout.is_some() && !matches!(entry.input, LoggedInput::ReadBarrier { .. });
+                self.unwritten_entries.extend(is_written.then_some(entry));
                 command.map(|command| self.log.fault_commands.push(command)).is_some()
             }
             Output::Start(lineage) => {
@@ -94,7 +103,10 @@ impl LogFollower {
     pub fn predict_schedule(&self, pending_inputs: &[slotsim_supervisor::InputEntry]) -> Result<Arc<FaultSchedule>> {
         let schedule = SharedFaultSchedule::new(self.schedule.load().clone());
         for entry in pending_inputs {
-            decode_input(entry)?.to_fault_command().iter().for_each(|command| _ = schedule.apply_command(command));
+            decode_input(entry, &schedule)?
+                .to_fault_command()
+                .iter()
+                .for_each(|command| _ = schedule.apply_command(command));
         }
         Ok(schedule.load().clone())
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use slotsim_channel::MAX_REQUEST_BYTES;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::Plan;
@@ -73,10 +73,16 @@ pub fn serve_fault_changes(
         let (plan, schedule) = (shared_plan.get_copy(), faults.load().clone());
         let now = plan.get_time().filter(|_| !plan.is_stop_requested).context("the cluster is starting or stopping")?;
         let delivery_time = if plan.hosts.is_empty() { DELIVERY_TIME } else { REMOTE_DELIVERY_TIME };
-        let delay = schedule.get_command_delay(&change, now + delivery_time);
+        let delay = schedule.get_command_lookahead(&change);
         let min_time = (now + delivery_time).max(config.timing.slot_duration - delay);
-        let mut command = FaultCommand { time: min_time + delay, change: change.clone() };
-        let changed_schedule = Arc::new(schedule.apply_new_command(&command)?);
+        let clock_lead = schedule.get_clock_lead(&change, min_time);
+        let mut command = FaultCommand { time: min_time + delay + clock_lead, change: change.clone() };
+        let changed_schedule = Arc::new(schedule.apply_new_command(&command).map_err(|error| match clock_lead {
+            0 => anyhow!(error),
+            _ => {
+                anyhow!("a `clock-offset` delays the command by {} ms; at that time: {error}", clock_lead / MILLISECOND)
+            }
+        })?);
         if let Some(cluster_client) = &cluster_client {
             let byte_count = serde_json::to_vec(&(&plan.fault_commands, &command))?.len();
             ensure!(
@@ -85,7 +91,8 @@ pub fn serve_fault_changes(
             );
             check_moved_validators(cluster_client, (&plan, &config), [&schedule, &changed_schedule])?;
         }
-        command.time = commit_input(min_time, LoggedInput::Fault { change, delay })? + delay;
+        let entry_time = commit_input(min_time, LoggedInput::Fault { change, delay })?;
+        command.time = entry_time + delay + schedule.get_clock_lead(&command.change, entry_time);
         // The log may have chosen a later time, at which the command has no effect.
         schedule.apply_command(&command)?;
         while Arc::ptr_eq(&schedule, &faults.load()) && !shared_plan.get_copy().is_stop_requested {

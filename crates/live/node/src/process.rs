@@ -5,7 +5,7 @@ use crate::clock::{self, Clock};
 use crate::environment::Environment;
 use crate::logged_inputs::create_transfer_reader;
 use crate::sys::Notifier;
-use crate::transfer_socket::commit_transfers;
+use crate::transfer_socket::{commit_transfers, synchronize_log};
 use crate::{Command, DecodedGenesis, EventLogWriter, NodeArguments, NodeError, Secrets};
 use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
@@ -82,6 +82,10 @@ impl Process {
             list_shard_sources: Box::new(environment.create_shard_source_reader()),
             list_api_addresses: Box::new(move || read_api_addresses(cache_path.as_deref(), &addresses)),
             read_logged_transfers: Box::new(create_transfer_reader(arguments.input_log.as_deref())),
+            synchronize_log: Box::new({
+                let run_directory = run_directory.clone();
+                move || synchronize_log(&run_directory).is_ok()
+            }),
             commit_transfers: Box::new(move |transfers| commit_transfers(&run_directory, transfers).is_ok()),
             wake_node: Box::new(move || lookup_notifier.set_readable()),
         };

@@ -1,7 +1,7 @@
 //! The Unix socket through which a builder's API has its host commit transfers to the input log.
 //!
-//! A connection carries one `Vec<Transfer>`, and one byte back once that is committed. The socket takes no other kind of
-//! input, so the public API cannot reach fault control through it.
+//! A connection carries one `Vec<Transfer>`, and one byte back once that is committed. An empty one requests a read barrier.
+//! The socket takes no other kind of input, so the public API cannot reach fault control through it.
 
 use anyhow::{Context, Result};
 use slotsim_api::MAX_BATCH_SIZE;
@@ -23,6 +23,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each entry of the log costs a flush on every host.
 const MIN_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
+/// Each barrier stays in the replicated log, so this limits how fast clients' reads enlarge that.
+const MIN_BARRIER_INTERVAL: Duration = Duration::from_millis(200);
 /// The most batches in one entry of the log.
 const MAX_BATCH_COUNT: usize = 64;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -41,35 +43,58 @@ pub(crate) fn commit_transfers(run_directory: &Path, transfers: &[Transfer]) -> 
     stream.read_exact(&mut [0])
 }
 
-/// Passes the transfers of the host's builders to `commit` until the process ends, merging those that wait.
+/// Returns once the host's copy of the input log has every transfer that was committed before the call.
+pub(crate) fn synchronize_log(run_directory: &Path) -> io::Result<()> {
+    commit_transfers(run_directory, &[])
+}
+
+type Request = (UnixStream, Vec<Transfer>);
+
+/// Serves the host's builders until the process ends. Their transfers go to `commit`, and their read barriers to
+/// `synchronize_log`.
 pub fn serve_transfers(
     run_directory: &Path,
     commit: impl Fn(Vec<Transfer>) -> Result<()> + Send + 'static,
+    synchronize_log: impl Fn() -> Result<()> + Send + 'static,
 ) -> Result<()> {
     let directory = run_directory.join(DIRECTORY_NAME);
     let listener = bind_listener(&directory).with_context(|| format!("cannot listen in {}", directory.display()))?;
-    let (sender, requests) = mpsc::sync_channel(MAX_BATCH_COUNT);
+    let commits = spawn_batch_thread("transfer-commit", MIN_COMMIT_INTERVAL, commit)?;
+    let barriers = spawn_batch_thread("read-barrier", MIN_BARRIER_INTERVAL, move |_| synchronize_log())?;
     thread::Builder::new().name("transfer-socket".into()).spawn(move || {
         loop {
             match listener.accept().and_then(|(stream, _)| read_request(stream)) {
-                Ok(request) => sender.send(request).expect("the other thread never ends"),
+                // A barrier fails if its queue is full, so that reads never delay a commit.
+                Ok((stream, transfers)) if transfers.is_empty() => _ = barriers.try_send((stream, transfers)),
+                Ok(request) => commits.send(request).expect("the other thread never ends"),
                 Err(_) => thread::sleep(ACCEPT_RETRY_INTERVAL),
             }
         }
     })?;
-    thread::Builder::new().name("transfer-commit".into()).spawn(move || {
+    Ok(())
+}
+
+/// Starts a thread that merges the queued requests into one call of `handle_batch`, at most once in `min_interval`.
+fn spawn_batch_thread(
+    name: &str,
+    min_interval: Duration,
+    handle_batch: impl Fn(Vec<Transfer>) -> Result<()> + Send + 'static,
+) -> io::Result<mpsc::SyncSender<Request>> {
+    let (sender, requests) = mpsc::sync_channel::<Request>(MAX_BATCH_COUNT);
+    thread::Builder::new().name(name.into()).spawn(move || {
         while let Ok(first_request) = requests.recv() {
             let started_at = Instant::now();
             let (streams, batches): (Vec<_>, Vec<_>) =
                 [first_request].into_iter().chain(requests.try_iter()).take(MAX_BATCH_COUNT).unzip();
-            if commit(batches.concat()).is_ok() {
+            if handle_batch(batches.concat()).is_ok() {
                 // It fails only if the builder has stopped waiting.
-                streams.into_iter().for_each(|mut stream| _ = stream.write_all(&[0]));
+                streams.iter().for_each(|mut stream| _ = stream.write_all(&[0]));
             }
-            thread::sleep(MIN_COMMIT_INTERVAL.saturating_sub(started_at.elapsed()));
+            drop(streams);
+            thread::sleep(min_interval.saturating_sub(started_at.elapsed()));
         }
     })?;
-    Ok(())
+    Ok(sender)
 }
 
 fn bind_listener(directory: &Path) -> io::Result<UnixListener> {
@@ -80,7 +105,7 @@ fn bind_listener(directory: &Path) -> io::Result<UnixListener> {
     UnixListener::bind(get_short_path(&File::open(directory)?))
 }
 
-fn read_request(stream: UnixStream) -> io::Result<(UnixStream, Vec<Transfer>)> {
+fn read_request(stream: UnixStream) -> io::Result<Request> {
     stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
     let mut bytes = Vec::new();
     (&stream).take((size_of::<u32>() + MAX_BATCH_SIZE * size_of::<Transfer>()) as u64).read_to_end(&mut bytes)?;
@@ -100,7 +125,8 @@ mod tests {
             anyhow::ensure!(!transfers.contains(&refused), "no majority");
             Ok(sender.send(transfers)?)
         };
-        serve_transfers(directory.path(), commit).unwrap();
+        serve_transfers(directory.path(), commit, || anyhow::bail!("no majority")).unwrap();
+        assert!(synchronize_log(directory.path()).is_err());
         assert!(commit_transfers(directory.path(), &[refused]).is_err());
         assert!(commit_transfers(directory.path(), &[accepted; MAX_BATCH_SIZE + 1]).is_err());
         commit_transfers(directory.path(), &[accepted; MAX_BATCH_SIZE]).unwrap();

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_scenario::{FaultChange, FaultCommand};
-use slotsim_types::{Bitmap, Nanos, Transfer};
+use slotsim_types::{Bitmap, Nanos, NodeId, Transfer};
 use std::{io, sync::Arc};
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,10 @@ pub enum LoggedInput {
     Transfers(Arc<[Transfer]>),
     /// A failure that could not be replayed. The nodes of a host or more restart from their disks, and `lost_nodes` from empty ones.
     Failure { lost_nodes: Bitmap },
+    /// The process of `node` has ended without a fault, or was killed because it did not answer.
+    NodeExit { node: NodeId, exit_time: Nanos },
+    /// It has no effect, and only the replicated log keeps it. A process that has applied it has every earlier input.
+    ReadBarrier { sequence_number: u64 },
 }
 
 /// A [`FaultChange`] needs a self-describing format.
@@ -49,7 +53,7 @@ impl LoggedInput {
 
 impl InputEntry {
     pub fn is_failure(&self) -> bool {
-        matches!(self.input, LoggedInput::Failure { .. })
+        matches!(self.input, LoggedInput::Failure { .. } | LoggedInput::NodeExit { .. })
     }
 
     pub fn to_fault_command(&self) -> Option<FaultCommand> {

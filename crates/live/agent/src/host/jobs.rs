@@ -28,6 +28,7 @@ use slotsim_types::{Config, Nanos, NodeId};
 
 use super::clock::ProtocolClock;
 use super::directory::{has_other_run, lock_directory};
+use super::read_barrier::ReadBarrier;
 use super::stores::HostedStores;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -83,6 +84,7 @@ pub struct JobContext {
     pub genesis: Arc<Genesis>,
     pub supervisor: SupervisorHandle,
     pub input_log: MemoryCopy,
+    pub read_barrier: Arc<ReadBarrier>,
     pub stores: HostedStores,
     /// Keeps other host processes out of the directory, from the admission on.
     pub lock: OnceLock<fs::File>,
@@ -108,13 +110,23 @@ impl JobContext {
         self.lock.get_or_init(|| lock);
         let path = self.layout.get_flush_position_directory();
         fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
-        let supervisor = self.supervisor.clone();
-        slotsim_node::serve_transfers(self.layout.get_root(), move |transfers| {
-            supervisor.commit_input(0, LoggedInput::Transfers(transfers.into()).encode(), COMMIT_TIMEOUT).map(drop)
-        })?;
+        let (supervisor, read_barrier) = (self.supervisor.clone(), self.read_barrier.clone());
+        let commit_input =
+            move |input: LoggedInput| supervisor.commit_input(0, input.encode(), COMMIT_TIMEOUT).map(drop);
+        let commit_barrier = commit_input.clone();
+        slotsim_node::serve_transfers(
+            self.layout.get_root(),
+            move |transfers| commit_input(LoggedInput::Transfers(transfers.into())),
+            move || read_barrier.synchronize_log(&commit_barrier, COMMIT_TIMEOUT),
+        )?;
         // Every process writes it again, so neither a power loss nor another version can leave an invalid one.
         DecodedGenesis::decode(Genesis::clone(&self.genesis))?
             .write_cache(&self.layout.get_genesis_cache_path(self.host_index))
+    }
+
+    /// Submits an unplanned exit to the input log without blocking. The supervisor repeats it until it is committed.
+    pub fn submit_node_exit(&self, node: NodeId, exit_time: Nanos) {
+        _ = self.supervisor.commit_input(0, LoggedInput::NodeExit { node, exit_time }.encode(), Duration::ZERO);
     }
 
     /// On several hosts: writes the genesis file and the keys of `nodes` from the bundle.

@@ -14,6 +14,7 @@ mod member;
 mod migration;
 mod node;
 mod process;
+mod read_barrier;
 mod reporter;
 mod stores;
 mod takeover;

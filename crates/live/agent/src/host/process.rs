@@ -28,6 +28,7 @@ use slotsim_types::NodeId;
 use super::agent::{Agent, AgentEvent};
 use super::clock::ProtocolClock;
 use super::jobs::JobContext;
+use super::read_barrier::ReadBarrier;
 use super::reporter::Reporter;
 use super::stores::HostedStores;
 use crate::messages::HostReport;
@@ -47,6 +48,7 @@ pub struct HostProcess {
     clock: Option<ProtocolClock>,
     heartbeat_mesh: Option<Arc<Mesh>>,
     input_log: MemoryCopy,
+    read_barrier: Arc<ReadBarrier>,
     pub event_sender: Sender<AgentEvent>,
     events: Receiver<AgentEvent>,
 }
@@ -77,6 +79,7 @@ impl HostProcess {
         let (genesis, plan) = (Arc::new(genesis), Arc::new(Mutex::new(plan)));
         Ok(HostProcess {
             input_log: MemoryCopy::create()?,
+            read_barrier: Arc::new(ReadBarrier::new(state.process_id)),
             layout,
             index,
             genesis,
@@ -112,10 +115,11 @@ impl HostProcess {
             self.state.process_id,
             transport,
         )?;
-        let (plan, events) = (self.plan.clone(), self.event_sender.clone());
+        let (plan, events, read_barrier) = (self.plan.clone(), self.event_sender.clone(), self.read_barrier.clone());
         let mut convert_output = move |output: Output| match follower.apply_output(&output) {
             Ok(log) => {
                 log.into_iter().for_each(|log| plan.lock().apply_log(log));
+                read_barrier.record_output(&output);
                 AgentEvent::Supervisor(output)
             }
             Err(error) => AgentEvent::Failed(error),
@@ -133,6 +137,7 @@ impl HostProcess {
     ) -> Result<()> {
         let HostProcess {
             input_log,
+            read_barrier,
             layout,
             index: host_index,
             genesis,
@@ -155,6 +160,7 @@ impl HostProcess {
             supervisor: supervisor.clone(),
             lock: Default::default(),
             input_log,
+            read_barrier,
             host_index,
             bundle,
             clock,

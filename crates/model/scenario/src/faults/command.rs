@@ -6,7 +6,7 @@ use crate::error::LocateError;
 use crate::toml_tree::{apply_assignment, deserialize_value};
 use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
-use slotsim_types::Nanos;
+use slotsim_types::{Config, Nanos, NodeId};
 use std::{ops::Deref, sync::Arc};
 
 /// A change to a schedule. Processes that apply the same commands in the same order have the same schedule.
@@ -30,6 +30,13 @@ pub enum FaultChange {
 }
 
 impl FaultChange {
+    fn get_kind(&self) -> FaultKind {
+        match self {
+            FaultChange::Add(settings) => settings.kind,
+            FaultChange::End(kind) => *kind,
+        }
+    }
+
     /// Parses a fault from its kind and options such as `validators=0-332` or `groups.0.validators=50%`.
     /// [`FaultSchedule::apply_command`] checks it against the scenario.
     pub fn parse_add(kind: &str, options: &[String]) -> Result<FaultChange, ScenarioError> {
@@ -46,22 +53,44 @@ impl FaultChange {
     }
 }
 
-/// A command does not wait for a clock that is further ahead than this.
-const MAX_CLOCK_LEAD_SLOTS: Nanos = 4;
-
 impl FaultSchedule {
-    /// Returns how long `change` must follow `time`, so that no node has read the faults that it changes by then.
-    pub fn get_command_delay(&self, change: &FaultChange, time: Nanos) -> Nanos {
-        let (config, timing) = (&self.context.config, &self.context.config.timing);
-        let kind = match change {
-            FaultChange::Add(settings) => settings.kind,
-            FaultChange::End(kind) => *kind,
-        };
+    /// Returns how far ahead of true time a node without a `clock-offset` reads the faults that `change` changes.
+    pub fn get_command_lookahead(&self, change: &FaultChange) -> Nanos {
+        let timing = &self.context.config.timing;
         // A builder reads the faults of a slot when it bids, and a proposer that equivocates throughout the slot before.
-        let lookahead = if kind == FaultKind::Equivocate { timing.slot_duration } else { timing.bid_cutoff };
-        let nodes = config.iter_validators().chain(config.iter_builders());
-        let max_offset = nodes.map(|node| self.get_local_faults(node, time).clock_offset).fold(0, Nanos::max);
-        lookahead + self.context.max_clock_skew + max_offset.min(MAX_CLOCK_LEAD_SLOTS * timing.slot_duration)
+        let lookahead =
+            if change.get_kind() == FaultKind::Equivocate { timing.slot_duration } else { timing.bid_cutoff };
+        lookahead + self.context.max_clock_skew
+    }
+
+    /// Returns how far beyond `time` a `clock-offset` has taken any node that reads the faults of `change` by its own
+    /// clock. A clock that has stepped back by `time` counts with its highest reading.
+    ///
+    /// Stored commands are replayed with this lead, so its value is part of the format of the replicated log.
+    pub fn get_clock_lead(&self, change: &FaultChange, time: Nanos) -> Nanos {
+        let config = &self.context.config;
+        let nodes = list_reading_nodes(config, change.get_kind());
+        let max_offset = self.get_clock_offset_bound(config.get_slot_at(time) + 1);
+        let start_times = Vec::from_iter(self.iter_change_times(time.saturating_sub(max_offset).max(0)..time + 1));
+        start_times.into_iter().rev().fold(0, |lead, start_time| {
+            let age = (time - self.get_constant_times(start_time).end).max(0);
+            if max_offset - age <= lead {
+                return lead;
+            }
+            let get_lead = |&node| self.get_local_faults(node, start_time).clock_offset - age;
+            nodes.iter().map(get_lead).fold(lead, Nanos::max)
+        })
+    }
+}
+
+/// Returns the nodes that look up faults of `kind` by their own clocks. Node and network faults follow true time.
+fn list_reading_nodes(config: &Config, kind: FaultKind) -> Vec<NodeId> {
+    use FaultKind::*;
+    match kind {
+        SlowBuilder | ProverKiller | Vanish | WithholdPayload | WithholdProof | WithholdSnapshot | FalseSnapshot
+        | SplitView | InvalidProof | ReplayProof | BadEncoding | OmitProof => config.iter_builders().collect(),
+        Equivocate | FalseObservation | FalseSync | InvalidSignature => config.iter_validators().collect(),
+        Crash | Pause | DiskFull | ClockOffset | SlowDisk | Partition | Delay | Loss => Vec::new(),
     }
 }
 
@@ -108,10 +137,24 @@ mod tests {
         let text = "slots = 10\nfaults = [{ kind = 'clock-offset', builders = '0', slots = '2', amount = '300ms' }]";
         let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
         let get_delay = |(kind, seconds): (_, Nanos)| {
-            scenario.get_fault_schedule().get_command_delay(&FaultChange::End(kind), seconds * SECOND) / MILLISECOND
+            let (schedule, change) = (scenario.get_fault_schedule(), FaultChange::End(kind));
+            (schedule.get_command_lookahead(&change) + schedule.get_clock_lead(&change, seconds * SECOND)) / MILLISECOND
         };
         let commands = [(FaultKind::OmitProof, 1), (FaultKind::OmitProof, 3), (FaultKind::Equivocate, 1)];
         // The default skew adds 2 ms.
         assert_eq!(commands.map(get_delay), [122, 422, 1202]);
+    }
+
+    #[test]
+    fn clock_lead_has_no_limit_and_outlasts_the_offset() {
+        let text = "slots = 99\nfaults = [{ kind = 'clock-offset', builders = '0', slots = '5-9', amount = '60s' }]";
+        let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+        let get_lead = |kind, seconds: Nanos| {
+            scenario.get_fault_schedule().get_clock_lead(&FaultChange::End(kind), seconds * SECOND) / SECOND
+        };
+        // The offset applies from 6 s to 12 s.
+        let leads = [5, 6, 11, 22, 71, 80].map(|seconds| get_lead(FaultKind::OmitProof, seconds));
+        assert_eq!(leads, [0, 60, 60, 50, 1, 0]);
+        assert_eq!([FaultKind::ClockOffset, FaultKind::Equivocate].map(|kind| get_lead(kind, 11)), [0, 0]);
     }
 }

@@ -83,6 +83,9 @@ impl Agent {
             (node.outage, node.restart_blocker, self.state.phase) = (None, None, HostPhase::Starting);
             self.startup_deadline = self.stopwatch.read_time() + STARTUP_TIMEOUT;
         }
+        if node.outage.is_some() {
+            context.submit_node_exit(id, time);
+        }
         node.earliest_start = Instant::now() + RESTART_DELAY_STEP * node.failure_count;
         node.failure_count += 1;
         if node.failure_count >= MAX_FAILURE_COUNT && !stays_down {
