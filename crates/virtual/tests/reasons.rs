@@ -146,3 +146,24 @@ fn demoted_proposer_takes_the_slot_that_a_slow_candidate_leaves_empty() {
     );
     assert_eq!(rows[21].outcome, RowOutcome::Proven);
 }
+
+#[test]
+fn withheld_payload_has_the_same_reason_under_sampling() {
+    for availability in ["full", "sampling"] {
+        let faults = format_fault("withhold-payload", "1", "release_at = '80%'")
+            + &format_fault("withhold-payload", "2", "release_at = '300%'")
+            + &format_fault("withhold-payload", "3", "");
+        let rows = run_scenario(&format!("[protocol]\navailability = '{availability}'\n{faults}")).1;
+        let reasons = Vec::from_iter(rows[..3].iter().map(|row| row.reason));
+        assert_eq!(reasons, [Reason::PayloadLate, Reason::PayloadMissing, Reason::PayloadMissing], "{availability}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "names a late message")]
+fn slot_that_slow_clocks_lose_names_no_late_message() {
+    for row in run_scenario(&format_fault("clock-offset", "5-16", "validators = '45%'\namount = '-3s'")).1 {
+        let names_late_message = matches!(row.loss_cause, Some(LossCause::NoBid | LossCause::BlockLate));
+        assert!(!names_late_message, "loss_cause {:?} of slot {} names a late message", row.loss_cause, row.slot);
+    }
+}

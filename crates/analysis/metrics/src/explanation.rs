@@ -75,7 +75,7 @@ fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
 }
 
 /// Names what most validators lacked at the deadline. A missing payload outranks a missing proof.
-fn explain_missing_data(config: &Config, activity: &SlotActivity, block: &BlockActivity) -> Reason {
+fn explain_missing_data(config: &Config, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> Reason {
     let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
     let has_happened = |kind| block.get_milestone_time(kind).is_some();
     let (payload_count, proof_count) = block.count_accepted_arrivals();
@@ -86,10 +86,11 @@ fn explain_missing_data(config: &Config, activity: &SlotActivity, block: &BlockA
     {
         explain_split(config, block)
     } else if payload_count <= proof_count {
-        // Validators that sample do not report a payload that is complete only after the deadline.
+        // Validators that sample do not report a payload that is complete only after the deadline. A withheld one
+        // that is released after its slot can find the block already saved, and is then ignored.
+        let is_delivered = |time| time < config.get_slot_start(slot + 1) || !activity.has_fault(&PAYLOAD_FAULTS);
         let is_released = config.availability != Availability::Full
-            && has_happened(MilestoneKind::PayloadPublished)
-            && !activity.has_fault(&PAYLOAD_FAULTS);
+            && block.get_milestone_time(MilestoneKind::PayloadPublished).is_some_and(is_delivered);
         if is_released || has_arrived(SampleKind::PayloadArrival) {
             Reason::PayloadLate
         } else {
@@ -109,7 +110,7 @@ fn explain_missing_data(config: &Config, activity: &SlotActivity, block: &BlockA
 
 fn explain_noop(data: &SlotData, later_activities: &Activities) -> Reason {
     let SlotData { run, slot, activity, block, .. } = *data;
-    let reason = explain_missing_data(&run.config, activity, block);
+    let reason = explain_missing_data(&run.config, slot, activity, block);
     // A payload that too few validators had is the more specific cause.
     let is_open = reason == Reason::SplitView || block.timely.len() >= run.quorum;
     if is_open && had_successor_both_kinds_of_evidence(later_activities, slot) { Reason::DataUncertain } else { reason }
@@ -247,7 +248,7 @@ mod tests {
             [block.viewers, block.receivers] = [(); 2].map(|()| config.iter_validators().collect());
             [block.payload_on_time_count, block.proof_on_time_count] = [10; 2];
             [block.payload_objection_count, block.proof_objection_count, block.other_objection_count] = counts;
-            assert_eq!(explain_missing_data(&config, &activity, &block), expected, "{counts:?}");
+            assert_eq!(explain_missing_data(&config, Slot(1), &activity, &block), expected, "{counts:?}");
         }
     }
 }

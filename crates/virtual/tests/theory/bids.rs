@@ -86,3 +86,28 @@ fn configured_budget_replaces_the_measured_one() {
     );
     assert!(blocks.len() == 10 && blocks.iter().all(|(chance, _)| (chance - 0.159).abs() < 1e-6), "{blocks:?}");
 }
+
+fn assert_mean_chance_matches(settings: &str) {
+    let blocks = list_chances(&format!("validators.count = 22\nbuilders.count = 3\n{settings}"));
+    let chance = blocks.iter().map(|block| block.0).sum::<f64>() / blocks.len() as f64;
+    let proven_share = blocks.iter().filter(|block| block.1).count() as f64 / blocks.len() as f64;
+    assert!((chance - proven_share).abs() < 0.2, "chance {chance} differs from the proven share {proven_share}");
+}
+
+#[test]
+#[should_panic(expected = "differs from the proven share")]
+fn chances_match_outcomes_if_some_payloads_are_late() {
+    assert_mean_chance_matches(
+        "slots = 100\nnetwork = { gossip = 'whole', time_scale = 3 }\nprover.cost = '750ms'\npayload.max_size = '16MB'
+         payload.size.mixture = [{ weight = 7, value = '100kB' }, { weight = 3, value = '16MB' }]",
+    );
+}
+
+#[test]
+#[should_panic(expected = "differs from the proven share")]
+fn chances_match_outcomes_of_fast_provers_under_packet_loss() {
+    assert_mean_chance_matches(
+        "slots = 40\nnetwork = { gossip = 'whole', packet_loss = '5%' }\npayload.size = '100kB'
+         prover = { proof_wire_size = '1MB', cost = '172ms' }",
+    );
+}
