@@ -44,9 +44,9 @@ pub use worker::Observer;
 
 use setup::Setup;
 use slotsim_input_log::InputLog;
-use slotsim_results::{CheckSources, Recorder, RowOutcome, RunDirectory, SlotRow, Summary};
-use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Backend, Outcome, Slot, Status};
+use slotsim_results::{CheckSources, Reason, Recorder, RowOutcome, RunDirectory, SlotRow, Summary};
+use slotsim_scenario::{Overrides, PilotOutcome, Scenario};
+use slotsim_types::{Backend, Slot, Status};
 use std::sync::{Arc, atomic::AtomicBool};
 
 /// The engine's name in `manifest.json`.
@@ -104,9 +104,12 @@ pub fn run_in_memory(scenario: &Scenario, mut options: RunOptions) -> Result<Run
 pub fn calibrate_bids(scenario: &Scenario, thread_count: Option<usize>) -> Result<Scenario> {
     scenario.calibrate_bids(|pilot| {
         let get_outcome = |row: SlotRow| match row.outcome {
-            RowOutcome::Proven => Outcome::Proven,
-            RowOutcome::Noop => Outcome::Noop,
-            RowOutcome::Empty | RowOutcome::Unsaved => Outcome::Empty,
+            RowOutcome::Proven => PilotOutcome::Proven,
+            RowOutcome::Noop if matches!(row.reason, Reason::PayloadLate | Reason::PayloadMissing) => {
+                PilotOutcome::PayloadLate
+            }
+            RowOutcome::Noop => PilotOutcome::ProofLate,
+            RowOutcome::Empty | RowOutcome::Unsaved => PilotOutcome::Empty,
         };
         let options = RunOptions { thread_count, ..RunOptions::default() };
         Ok(run_in_memory(pilot, options)?.rows.into_iter().map(get_outcome).collect())

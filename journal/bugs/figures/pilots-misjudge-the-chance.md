@@ -1,6 +1,6 @@
 # Late payloads and packet loss give builders a wrong chance
 
-**Status.** Open. An independent test of [the measured proving budget](bids-collapse-for-proven-blocks.md) by a model found both cases.
+**Status.** Both cases are fixed, and a third is open. An independent test of [the measured proving budget](bids-collapse-for-proven-blocks.md) by a model found both cases.
 
 Each row has 22 validators, `whole` gossip and three seeds. The winning bid for a certain block averages 92% of its value.
 
@@ -10,8 +10,12 @@ Each row has 22 validators, `whole` gossip and three seeds. The winning bid for 
 | Proofs of 1 MB that take 1.72 s of 12 s, under 5% packet loss | 0 to 4% | 89 to 91% | 0 to 7% if a slow block in the last slot starts the pilots |
 
 **First cause.** `estimate_threshold` takes each no-op of a pilot as a late proof. Late payloads therefore lower the mean and widen the deviation. The chance fell from 85% at
-150 ms to 37% at 750 ms, while the proven share of all blocks stayed near 73%. A fix needs a separate chance for the payload.
+150 ms to 37% at 750 ms, while the proven share of all blocks stayed near 73%. The pilots now count late payloads separately: from the smallest late size on, the chance is multiplied by the share that was on time.
+Only leaving those slots out made the small blocks right and the large ones certain, a mean chance of 100% against 72%.
 
-**Second cause.** `measure_budget` runs no pilot if the formula makes every proof certain. That formula ignores packet loss. A fix could always run the first pilot on lossy links.
+**Second cause.** `measure_budget` runs no pilot if the formula makes every proof certain. That formula ignores packet loss. The first pilot now runs for every large proof.
 
-**Tests.** `chances_match_outcomes_if_some_payloads_are_late` and `chances_match_outcomes_of_fast_provers_under_packet_loss` are expected to fail.
+**Open.** With small, early proofs no pilot runs, so late payloads go unnoticed. Always running the first pilot would fix that, for 14 more slots in every run. We have not tried it.
+
+**Tests.** `chances_match_outcomes_if_some_payloads_are_late` and `chances_match_outcomes_of_fast_provers_under_packet_loss` are unchanged, and must now pass.
+`chances_match_outcomes_of_fast_provers_if_some_payloads_are_late` is expected to fail.

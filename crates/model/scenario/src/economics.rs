@@ -1,7 +1,7 @@
 //! What a block is worth, what builders bid for it, and when a rational builder withholds its proof
 //! (`docs/concepts/economics.md`, `journal/decisions/economics.md`). Amounts are in gwei.
 
-use crate::settings::{Settings, Strategy};
+use crate::settings::{LatePayloadSettings, Settings, Strategy};
 use slotsim_types::{Config, GossipMode, INITIAL_WINDOW_BYTES, Nanos, Slot, derive_random};
 use slotsim_values::distribution::{convert_to_lognormal, convert_to_normal};
 use slotsim_values::error::{SettingResult, check_range};
@@ -61,6 +61,7 @@ pub(crate) struct Economics {
     cost_weight: f64,
     pub noop_penalty: Share,
     pub proving_budget: ProvingBudget,
+    late_payloads: Option<LatePayloadSettings>,
     /// The offset in a slot at which a rational builder decides.
     pub decision_time: Nanos,
     /// Indexed by builder.
@@ -87,6 +88,10 @@ impl Economics {
             // `calibration` replaces this unless it makes every proof of the run certain.
             None => ProvingBudget { mean: release_time as f64, deviation: delivery_time as f64 / 4.0 },
         };
+        let late_payloads = economics.proving_budget.and_then(|budget| budget.late_payloads);
+        if let Some(late_payloads) = late_payloads {
+            check_share("proving_budget.late_payloads.probability", late_payloads.probability, Share::ONE)?;
+        }
         let decision_time = match economics.decision_time {
             Some(time) => {
                 let range = Duration(0)..=Duration(timing.observation_deadline);
@@ -104,6 +109,7 @@ impl Economics {
                 .as_f64(),
             noop_penalty: check_share("noop_penalty", economics.noop_penalty, MAX_NOOP_PENALTY)?,
             proving_budget,
+            late_payloads,
             decision_time,
             strategies: resolve_strategies(settings, scope)?,
         })
@@ -139,9 +145,12 @@ impl Economics {
 
     /// Returns the bid with an expected profit of zero, as a share of the block's value. `min_proving_time` is that of the
     /// fastest builder.
-    pub fn compute_break_even_share(&self, proving_time: f64, min_proving_time: f64) -> f64 {
+    pub fn compute_break_even_share(&self, proving_time: f64, min_proving_time: f64, payload_bytes: u32) -> f64 {
+        let late_payloads = self.late_payloads.filter(|late| u64::from(payload_bytes) >= late.min_size.0);
+        let payload_probability = late_payloads.map_or(1.0, |late| 1.0 - late.probability.as_f64());
         let min_probability = MIN_PROOF_PROBABILITY * (min_proving_time / proving_time.max(1.0));
-        let probability = self.proving_budget.compute_proof_probability(proving_time).max(min_probability);
+        let probability =
+            (payload_probability * self.proving_budget.compute_proof_probability(proving_time)).max(min_probability);
         probability / (1.0 + (1.0 - probability) * self.noop_penalty.as_f64())
     }
 }

@@ -41,6 +41,7 @@ mod toml_tree;
 mod workload;
 
 pub use builtin::{BUILTIN_SCENARIOS, BuiltinScenario, find_builtin_scenario};
+pub use calibration::PilotOutcome;
 pub use economics::draw_base_value;
 pub use error::ScenarioError;
 pub use fault_settings::{CostBase, DiskMode, FaultKind, FaultSettings, VanishPoint};

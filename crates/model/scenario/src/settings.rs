@@ -228,6 +228,15 @@ define_table! {
 pub struct ProvingBudgetSettings {
     pub mean: SlotTime,
     pub deviation: SlotTime,
+    pub late_payloads: Option<LatePayloadSettings>,
+}
+
+/// A block of at least `min_size` is a no-op with `probability`, whatever its proving time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields, expecting = "a table")]
+pub struct LatePayloadSettings {
+    pub min_size: Size,
+    pub probability: Share,
 }
 
 define_table! {

@@ -179,8 +179,11 @@ impl ScenarioWorkload {
         let mut bid_share = MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw);
         if self.economics.strategies[builder_index] != Strategy::Naive {
             let min_proving_time = self.draw_proving_cost(slot) / self.max_speed;
-            bid_share *=
-                self.economics.compute_break_even_share(self.estimate_proving_time(slot, builder), min_proving_time);
+            bid_share *= self.economics.compute_break_even_share(
+                self.estimate_proving_time(slot, builder),
+                min_proving_time,
+                self.get_payload_bytes(slot),
+            );
         }
         (self.get_block_value(slot) as f64 * bid_share) as u64
     }

@@ -95,7 +95,6 @@ fn assert_mean_chance_matches(settings: &str) {
 }
 
 #[test]
-#[should_panic(expected = "differs from the proven share")]
 fn chances_match_outcomes_if_some_payloads_are_late() {
     assert_mean_chance_matches(
         "slots = 100\nnetwork = { gossip = 'whole', time_scale = 3 }\nprover.cost = '750ms'\npayload.max_size = '16MB'
@@ -104,10 +103,19 @@ fn chances_match_outcomes_if_some_payloads_are_late() {
 }
 
 #[test]
-#[should_panic(expected = "differs from the proven share")]
 fn chances_match_outcomes_of_fast_provers_under_packet_loss() {
     assert_mean_chance_matches(
         "slots = 40\nnetwork = { gossip = 'whole', packet_loss = '5%' }\npayload.size = '100kB'
          prover = { proof_wire_size = '1MB', cost = '172ms' }",
+    );
+}
+
+/// See journal/bugs/figures/pilots-misjudge-the-chance.md.
+#[test]
+#[should_panic(expected = "chance 1 differs")]
+fn chances_match_outcomes_of_fast_provers_if_some_payloads_are_late() {
+    assert_mean_chance_matches(
+        "slots = 100\nnetwork = { gossip = 'whole', time_scale = 3 }\nprover.cost = '172ms'\npayload.max_size = '16MB'
+         payload.size.mixture = [{ weight = 6, value = '100kB' }, { weight = 4, value = '16MB' }]",
     );
 }
