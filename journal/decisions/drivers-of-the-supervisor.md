@@ -10,7 +10,7 @@ They guessed the age of a store from inodes, file times, event logs and other st
 | Who writes the stamp | The node, in `identity`, or the agent | The agent. A node that a fault holds down would keep an old stamp. |
 | Logs that are restored without their stamp | Trust the stamp, or record the generation in the log too | Both. With the stamp alone, a validator served another chain in `logs_of_an_abandoned_timeline_are_recognized_beside_the_current_stamp`. A single archive file of another timeline is still not recognized. |
 | The stamp's name | `generation.json`, or one with the number | With the number. The fixed name came first. A backup that is extracted over a resumed run would overwrite it, and leave the other later files unnoticed. |
-| The position of a wiped store | Reset the flush position, or ignore it until `ready` | Ignore it. The node needs the old position to report its loss, and an unrepaired store counts as lost anyway. |
+| The position of a wiped store | Reset the flush position, ignore it until `ready`, or ignore it until the next flush | Until the next flush. The node needs the old position to report its loss. Ignoring it until `ready` came first, and [hid an old copy](../bugs/restored-copies/copy-during-repair-false-rollback.md). |
 | A kill between a disk fault and its stamp | Stamp before or after | Before, and no fault deletes the stamp. Otherwise a fault that wipes a third of the disks could make `resume` refuse the run for good. |
 | A lost store | Always empty it, or keep it | Keep it if it was stamped at the latest takeover, because it then only lacks data. Otherwise rename it. |
 | The start time beside running hosts | The bound, or the time of their clocks | Their clocks. The bound is up to 1.5 slots later, and the outage would be marked too late. |

@@ -10,6 +10,7 @@ use serde_json::Value;
 use crate::cluster::{Process, Workspace, assert_output, get_process_state, reserve_cores, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, inject_empty_slot, interrupt_run};
+use crate::store_damage::read_disk_loss_counts;
 
 /// Starts `slotsim` with `arguments`, and with its standard error in the file `name`.
 fn spawn_logged(workspace: &Workspace, arguments: &str, name: &str) -> Process {
@@ -411,6 +412,35 @@ fn host_with_one_lost_store_joins_resumed_copies_of_a_killed_run() {
 fn host_with_one_lost_store_joins_resumed_copies_on_the_wall_clock() {
     let _lock = reserve_cores();
     assert_host_with_one_lost_store_joins_resumed_copies("wall --allow-overload", Signal::SIGINT);
+}
+
+/// Host 4 has only validator 4, whose downlink makes the repair of its shards last many slots.
+#[test]
+#[ignore = "runs five hosts for 80 slots"]
+fn copy_from_during_a_repair_counts_as_a_second_disk_loss() {
+    let settings = r#"network.classes = [{ name = "slow", share = "100%", uplink = "1Gbit/s", downlink = "3Mbit/s" }]"#;
+    let (workspace, (options, _ports)) = (Workspace::new(80, settings), create_host_options());
+    let overrides = "--set timing.slot=400ms --set timing.speedup=1 --set network.profile=lan --set payload.size=20kB \
+                     --set prover.cost=2ms";
+    let (run, [_other_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} {overrides}"));
+    let fetch_status = || workspace.fetch_json(4, "/v1/status").unwrap_or_default();
+    let kill_host = |host| {
+        kill_process(host);
+        wait_until("validator 4 has ended", || fetch_status().is_null());
+    };
+    workspace.wait_for_saved_slot(4, 50);
+    kill_host(host);
+    fs::rename(workspace.get_path("disks/host-4"), workspace.get_path("lost")).unwrap();
+    let host = spawn_host_in(&workspace, 4, "disks");
+    workspace.wait_for_saved_slot(4, 50);
+    workspace.wait_for_saved_slot(4, copy_host_directories(&workspace, std::slice::from_ref(&host)) + 4);
+    assert_eq!(fetch_status()["ready"], false);
+    let records = read_records(&workspace);
+    kill_host(host);
+
+    let _host = spawn_host_in(&workspace, 4, "old");
+    assert_records_are_kept(&workspace, &run.wait_for_output(), &records);
+    assert_eq!(read_disk_loss_counts(&workspace)[..7], [0, 0, 0, 0, 2, 0, 0]);
 }
 
 /// Validators 0, 4 and 5 are down, so that those of host 1 stay unrepaired.

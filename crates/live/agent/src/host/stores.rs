@@ -23,7 +23,7 @@ struct Stamp {
     inherited_generation: Option<RunGeneration>,
     /// Increases with each loss of data.
     incarnation: u32,
-    /// Such a store counts as lost whatever it holds, so it has no position and no damage until its node is ready.
+    /// Such a store counts as lost whatever it holds, so it reports no damage until its node is ready.
     is_unrepaired: bool,
 }
 
@@ -35,12 +35,18 @@ impl Stamp {
     }
 }
 
+fn is_same_incarnation(first: StoreVersion, second: StoreVersion) -> bool {
+    (first.generation, first.incarnation) == (second.generation, second.incarnation)
+}
+
 #[derive(Default)]
 struct HostedStore {
     /// Held during a write of the stamp. `report` stays readable while a disk hangs.
     write_lock: Mutex<()>,
     /// `None` until this process has stamped the store.
     report: Mutex<Option<StoreReport>>,
+    /// The flush position at the latest stamp. A loss leaves that file unchanged, so that the node can report the loss.
+    position_at_stamp: Mutex<Option<(u64, u64)>>,
 }
 
 pub struct HostedStores {
@@ -82,6 +88,11 @@ impl HostedStores {
         number.and_then(|number| read_json(&self.get_stamp_path(node, number)).ok()?).unwrap_or_default()
     }
 
+    fn read_flush_position(&self, node: NodeId) -> Option<(u64, u64)> {
+        let arguments = self.layout.get_node_arguments(&self.config, node);
+        read_latest_flush(&arguments.data_directory, self.config.clone(), node, arguments.get_external_store_paths())
+    }
+
     fn write_stamp(&self, node: NodeId, stamp: Stamp) -> Result<()> {
         let directory = self.get_directory(node);
         if !directory.exists() {
@@ -95,7 +106,15 @@ impl HostedStores {
             let path = self.get_stamp_path(node, number);
             fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
         }
-        *self.stores[node.as_usize()].report.lock() = Some(stamp.create_report());
+        let (store, mut stamped) = (&self.stores[node.as_usize()], stamp.create_report());
+        let position = self.read_flush_position(node);
+        *store.position_at_stamp.lock() = position;
+        let mut report = store.report.lock();
+        // The end of a repair must not lower the version below a recorded one.
+        if let Some(previous) = report.filter(|previous| is_same_incarnation(previous.version, stamped.version)) {
+            stamped.version = previous.version;
+        }
+        *report = Some(stamped);
         Ok(())
     }
 
@@ -107,8 +126,8 @@ impl HostedStores {
         if let Some((number, id)) = progress.generation.filter(|_| progress.generation != stamp.inherited_generation) {
             report.version.generation = GenerationId { number, id };
         }
+        report.version.position = progress.log_end.unwrap_or_default();
         if !stamp.is_unrepaired {
-            report.version.position = progress.log_end.unwrap_or_default();
             report.is_damaged = (progress.log_end.is_some() && !progress.is_intact)
                 || has_lost_flushed_data(directory, self.config.clone(), node, paths).unwrap_or(true);
         }
@@ -124,13 +143,13 @@ impl HostedStores {
     pub fn read_versions(&self) -> StoreVersions {
         let read_version = |node: NodeId| {
             let known = self.get_report(node)?;
-            let arguments = self.layout.get_node_arguments(&self.config, node);
-            let paths = arguments.get_external_store_paths();
-            let position = read_latest_flush(&arguments.data_directory, self.config.clone(), node, paths);
-            let mut report = self.stores[node.as_usize()].report.lock();
+            let (store, position) = (&self.stores[node.as_usize()], self.read_flush_position(node));
+            let may_precede_loss =
+                known.is_unrepaired && known.version.position == (0, 0) && position == *store.position_at_stamp.lock();
+            let mut report = store.report.lock();
             let report = report.as_mut()?;
             // Otherwise the position may be that of an earlier incarnation.
-            if *report == known && !report.is_unrepaired {
+            if *report == known && !may_precede_loss {
                 report.version.position = report.version.position.max(position.unwrap_or_default());
             }
             Some((node, report.version))
@@ -163,7 +182,7 @@ impl HostedStores {
     pub fn mark_repaired(&self, node: NodeId, version: StoreVersion) -> Result<()> {
         let _guard = self.stores[node.as_usize()].write_lock.lock();
         let stamp = self.read_stamp(node);
-        let is_unchanged = |report: StoreReport| report.is_unrepaired && report.version == version;
+        let is_unchanged = |report: StoreReport| report.is_unrepaired && is_same_incarnation(report.version, version);
         if self.get_report(node).is_some_and(is_unchanged) && is_unchanged(stamp.create_report()) {
             self.write_stamp(node, Stamp { is_unrepaired: false, ..stamp })?;
         }
@@ -243,9 +262,32 @@ mod tests {
             apply_disk_fault(&stores.get_directory(NODE), &stores.config, NODE, fault, None).unwrap();
             assert_store_is_valid(true);
             flush_write(&stores, GENERATION);
+            assert_store_is_valid(true);
+            let flushed_version = stores.read_versions()[&NODE];
             stores.mark_repaired(NODE, version).unwrap();
+            assert_eq!(stores.get_report(NODE).unwrap().version, flushed_version, "{fault:?}");
             assert_store_is_valid(false);
         }
+    }
+
+    #[test]
+    fn unrepaired_store_is_behind_its_recorded_version_only_if_it_lacks_a_flush() {
+        let (_root, stores) = create_stores();
+        let directory = stores.get_directory(NODE);
+        stores.mark_unrepaired(NODE, GENERATION).unwrap();
+        apply_disk_fault(&directory, &stores.config, NODE, DiskFault::Empty, None).unwrap();
+        flush_write(&stores, GENERATION);
+        let paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+        let backup = Vec::from_iter(paths.filter(|path| path.is_file()).map(|path| (fs::read(&path).unwrap(), path)));
+        flush_write(&stores, GENERATION);
+        let recorded_version = stores.read_versions()[&NODE];
+        assert!(stores.read_store(NODE).unwrap().unwrap().0.version >= recorded_version);
+
+        fs::remove_dir_all(&directory).unwrap();
+        fs::create_dir(&directory).unwrap();
+        backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        let (report, _) = stores.read_store(NODE).unwrap().unwrap();
+        assert!(report.is_unrepaired && report.version < recorded_version, "{report:?}, {recorded_version:?}");
     }
 
     #[test]
