@@ -35,7 +35,8 @@ struct ClusterArguments {
     /// Where the hosts that the launcher starts have their data
     #[arg(long, value_name = "DIR")]
     host_directory: Option<PathBuf>,
-    /// The indices of hosts to declare dead, if the run's log has no majority without them
+    /// The indices of hosts to declare dead. The run's log needs no majority with them, their stores count as lost, and the run
+    /// continues without them after --failover-timeout
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     lost_hosts: Vec<usize>,
 }

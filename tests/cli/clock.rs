@@ -31,7 +31,8 @@ fn both_modes_have_the_outcomes_of_the_virtual_engine() {
         let summary = workspace.open_run().read_summary().unwrap();
         assert_eq!(summary.clock.as_deref(), option.strip_prefix("--clock "));
         assert_eq!(summary.wall_time_to_save_ms.is_some(), summary.clock.is_some());
-        let expected_parts = if summary.clock.is_some() { ["clock", "disk times"] } else { ["time", "disks"] };
+        let expected_parts: &[&str] =
+            if summary.clock.is_some() { &["clock", "CPU times", "disk times"] } else { &["time", "disks"] };
         assert!(expected_parts.iter().all(|part| summary.modelled.contains(&part.to_string())), "{summary}");
         assert!(summary.to_string().contains("ms (protocol time)"), "{summary}");
         list_outcomes(&rows)

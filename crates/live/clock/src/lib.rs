@@ -30,7 +30,7 @@ pub enum ClockMode {
     Paced,
     /// Waits for a slow host, and skips idle time
     Fast,
-    /// The system clock: a slow host delays the nodes
+    /// Real time from a monotonic clock, which never waits: a slow host delays the nodes
     Wall,
 }
 

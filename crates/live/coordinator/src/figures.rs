@@ -59,7 +59,7 @@ pub fn create_engine_report(config: &Config, clock: ClockMode, hosts: &[HostStat
         }
     }
     let counter_figures = counter_figures.into_iter().map(|(name, value)| (name, json!(value)));
-    let timed_parts = ["clock", "disk times"].into_iter().filter(|_| clock != ClockMode::Wall);
+    let timed_parts = ["clock", "CPU times", "disk times"].into_iter().filter(|_| clock != ClockMode::Wall);
     let links = (config.transport != slotsim_types::TransportModel::Host).then_some("network links");
     EngineReport {
         clock: Some(clock.to_string()),
