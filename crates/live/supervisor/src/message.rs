@@ -13,7 +13,7 @@ use crate::store::{Inventory, StoreVersions};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
-    pub(crate) from: Address,
+    pub from: Address,
     /// The latest generation for which the sender has sealed its log.
     pub(crate) generation: GenerationId,
     pub(crate) body: Body,

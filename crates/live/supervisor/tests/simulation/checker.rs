@@ -17,6 +17,7 @@ pub struct Snapshot {
     pub recorded_versions: StoreVersions,
     pub knowledge: Knowledge,
     pub is_restored: bool,
+    pub is_foreign: bool,
     /// The nodes whose latest flush is in `stores`.
     pub current_nodes: BTreeSet<NodeId>,
     pub is_running: bool,
@@ -25,8 +26,8 @@ pub struct Snapshot {
 #[derive(Default)]
 pub struct AttemptRecord {
     pub hosts: BTreeMap<usize, Snapshot>,
-    /// Each coordinator when the first host was fenced.
-    pub coordinators: BTreeMap<u64, Snapshot>,
+    /// Its coordinator when the first host was fenced, unless that had ended.
+    pub coordinator: Option<(u64, Snapshot)>,
     pub shard_holders: Option<BTreeSet<NodeId>>,
 }
 
@@ -66,8 +67,8 @@ pub struct Checker {
     /// The attempts since the last generation whose log some host has written.
     pub installed_attempts: BTreeSet<GenerationId>,
     pub declared_lost_hosts: BTreeMap<u64, BTreeSet<usize>>,
-    /// A generation has started although most voters of its predecessor were restored or declared lost.
-    has_lost_majority: bool,
+    /// The length of the lineage when most voters were last restored or declared lost.
+    forked_generation_count: usize,
     /// For each generation but the last: what its successor knew at its start.
     inherited: Vec<Knowledge>,
     pub excess: Option<Excess>,
@@ -89,7 +90,7 @@ impl Checker {
             attempts: BTreeMap::new(),
             installed_attempts: BTreeSet::new(),
             declared_lost_hosts: BTreeMap::new(),
-            has_lost_majority: false,
+            forked_generation_count: 0,
             inherited: Vec::new(),
             excess: None,
         }
@@ -111,18 +112,23 @@ impl Checker {
         let generation = process.generation.as_ref().expect("an entry took effect before any generation started");
         let is_new = lineage.is_some() && self.lineage.generations.iter().all(|(it, _)| it.id != generation.id);
         let (knowledge, known) = (process.knowledge, self.get_knowledge());
-        self.has_lost_majority |= is_new && !self.list_forks(generation).is_empty();
+        if is_new && !self.list_forks().is_empty() {
+            self.forked_generation_count = known.generation_count;
+        }
         let generations = lineage.map_or(&[][..], |lineage| &lineage.generations);
         let common_count =
             generations.iter().zip(&self.lineage.generations).take_while(|(own, other)| own == other).count();
+        let input_count =
+            process.applied_inputs.iter().zip(&self.inputs).take_while(|(own, other)| own == other).count();
+        let kept = Knowledge { generation_count: common_count, input_count, bound: knowledge.bound };
         if generations.iter().any(|(it, _)| !self.attempts.contains_key(&it.id)) {
-            let has_diverged = self.iter_snapshots(generation).any(|it| it.knowledge.generation_count > common_count);
-            let is_copy_resumed = self.list_forks(generation).iter().any(|fork| fork.coordinator.is_restored);
+            let has_diverged = self.iter_snapshots(generation).any(|it| !kept.includes(&it.knowledge));
+            let is_copy_resumed = self.list_forks().iter().any(|fork| fork.coordinator.is_foreign);
             assert!(!has_diverged || is_copy_resumed, "the run has changed to another timeline");
             self.excess = Some(Excess::OtherTimelineAdopted);
             return;
         }
-        let is_consistent = process.applied_inputs.iter().zip(&self.inputs).all(|(own, other)| own == other)
+        let is_consistent = input_count == knowledge.input_count.min(known.input_count)
             && common_count == generations.len().min(self.lineage.generations.len());
         let violation = match () {
             _ if !is_consistent => Some("two processes have committed different entries"),
@@ -133,10 +139,10 @@ impl Checker {
             _ => None,
         };
         if let Some(violation) = violation {
-            assert!(self.has_lost_majority, "{violation}");
+            assert!(is_new || knowledge.generation_count <= self.forked_generation_count, "{violation}");
             if is_new {
-                let kept = Knowledge { generation_count: common_count, ..knowledge };
-                let mut forks = self.list_forks(generation);
+                let mut forks = self.list_forks();
+                assert!(!forks.is_empty(), "{violation}");
                 forks.retain(|fork| {
                     self.lineage
                         .node_hosts
@@ -185,16 +191,15 @@ impl Checker {
 
     fn iter_snapshots(&self, generation: &Generation) -> impl Iterator<Item = &Snapshot> {
         let attempt = &self.attempts[&generation.id];
-        attempt.hosts.values().chain([&attempt.coordinators[&generation.coordinator]])
+        attempt.hosts.values().chain([&attempt.coordinator.as_ref().unwrap().1])
     }
 
-    /// Returns the attempts up to `generation` in which most voters of the last one were restored or declared lost.
-    fn list_forks(&self, generation: &Generation) -> Vec<Fork<'_>> {
+    /// Returns the installed attempts in which most voters of the last generation were restored or declared lost.
+    fn list_forks(&self) -> Vec<Fork<'_>> {
         let voters = self.lineage.generations.last().map(|(previous, _)| previous.list_voters()).unwrap_or_default();
         let mut forks = Vec::new();
         for id in &self.installed_attempts {
-            let AttemptRecord { hosts, coordinators, .. } = &self.attempts[id];
-            for (process, coordinator) in coordinators {
+            if let AttemptRecord { hosts, coordinator: Some((process, coordinator)), .. } = &self.attempts[id] {
                 let declared_lost_hosts = &self.declared_lost_hosts[process];
                 let is_lost = |voter: &&Address| match voter.get_host() {
                     Some(host) => hosts.get(&host).map_or(declared_lost_hosts.contains(&host), |it| it.is_restored),
@@ -203,8 +208,7 @@ impl Checker {
                             || coordinator.knowledge.generation_count < self.lineage.generations.len()
                     }
                 };
-                let may_have_led = *id != generation.id || *process == generation.coordinator;
-                if may_have_led && 2 * voters.iter().filter(is_lost).count() > voters.len() {
+                if 2 * voters.iter().filter(is_lost).count() > voters.len() {
                     forks.push(Fork { hosts, coordinator, declared_lost_hosts });
                 }
             }

@@ -41,6 +41,9 @@ fn run_process(world: &mut World, index: usize) {
         && let Some(process) = &mut world.machines[index].process
         && let Some(input) = process.inputs.pop_front()
     {
+        if let Input::Message(message) = &input {
+            process.sender = Some(message.from);
+        }
         process.supervisor.handle_input(input, &mut outputs);
         process.outputs.extend(outputs.drain(..));
     }
@@ -90,7 +93,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 assert!(id == generation.members.get(&index).copied() || id == Some(generation.coordinator));
                 (process.generation, process.is_active, process.time) = (Some(generation.clone()), true, restart.time);
                 process.knowledge.generation_count = lineage.generations.len();
-                (disk.is_restored, world.cause, started_lineage) = (false, None, Some(lineage));
+                (disk.is_restored, disk.is_foreign, world.cause, started_lineage) = (false, false, None, Some(lineage));
             }
             Output::Fence { generation, members, must_stop_nodes } => {
                 (process.is_active, process.peers) = (false, members.into_keys().collect());
@@ -140,6 +143,7 @@ fn take_snapshot(world: &World, index: usize) -> Option<(u64, Snapshot)> {
         recorded_versions: process.supervisor.get_recorded_versions().clone(),
         knowledge: disk.knowledge,
         is_restored: disk.is_restored,
+        is_foreign: disk.is_foreign,
         current_nodes: disk.stores.iter().filter(is_current).map(|(&node, _)| node).collect(),
         is_running: !process.running_nodes.is_empty(),
     };
@@ -149,8 +153,10 @@ fn take_snapshot(world: &World, index: usize) -> Option<(u64, Snapshot)> {
 fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
     let (id, snapshot) = take_snapshot(world, index).unwrap();
     if !world.checker.attempts.contains_key(&generation) {
-        let coordinators = (world.host_count..world.machines.len()).filter_map(|it| take_snapshot(world, it)).collect();
-        world.checker.attempts.entry(generation).or_default().coordinators = coordinators;
+        let sender = world.machines[index].process.as_ref().unwrap().sender;
+        let mut coordinators = (world.host_count..world.machines.len()).filter_map(|it| take_snapshot(world, it));
+        let coordinator = coordinators.find(|&(id, _)| sender == Some(Address::Coordinator(id)));
+        world.checker.attempts.entry(generation).or_default().coordinator = coordinator;
     }
     let process = world.machines[index].process.as_ref().unwrap();
     let inventory = Inventory {

@@ -183,6 +183,7 @@ pub fn create_foreign_disks(world: &mut World, backup: &[Disk]) -> Vec<Disk> {
     for (disk, original) in disks.iter_mut().zip(backup) {
         let is_foreign = |store: &Store| copy.checker.attempts.contains_key(&store.report.version.generation);
         disk.stores.values_mut().for_each(|store| store.is_foreign |= is_foreign(store));
+        disk.is_foreign = original.is_foreign || disk.writes.len() != original.writes.len();
         disk.knowledge =
             if disk.writes.len() == original.writes.len() { original.knowledge } else { Default::default() };
     }

@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use slotsim_supervisor::{
-    Generation, GenerationId, Input, InputEntry, LogWrite, Output, StoreReport, StoreVersions, StoredState, Supervisor,
+    Address, Generation, GenerationId, Input, InputEntry, LogWrite, Output, StoreReport, StoreVersions, StoredState,
+    Supervisor,
 };
 use slotsim_types::{Nanos, NodeId};
 
@@ -45,6 +46,8 @@ pub struct Disk {
     pub knowledge: Knowledge,
     /// The log was replaced, and no generation has started here since. Only the checker reads it.
     pub is_restored: bool,
+    /// Another timeline has written to the log. Only the checker reads it.
+    pub is_foreign: bool,
 }
 
 impl Disk {
@@ -72,6 +75,8 @@ pub struct Process {
     pub is_active: bool,
     /// The generation of the last fence, until the next write.
     pub fenced_for: Option<GenerationId>,
+    /// The sender of the latest message.
+    pub sender: Option<Address>,
     pub peers: Vec<usize>,
     pub knowledge: Knowledge,
     /// The next slot of the protocol clock.
@@ -93,6 +98,7 @@ impl Process {
             generation: None,
             is_active: false,
             fenced_for: None,
+            sender: None,
             peers: Vec::new(),
             knowledge: Knowledge::default(),
             time: 0,
