@@ -91,3 +91,16 @@ The first two rows predate the three changes. Two further excuses are limits of 
 - `UnrecordedFlushesLost` also applies on the protocol clock. The README lists that as a known issue. Limit it to the wall clock once a replay exists.
 
 A history ends at its first excuse, as 8.4% of the million did. Nothing checks the new timeline of those histories.
+
+## After that check
+
+The first three rows are applied, and each attempt now has its leader. The stricter checker failed 7 of about 600,000 histories. Six showed a real bug: the commit of an input
+was not synced, so after a power cut the log of a resumed copy could replace an acknowledged input. That commit is synced now. In the seventh, the user had resumed
+a copy and declared the answering hosts lost. The checker now accepts that, and it does not compare bounds when a copy is adopted. Nobody else has checked those two excuses.
+
+A model that tested the real programs found two more bugs on the wall clock. Old hosts passed beside evidence of later saved slots, if the coordinator's log was old too.
+The unrepaired validators of a silent host were not counted. All three fixes have a scripted history and a mutant.
+
+After these changes, `SEEDS=140000..1000000` passed. The rest of the million was not run again.
+
+The checker still excuses an unrecorded flush of any age, and an attempt whose log was not adopted. It also skips the nodes of an absent host on the wall clock.

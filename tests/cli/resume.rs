@@ -35,7 +35,13 @@ pub fn skip_to_time(workspace: &Workspace, time: i64) {
     wait_until("the agent has ended", || slotsim_results::lock_directory(&host_root).is_ok());
     let generation = serde_json::from_value(read_json(workspace, "out/plan.json")["generation"].take()).unwrap();
     let version = StoreVersion { generation, incarnation: u32::MAX, position: (0, 0) };
-    let settings = Settings { validator_count: 7, hosts: [0].into(), node_hosts: vec![0; 9], is_wall_clock: false };
+    let settings = Settings {
+        validator_count: 7,
+        hosts: [0].into(),
+        node_hosts: vec![0; 9],
+        is_wall_clock: false,
+        saved_time: None,
+    };
     let coordinator_settings = CoordinatorSettings {
         failover_timeout: slotsim_live::DEFAULT_FAILOVER_TIMEOUT,
         host_timeout: slotsim_live::DEFAULT_HOST_TIMEOUT,

@@ -59,6 +59,9 @@ pub struct Plan {
     /// The checker had the events before this time when the coordinator started.
     #[serde(default)]
     pub checked_time: Nanos,
+    /// The start of the last slot that those events show as saved.
+    #[serde(skip)]
+    pub saved_time: Option<Nanos>,
     /// The slot at which the stores of a run that predates the replicated log are compared with its rows.
     #[serde(default)]
     pub last_row_slot: Slot,
@@ -151,6 +154,7 @@ impl Plan {
             validator_count: config.validator_count,
             hosts: (0..self.get_host_count()).filter(|index| !membership.lost_hosts.contains_key(index)).collect(),
             node_hosts: membership.apply_moves(self.list_initial_hosts(config)),
+            saved_time: self.saved_time,
             is_wall_clock: self.clock == ClockMode::Wall,
         }
     }

@@ -47,6 +47,7 @@ impl Cluster {
             hosts: indices.clone().collect(),
             node_hosts: indices.collect(),
             is_wall_clock: false,
+            saved_time: None,
         };
         let transport = Transport::Remote(Box::new(move |index| {
             let hosts = hosts.clone();

@@ -165,8 +165,8 @@ impl Log {
 
     pub(crate) fn commit_prefix(&mut self, length: usize) {
         if let Some(entries @ [_, ..]) = self.entries.get(self.committed_length..length) {
-            // Stores will carry the generation's id, so it must stay in the lineage after a power cut.
-            self.needs_sync |= entries.iter().any(|entry| matches!(entry, Entry::Restart(_)));
+            // After a power cut, only the committed prefix keeps the log of another timeline from replacing this one.
+            self.needs_sync |= entries.iter().any(|entry| !matches!(entry, Entry::Bound(_)));
             (self.committed_length, self.is_changed) = (length, true);
         }
     }

@@ -13,7 +13,7 @@ pub type HostIndex = usize;
 /// A random number that a process draws at its start.
 pub type ProcessId = u64;
 
-/// Equal in every process of a run.
+/// Describes the run.
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub validator_count: u32,
@@ -22,6 +22,8 @@ pub struct Settings {
     /// The host of each node before the log's first entry.
     pub node_hosts: Vec<HostIndex>,
     pub is_wall_clock: bool,
+    /// The start of the last slot that the run's recorded events show as saved. Only the coordinator has it.
+    pub saved_time: Option<Nanos>,
 }
 
 #[derive(Clone, Debug)]

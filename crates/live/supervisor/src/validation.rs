@@ -71,7 +71,7 @@ impl Assessment {
         };
         let is_wall_clock_running = settings.is_wall_clock && assessment.restarted_hosts != assessment.members;
         let all_records = Vec::from_iter(hosts.values().map(|host| &host.recorded_versions).chain([own_records]));
-        let mut reached_time = evidence_time.max(Some(state.bound));
+        let mut reached_time = Some(state.bound);
         let previous_start_time = state.lineage.generations.last().map(|(_, restart)| restart.time);
         // The wall clock cannot wait for its bound.
         let max_time = previous_start_time.filter(|_| !settings.is_wall_clock).map(|time| time.max(state.bound));
@@ -81,6 +81,9 @@ impl Assessment {
             let Some(host) = hosts.get(&host_index) else {
                 if !is_wall_clock_running || declared_lost_hosts.contains(&host_index) {
                     assessment.losses.entry(host_index).or_default().insert(node, LossCause::HostSilent);
+                } else {
+                    // It may still run, but nothing shows that its nodes are ready.
+                    assessment.unrepaired_nodes.insert(node);
                 }
                 continue;
             };
@@ -98,10 +101,14 @@ impl Assessment {
                 assessment.returning_nodes.insert(node);
             }
         }
-        if !hosts_past_bound.is_empty() || is_past_bound(evidence_time) {
+        // A quorum has flushed each saved slot, on any clock.
+        let is_saved_slot_absent = assessment.restarted_hosts == assessment.members
+            && previous_start_time.is_some()
+            && settings.saved_time > reached_time;
+        if !hosts_past_bound.is_empty() || is_past_bound(evidence_time) || is_saved_slot_absent {
             return Err(Cause::OutdatedLog(hosts_past_bound));
         }
-        assessment.start_time = reached_time.map_or(0, |time| time + 1);
+        assessment.start_time = reached_time.max(evidence_time).map_or(0, |time| time + 1);
         if assessment.start_time == 0 {
             // No clock has run yet, so the hosts may still be creating the stores.
             assessment.losses.values_mut().for_each(|nodes| nodes.retain(|_, cause| *cause != LossCause::Absent));

@@ -122,6 +122,8 @@ impl Checker {
             process.applied_inputs.iter().zip(&self.inputs).take_while(|(own, other)| own == other).count();
         let kept = Knowledge { generation_count: common_count, input_count, bound: knowledge.bound };
         if generations.iter().any(|(it, _)| !self.attempts.contains_key(&it.id)) {
+            // A bound is no promise to a client, and data beyond the adopted one is refused.
+            let kept = Knowledge { bound: Some(Nanos::MAX), ..kept };
             let has_diverged = self.iter_snapshots(generation).any(|it| !kept.includes(&it.knowledge));
             let is_copy_resumed = self.list_forks().iter().any(|fork| fork.coordinator.is_foreign);
             assert!(!has_diverged || is_copy_resumed, "the run has changed to another timeline");
@@ -202,6 +204,8 @@ impl Checker {
             if let AttemptRecord { hosts, coordinator: Some((process, coordinator)), .. } = &self.attempts[id] {
                 let declared_lost_hosts = &self.declared_lost_hosts[process];
                 let is_lost = |voter: &&Address| match voter.get_host() {
+                    // The user has resumed a copy, and has declared that it may discard the log of this host.
+                    Some(host) if coordinator.is_foreign && declared_lost_hosts.contains(&host) => true,
                     Some(host) => hosts.get(&host).map_or(declared_lost_hosts.contains(&host), |it| it.is_restored),
                     None => {
                         coordinator.is_restored

@@ -83,10 +83,10 @@ pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]
             }
             Failure::RestoreDisk => world.restore_disk(index, &backup[index]),
             Failure::RestoreLog => {
-                let Disk { stores, evidence_time, .. } = std::mem::take(&mut world.machines[index].disk);
+                let Disk { stores, evidence_time, saved_time, .. } = std::mem::take(&mut world.machines[index].disk);
                 world.restore_disk(index, &backup[index]);
                 let disk = &mut world.machines[index].disk;
-                (disk.stores, disk.evidence_time) = (stores, evidence_time);
+                (disk.stores, disk.evidence_time, disk.saved_time) = (stores, evidence_time, saved_time);
             }
             Failure::RestoreStore => {
                 let Some((&node, &(mut store))) = world.rng.choice(&world.machines[index].disk.stores) else {

@@ -42,6 +42,7 @@ pub struct Disk {
     pub synced: (usize, StoreVersions),
     pub stores: BTreeMap<NodeId, Store>,
     pub evidence_time: Option<Nanos>,
+    pub saved_time: Option<Nanos>,
     /// What the processes that used this disk have acted on. Only the checker reads it.
     pub knowledge: Knowledge,
     /// The log was replaced, and no generation has started here since. Only the checker reads it.

@@ -32,6 +32,9 @@ pub fn run_slot(world: &mut World) {
         world.checker.flushed_heights.insert(node, height);
     }
     world.checker.check_publication(height, time);
+    for machine in world.machines.iter_mut().filter(|machine| machine.disk.evidence_time == Some(time)) {
+        machine.disk.saved_time = Some(time);
+    }
     for host in hosts {
         if world.draw_event(1.0 - 2.0 * world.loss_probability) {
             let input = create_version_report(&world.machines[host]);

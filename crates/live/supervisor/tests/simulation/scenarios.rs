@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use slotsim_supervisor::{Cause, LossCause, Restart, Settings};
+use slotsim_supervisor::{Cause, Input, LossCause, Restart, Settings};
 use slotsim_types::NodeId;
 
 use crate::driver::{run_step, run_ticks};
@@ -29,7 +29,8 @@ fn start_runs_on_both_clocks() -> [World; 2] {
 /// Starts seven hosts. Host 2 has nine of the fifteen validators, and each other host has one.
 fn start_weighted_run() -> World {
     let node_hosts = (0..7).chain([2; 9]).collect();
-    let settings = Settings { validator_count: 15, hosts: (0..7).collect(), node_hosts, is_wall_clock: false };
+    let settings =
+        Settings { validator_count: 15, hosts: (0..7).collect(), node_hosts, is_wall_clock: false, saved_time: None };
     let mut world = World::with_settings(1, settings);
     assert_running(&mut world);
     world
@@ -311,14 +312,14 @@ fn majority_of_the_previous_generation_cannot_bypass_one_that_may_have_started()
 }
 
 #[test]
-fn committed_input_survives_a_power_cut_although_a_former_leader_has_a_longer_log() {
+fn committed_bound_survives_a_power_cut_although_a_former_leader_has_a_longer_log() {
     let mut world = start_run(false);
-    let input_count = world.checker.inputs.len();
     pause_slots(&mut world);
     world.machines[COORDINATOR].process = None;
     isolate_machines(&mut world, &[0]);
-    [0; 20].into_iter().chain([2]).for_each(|host| submit_input(&mut world, host));
-    run_until(&mut world, |world| world.checker.inputs.len() > input_count);
+    (0..20).for_each(|_| submit_input(&mut world, 0));
+    world.machines[2].process.as_mut().unwrap().inputs.push_back(Input::RequestBound(100));
+    run_until(&mut world, |world| world.checker.bound == Some(100));
     cut_power(&mut world);
     isolate_machines(&mut world, &[]);
     world.start_process(COORDINATOR);
@@ -368,4 +369,41 @@ fn one_host_without_a_vote_shows_that_all_other_machines_are_old_copies() {
         restart_from_copies(&mut world, [0, 1, 2, 3, 4, 6], &copies);
         assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { count: 10, .. }));
     }
+}
+
+#[test]
+fn foreign_run_directory_cannot_replace_an_input_that_was_committed_just_before_a_power_cut() {
+    let mut world = start_run(false);
+    pause_slots(&mut world);
+    let backup = world.copy_disks();
+    let foreign_disks = create_foreign_disks(&mut world, &backup);
+    submit_input(&mut world, 2);
+    run_ticks(&mut world, 3);
+    cut_power(&mut world);
+    restart_from_copies(&mut world, [COORDINATOR], &foreign_disks);
+    assert_eq!(assert_refused(&mut world), Cause::OtherTimeline((0..4).collect()));
+}
+
+#[test]
+fn evidence_alone_shows_that_every_log_and_store_is_an_old_copy() {
+    for mut world in start_runs_on_both_clocks() {
+        let mut copies = world.copy_disks();
+        assert_running(&mut world);
+        copies[COORDINATOR].saved_time = world.checker.published_time;
+        restart_from_copies(&mut world, 0..=COORDINATOR, &copies);
+        assert_eq!(assert_refused(&mut world), Cause::OutdatedLog(BTreeSet::new()));
+    }
+}
+
+#[test]
+fn unrepaired_validators_of_a_silent_host_count_while_the_wall_clock_runs() {
+    let mut world = start_run(true);
+    pause_slots(&mut world);
+    for host in [0, 1] {
+        world.machines[host].disk.stores.clear();
+        world.start_process(host);
+        run_ticks(&mut world, 2 * FAILOVER_TICKS);
+        world.machines[0].stalled_until = u64::MAX;
+    }
+    assert!(matches!(world.cause, Some(Cause::TooManyLosses { count: 6, .. })));
 }

@@ -36,7 +36,8 @@ impl World {
     /// Starts a new run with one builder.
     pub fn new(seed: u64, host_count: usize, validator_count: u32, is_wall_clock: bool) -> World {
         let node_hosts = (0..=validator_count as usize).map(|node| node % host_count).collect();
-        let settings = Settings { validator_count, hosts: (0..host_count).collect(), node_hosts, is_wall_clock };
+        let settings =
+            Settings { validator_count, hosts: (0..host_count).collect(), node_hosts, is_wall_clock, saved_time: None };
         World::with_settings(seed, settings)
     }
 
@@ -78,6 +79,7 @@ impl World {
                 declared_lost_hosts,
                 reached_time: machine.disk.evidence_time,
             };
+            let settings = Settings { saved_time: machine.disk.saved_time, ..settings };
             Supervisor::create_coordinator(settings, coordinator_settings, id, machine.disk.read_state())
         };
         (machine.process, machine.restart_at) = (Some(Process::new(id, supervisor)), None);
