@@ -16,7 +16,7 @@ It read the changes to the fault tests and to the fuzzer's cases. Most deleted u
 | [Exact order](machine-model.md) | No test was listed. One seed's limit had become a mean, one test had lost its verdict, and the limit on held messages had lost its test. | Corrected |
 | | `outcomes_under_packet_loss_do_not_depend_on_earlier_messages` also showed that a restart changes much later slots. Its replacement only compares the engines. | That effect remains until failures are replayed. |
 | [Downloads](shard-scheduler.md) and [transfers](input-log.md) | `task_learns_of_a_request_after_its_start_and_of_the_last_disconnect` was deleted. In `transfer_in_a_noop_executes_later_exactly_once`, both builders now get the transfer. | Listed here |
-| | The new case `builders-replay-under-heavier-loss` got 30 extra slots after it failed with 8, although 10 suffice. | Reported to its author |
+| | The new case `builders-replay-under-heavier-loss` got 30 extra slots after it failed with 8. | It has 8 again, and is [expected to fail](../bugs/tests/final-status-under-packet-loss.md). |
 
 Some tests inject another failure than before, because the old one named a file or an input that is gone. Their lists say so.
 Two fuzz cases have new seeds, and both original seeds remain as tests that must pass. The other changes keep their failures, workloads and seeds.
@@ -36,9 +36,9 @@ Reading the code found more than the random runs did. Each of these was repeated
 | A run of 0.5.0 forked when it resumed from old copies. | A store without a stamp was compared only with its own event log. | Fixed |
 | Old copies of the five voters and the run directory forked beside a current sixth host. | Only voters recorded versions. | Fixed |
 | On the wall clock, old hosts forked a run whose directory was current except for `supervisor.log`. | The time of the evidence was compared with nothing. | Open |
-| A host that returned from a copy made during its repair gave false violations of order and agreement. | An unrepaired store has no position, so no loss was logged. | Open |
+| A host that returned from a copy made during its repair gave false violations of order and agreement. | An unrepaired store has no position, so no loss was logged. | Fixed, but not checked again |
 | On the wall clock, 6 of 13 lost validators were admitted. | The unrepaired validators of a silent host were not counted, by the simulation's checker either. | Open |
-| `slotsim fault` exited with 2, and its command took effect. | A stop during the commit was reported as a refusal. | Open |
+| `slotsim fault` exited with 2, and its command took effect. | A stop during the commit was reported as a refusal. | Fixed |
 | `resume --lost-hosts` waited forever without a launcher. | The start waited for the declared hosts. | Fixed |
 | The final check waited forever for a host that returned empty. | The refused host still answered polls. | Fixed |
 | Another builder answered 404 right after a 202. | Its copy of the log was behind. | Fixed |
