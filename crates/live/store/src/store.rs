@@ -61,6 +61,8 @@ pub struct Store {
     is_custody_verified: bool,
     /// The coded snapshot whose shard was lost at the latest verification.
     lost_snapshot: Option<PayloadId>,
+    /// The node has replaced the coded snapshots before this slot, perhaps by a write that is not in the log yet.
+    staged_snapshot_slot: Slot,
     loss_description: Option<String>,
     lost_shard_slot: Option<Slot>,
     found_shards: Vec<PayloadId>,
@@ -124,6 +126,7 @@ impl Store {
                 maintenance,
                 is_custody_verified,
                 lost_snapshot: None,
+                staged_snapshot_slot: Slot::GENESIS,
                 loss_description: read_loss(&layout)?,
                 lost_shard_slot,
                 found_shards: Vec::new(),
@@ -186,6 +189,12 @@ impl Store {
         });
         let shards = shards.filter(|shard| layout.has_custody(shard.payload.slot, tip_slot.unwrap_or_default()));
         self.archive.stage_commit(segment, shards).inspect_err(|error| self.flusher.record_failure(error))
+    }
+
+    /// Notes a certificate that [`Store::append`] gets later. The node has forgotten the earlier snapshots, and would take a
+    /// report of their damage for that of a payload.
+    pub fn stage_snapshot_certificate(&mut self, slot: Slot) {
+        self.staged_snapshot_slot = slot;
     }
 
     /// Removes the staged commits that [`Store::append`] has not got.
@@ -271,7 +280,7 @@ impl Store {
             self.archive.close_files();
         }
         for slot in suspect_slots {
-            if slot == self.archive.layout.get_snapshot_slot() {
+            if slot == self.archive.layout.get_snapshot_slot() && slot >= self.staged_snapshot_slot {
                 self.archive.snapshots.restore_certificate()?;
                 let previous = std::mem::replace(&mut self.lost_snapshot, self.archive.find_lost_snapshot()?);
                 damage.extend(self.lost_snapshot.filter(|&lost| Some(lost) != previous).map(Damage::Shard));

@@ -12,7 +12,8 @@ use slotsim_results::Measurement;
 use slotsim_store::Store;
 use slotsim_switch::Route;
 use slotsim_types::{
-    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Slot, Snapshot, StoredState, Write,
+    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Slot, Snapshot, SnapshotWrite,
+    StoredState, Write,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -114,8 +115,12 @@ impl Storage for LiveEngine<'_> {
     type Error = NodeError;
 
     fn observe_write(&mut self, write: &Write) -> Result<(), NodeError> {
-        if let Write::Commit(segment) = write {
-            self.store.stage_commit(segment)?;
+        match write {
+            Write::Commit(segment) => self.store.stage_commit(segment)?,
+            Write::Snapshot(SnapshotWrite::Certificate(certificate)) => {
+                self.store.stage_snapshot_certificate(certificate.snapshot.slot)
+            }
+            _ => {}
         }
         Ok(())
     }

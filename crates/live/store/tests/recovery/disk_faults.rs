@@ -96,3 +96,21 @@ fn only_clients_see_a_staged_commit_and_a_stop_removes_it() {
         assert_eq!((read_as_client(), read_as_node(&store)), ([is_appended; 2], is_appended));
     }
 }
+
+#[test]
+fn lost_snapshot_is_not_reported_once_a_later_certificate_is_staged() {
+    for is_staged in [false, true] {
+        let disk = Disk::new(Some(8));
+        let (mut store, writes) = (disk.open_store().0, create_snapshot_writes(&disk.config, Slot(2)));
+        let chain = create_proven_chain(&disk.config, 4, 1000);
+        write_durably(&mut store, chain.iter().flat_map(|block| create_slot_writes(&disk.config, block)).flatten());
+        let Some(SnapshotWrite::Certificate(certificate)) = writes.into_iter().last() else { unreachable!() };
+        let snapshot = certificate.snapshot;
+        write_durably(&mut store, [Write::Snapshot(SnapshotWrite::Certificate(certificate))]);
+        assert_eq!(store.get_reader().read_shard(snapshot).unwrap(), None);
+        if is_staged {
+            store.stage_snapshot_certificate(Slot(4));
+        }
+        assert_eq!(store.take_damage().unwrap().contains(&Damage::Shard(snapshot)), !is_staged);
+    }
+}
