@@ -35,9 +35,9 @@ Reading the code found more than the random runs did. Each of these was repeated
 |---|---|---|
 | A run of 0.5.0 forked when it resumed from old copies. | A store without a stamp was compared only with its own event log. | Fixed |
 | Old copies of the five voters and the run directory forked beside a current sixth host. | Only voters recorded versions. | Fixed |
-| On the wall clock, old hosts forked a run whose directory was current except for `supervisor.log`. | The time of the evidence was compared with nothing. | Open |
+| On the wall clock, old hosts forked a run whose directory was current except for `supervisor.log`. | The time of the evidence was compared with nothing. | Fixed; its script passes on 76b9a5c6 |
 | A host that returned from a copy made during its repair gave false violations of order and agreement. | An unrepaired store has no position, so no loss was logged. | Fixed, but not checked again |
-| On the wall clock, 6 of 13 lost validators were admitted. | The unrepaired validators of a silent host were not counted, by the simulation's checker either. | Open |
+| On the wall clock, 6 of 13 lost validators were admitted. | The unrepaired validators of a silent host were not counted, by the simulation's checker either. | Fixed; its script passes on 76b9a5c6 |
 | `slotsim fault` exited with 2, and its command took effect. | A stop during the commit was reported as a refusal. | Fixed |
 | `resume --lost-hosts` waited forever without a launcher. | The start waited for the declared hosts. | Fixed |
 | The final check waited forever for a host that returned empty. | The refused host still answered polls. | Fixed |

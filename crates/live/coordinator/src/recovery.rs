@@ -117,6 +117,12 @@ impl Recovery {
 
     /// Returns the time of `input` once it is committed. It waits for as long as the run does.
     pub fn commit_input(&self, min_time: Nanos, input: &LoggedInput) -> Result<Nanos> {
+        // A coordinator that is replaced or cut off fails here, so it knows that `input` has no effect.
+        let barrier = LoggedInput::ReadBarrier { sequence_number: 0 }.encode();
+        ensure!(
+            self.supervisor.commit_input(0, barrier, Duration::MAX).is_ok(),
+            "the coordinator has stopped or was replaced before it reached a majority of the hosts"
+        );
         ensure!(
             !self.get_status().has_pending_losses,
             "the run is recovering from lost data; repeat the command later"
