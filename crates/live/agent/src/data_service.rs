@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_channel::{Mesh, serve_requests};
+use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
@@ -22,6 +23,7 @@ use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 use crate::audit::{LocalStores, Stores};
 use crate::lease::start_lease_renewal;
 use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, Json, Request};
+use crate::part_transfer::answer_part_request;
 use crate::tail::LogTail;
 
 /// The longest time span of one batch of events.
@@ -44,6 +46,7 @@ pub struct DataService {
     host_index: usize,
     process_id: ProcessId,
     stores: LocalStores,
+    parts: Arc<PartStore>,
     /// Set once the host has passed its preflight.
     supervisor: OnceLock<SupervisorHandle>,
     plan: Arc<Mutex<Plan>>,
@@ -68,6 +71,7 @@ impl DataService {
         plan: Arc<Mutex<Plan>>,
         report: Arc<Mutex<HostReport>>,
         mesh: Option<Arc<Mesh>>,
+        parts: Arc<PartStore>,
     ) -> Result<Arc<DataService>> {
         let service = Arc::new(DataService {
             stores: LocalStores::open(config, |_| layout),
@@ -81,6 +85,7 @@ impl DataService {
             process_id,
             plan,
             report,
+            parts,
         });
         // The audit never takes more than one core from the nodes.
         service.stores.set_parallel(false);
@@ -144,6 +149,10 @@ impl DataService {
             Request::Release => {
                 self.plan.lock().release_hosts();
                 Ok(Vec::new())
+            }
+            Request::Part(request) => {
+                ensure!(request.is_read_only() || self.is_admitted(), "no generation has admitted the host yet");
+                Ok(answer_part_request(&self.parts, request)?)
             }
             request => self.read_stores(request),
         }
@@ -260,6 +269,7 @@ mod tests {
         let (layout, config) = (Layout::new(root.path()).unwrap(), Arc::new(create_unkeyed_config(&scenario)));
         DataService {
             stores: LocalStores::open(&config, |_| &layout),
+            parts: PartStore::new(root.path(), Default::default()).into(),
             layout,
             config,
             scenario,

@@ -10,5 +10,6 @@ pub mod lease;
 
 mod log_entries;
 pub mod messages;
+pub mod part_transfer;
 pub mod requests;
 pub mod tail;

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use slotsim_checkpoint::{Hash, PartId};
 use slotsim_control::host_state::HostState;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::{EncodedProof, PlanUpdate, PlanVersion};
@@ -20,32 +21,81 @@ use crate::audit::ShardSearch;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Returns a `Json<HostStatus>`. Only the process with the given id applies `update`, because that has its clock.
-    Status { update: Option<(ProcessId, Box<Json<PlanUpdate>>)> },
+    Status {
+        update: Option<(ProcessId, Box<Json<PlanUpdate>>)>,
+    },
     /// Returns a `Vec<u8>` from the host's supervisor.
     Supervisor(Vec<u8>),
     /// Returns an [`EventBatch`] that starts at `from`. Repeating a request returns the same entries. Only the coordinator
     /// of the host's generation gets entries, and sets the limit.
-    Events { coordinator_id: ProcessId, from: EventCursor, checker_limit: Nanos },
+    Events {
+        coordinator_id: ProcessId,
+        from: EventCursor,
+        checker_limit: Nanos,
+    },
     /// Returns an `Option<ChainSegment>`.
-    Chain { node: NodeId, after_slot: Slot, limit: u32 },
+    Chain {
+        node: NodeId,
+        after_slot: Slot,
+        limit: u32,
+    },
     /// Returns a `Bitmap` of those of `validators` that hold their shard.
-    Holders { validators: Bitmap, payload: PayloadId, search: ShardSearch },
+    Holders {
+        validators: Bitmap,
+        payload: PayloadId,
+        search: ShardSearch,
+    },
     /// Returns a `Vec<(NodeId, Fragment)>`.
-    Shards { validators: Bitmap, payload: PayloadId },
+    Shards {
+        validators: Bitmap,
+        payload: PayloadId,
+    },
     /// Tells the coordinator why a host exits. Returns `()`.
-    Failure { host_index: usize, cause: String },
+    Failure {
+        host_index: usize,
+        cause: String,
+    },
     /// Makes a host stop its nodes and exit. Returns `()`.
     Release,
     /// Returns a `Vec<PayloadId>` of the certified snapshots of `validators`.
-    Snapshots { validators: Bitmap },
+    Snapshots {
+        validators: Bitmap,
+    },
     /// Lets the host's validators delete their expired shards up to `audited_slot`. Returns `()`.
-    ReleaseShards { audited_slot: Slot },
+    ReleaseShards {
+        audited_slot: Slot,
+    },
     /// Returns the highest such `Slot`.
     ReleasedSlot,
     /// Returns a `Vec<usize>` with the number of `validators` that hold their shard of each of `payloads`.
-    HolderCounts { validators: Bitmap, payloads: Vec<PayloadId>, search: ShardSearch },
+    HolderCounts {
+        validators: Bitmap,
+        payloads: Vec<PayloadId>,
+        search: ShardSearch,
+    },
     /// Like `Chain` without a limit, for the validation of a generation. A host answers it also before its admission.
-    ValidationChain { node: NodeId, after_slot: Slot },
+    ValidationChain {
+        node: NodeId,
+        after_slot: Slot,
+    },
+    Part(PartRequest),
+}
+
+/// A call of the host's [`slotsim_checkpoint::PartStore`], which returns the result of that call.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum PartRequest {
+    List,
+    ReadHeader(PartId),
+    ReadObjects(PartId, Vec<Hash>),
+    Begin(Vec<u8>),
+    WriteObjects(Vec<Vec<u8>>),
+    Commit(Vec<u8>),
+}
+
+impl PartRequest {
+    pub fn is_read_only(&self) -> bool {
+        matches!(self, PartRequest::List | PartRequest::ReadHeader(_) | PartRequest::ReadObjects(..))
+    }
 }
 
 /// What a host's process has taken from a coordinator.

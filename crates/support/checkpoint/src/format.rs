@@ -1,7 +1,7 @@
 //! The names and the encoding of checkpoint files.
 //!
 //! A file is a sequence of frames: a length, a BLAKE3 hash and Snappy data. A checkpoint has two, its [`Header`] and its
-//! state. An object has one.
+//! state. An object and a part's header have one.
 
 use bytes::Bytes;
 use slotsim_state::{Environment, Saveable, SavedState};
@@ -13,8 +13,10 @@ use std::{
 
 pub const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 const OBJECT_DIRECTORY: &str = "objects";
+/// A smaller shared value costs less in every checkpoint than in a file of its own.
+pub(crate) const MIN_OBJECT_BYTES: usize = 16 << 10;
 
-pub(crate) type Hash = [u8; blake3::OUT_LEN];
+pub type Hash = [u8; blake3::OUT_LEN];
 
 /// A hash of the build and of the inputs of the run.
 pub type Identity = Hash;
@@ -38,19 +40,27 @@ pub(crate) struct FilePrefix {
 }
 
 impl Header {
-    pub fn encode_frame(&self, identity: &Identity) -> io::Result<Vec<u8>> {
-        encode_frame(&[&identity[..], &SavedState::new(self).to_bytes()].concat())
-    }
-
-    /// Compares `identity` first, because only the build that wrote a header can decode it.
     pub fn read_frame(file: &mut impl Read, identity: &Identity, slot: u64) -> io::Result<Header> {
-        let mut bytes = read_frame(file)?;
-        require(bytes.starts_with(identity), "the checkpoint belongs to another build or run")?;
-        let state = SavedState::from_bytes(bytes.split_off(identity.len()));
-        let header: Header =
-            state.and_then(|state| state.load_root(&Environment::default())).map_err(io::Error::other)?;
+        let header: Header = read_header(file, identity)?;
         require(header.slot == slot, "the file name differs from the checkpoint's slot").map(|()| header)
     }
+}
+
+pub(crate) fn encode_header(header: &impl Saveable, identity: &Identity) -> io::Result<Vec<u8>> {
+    encode_frame(&[&identity[..], &SavedState::new(header).to_bytes()].concat())
+}
+
+/// Compares `identity` first, because only the build that wrote a header can decode it.
+pub(crate) fn read_header<T: Saveable>(file: &mut impl Read, identity: &Identity) -> io::Result<T> {
+    let mut bytes = read_frame(file)?;
+    require(bytes.starts_with(identity), "the checkpoint belongs to another build or run")?;
+    let state = SavedState::from_bytes(bytes.split_off(identity.len()));
+    state.and_then(|state| state.load_root(&Environment::default())).map_err(io::Error::other)
+}
+
+pub(crate) fn read_object(file: &mut impl Read, hash: Hash) -> io::Result<Bytes> {
+    let bytes = read_frame(file)?;
+    require(blake3::hash(&bytes) == hash, "an object does not match its name").map(|()| bytes)
 }
 
 pub(crate) fn require(condition: bool, message: &str) -> io::Result<()> {

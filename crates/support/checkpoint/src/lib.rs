@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! checkpoints/slot-N.bin      the state at the start of slot N, and the length and hash of each output file at that time
+//! checkpoints/G-T-OWNER.part  the header of one part of a live run's checkpoint, which names its objects
 //! checkpoints/objects/HASH    a large shared value, such as a chunk of the chain, stored once for all checkpoints
 //! ```
 //!
@@ -10,9 +11,11 @@
 #![forbid(unsafe_code)]
 
 mod format;
+mod part;
 mod reader;
 mod writer;
 
-pub use format::{CHECKPOINT_DIRECTORY, Identity};
+pub use format::{CHECKPOINT_DIRECTORY, Hash, Identity};
+pub use part::{EncodedPart, Owner, PartEncoder, PartId, PartSource, PartStore, PartTarget, StoredPart, copy_part};
 pub use reader::{Checkpoint, CheckpointReader};
 pub use writer::CheckpointWriter;

@@ -1,7 +1,8 @@
 //! Reads and verifies checkpoints.
 
 use crate::format::{
-    FilePrefix, Header, Identity, get_checkpoint_path, get_object_path, list_checkpoint_slots, read_frame, require,
+    FilePrefix, Header, Identity, get_checkpoint_path, get_object_path, list_checkpoint_slots, read_frame, read_object,
+    require,
 };
 use slotsim_state::SavedState;
 use std::{
@@ -49,9 +50,8 @@ impl CheckpointReader {
         require(blake3::hash(&bytes) == header.state_hash, "the state does not match its header")?;
         let mut state = SavedState::from_bytes(bytes).map_err(io::Error::other)?;
         for (index, hash) in header.objects {
-            let bytes = read_frame(&mut File::open(get_object_path(&self.run_directory, hash))?)?;
-            require(blake3::hash(&bytes) == hash, "an object does not match its name")?;
-            state.shared_values[index] = bytes;
+            state.shared_values[index] =
+                read_object(&mut File::open(get_object_path(&self.run_directory, hash))?, hash)?;
         }
         Ok(Checkpoint { slot, state, files: header.files })
     }

@@ -1,8 +1,8 @@
 //! Writes checkpoints, and deletes some to stay within a size limit.
 
 use crate::format::{
-    FilePrefix, Hash, Header, Identity, encode_frame, get_checkpoint_path, get_object_directory, get_object_path,
-    list_checkpoint_slots, require,
+    FilePrefix, Hash, Header, Identity, MIN_OBJECT_BYTES, encode_frame, encode_header, get_checkpoint_path,
+    get_object_directory, get_object_path, list_checkpoint_slots, require,
 };
 use slotsim_files::{Durability, replace_file};
 use slotsim_state::SavedState;
@@ -13,8 +13,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// A smaller shared value costs less in every checkpoint than in a file of its own.
-const MIN_OBJECT_BYTES: usize = 16 << 10;
 const MAX_CHECKPOINT_COUNT: usize = 256;
 /// The latest checkpoint and its fallback are kept whatever their size.
 const RECENT_CHECKPOINT_COUNT: usize = 2;
@@ -78,7 +76,7 @@ impl CheckpointWriter {
         }
         let bytes = state.to_bytes();
         let header = Header { slot, files, objects, state_hash: blake3::hash(&bytes).into() };
-        let frames = [header.encode_frame(&self.identity)?, encode_frame(&bytes)?].concat();
+        let frames = [encode_header(&header, &self.identity)?, encode_frame(&bytes)?].concat();
         replace_file(&get_checkpoint_path(&self.run_directory, slot), &frames, Durability::Synced)?;
         self.checkpoints.push((slot, list_objects(&header)));
         Ok(())

@@ -97,6 +97,7 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, layout: Layout, linger_time
         host.plan.clone(),
         report.clone(),
         host.get_mesh(),
+        host.parts.clone(),
     )
     .context("if this machine was not in --hosts, pass the current machines as --hosts")?;
 

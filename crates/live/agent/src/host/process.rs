@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use slotsim_channel::{Mesh, Peer, generate_random_bytes};
+use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::{Bundle, ClusterSettings};
 use slotsim_control::host_state::HostState;
 use slotsim_control::input_copies::MemoryCopy;
@@ -32,6 +33,7 @@ use super::read_barrier::ReadBarrier;
 use super::reporter::Reporter;
 use super::stores::HostedStores;
 use crate::messages::HostReport;
+use crate::part_transfer::compute_identity;
 use crate::requests::create_transport;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,6 +47,7 @@ pub struct HostProcess {
     pub scenario: Scenario,
     pub plan: Arc<Mutex<Plan>>,
     pub state: HostState,
+    pub parts: Arc<PartStore>,
     clock: Option<ProtocolClock>,
     heartbeat_mesh: Option<Arc<Mesh>>,
     input_log: MemoryCopy,
@@ -78,6 +81,7 @@ impl HostProcess {
             cluster.filter(|_| clock.is_none()).map(|cluster| start_heartbeat_mesh(cluster, index)).transpose()?;
         let (genesis, plan) = (Arc::new(genesis), Arc::new(Mutex::new(plan)));
         Ok(HostProcess {
+            parts: PartStore::new(&layout.get_host_directory(index), compute_identity(&genesis.config)?).into(),
             input_log: MemoryCopy::create()?,
             read_barrier: Arc::new(ReadBarrier::new(state.process_id)),
             layout,
@@ -136,6 +140,7 @@ impl HostProcess {
         is_needed: impl FnMut(&Plan) -> bool,
     ) -> Result<()> {
         let HostProcess {
+            parts: _,
             input_log,
             read_barrier,
             layout,

@@ -1,0 +1,78 @@
+//! Moves the parts of checkpoints between the processes of a run, through the hosts' services.
+
+use std::cell::RefCell;
+use std::io;
+
+use anyhow::Result;
+use borsh::BorshDeserialize;
+use slotsim_channel::Client;
+use slotsim_checkpoint::{EncodedPart, Hash, Identity, PartId, PartSource, PartStore, PartTarget, copy_part};
+use slotsim_results::get_build_id;
+use slotsim_types::{Config, Digest};
+
+use crate::messages::{PartRequest, Request};
+
+/// Returns what ties a part to this build and run.
+pub fn compute_identity(config: &Config) -> Result<Identity> {
+    Ok(Digest::compute("slotsim/live/checkpoint", &(get_build_id()?, config.chain_id)).0)
+}
+
+/// Returns once `part` is durable on the host of `client`.
+pub fn send_part(client: &mut Client, part: &EncodedPart) -> Result<()> {
+    Ok(copy_part(part, &RemotePart { client: client.into(), id: part.id })?)
+}
+
+/// Returns once the part `id` of the host of `client` is durable in `store`.
+pub fn fetch_part(client: &mut Client, id: PartId, store: &PartStore) -> Result<()> {
+    Ok(copy_part(&RemotePart { client: client.into(), id }, store)?)
+}
+
+pub fn list_remote_parts(client: &mut Client) -> Result<Vec<PartId>> {
+    client.send_request(&Request::Part(PartRequest::List))
+}
+
+pub(crate) fn answer_part_request(store: &PartStore, request: PartRequest) -> io::Result<Vec<u8>> {
+    match request {
+        PartRequest::List => borsh::to_vec(&store.list_parts()),
+        PartRequest::ReadHeader(id) => borsh::to_vec(&store.get_part(id).read_header()?),
+        PartRequest::ReadObjects(id, hashes) => borsh::to_vec(&store.get_part(id).read_objects(&hashes)?),
+        PartRequest::Begin(header) => borsh::to_vec(&store.begin_part(&header)?),
+        PartRequest::WriteObjects(objects) => borsh::to_vec(&store.write_objects(objects)?),
+        PartRequest::Commit(header) => borsh::to_vec(&store.commit_part(&header)?),
+    }
+}
+
+struct RemotePart<'a> {
+    client: RefCell<&'a mut Client>,
+    id: PartId,
+}
+
+impl RemotePart<'_> {
+    fn send_request<T: BorshDeserialize>(&self, request: PartRequest) -> io::Result<T> {
+        self.client.borrow_mut().send_request(&Request::Part(request)).map_err(io::Error::other)
+    }
+}
+
+impl PartSource for RemotePart<'_> {
+    fn read_header(&self) -> io::Result<Vec<u8>> {
+        self.send_request(PartRequest::ReadHeader(self.id))
+    }
+
+    fn read_objects(&self, hashes: &[Hash]) -> io::Result<Vec<Vec<u8>>> {
+        self.send_request(PartRequest::ReadObjects(self.id, hashes.into()))
+    }
+}
+
+impl PartTarget for RemotePart<'_> {
+    fn begin_part(&self, header: &[u8]) -> io::Result<Vec<Hash>> {
+        self.send_request(PartRequest::Begin(header.into()))
+    }
+
+    fn write_objects(&self, objects: Vec<Vec<u8>>) -> io::Result<()> {
+        self.send_request(PartRequest::WriteObjects(objects))
+    }
+
+    fn commit_part(&self, header: &[u8]) -> io::Result<PartId> {
+        self.send_request(PartRequest::Commit(header.into()))
+    }
+}

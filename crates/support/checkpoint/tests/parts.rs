@@ -1,0 +1,111 @@
+use bytes::Bytes;
+use slotsim_checkpoint::{
+    EncodedPart, Identity, Owner, PartEncoder, PartId, PartSource, PartStore, PartTarget, copy_part,
+};
+use slotsim_state::SavedState;
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+use tempfile::{TempDir, tempdir};
+
+const IDENTITY: Identity = [1; 32];
+const MEBIBYTE: usize = 1 << 20;
+
+fn derive_bytes(seed: i64, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes.into()
+}
+
+fn create_id(time: i64) -> PartId {
+    PartId { time, generation: (1, 7), owner: Owner::Host(0) }
+}
+
+/// Every state has the same value of two objects, and a small value of its own.
+fn create_state(time: i64) -> SavedState {
+    SavedState::new(&(derive_bytes(0, MEBIBYTE + 1), derive_bytes(time, 100)))
+}
+
+fn encode_part(time: i64) -> EncodedPart {
+    PartEncoder::new(Path::new(""), IDENTITY).encode_part(create_id(time), create_state(time), Vec::new()).unwrap()
+}
+
+fn create_store(times: &[i64]) -> (TempDir, PartStore) {
+    let directory = tempdir().unwrap();
+    let store = PartStore::new(directory.path(), IDENTITY);
+    times.iter().for_each(|&time| store.write_part(&encode_part(time)).unwrap());
+    (directory, store)
+}
+
+fn list_files(directory: &TempDir) -> Vec<PathBuf> {
+    let entries = ["checkpoints", "checkpoints/objects"].map(|name| fs::read_dir(directory.path().join(name)).unwrap());
+    entries.into_iter().flatten().map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect()
+}
+
+#[test]
+fn copy_takes_only_the_missing_objects_and_is_private() {
+    let ((_source_directory, source), (directory, target)) = (create_store(&[2]), create_store(&[1]));
+    let part = source.get_part(create_id(2));
+    assert_eq!(target.begin_part(&part.read_header().unwrap()).unwrap().len(), 1);
+    target.commit_part(&part.read_header().unwrap()).unwrap_err();
+    assert_eq!(target.list_parts(), [create_id(1)]);
+    copy_part(&part, &target).unwrap();
+    assert_eq!(target.read_digest(create_id(2)).unwrap(), encode_part(2).compute_digest());
+    assert!(target.read_state(create_id(2)).unwrap() == create_state(2));
+    assert_eq!(directory.path().join("checkpoints").metadata().unwrap().permissions().mode() & 0o777, 0o700);
+}
+
+#[test]
+fn damaged_part_is_not_loaded_and_the_next_copy_repairs_it() {
+    let (directory, store) = create_store(&[1]);
+    for path in list_files(&directory) {
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(&path, bytes).unwrap();
+        assert!(!store.is_part_intact(create_id(1)) && store.read_state(create_id(1)).is_err(), "{path:?}");
+        store.write_part(&encode_part(1)).unwrap();
+        assert!(store.is_part_intact(create_id(1)), "{path:?}");
+    }
+}
+
+#[test]
+fn part_of_another_build_or_with_another_name_is_not_loaded() {
+    let (directory, store) = create_store(&[1]);
+    let foreign_store = PartStore::new(directory.path(), [2; 32]);
+    assert!(foreign_store.list_parts().is_empty() && foreign_store.read_state(create_id(1)).is_err());
+    foreign_store.write_part(&encode_part(2)).unwrap_err();
+
+    let other_id = PartId { generation: (1, 8), ..create_id(1) };
+    let [source, target] = [create_id(1), other_id].map(|id| directory.path().join(format!("checkpoints/{id}.part")));
+    fs::rename(source, target).unwrap();
+    assert!(store.list_parts().is_empty() && store.read_state(other_id).is_err());
+}
+
+#[test]
+fn deletion_keeps_the_objects_of_a_copy_in_progress() {
+    let ((directory, store), part) = (create_store(&[1]), encode_part(2));
+    let header = part.read_header().unwrap();
+    store.write_objects(part.read_objects(&store.begin_part(&header).unwrap()).unwrap()).unwrap();
+    store.retain_parts(|id| id.time == 2).unwrap();
+    store.commit_part(&header).unwrap();
+    assert!(store.read_state(create_id(2)).unwrap() == create_state(2));
+    assert_eq!((store.list_parts(), list_files(&directory).len()), (vec![create_id(2)], 4));
+}
+
+#[test]
+fn append_only_file_adds_only_its_new_objects_and_is_restored_to_its_length() {
+    let ((_directory, store), run, contents) = (create_store(&[]), tempdir().unwrap(), derive_bytes(9, 4 * MEBIBYTE));
+    fs::write(run.path().join("evidence"), &contents).unwrap();
+    let mut encoder = PartEncoder::new(run.path(), IDENTITY);
+    for (time, length, expected_object_count) in [(1, 2 * MEBIBYTE + 5, 4), (2, 3 * MEBIBYTE + 5, 3)] {
+        let file_lengths = vec![("evidence".into(), length as u64)];
+        let part = encoder.encode_part(create_id(time), SavedState::new(&time), file_lengths).unwrap();
+        assert_eq!(store.begin_part(&part.read_header().unwrap()).unwrap().len(), expected_object_count);
+        store.write_part(&part).unwrap();
+        let target = tempdir().unwrap();
+        store.restore_files(create_id(time), target.path()).unwrap();
+        assert!(fs::read(target.path().join("evidence")).unwrap() == contents[..length]);
+    }
+}
