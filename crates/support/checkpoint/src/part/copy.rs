@@ -1,5 +1,6 @@
 //! Copies a part. The source and the target may each be on another host.
 
+use super::header::PartId;
 use crate::format::Hash;
 use std::io;
 
