@@ -49,6 +49,8 @@ pub fn skip_to_time(workspace: &Workspace, time: i64) {
         lease_duration: Default::default(),
         declared_lost_hosts: [].into(),
         reached_time: None,
+        replay: None,
+        is_standby: false,
     };
     let create_transport = || Transport::Local(format!("slotsim-test-{}", generation.id));
     let (host, outputs) = SupervisorHandle::start_host(&host_root, settings.clone(), 0, 1, create_transport()).unwrap();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use slotsim_input_log::{InputEntry, LoggedInput};
 use slotsim_scenario::{FaultSchedule, Scenario, SharedFaultSchedule};
-use slotsim_supervisor::{Lineage, Output, Restart};
+use slotsim_supervisor::{Lineage, Output, Start};
 
 use crate::input_copies::{InputCopies, MemoryCopy};
 use crate::layout::Layout;
@@ -38,11 +38,12 @@ fn decode_input(entry: &slotsim_supervisor::InputEntry, schedule: &SharedFaultSc
 
 /// Returns an entry for each generation that has restarted nodes after the start of the run.
 fn list_failures(lineage: &Lineage) -> Vec<InputEntry> {
-    let create_entry = |Restart { time, restarted_hosts, losses, .. }: &Restart| {
+    let create_entry = |Start { time, restarted_hosts, losses, .. }: &Start| {
         let input = LoggedInput::Failure { lost_nodes: losses.keys().copied().collect() };
         (*time > 0 && !(restarted_hosts.is_empty() && losses.is_empty())).then_some(InputEntry { time: *time, input })
     };
-    lineage.generations.iter().filter_map(|(_, restart)| create_entry(restart)).collect()
+    let restarts = lineage.generations.iter().filter(|(_, start)| start.get_replay().is_none());
+    restarts.filter_map(|(_, start)| create_entry(start)).collect()
 }
 
 impl LogFollower {

@@ -291,7 +291,7 @@ impl Plan {
 
 #[cfg(test)]
 mod tests {
-    use slotsim_supervisor::{Generation, NodeMove, Restart};
+    use slotsim_supervisor::{Generation, NodeMove, Start};
 
     use super::*;
 
@@ -300,8 +300,11 @@ mod tests {
         let create_generation = |number, time, moves: &[NodeMove]| {
             let excluded_hosts = moves.iter().map(|node_move| node_move.from_host).collect();
             let id = GenerationId { number, id: 0 };
-            let restart = Restart { time, restarted_hosts: [].into(), losses: [].into(), moves: moves.into() };
-            (Generation { id, coordinator: 1, members: [(0, 7)].into(), excluded_hosts }.into(), restart.into())
+            let restart = Start { time, moves: moves.into(), ..Start::default() };
+            (
+                Generation { id, coordinator: 1, members: [(0, 7)].into(), excluded_hosts, build: None }.into(),
+                restart.into(),
+            )
         };
         let node_move = NodeMove { node: NodeId(1), from_host: 1, to_host: 0 };
         let generations = vec![create_generation(1, 0, &[]), create_generation(2, 50, &[node_move])];

@@ -81,6 +81,8 @@ impl Recovery {
             lease_duration: LEASE_EXPIRY_DELAY,
             declared_lost_hosts,
             reached_time: (plan.checked_time > 0).then(|| plan.checked_time - 1),
+            replay: None,
+            is_standby: false,
         };
         let transport = match &cluster_client {
             Some(client) => create_transport(client.cluster.clone()),

@@ -91,6 +91,8 @@ impl Cluster {
             lease_duration: Duration::ZERO,
             declared_lost_hosts: [].into(),
             reached_time: None,
+            replay: None,
+            is_standby: false,
         };
         let result =
             SupervisorHandle::start_coordinator(path.parent().unwrap(), settings, timeouts, process, transport);

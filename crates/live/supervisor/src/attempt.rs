@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::cause::Cause;
-use crate::entry::{Address, Entry, Generation, GenerationId};
+use crate::checkpoint::{Checkpoint, CheckpointId, Party, Verification};
+use crate::entry::{Entry, InputEntry, RestartCause};
+use crate::generation::{Address, Generation, GenerationId};
 use crate::input::Input;
 use crate::log::Log;
 use crate::message::{Body, Message, SealedHost};
-use crate::output::Output;
+use crate::output::{Output, ShardQuery};
 use crate::quorum::{Answer, Survey};
 use crate::replica::{RETRY_TICKS, Replica};
 use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
@@ -24,6 +26,11 @@ pub(crate) struct Attempt {
     /// The log from which the generation would continue. It replaces the coordinator's only after the validation.
     log: Log,
     assessment: Assessment,
+    /// The inputs of `log` that the coordinator has not applied.
+    pending_inputs: Vec<InputEntry>,
+    /// The checkpoint from which the nodes would replay.
+    checkpoint: Checkpoint,
+    verifications: BTreeMap<Party, Verification>,
     sealed_at: u64,
     requested_at: u64,
 }
@@ -33,11 +40,12 @@ pub(crate) enum Phase {
     Sealing,
     /// This host has committed entries that `log` lacks.
     Fetching(Address),
+    VerifyingCheckpoint,
     ListingFaultyValidators,
     CheckingShards,
     AwaitingLeaseExpiry,
     Installing,
-    /// The `Restart` is proposed or committed.
+    /// The `Start` is proposed or committed.
     Starting,
 }
 
@@ -66,6 +74,9 @@ impl Attempt {
             installed_hosts: BTreeSet::new(),
             log: replica.log.clone(),
             assessment: Assessment::default(),
+            pending_inputs: Vec::new(),
+            checkpoint: Checkpoint::default(),
+            verifications: BTreeMap::new(),
             sealed_at: 0,
             requested_at: 0,
         };
@@ -78,6 +89,7 @@ impl Attempt {
         let is_awaited = |host: &HostIndex| match self.phase {
             Phase::Sealing => !self.sealed_hosts.contains_key(host),
             Phase::Fetching(source) => source == Address::Host(*host),
+            Phase::VerifyingCheckpoint => !self.verifications.contains_key(&Party::Host(*host)),
             Phase::Installing => !self.installed_hosts.contains(host),
             _ => false,
         };
@@ -93,6 +105,9 @@ impl Attempt {
                     Body::Seal { members: self.members.clone(), must_stop_nodes: self.stopping_hosts.contains(&host) }
                 }
                 Phase::Fetching(_) => Body::FetchSealed { start: self.log.get_committed_length() },
+                Phase::VerifyingCheckpoint => {
+                    Body::Verify { checkpoint: self.checkpoint.clone().into(), nodes: self.assessment.list_nodes(host) }
+                }
                 _ => Body::Install { log: Box::new(replica.log.create_summary()), suffix: replica.log.copy_suffix() },
             };
             replica.send_message(Address::Host(host), request);
@@ -108,6 +123,12 @@ impl Attempt {
         match (input, self.phase) {
             (Input::Tick, phase) if replica.tick - self.requested_at >= RETRY_TICKS => self.enter_phase(replica, phase),
             (Input::Message(message), _) => self.handle_message(replica, settings, message)?,
+            (Input::CheckpointVerified { generation, intact_parts, mismatched_nodes }, Phase::VerifyingCheckpoint)
+                if generation == replica.generation =>
+            {
+                self.verifications.insert(Party::Coordinator, Verification { intact_parts, mismatched_nodes });
+                self.prepare_replay(replica, settings);
+            }
             (Input::FaultyValidators { generation, validators }, Phase::ListingFaultyValidators)
                 if generation == replica.generation =>
             {
@@ -159,10 +180,14 @@ impl Attempt {
                 self.log.extend_committed(batch);
                 self.adopt_latest_log(replica, settings)?;
             }
+            (Body::Verified(verification), Some(host), Phase::VerifyingCheckpoint) => {
+                self.verifications.insert(Party::Host(host), verification.clone());
+                self.prepare_replay(replica, settings);
+            }
             (Body::Installed, Some(host), Phase::Installing) => {
                 self.installed_hosts.insert(host);
                 if self.installed_hosts.len() == self.members.len() {
-                    replica.add_proposal(Entry::Restart(Arc::new(self.assessment.create_restart(&replica.settings))));
+                    replica.add_proposal(Entry::Start(Arc::new(self.assessment.create_start(&replica.settings))));
                     self.phase = Phase::Starting;
                 }
             }
@@ -199,7 +224,7 @@ impl Attempt {
 
     fn validate_stores(&mut self, replica: &mut Replica, settings: &CoordinatorSettings) -> Result<(), Abort> {
         let mut state = replica.state.clone();
-        let mut pending_inputs = state.apply_prefix(self.log.get_entries());
+        self.pending_inputs = state.apply_prefix(self.log.get_entries());
         if let Some(previous) = state.get_generation() {
             if replica.has_had_generation() && previous.coordinator != replica.process {
                 return Err(Abort::Refused(Cause::Replaced));
@@ -214,18 +239,53 @@ impl Attempt {
                 return Err(Abort::Refused(Cause::OtherTimeline(outside_hosts)));
             }
         }
-        let records = &replica.recorded_versions;
-        self.assessment = Assessment::new(&replica.settings, &state, &self.sealed_hosts, records, settings)
-            .map_err(Abort::Refused)?;
+        self.assessment = Assessment::new(replica, &state, &self.sealed_hosts, settings).map_err(Abort::Refused)?;
+        match self.assessment.select_checkpoint(&state, settings) {
+            Ok(checkpoint) => {
+                self.checkpoint.clone_from(&checkpoint);
+                let generation = replica.generation;
+                replica.outputs.push(Output::VerifyCheckpoint { generation, checkpoint, nodes: BTreeSet::new() });
+                self.enter_phase(replica, Phase::VerifyingCheckpoint);
+            }
+            Err(cause) => self.prepare_restart(replica, cause),
+        }
+        Ok(())
+    }
+
+    /// Continues once the members and the coordinator have verified the checkpoint.
+    fn prepare_replay(&mut self, replica: &mut Replica, settings: &CoordinatorSettings) {
+        let Some(settings) = settings.replay.as_ref().filter(|_| self.verifications.len() > self.members.len()) else {
+            return;
+        };
+        let Some(sources) = self.assessment.plan_replay(&self.checkpoint, &self.verifications, settings) else {
+            return self.prepare_restart(replica, RestartCause::PartLost);
+        };
+        self.phase = Phase::AwaitingLeaseExpiry;
+        let lost_nodes = self.assessment.list_nodes_to_rebuild();
+        if self.checkpoint.id != CheckpointId::GENESIS && !lost_nodes.is_empty() {
+            let query = Box::new(ShardQuery {
+                checkpoint: self.checkpoint.id,
+                sources,
+                lost_nodes,
+                holders: self.assessment.list_remaining_validators(&replica.settings),
+                node_hosts: self.assessment.node_hosts.clone(),
+            });
+            replica.outputs.push(Output::CountShards { generation: replica.generation, query });
+            self.phase = Phase::CheckingShards;
+        }
+    }
+
+    fn prepare_restart(&mut self, replica: &mut Replica, cause: RestartCause) {
+        self.assessment.plan_restart(cause);
         self.phase = Phase::AwaitingLeaseExpiry;
         if self.assessment.needs_count() {
             let get_input = |entry: &Entry| if let Entry::Input(input) = entry { Some(input.clone()) } else { None };
+            let mut pending_inputs = std::mem::take(&mut self.pending_inputs);
             pending_inputs.extend(replica.iter_proposals().filter_map(get_input));
             let (generation, time) = (replica.generation, self.assessment.start_time);
             replica.outputs.push(Output::ListFaultyValidators { generation, time, pending_inputs });
             self.phase = Phase::ListingFaultyValidators;
         }
-        Ok(())
     }
 
     /// The first step of an attempt that changes a file.
@@ -236,6 +296,7 @@ impl Attempt {
             coordinator: replica.process,
             members: (*self.members).clone(),
             excluded_hosts: replica.settings.hosts.iter().copied().filter(is_excluded).collect(),
+            build: self.assessment.build.clone(),
         })));
         replica.log = std::mem::take(&mut self.log);
         replica.open_session();

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::attempt::{Abort, Attempt, Phase};
 use crate::cause::Cause;
+use crate::checkpointer::Checkpointer;
 use crate::detector::{FailureDetector, SILENCE_TICKS};
-use crate::entry::{Address, GenerationId};
+use crate::generation::{Address, GenerationId};
 use crate::input::Input;
 use crate::log::LogSummary;
 use crate::message::{Body, HostStatus, Message};
@@ -34,11 +35,16 @@ pub(crate) struct Coordinator {
     /// When the current recovery began, or passed its validation.
     progress_at: u64,
     wait_cause: Option<Cause>,
+    checkpointer: Checkpointer,
+    /// A standby that has not taken over.
+    is_standing_by: bool,
 }
 
 impl Coordinator {
     pub fn new(replica: &Replica, settings: CoordinatorSettings) -> Coordinator {
         Coordinator {
+            is_standing_by: settings.is_standby,
+            checkpointer: Checkpointer::default(),
             settings,
             statuses: BTreeMap::new(),
             detector: FailureDetector::default(),
@@ -66,13 +72,19 @@ impl Coordinator {
     fn handle_tick(&mut self, replica: &mut Replica) -> Result<(), Cause> {
         for host in replica.settings.hosts.clone() {
             if !replica.state.get_generation().is_some_and(|it| it.excluded_hosts.contains(&host)) {
-                replica.send_message(Address::Host(host), Body::Poll { tick: replica.tick });
+                replica.send_message(
+                    Address::Host(host),
+                    Body::Poll { tick: replica.tick, is_standby: self.is_standing_by },
+                );
             } else if replica.tick.is_multiple_of(EXCLUSION_INTERVAL_TICKS) {
                 replica.send_message(Address::Host(host), Body::Exclude);
             }
         }
         self.review_hosts(replica)?;
         self.advance_attempt(replica, Input::Tick)?;
+        if let Some(settings) = self.settings.replay.as_ref().filter(|_| self.is_running(replica)) {
+            self.checkpointer.handle_tick(replica, settings, &self.statuses);
+        }
         self.check_timeout(replica)
     }
 
@@ -102,8 +114,13 @@ impl Coordinator {
         if replica.has_had_generation() && preempted.any(|status| status.log.has_generation(status.generation)) {
             return Err(Cause::Replaced);
         }
+        // Two standbys have taken over at once.
+        if is_preempted && self.settings.is_standby && !self.is_standing_by && !replica.has_had_generation() {
+            return Err(Cause::Replaced);
+        }
         if let Some(attempt) = &self.attempt {
-            let is_requested = statuses.iter().any(|it| it.needs_recovery && it.generation == replica.generation);
+            let is_requested = replica.needs_recovery
+                || statuses.iter().any(|it| it.needs_recovery && it.generation == replica.generation);
 
             // Nothing moves on the wall clock, so a generation without a lost host would gain nothing.
             let may_keep_lost_hosts = self.is_running(replica) && replica.settings.is_wall_clock;
@@ -121,7 +138,22 @@ impl Coordinator {
             }
             self.attempt = None;
         }
+        if self.is_standing_by && !self.is_coordinator_lost(replica) {
+            if self.iter_statuses(replica).next().is_some() {
+                (self.progress_at, self.wait_cause) = (replica.tick, None);
+            }
+            return Ok(());
+        }
         if replica.tick >= self.next_attempt_at { self.begin_attempt(replica, false) } else { Ok(()) }
+    }
+
+    /// Returns whether the run has started, and most hosts or all that answer have timed out on its coordinator.
+    fn is_coordinator_lost(&self, replica: &Replica) -> bool {
+        let timeout_ticks = convert_to_ticks(self.settings.failover_timeout).max(SILENCE_TICKS);
+        let statuses = Vec::from_iter(self.iter_statuses(replica).map(|(_, status)| status));
+        let timeout_count = statuses.iter().filter(|it| it.coordinator_silence_ticks >= timeout_ticks).count();
+        statuses.iter().any(|status| status.log.started_generation.is_some())
+            && (timeout_count == statuses.len() || 2 * timeout_count > self.remaining_hosts.len())
     }
 
     fn update_lost_hosts(&mut self, replica: &Replica) {
@@ -160,7 +192,7 @@ impl Coordinator {
         }
         let was_member =
             |host| latest_log.started_generation.iter().any(|it| it.members.get(host) == members.get(host));
-        let must_stop = |&host: &_| replica.settings.is_wall_clock && (must_stop_all_nodes || !was_member(host));
+        let must_stop = |&host: &_| must_stop_all_nodes || (replica.settings.is_wall_clock && !was_member(host));
         let stopping_hosts = members.keys().filter(must_stop).copied().collect();
         let sealed_numbers = members.keys().map(|host| self.statuses[host].generation.number);
         let number = sealed_numbers.fold(survey.get_highest_number().max(replica.generation.number), u64::max) + 1;
@@ -181,6 +213,9 @@ impl Coordinator {
         };
         let was_validated = attempt.phase > Phase::CheckingShards;
         let Err(abort) = attempt.handle_input(replica, &self.settings, input) else {
+            if attempt.phase > Phase::Sealing && std::mem::take(&mut self.is_standing_by) {
+                replica.outputs.insert(0, Output::TakeOver);
+            }
             if !was_validated && attempt.phase > Phase::CheckingShards {
                 (self.progress_at, self.wait_cause) = (replica.tick, None);
             }
@@ -199,7 +234,8 @@ impl Coordinator {
 
     /// A `resume` that has heard every host fails at once. A running run gives the user time to restart a host.
     fn handle_refusal(&mut self, replica: &mut Replica, cause: Cause) -> Result<(), Cause> {
-        if cause == Cause::Replaced || (!replica.has_had_generation() && self.lost_hosts.is_empty()) {
+        let is_resuming = !replica.has_had_generation() && !self.settings.is_standby;
+        if cause == Cause::Replaced || (is_resuming && self.lost_hosts.is_empty()) {
             return Err(cause);
         }
         self.report_wait(replica, cause);

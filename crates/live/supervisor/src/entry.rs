@@ -6,66 +6,74 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use slotsim_types::{Nanos, NodeId};
 
+use crate::checkpoint::{Checkpoint, CheckpointId, PartHolders};
+use crate::failure::Failure;
+use crate::generation::Generation;
 use crate::settings::{HostIndex, ProcessId};
 
-const MAX_VOTING_HOST_COUNT: usize = 5;
-
-/// The default, number 0, stands for the time before the log's first entry, and is part of every lineage.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GenerationId {
-    /// Increases along a lineage. An attempt that fails leaves a gap.
-    pub number: u64,
-    /// Random, so that the generations of two timelines differ.
-    pub id: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Address {
-    Host(HostIndex),
-    Coordinator(ProcessId),
-}
-
-impl Address {
-    pub fn get_host(self) -> Option<HostIndex> {
-        if let Address::Host(host) = self { Some(host) } else { None }
-    }
-}
-
-/// The processes that run the nodes together. A process that starts later needs another generation.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Generation {
-    pub id: GenerationId,
-    pub coordinator: ProcessId,
-    pub members: BTreeMap<HostIndex, ProcessId>,
-    /// The hosts whose nodes have moved, in this generation or an earlier one. Empty on the wall clock.
-    pub excluded_hosts: BTreeSet<HostIndex>,
-}
-
-impl Generation {
-    /// Returns up to five hosts, and the coordinator if their number is even.
-    pub fn list_voters(&self) -> Vec<Address> {
-        let mut voters: Vec<_> = self.members.keys().take(MAX_VOTING_HOST_COUNT).copied().map(Address::Host).collect();
-        if voters.len().is_multiple_of(2) {
-            voters.push(Address::Coordinator(self.coordinator));
-        }
-        voters
-    }
-
-    pub(crate) fn iter_addresses(&self) -> impl Iterator<Item = Address> {
-        self.members.keys().copied().map(Address::Host).chain([Address::Coordinator(self.coordinator)])
-    }
-}
-
-/// Starts a generation: the nodes that do not run start from their disks.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Restart {
+/// Starts a generation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Start {
     /// No node has reached it. A wall clock that still runs on some member ignores it.
     pub time: Nanos,
-    /// The members whose nodes did not run. The nodes of the others continue.
+    /// The members whose nodes did not run.
     pub restarted_hosts: BTreeSet<HostIndex>,
-    /// The nodes that start with an empty disk.
+    /// The nodes whose stores a replay rebuilds, or that restart with an empty disk.
     pub losses: BTreeMap<NodeId, LossCause>,
     pub moves: Vec<NodeMove>,
+    /// What the processes have reported since their previous start.
+    pub failures: BTreeSet<Failure>,
+    pub mode: StartMode,
+}
+
+impl Start {
+    pub fn get_replay(&self) -> Option<&Replay> {
+        if let StartMode::Replay(replay) = &self.mode { Some(replay) } else { None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StartMode {
+    /// Every node returns to a checkpoint.
+    Replay(Replay),
+    /// The nodes that do not run start from their disks.
+    Restart(RestartCause),
+}
+
+impl Default for StartMode {
+    fn default() -> StartMode {
+        StartMode::Restart(RestartCause::FirstStart)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Replay {
+    pub checkpoint: Checkpoint,
+    /// Who has an intact copy of each part. Only the coordinator's part, which it can compute again, may have none.
+    pub sources: PartHolders,
+    /// Who must fetch and keep each part. That includes every host with a node of the part.
+    pub holders: PartHolders,
+    /// Their stores are old copies that contain the checkpoint, so the replay alone completes them.
+    pub outdated_nodes: BTreeSet<NodeId>,
+}
+
+/// Why a generation starts without a replay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum RestartCause {
+    #[error("the run begins")]
+    FirstStart,
+    #[error("the run's clock allows no replay")]
+    NoReplay,
+    #[error("another build has run the nodes")]
+    OtherBuild,
+    #[error("no checkpoint is complete")]
+    NoCheckpoint,
+    #[error("every copy of a part of the checkpoint is absent or damaged")]
+    PartLost,
+    #[error("the replay differs: {0}")]
+    ReplayDiffers(String),
+    #[error("the replay failed: {0}")]
+    ReplayFailed(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
@@ -80,6 +88,10 @@ pub enum LossCause {
     Foreign,
     #[error("older than recorded")]
     Outdated,
+    #[error("without the data of the checkpoint")]
+    Mismatched,
+    #[error("not rebuilt since an earlier loss")]
+    Incomplete,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,7 +115,20 @@ pub struct InputEntry {
 pub(crate) enum Entry {
     Generation(Arc<Generation>),
     /// Directly follows its `Generation`, and proves that every member has stored that.
-    Restart(Arc<Restart>),
+    Start(Arc<Start>),
     Bound(Nanos),
     Input(InputEntry),
+    /// Has no effect unless `previous` is the last checkpoint that has begun.
+    BeginCheckpoint {
+        previous: CheckpointId,
+        holders: Arc<PartHolders>,
+    },
+    CompleteCheckpoint(Arc<Checkpoint>),
+}
+
+impl Entry {
+    /// Returns whether its proposal ends with the generation.
+    pub fn is_of_one_generation(&self) -> bool {
+        !matches!(self, Entry::Bound(_) | Entry::Input(_))
+    }
 }

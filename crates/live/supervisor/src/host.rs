@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::entry::Address;
+use crate::checkpoint::Verification;
+use crate::generation::Address;
 use crate::input::Input;
 use crate::log::{LogSummary, Span};
 use crate::message::{Body, HostStatus, Message, SealedHost};
@@ -23,8 +24,11 @@ pub(crate) struct Host {
     /// The end of the coordinator's log, while the entries before it are fetched.
     pending_suffix: Option<Span>,
     is_running: bool,
-    /// What the host has answered to the latest seal is no longer true.
-    needs_recovery: bool,
+    /// Whether the driver was asked to verify a checkpoint since that seal, and its answer.
+    is_verifying: bool,
+    verification: Option<Verification>,
+    /// The tick of the latest seal, or poll of a coordinator that is no standby.
+    coordinator_heard_at: u64,
     silent_peers: BTreeSet<HostIndex>,
 }
 
@@ -39,17 +43,23 @@ impl Host {
                     suffix: replica.log.copy_suffix(),
                     is_running: self.is_running,
                     inventory,
+                    failures: replica.failure_record.failures.clone(),
                     recorded_versions: std::mem::take(&mut self.versions_at_seal),
                 }));
                 self.answer_seal(replica);
             }
+            Input::CheckpointVerified { generation, intact_parts, mismatched_nodes }
+                if generation == replica.generation =>
+            {
+                self.verification = Some(Verification { intact_parts, mismatched_nodes });
+                self.answer_verification(replica);
+            }
             Input::StoreVersions(versions) => publish_versions(replica, versions),
             // A wall clock does not wait for a link.
             Input::SilentPeers(peers) if !replica.settings.is_wall_clock => self.silent_peers = peers,
-            Input::RequestRecovery => self.needs_recovery |= replica.is_started(),
             Input::DirectoryChanged(stored) => {
                 (replica.log, replica.recorded_versions) = (stored.log, stored.recorded_versions);
-                (self.needs_recovery, self.pending_suffix) = (true, None);
+                (replica.needs_recovery, self.pending_suffix) = (true, None);
             }
             _ => {}
         }
@@ -59,7 +69,10 @@ impl Host {
         let (from, generation) = (message.from, message.generation);
         let is_current = generation == replica.generation;
         match message.body {
-            Body::Poll { tick } => {
+            Body::Poll { tick, is_standby } => {
+                if !is_standby {
+                    self.coordinator_heard_at = replica.tick;
+                }
                 let status = HostStatus {
                     tick,
                     process: replica.process,
@@ -67,7 +80,9 @@ impl Host {
                     log: replica.log.create_summary(),
                     has_started: replica.has_had_generation(),
                     silent_peers: self.silent_peers.clone(),
-                    needs_recovery: self.needs_recovery,
+                    needs_recovery: replica.needs_recovery,
+                    stored_parts: replica.stored_parts.clone(),
+                    coordinator_silence_ticks: replica.tick - self.coordinator_heard_at,
                 };
                 replica.send_message(from, Body::Status(Box::new(status)));
             }
@@ -77,17 +92,22 @@ impl Host {
             {
                 self.is_running = (self.is_running || replica.is_started()) && !must_stop_nodes;
                 (self.coordinator, self.sealed, self.pending_suffix) = (Some(from), None, None);
-                self.needs_recovery = false;
+                (self.is_verifying, self.verification, self.coordinator_heard_at) = (false, None, replica.tick);
                 self.versions_at_seal.clone_from(&replica.recorded_versions);
                 replica.seal_log(generation);
                 let members = Arc::unwrap_or_clone(members);
                 replica.outputs.push(Output::Fence { generation, members, must_stop_nodes });
             }
-            Body::FetchSealed { start } if is_current && !self.needs_recovery => {
+            Body::FetchSealed { start } if is_current && !replica.needs_recovery => {
                 replica.send_committed_batch(from, start)
             }
+            Body::Verify { .. } if is_current && self.is_verifying => self.answer_verification(replica),
+            Body::Verify { checkpoint, nodes } if is_current => {
+                self.is_verifying = true;
+                replica.outputs.push(Output::VerifyCheckpoint { generation, checkpoint: *checkpoint, nodes });
+            }
             Body::Install { .. } if is_current && replica.has_session() => replica.send_message(from, Body::Installed),
-            Body::Install { log, suffix } if is_current && !self.needs_recovery => {
+            Body::Install { log, suffix } if is_current && !replica.needs_recovery => {
                 self.begin_installation(replica, from, &log, suffix)
             }
             Body::Committed(batch) if is_current && self.pending_suffix.is_some() => {
@@ -104,6 +124,12 @@ impl Host {
     fn answer_seal(&self, replica: &mut Replica) {
         if let Some((coordinator, sealed)) = self.coordinator.zip(self.sealed.clone()) {
             replica.send_message(coordinator, Body::Sealed(sealed));
+        }
+    }
+
+    fn answer_verification(&self, replica: &mut Replica) {
+        if let Some((coordinator, verification)) = self.coordinator.zip(self.verification.clone()) {
+            replica.send_message(coordinator, Body::Verified(verification));
         }
     }
 

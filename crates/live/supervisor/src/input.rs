@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use slotsim_types::{Nanos, NodeId};
 
-use crate::entry::GenerationId;
+use crate::checkpoint::{CheckpointId, PartDigest, Party};
+use crate::failure::Failure;
+use crate::generation::GenerationId;
 use crate::log::Log;
 use crate::message::Message;
 use crate::settings::HostIndex;
@@ -26,6 +28,29 @@ pub enum Input {
     },
     /// Asks for a bound of at least this time.
     RequestBound(Nanos),
+    /// Asks for a new generation, because a store or a part is not as it was validated.
+    RequestRecovery,
+    /// Asks for a new generation, unless one has started after `generation`.
+    ReportFailure {
+        generation: GenerationId,
+        failure: Failure,
+    },
+    /// This process has a durable copy of the part of `owner`, whose bytes have `digest`.
+    PartStored {
+        checkpoint: CheckpointId,
+        owner: Party,
+        digest: PartDigest,
+    },
+    /// This process cannot save its part, so the next checkpoint need not wait for this one.
+    AbandonCheckpoint(CheckpointId),
+    /// Answers [`Output::VerifyCheckpoint`](crate::Output::VerifyCheckpoint).
+    CheckpointVerified {
+        generation: GenerationId,
+        /// The owners of the parts in this directory that match their digests.
+        intact_parts: BTreeSet<Party>,
+        /// The nodes whose stores cannot return to the checkpoint.
+        mismatched_nodes: BTreeSet<NodeId>,
+    },
 
     /// Host: answers [`Output::Fence`](crate::Output::Fence).
     Fenced {
@@ -36,9 +61,6 @@ pub enum Input {
     StoreVersions(StoreVersions),
     /// Host: the members that its nodes' messages do not reach now.
     SilentPeers(BTreeSet<HostIndex>),
-    /// Host: asks for a new generation, because a store has failed
-    /// [`Supervisor::validate_store`](crate::Supervisor::validate_store).
-    RequestRecovery,
     /// Host: its directory has other contents than at its start, as after a late mount. A driver sends this only before the
     /// first [`Output::WriteLog`](crate::Output::WriteLog).
     DirectoryChanged(StoredState),
@@ -48,7 +70,8 @@ pub enum Input {
         generation: GenerationId,
         validators: BTreeSet<NodeId>,
     },
-    /// Coordinator: answers [`Output::CheckShards`](crate::Output::CheckShards). An error names a payload that lacks shards.
+    /// Coordinator: answers [`Output::CheckShards`](crate::Output::CheckShards) or
+    /// [`Output::CountShards`](crate::Output::CountShards). An error names a payload that lacks shards.
     ShardsChecked {
         generation: GenerationId,
         result: Result<(), String>,

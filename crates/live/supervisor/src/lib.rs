@@ -9,10 +9,14 @@
 
 mod attempt;
 mod cause;
+mod checkpoint;
+mod checkpointer;
 mod consensus;
 mod coordinator;
 mod detector;
 mod entry;
+mod failure;
+mod generation;
 mod host;
 mod input;
 mod log;
@@ -28,17 +32,22 @@ mod validation;
 use slotsim_types::NodeId;
 
 pub use crate::cause::{Cause, HostLosses};
+pub use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan, PartDigest, PartHolders, Party};
 use crate::coordinator::Coordinator;
 pub use crate::detector::select_cut_hosts;
 use crate::entry::Entry;
-pub use crate::entry::{Address, Generation, GenerationId, InputEntry, LossCause, NodeMove, Restart};
+pub use crate::entry::{InputEntry, LossCause, NodeMove, Replay, RestartCause, Start, StartMode};
+pub use crate::failure::Failure;
+pub use crate::generation::{Address, Generation, GenerationId};
 use crate::host::Host;
 pub use crate::input::{Input, StoredState};
 pub use crate::log::{InvalidWrite, Log, LogWrite};
 pub use crate::message::Message;
-pub use crate::output::{Lineage, Output};
+pub use crate::output::{Lineage, Output, ShardQuery};
 use crate::replica::Replica;
-pub use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, Settings, TICK_INTERVAL};
+pub use crate::settings::{
+    CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, ProcessId, ReplaySettings, Settings, TICK_INTERVAL,
+};
 pub use crate::store::{Inventory, StoreReport, StoreVersion, StoreVersions};
 
 pub struct Supervisor {
@@ -85,6 +94,14 @@ impl Supervisor {
                 replica.add_proposal(Entry::Input(InputEntry { process: replica.process, request_id, time, data }));
             }
             (Input::RequestBound(time), _) => replica.request_bound(time),
+            (Input::RequestRecovery, _) => replica.needs_recovery |= replica.is_started(),
+            (Input::ReportFailure { generation, failure }, _) => replica.record_failure(generation, failure),
+            (Input::PartStored { checkpoint, owner, digest }, _) => {
+                replica.update_stored_parts(checkpoint, |parts| _ = parts.digests.insert(owner, digest));
+            }
+            (Input::AbandonCheckpoint(checkpoint), _) => {
+                replica.update_stored_parts(checkpoint, |parts| parts.is_abandoned = true);
+            }
             (input, Role::Host(host)) => host.handle_input(replica, input),
             (input, Role::Coordinator(coordinator)) => coordinator.handle_input(replica, input),
             (_, Role::Ended) => {}

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use omnipaxos::ballot_leader_election::Ballot;
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Entry, Generation, GenerationId};
+use crate::entry::Entry;
+use crate::generation::{Generation, GenerationId};
 
 /// A batch of committed entries ends once it has this size.
 const BATCH_BYTES: usize = 1 << 20;
@@ -50,7 +51,7 @@ pub(crate) struct LogSummary {
     pub committed_length: usize,
     ballot: BallotKey,
     generation_ids: Vec<(usize, GenerationId)>,
-    /// The last generation that has a `Restart`.
+    /// The last generation that has a `Start`.
     pub started_generation: Option<Arc<Generation>>,
     /// Those after it. Another log may show that one of them has started.
     pub later_generations: Vec<Arc<Generation>>,
@@ -195,8 +196,8 @@ impl Log {
     }
 
     pub(crate) fn create_summary(&self) -> LogSummary {
-        let has_restart = |(index, _): &(usize, _)| matches!(self.entries.get(index + 1), Some(Entry::Restart(_)));
-        let started_count = self.generations.iter().rposition(has_restart).map_or(0, |position| position + 1);
+        let has_start = |(index, _): &(usize, _)| matches!(self.entries.get(index + 1), Some(Entry::Start(_)));
+        let started_count = self.generations.iter().rposition(has_start).map_or(0, |position| position + 1);
         let (started, later) = self.generations.split_at(started_count);
         LogSummary {
             length: self.entries.len(),

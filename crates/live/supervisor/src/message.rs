@@ -4,9 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use slotsim_types::NodeId;
 
+use crate::checkpoint::{Checkpoint, StoredParts, Verification};
 use crate::consensus::PaxosMessage;
-use crate::entry::{Address, Entry, GenerationId};
+use crate::entry::Entry;
+use crate::failure::Failure;
+use crate::generation::{Address, GenerationId};
 use crate::log::{LogSummary, Span};
 use crate::settings::{HostIndex, ProcessId};
 use crate::store::{Inventory, StoreVersions};
@@ -24,6 +28,7 @@ pub(crate) enum Body {
     /// The coordinator asks for a `Status`, which repeats `tick`.
     Poll {
         tick: u64,
+        is_standby: bool,
     },
     Status(Box<HostStatus>),
     /// The coordinator asks a host to accept nothing more from older generations.
@@ -36,6 +41,11 @@ pub(crate) enum Body {
     FetchSealed {
         start: usize,
     },
+    Verify {
+        checkpoint: Box<Checkpoint>,
+        nodes: BTreeSet<NodeId>,
+    },
+    Verified(Verification),
     /// The coordinator's log, which ends with the new generation. The host fetches the committed part.
     Install {
         log: Box<LogSummary>,
@@ -67,6 +77,9 @@ pub(crate) struct HostStatus {
     pub has_started: bool,
     pub silent_peers: BTreeSet<HostIndex>,
     pub needs_recovery: bool,
+    pub stored_parts: StoredParts,
+    /// For how long only standbys have polled.
+    pub coordinator_silence_ticks: u64,
 }
 
 /// All that a recovery needs to know about one host.
@@ -79,5 +92,6 @@ pub(crate) struct SealedHost {
     /// Whether its nodes have started and were not stopped since.
     pub is_running: bool,
     pub inventory: Inventory,
+    pub failures: BTreeSet<Failure>,
     pub recorded_versions: StoreVersions,
 }

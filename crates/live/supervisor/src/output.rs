@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use slotsim_types::{Nanos, NodeId};
 
 use crate::cause::Cause;
-use crate::entry::{Address, Generation, GenerationId, InputEntry, Restart};
+use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan, PartHolders};
+use crate::entry::{InputEntry, Start};
+use crate::generation::{Address, Generation, GenerationId};
 use crate::log::LogWrite;
 use crate::message::Message;
 use crate::settings::{HostIndex, ProcessId};
@@ -24,12 +26,19 @@ pub enum Output {
     /// The nodes may run up to and including this time.
     RaiseBound(Nanos),
     /// A generation with this process has started. A host empties the stores in `losses`, and starts each of its nodes that
-    /// does not run.
+    /// does not run. The parts of earlier generations may be deleted, except those of a replay's checkpoint.
     Start(Lineage),
+    /// Save this process's part at the plan's time, which no earlier `RaiseBound` has reached, and copy it to its holders.
+    /// Each holder answers with [`Input::PartStored`](crate::Input::PartStored). An incomplete checkpoint is abandoned.
+    TakeCheckpoint(CheckpointPlan),
+    /// No replay begins before this checkpoint any more, so the parts with smaller ids may be deleted.
+    CheckpointComplete(Checkpoint),
+    /// Answer with [`Input::CheckpointVerified`](crate::Input::CheckpointVerified) for the stores of `nodes`. Change no file.
+    VerifyCheckpoint { generation: GenerationId, checkpoint: Checkpoint, nodes: BTreeSet<NodeId> },
 
     /// Host: leave the current generation, exchange nothing more with processes outside `members`, and answer with
     /// [`Input::Fenced`](crate::Input::Fenced). Change no file. The protocol clock stands until the next `Start`. If
-    /// `must_stop_nodes`, which happens only on the wall clock, first end every node.
+    /// `must_stop_nodes`, first end every node.
     Fence { generation: GenerationId, members: BTreeMap<HostIndex, ProcessId>, must_stop_nodes: bool },
     /// Host: the run continues without this process. End the nodes and exit.
     Exit,
@@ -40,17 +49,46 @@ pub enum Output {
     /// Coordinator: answer whether `holders` have enough shards of every unexpired payload. No timeout runs meanwhile, so
     /// the check needs its own.
     CheckShards { generation: GenerationId, holders: BTreeSet<NodeId>, node_hosts: Vec<HostIndex> },
+    /// Coordinator: like `CheckShards`, for a replay.
+    CountShards { generation: GenerationId, query: Box<ShardQuery> },
+    /// Standby: it has sealed the hosts, and is the coordinator from now on.
+    TakeOver,
     /// Coordinator: the cause for which the recovery waits has changed. `Start` ends the wait.
     Wait(Cause),
     /// Coordinator: stop the run. No output follows. After [`Cause::Replaced`], leave the hosts alone.
     Stop(Cause),
 }
 
+/// Asks whether `holders` have enough shards of each payload of which one of `lost_nodes` had a shard at `checkpoint`.
+#[derive(Clone, Debug)]
+pub struct ShardQuery {
+    pub checkpoint: CheckpointId,
+    /// Who has an intact copy of each part.
+    pub sources: PartHolders,
+    /// Includes those that are still rebuilding.
+    pub lost_nodes: BTreeSet<NodeId>,
+    /// Every validator whose store remains, also if it is Byzantine or rebuilding.
+    pub holders: BTreeSet<NodeId>,
+    /// Before the moves.
+    pub node_hosts: Vec<HostIndex>,
+}
+
 /// The generations of a run that have started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
     /// The current one is last.
-    pub generations: Vec<(Arc<Generation>, Arc<Restart>)>,
+    pub generations: Vec<(Arc<Generation>, Arc<Start>)>,
     /// The current host of each node.
     pub node_hosts: Vec<HostIndex>,
+}
+
+impl Lineage {
+    /// Returns the host whose part of `checkpoint` has each node.
+    pub fn list_node_hosts_at(&self, checkpoint: CheckpointId) -> Vec<HostIndex> {
+        let mut node_hosts = self.node_hosts.clone();
+        for (_, start) in self.generations.iter().rev().take_while(|(it, _)| it.id > checkpoint.generation) {
+            start.moves.iter().for_each(|it| node_hosts[it.node.as_usize()] = it.from_host);
+        }
+        node_hosts
+    }
 }

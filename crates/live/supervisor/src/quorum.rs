@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cause::Cause;
-use crate::entry::{Address, Generation};
+use crate::generation::{Address, Generation};
 use crate::log::LogSummary;
 use crate::settings::{HostIndex, ProcessId, Settings};
 

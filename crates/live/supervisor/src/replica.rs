@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use slotsim_types::Nanos;
 
+use crate::checkpoint::{CheckpointId, StoredParts};
 use crate::consensus::Consensus;
-use crate::entry::{Address, Entry, Generation, GenerationId};
+use crate::entry::Entry;
+use crate::failure::{Failure, FailureRecord};
+use crate::generation::{Address, Generation, GenerationId};
 use crate::log::Log;
 use crate::message::{Body, Message};
 use crate::output::Output;
@@ -30,6 +33,10 @@ pub(crate) struct Replica {
     /// The process takes part in no earlier generation.
     pub generation: GenerationId,
     pub recorded_versions: StoreVersions,
+    pub stored_parts: StoredParts,
+    pub failure_record: FailureRecord,
+    /// `generation` cannot start or continue, because what it has validated here is no longer true.
+    pub needs_recovery: bool,
     pub outputs: Vec<Output>,
     /// `None` while the log is sealed.
     session: Option<Session>,
@@ -43,7 +50,7 @@ struct Session {
     voters: Vec<Address>,
     /// `None` unless this process is a voter.
     consensus: Option<Consensus>,
-    /// The index of the generation's `Restart`.
+    /// The index of the generation's `Start`.
     base_index: usize,
     /// The voter that gets the proposals of a process that is none.
     contact: usize,
@@ -62,6 +69,9 @@ impl Replica {
             log,
             generation: GenerationId::default(),
             recorded_versions: versions,
+            stored_parts: StoredParts::default(),
+            failure_record: FailureRecord::default(),
+            needs_recovery: false,
             outputs: Vec::new(),
             session: None,
             proposals: Vec::new(),
@@ -82,8 +92,8 @@ impl Replica {
     /// Stops voting and learning in every generation before `generation`.
     pub fn seal_log(&mut self, generation: GenerationId) {
         self.generation = generation;
-        self.session = None;
-        self.proposals.retain(|(entry, _)| !matches!(entry, Entry::Restart(_)));
+        (self.session, self.needs_recovery) = (None, false);
+        self.proposals.retain(|(entry, _)| !entry.is_of_one_generation());
     }
 
     /// Joins the generation with which the log ends.
@@ -126,6 +136,23 @@ impl Replica {
 
     pub fn iter_proposals(&self) -> impl Iterator<Item = &Entry> {
         self.proposals.iter().map(|(entry, _)| entry)
+    }
+
+    pub fn record_failure(&mut self, generation: GenerationId, failure: Failure) {
+        if self.state.get_generation().is_some_and(|it| it.id == generation) {
+            self.failure_record.record_failure(failure, self.state.bound);
+            self.needs_recovery |= self.is_started();
+        }
+    }
+
+    /// A peer's part may arrive before the entry that begins its checkpoint.
+    pub fn update_stored_parts(&mut self, id: CheckpointId, update: impl FnOnce(&mut StoredParts)) {
+        if id.generation == self.generation && id > self.stored_parts.id {
+            self.stored_parts = StoredParts { id, ..StoredParts::default() };
+        }
+        if id == self.stored_parts.id {
+            update(&mut self.stored_parts);
+        }
     }
 
     pub fn record_versions(&mut self, versions: &StoreVersions) {
@@ -211,7 +238,7 @@ impl Replica {
     pub fn advance_session(&mut self) {
         for index in 0..self.proposals.len() {
             let (entry, sent_at) = &self.proposals[index];
-            if sent_at.is_none() && self.is_started() != matches!(entry, Entry::Restart(_)) {
+            if sent_at.is_none() && self.is_started() != matches!(entry, Entry::Start(_)) {
                 self.send_proposal(entry.clone());
                 self.proposals[index].1 = Some(self.tick);
             }
@@ -241,16 +268,25 @@ impl Replica {
 
     fn apply_committed_entries(&mut self) {
         let (was_started, previous_bound) = (self.is_started(), self.state.bound);
+        let (previous_begun_id, previous_complete_id) =
+            (self.state.last_begun_checkpoint, self.state.checkpoint.as_ref().map(|it| it.id));
         let inputs = self.state.apply_prefix(&self.log.get_entries()[..self.log.get_committed_length()]);
         self.outputs.extend(inputs.into_iter().map(Output::ApplyInput));
         if !was_started {
             self.recorded_versions.retain(|_, version| self.state.is_in_lineage(version.generation));
+            self.failure_record.failures.clear();
             self.outputs.push(Output::Start(self.state.lineage.clone()));
+        } else if let Some(checkpoint) = self.state.checkpoint.as_ref().filter(|it| Some(it.id) != previous_complete_id)
+        {
+            self.outputs.push(Output::CheckpointComplete(checkpoint.clone()));
+        }
+        if let Some(plan) = self.state.pending_checkpoint.as_ref().filter(|it| it.id != previous_begun_id) {
+            self.outputs.push(Output::TakeCheckpoint(plan.clone()));
         }
         if self.state.bound > previous_bound {
             self.outputs.push(Output::RaiseBound(self.state.bound));
         }
-        self.proposals.retain(|(entry, _)| !matches!(entry, Entry::Restart(_)) && !self.state.contains_entry(entry));
+        self.proposals.retain(|(entry, _)| !matches!(entry, Entry::Start(_)) && !self.state.contains_entry(entry));
     }
 }
 
@@ -258,7 +294,7 @@ impl Replica {
 fn includes_entry(earlier: &Entry, entry: &Entry) -> bool {
     match (earlier, entry) {
         (Entry::Bound(earlier), Entry::Bound(time)) => time <= earlier,
-        (Entry::Input(earlier), Entry::Input(input)) => earlier == input,
-        _ => false,
+        (Entry::Start(_), _) => false,
+        _ => earlier == entry,
     }
 }

@@ -8,6 +8,9 @@ use slotsim_types::{Nanos, NodeId};
 /// The interval between two [`Input::Tick`](crate::Input::Tick).
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A replay repeats at most this much of the run, and the time that a checkpoint takes to complete.
+pub const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(20);
+
 /// The position of a host in `--hosts`.
 pub type HostIndex = usize;
 /// A random number that a process draws at its start.
@@ -40,6 +43,19 @@ pub struct CoordinatorSettings {
     pub declared_lost_hosts: BTreeSet<HostIndex>,
     /// A protocol time that the run's recorded events have reached.
     pub reached_time: Option<Nanos>,
+    /// `None` on the wall clock.
+    pub replay: Option<ReplaySettings>,
+    /// `--standby`: it only polls, until the hosts have heard no coordinator for `failover_timeout`.
+    pub is_standby: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct ReplaySettings {
+    /// Only the build that has run the nodes since a checkpoint can replay them.
+    pub build: String,
+    pub checkpoint_interval: Duration,
+    /// Whether the only host uses the run directory, so that a copy of the coordinator's part would gain nothing.
+    pub is_directory_shared: bool,
 }
 
 impl Settings {

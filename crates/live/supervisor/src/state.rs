@@ -5,12 +5,17 @@ use std::sync::Arc;
 
 use slotsim_types::{Nanos, NodeId};
 
-use crate::entry::{Entry, Generation, GenerationId, InputEntry};
+use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan};
+use crate::entry::{Entry, InputEntry, Start};
+use crate::generation::{Generation, GenerationId};
 use crate::output::Lineage;
 use crate::settings::{ProcessId, Settings};
 
 /// The bound of a run whose clock has never been allowed to start.
 pub(crate) const INITIAL_BOUND: Nanos = -1;
+/// A checkpoint is this long after the bound. Inputs and the crashes of a slot's start directly follow the bound, and a
+/// checkpoint cannot share their time.
+const CHECKPOINT_OFFSET: Nanos = 2;
 
 #[derive(Clone, Debug)]
 pub(crate) struct LogState {
@@ -19,7 +24,13 @@ pub(crate) struct LogState {
     pub lineage: Lineage,
     /// The generation in which each node last lost its store.
     pub loss_generations: BTreeMap<NodeId, GenerationId>,
-    /// The last generation, until its `Restart`.
+    /// The last complete checkpoint, unless nodes have restarted from their disks since.
+    pub checkpoint: Option<Checkpoint>,
+    pub pending_checkpoint: Option<CheckpointPlan>,
+    pub last_begun_checkpoint: CheckpointId,
+    /// The nodes whose stores lacked flushed data at a replay, until a checkpoint shows that they have written it again.
+    pub incomplete_nodes: BTreeSet<NodeId>,
+    /// The last generation, until its `Start`.
     unstarted_generation: Option<Arc<Generation>>,
     last_input_time: Nanos,
     input_ids: BTreeSet<(ProcessId, u64)>,
@@ -32,6 +43,10 @@ impl LogState {
             bound: INITIAL_BOUND,
             lineage: Lineage { generations: Vec::new(), node_hosts: settings.node_hosts.clone() },
             loss_generations: BTreeMap::new(),
+            checkpoint: Some(Checkpoint::default()),
+            pending_checkpoint: None,
+            last_begun_checkpoint: CheckpointId::GENESIS,
+            incomplete_nodes: BTreeSet::new(),
             unstarted_generation: None,
             last_input_time: 0,
             input_ids: BTreeSet::new(),
@@ -49,12 +64,18 @@ impl LogState {
             // A proposal is repeated until its proposer sees it committed.
             _ if self.contains_entry(entry) => {}
             Entry::Generation(generation) => self.unstarted_generation = Some(generation.clone()),
-            Entry::Restart(restart) => {
+            Entry::Start(start) => {
                 let generation = self.unstarted_generation.take()?;
-                self.bound = self.bound.max(restart.time - 1);
-                self.loss_generations.extend(restart.losses.keys().map(|&node| (node, generation.id)));
-                restart.moves.iter().for_each(|it| self.lineage.node_hosts[it.node.as_usize()] = it.to_host);
-                self.lineage.generations.push((generation, restart.clone()));
+                self.apply_start(generation, start);
+            }
+            Entry::BeginCheckpoint { holders, .. } => {
+                let id = CheckpointId { generation: self.get_generation()?.id, time: self.bound + CHECKPOINT_OFFSET };
+                self.last_begun_checkpoint = id;
+                self.pending_checkpoint = Some(CheckpointPlan { id, holders: (**holders).clone() });
+            }
+            Entry::CompleteCheckpoint(checkpoint) => {
+                (self.checkpoint, self.pending_checkpoint) = (Some((**checkpoint).clone()), None);
+                self.incomplete_nodes.clear();
             }
             Entry::Bound(time) => self.bound = *time,
             Entry::Input(input) => {
@@ -66,10 +87,24 @@ impl LogState {
         None
     }
 
-    /// Returns whether a bound or an input would change nothing.
+    fn apply_start(&mut self, generation: Arc<Generation>, start: &Arc<Start>) {
+        (self.bound, self.pending_checkpoint) = (self.bound.max(start.time - 1), None);
+        self.loss_generations.extend(start.losses.keys().map(|&node| (node, generation.id)));
+        match start.get_replay() {
+            _ if start.time == 0 => {}
+            Some(replay) => self.incomplete_nodes.extend(start.losses.keys().chain(&replay.outdated_nodes)),
+            None => (self.checkpoint, self.incomplete_nodes) = (None, BTreeSet::new()),
+        }
+        start.moves.iter().for_each(|it| self.lineage.node_hosts[it.node.as_usize()] = it.to_host);
+        self.lineage.generations.push((generation, start.clone()));
+    }
+
+    /// Returns whether `entry` would change nothing.
     pub fn contains_entry(&self, entry: &Entry) -> bool {
         match entry {
-            Entry::Generation(_) | Entry::Restart(_) => false,
+            Entry::Generation(_) | Entry::Start(_) => false,
+            Entry::BeginCheckpoint { previous, .. } => *previous != self.last_begun_checkpoint,
+            Entry::CompleteCheckpoint(it) => self.pending_checkpoint.as_ref().is_none_or(|plan| plan.id != it.id),
             Entry::Bound(time) => *time <= self.bound,
             Entry::Input(input) => self.input_ids.contains(&(input.process, input.request_id)),
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use slotsim_types::{Nanos, NodeId};
 
-use crate::entry::GenerationId;
+use crate::generation::GenerationId;
 
 /// Increases with every flush of a store, along one lineage. The agent writes `generation` and `incarnation` into the
 /// store, durably, before each start of its node. A store without them has the defaults.
@@ -27,6 +27,8 @@ pub struct StoreReport {
     pub is_damaged: bool,
     /// The node has lost data, by a fault or not, and has not been `ready` since.
     pub is_unrepaired: bool,
+    /// A replay has replaced the store, and some of its earlier archives are still missing.
+    pub is_rebuilding: bool,
     /// A protocol time that the node is known to have reached.
     pub reached_time: Option<Nanos>,
 }
@@ -40,4 +42,6 @@ pub struct Inventory {
     pub unready_nodes: BTreeSet<NodeId>,
     /// If the host's protocol clock ran until the fence: a time that no node of any host has reached.
     pub clock_time: Option<Nanos>,
+    /// See [`ReplaySettings::build`](crate::ReplaySettings::build). `None` stands for that of the coordinator.
+    pub build: Option<String>,
 }

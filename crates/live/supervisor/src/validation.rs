@@ -6,9 +6,12 @@ use std::sync::Arc;
 use slotsim_types::{Nanos, NodeId};
 
 use crate::cause::{Cause, HostLosses};
-use crate::entry::{LossCause, NodeMove, Restart};
+use crate::checkpoint::{Checkpoint, PartHolders, Party, Verification, select_holders};
+use crate::entry::{LossCause, NodeMove, Replay, RestartCause, Start, StartMode};
+use crate::failure::Failure;
 use crate::message::SealedHost;
-use crate::settings::{CoordinatorSettings, HostIndex, Settings};
+use crate::replica::Replica;
+use crate::settings::{CoordinatorSettings, HostIndex, ReplaySettings, Settings};
 use crate::state::LogState;
 use crate::store::{StoreReport, StoreVersions};
 
@@ -38,6 +41,17 @@ pub(crate) struct Assessment {
     pub start_time: Nanos,
     pub node_hosts: Vec<HostIndex>,
     pub losses: HostLosses,
+    /// See [`Generation::build`](crate::Generation::build).
+    pub build: Option<String>,
+    mode: StartMode,
+    failures: BTreeSet<Failure>,
+    /// The host whose part of the last complete checkpoint has each node.
+    part_owners: Vec<HostIndex>,
+    /// Those of `losses` that only end too early.
+    outdated_nodes: BTreeSet<NodeId>,
+    /// The nodes that may still lack what they had flushed before an earlier replay.
+    incomplete_nodes: BTreeSet<NodeId>,
+    rebuilding_nodes: BTreeSet<NodeId>,
     members: BTreeSet<HostIndex>,
     restarted_hosts: BTreeSet<HostIndex>,
     unrepaired_nodes: BTreeSet<NodeId>,
@@ -49,7 +63,7 @@ pub(crate) enum Verdict {
     Restart,
     /// The nodes may restart if these validators have enough shards.
     CheckShards(BTreeSet<NodeId>),
-    /// On the wall clock: too many validators return at once to join the running ones.
+    /// No node may continue. On the wall clock, too many validators return at once to join the running ones.
     StopAllNodes,
     Refuse(Cause),
 }
@@ -57,13 +71,16 @@ pub(crate) enum Verdict {
 impl Assessment {
     /// `state` is that of the whole log from which the generation continues.
     pub fn new(
-        settings: &Settings,
+        Replica { settings, recorded_versions: own_records, failure_record, .. }: &Replica,
         state: &LogState,
         hosts: &BTreeMap<HostIndex, Arc<SealedHost>>,
-        own_records: &StoreVersions,
-        &CoordinatorSettings { reached_time: evidence_time, ref declared_lost_hosts, .. }: &CoordinatorSettings,
+        &CoordinatorSettings { reached_time: evidence_time, ref declared_lost_hosts, ref replay, .. }: &CoordinatorSettings,
     ) -> Result<Assessment, Cause> {
+        let is_common = |build: &String| hosts.values().flat_map(|host| &host.inventory.build).all(|it| it == build);
         let mut assessment = Assessment {
+            build: replay.as_ref().map(|it| it.build.clone()).filter(is_common),
+            failures: hosts.values().flat_map(|host| &host.failures).chain(&failure_record.failures).cloned().collect(),
+            part_owners: state.checkpoint.iter().flat_map(|it| state.lineage.list_node_hosts_at(it.id)).collect(),
             node_hosts: state.lineage.node_hosts.clone(),
             members: hosts.keys().copied().collect(),
             restarted_hosts: hosts.iter().filter(|(_, host)| !host.is_running).map(|(&index, _)| index).collect(),
@@ -80,7 +97,7 @@ impl Assessment {
         for (node, &host_index) in (0..).map(NodeId).zip(&state.lineage.node_hosts) {
             let Some(host) = hosts.get(&host_index) else {
                 if !is_wall_clock_running || declared_lost_hosts.contains(&host_index) {
-                    assessment.losses.entry(host_index).or_default().insert(node, LossCause::HostSilent);
+                    assessment.add_loss(node, LossCause::HostSilent);
                 } else {
                     // It may still run, but nothing shows that its nodes are ready.
                     assessment.unrepaired_nodes.insert(node);
@@ -90,9 +107,15 @@ impl Assessment {
             // A peer may have recorded a flush that a running node has made since the inventory.
             let records = if host.is_running { &[&host.recorded_versions][..] } else { &all_records };
             let store = host.inventory.stores.get(&node);
-            if let Some(cause) = validate_store(state, records, node, store) {
-                assessment.losses.entry(host_index).or_default().insert(node, cause);
-            } else if let Some(store) = store {
+            let loss = validate_store(state, records, node, store);
+            if let Some(cause) = loss {
+                assessment.add_loss(node, cause);
+            }
+            if let Some(store) = store.filter(|_| validate_store(state, &[], node, store).is_none()) {
+                let is_incomplete = store.is_rebuilding || state.incomplete_nodes.contains(&node);
+                assessment.outdated_nodes.extend(loss.map(|_| node));
+                assessment.incomplete_nodes.extend(is_incomplete.then_some(node));
+                assessment.rebuilding_nodes.extend(store.is_rebuilding.then_some(node));
                 reached_time = reached_time.max(store.reached_time);
                 hosts_past_bound.extend(is_past_bound(store.reached_time).then_some(host_index));
                 assessment.unrepaired_nodes.extend(store.is_unrepaired.then_some(node));
@@ -111,47 +134,141 @@ impl Assessment {
         assessment.start_time = reached_time.max(evidence_time).map_or(0, |time| time + 1);
         if assessment.start_time == 0 {
             // No clock has run yet, so the hosts may still be creating the stores.
-            assessment.losses.values_mut().for_each(|nodes| nodes.retain(|_, cause| *cause != LossCause::Absent));
-            assessment.losses.retain(|_, nodes| !nodes.is_empty());
+            assessment.remove_losses(|_, cause| cause == LossCause::Absent);
         }
         if assessment.restarted_hosts.is_empty() && assessment.losses.is_empty() {
             assessment.returning_nodes.clear();
         }
-        if let Some(clock_time) = hosts.values().filter_map(|host| host.inventory.clock_time).min() {
+        if let Some(clock_time) = hosts.values().filter_map(|host| host.inventory.clock_time).min()
+            && replay.is_none()
+        {
             assessment.start_time = clock_time.max(previous_start_time.unwrap_or(0));
         }
         Ok(assessment)
     }
 
-    /// Returns false if the verdict is `Restart` whichever validators are faulty.
-    pub fn needs_count(&self) -> bool {
-        !self.losses.is_empty() || !self.returning_nodes.is_empty()
+    /// An earlier cause stays.
+    fn add_loss(&mut self, node: NodeId, cause: LossCause) {
+        self.losses.entry(self.node_hosts[node.as_usize()]).or_default().entry(node).or_insert(cause);
     }
 
-    /// Decides whether the fault model still holds. `faulty_validators` are those that the experiment makes faulty.
+    fn remove_losses(&mut self, is_removed: impl Fn(NodeId, LossCause) -> bool) {
+        self.losses.values_mut().for_each(|nodes| nodes.retain(|node, cause| !is_removed(*node, *cause)));
+        self.losses.retain(|_, nodes| !nodes.is_empty());
+    }
+
+    fn list_lost_nodes(&self) -> BTreeSet<NodeId> {
+        self.losses.values().flat_map(BTreeMap::keys).copied().collect()
+    }
+
+    pub fn list_nodes_to_rebuild(&self) -> BTreeSet<NodeId> {
+        &self.list_lost_nodes() | &self.rebuilding_nodes
+    }
+
+    pub fn list_nodes(&self, host: HostIndex) -> BTreeSet<NodeId> {
+        (0..).map(NodeId).zip(&self.node_hosts).filter(|(_, it)| **it == host).map(|(node, _)| node).collect()
+    }
+
+    /// Returns the validators whose stores are on the members and not lost.
+    pub fn list_remaining_validators(&self, settings: &Settings) -> BTreeSet<NodeId> {
+        let is_on_member = |node: &NodeId| self.members.contains(&self.node_hosts[node.as_usize()]);
+        &BTreeSet::from_iter((0..settings.validator_count).map(NodeId).filter(is_on_member)) - &self.list_lost_nodes()
+    }
+
+    /// Returns the checkpoint from which the nodes replay if its parts are intact, or why they cannot.
+    pub fn select_checkpoint(
+        &self,
+        state: &LogState,
+        settings: &CoordinatorSettings,
+    ) -> Result<Checkpoint, RestartCause> {
+        match state.get_generation() {
+            None if self.start_time == 0 => return Err(RestartCause::FirstStart),
+            _ if settings.replay.is_none() => return Err(RestartCause::NoReplay),
+            Some(previous) if self.build.is_some() && previous.build == self.build => {}
+            _ => return Err(RestartCause::OtherBuild),
+        }
+        for failure in &self.failures {
+            match failure {
+                Failure::ReplayDiffers(details) => return Err(RestartCause::ReplayDiffers(details.clone())),
+                Failure::ReplayFailed(details) => return Err(RestartCause::ReplayFailed(details.clone())),
+                Failure::NodeKilled(_) | Failure::NodeHung(_) | Failure::NodeCrashed(_) => {}
+            }
+        }
+        state.checkpoint.clone().ok_or(RestartCause::NoCheckpoint)
+    }
+
+    /// Returns who has each part of `checkpoint`. Returns `None`, and changes nothing, if nobody has that of some host.
+    pub fn plan_replay(
+        &mut self,
+        checkpoint: &Checkpoint,
+        verifications: &BTreeMap<Party, Verification>,
+        settings: &ReplaySettings,
+    ) -> Option<PartHolders> {
+        let (mut sources, mut holders) = (PartHolders::new(), PartHolders::new());
+        for &owner in checkpoint.digests.keys() {
+            let parties = verifications.iter().filter(|(_, it)| it.intact_parts.contains(&owner));
+            sources.insert(owner, parties.map(|(&party, _)| party).collect());
+            holders.insert(owner, select_holders(owner, &self.members, settings.is_directory_shared));
+        }
+        if sources.iter().any(|(owner, parties)| *owner != Party::Coordinator && parties.is_empty()) {
+            return None;
+        }
+        holders.retain(|owner, _| !sources[owner].is_empty());
+        let mut node_hosts = self.node_hosts.clone();
+        list_moves(&self.node_hosts, &self.members).iter().for_each(|it| node_hosts[it.node.as_usize()] = it.to_host);
+        for (&owner, host) in self.part_owners.iter().zip(node_hosts) {
+            holders.entry(Party::Host(owner)).and_modify(|parties| _ = parties.insert(Party::Host(host)));
+        }
+
+        let mismatched_nodes = BTreeSet::from_iter(verifications.values().flat_map(|it| &it.mismatched_nodes).copied());
+        let outdated_nodes = &self.outdated_nodes - &mismatched_nodes;
+        self.remove_losses(|node, _| outdated_nodes.contains(&node));
+        mismatched_nodes.into_iter().for_each(|node| self.add_loss(node, LossCause::Mismatched));
+        self.mode = StartMode::Replay(Replay {
+            checkpoint: checkpoint.clone(),
+            sources: sources.clone(),
+            holders,
+            outdated_nodes,
+        });
+        Some(sources)
+    }
+
+    pub fn plan_restart(&mut self, cause: RestartCause) {
+        self.incomplete_nodes.clone().into_iter().for_each(|node| self.add_loss(node, LossCause::Incomplete));
+        self.mode = StartMode::Restart(cause);
+    }
+
+    /// Returns false if the verdict is `Restart` whichever validators are faulty.
+    pub fn needs_count(&self) -> bool {
+        !self.losses.is_empty() || !self.returning_nodes.is_empty() || self.must_stop_running_nodes()
+    }
+
+    fn must_stop_running_nodes(&self) -> bool {
+        self.mode != StartMode::Restart(RestartCause::NoReplay) && self.restarted_hosts != self.members
+    }
+
+    /// Decides whether a restart keeps the fault model. `faulty_validators` are those that the experiment makes faulty.
     pub fn count_losses(&self, settings: &Settings, faulty_validators: &BTreeSet<NodeId>) -> Verdict {
         let mut unusable_nodes = faulty_validators | &self.unrepaired_nodes;
-        unusable_nodes.extend(self.losses.values().flat_map(BTreeMap::keys));
+        unusable_nodes.extend(self.list_lost_nodes());
         let count_validators = |nodes: &BTreeSet<_>| nodes.iter().filter(|&&node| settings.is_validator(node)).count();
         let (count, limit) = (count_validators(&unusable_nodes), settings.get_witness_threshold() - 1);
         let has_lost_validator = self.losses.values().flatten().any(|(&node, _)| settings.is_validator(node));
         if has_lost_validator && count > limit {
             Verdict::Refuse(Cause::TooManyLosses { count, limit, losses: self.losses.clone() })
-        } else if !self.returning_nodes.is_empty()
-            && count_validators(&(&unusable_nodes | &self.returning_nodes)) > limit
+        } else if self.must_stop_running_nodes()
+            || (!self.returning_nodes.is_empty()
+                && count_validators(&(&unusable_nodes | &self.returning_nodes)) > limit)
         {
             Verdict::StopAllNodes
         } else if has_lost_validator {
-            let validators = (0..settings.validator_count).map(NodeId).filter(|node| !unusable_nodes.contains(node));
-            Verdict::CheckShards(
-                validators.filter(|it| self.members.contains(&self.node_hosts[it.as_usize()])).collect(),
-            )
+            Verdict::CheckShards(&self.list_remaining_validators(settings) - &unusable_nodes)
         } else {
             Verdict::Restart
         }
     }
 
-    pub fn create_restart(&self, settings: &Settings) -> Restart {
+    pub fn create_start(&self, settings: &Settings) -> Start {
         let mut losses = BTreeMap::from_iter(self.losses.values().flatten().map(|(&node, &cause)| (node, cause)));
         let mut moves = Vec::new();
         if settings.is_wall_clock {
@@ -160,7 +277,14 @@ impl Assessment {
         } else {
             moves = list_moves(&self.node_hosts, &self.members);
         }
-        Restart { time: self.start_time, restarted_hosts: self.restarted_hosts.clone(), losses, moves }
+        Start {
+            time: self.start_time,
+            restarted_hosts: self.restarted_hosts.clone(),
+            losses,
+            moves,
+            failures: self.failures.clone(),
+            mode: self.mode.clone(),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use slotsim_supervisor::{
-    Address, Generation, GenerationId, InputEntry, Lineage, LossCause, Restart, Settings, StoreVersions,
+    Address, Generation, GenerationId, InputEntry, Lineage, LossCause, Settings, Start, StoreVersions,
 };
 use slotsim_types::{Nanos, NodeId};
 
@@ -220,7 +220,7 @@ impl Checker {
         forks
     }
 
-    fn check_restart(&mut self, generation: &Generation, restart: &Restart, step: u64) {
+    fn check_restart(&mut self, generation: &Generation, restart: &Start, step: u64) {
         let attempt = &self.attempts[&generation.id];
         assert!(attempt.hosts.keys().eq(generation.members.keys()), "a member was not fenced");
         let is_wall_clock = self.settings.is_wall_clock;

@@ -110,6 +110,11 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 world.checker.attempts.entry(generation).or_default().shard_holders = result.is_ok().then_some(holders);
                 world.schedule_input(index, id, Input::ShardsChecked { generation, result });
             }
+            Output::TakeCheckpoint(_)
+            | Output::CheckpointComplete(_)
+            | Output::VerifyCheckpoint { .. }
+            | Output::CountShards { .. }
+            | Output::TakeOver => unreachable!("replay is None and is_standby is false"),
             Output::Wait(cause) => world.cause = Some(cause),
             Output::Stop(cause) => (world.cause, world.machines[index].process) = (Some(cause), None),
             Output::Exit => world.machines[index].process = None,
@@ -163,6 +168,7 @@ fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
         stores: snapshot.stores.iter().map(|(&node, store)| (node, store.report)).collect(),
         unready_nodes: process.unready_nodes.clone(),
         clock_time: (process.generation.is_some() && !world.settings.is_wall_clock).then_some(process.time),
+        build: None,
     };
     world.checker.attempts.entry(generation).or_default().hosts.insert(index, snapshot);
     world.schedule_input(index, Some(id), Input::Fenced { generation, inventory });

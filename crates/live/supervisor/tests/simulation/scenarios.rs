@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use slotsim_supervisor::{Cause, Input, LossCause, Restart, Settings};
+use slotsim_supervisor::{Cause, Input, LossCause, Settings, Start};
 use slotsim_types::NodeId;
 
 use crate::driver::{run_step, run_ticks};
@@ -66,7 +66,7 @@ fn isolate_machines(world: &mut World, indices: &[usize]) {
 
 /// Returns the last restart.
 #[track_caller]
-fn assert_running(world: &mut World) -> Arc<Restart> {
+fn assert_running(world: &mut World) -> Arc<Start> {
     assert_eq!(wait_for_outcome(world), Outcome::Running, "{:?}", world.cause);
     world.checker.lineage.generations.last().unwrap().1.clone()
 }

@@ -78,6 +78,8 @@ impl World {
                 lease_duration: TICK_INTERVAL * LEASE_TICKS as u32,
                 declared_lost_hosts,
                 reached_time: machine.disk.evidence_time,
+                replay: None,
+                is_standby: false,
             };
             let settings = Settings { saved_time: machine.disk.saved_time, ..settings };
             Supervisor::create_coordinator(settings, coordinator_settings, id, machine.disk.read_state())

@@ -63,7 +63,7 @@ impl Agent {
             }
         };
         let clock_time = clock_time.or(self.plan.get_time().filter(|&time| self.has_clock_started && time >= 0));
-        let inventory = Inventory { stores, unready_nodes: self.unready_nodes.clone(), clock_time };
+        let inventory = Inventory { stores, unready_nodes: self.unready_nodes.clone(), clock_time, build: None };
         self.context.supervisor.send_input(Input::Fenced { generation, inventory });
         Ok(())
     }

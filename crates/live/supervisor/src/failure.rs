@@ -1,0 +1,53 @@
+//! The failures that a process reports, and which of them rule out another replay.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use slotsim_types::{Nanos, NodeId};
+
+/// A crash that repeats at the same bound is deterministic.
+const MAX_CRASH_COUNT: u32 = 2;
+/// Kills are independent of the replay, unless it exhausts the memory or hangs each time.
+const MAX_KILL_COUNT: u32 = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// A signal from outside or an I/O error has ended the node.
+    #[error("node {0} was killed")]
+    NodeKilled(NodeId),
+    #[error("node {0} timed out")]
+    NodeHung(NodeId),
+    /// The node has ended by itself, as by a panic.
+    #[error("node {0} crashed")]
+    NodeCrashed(NodeId),
+    #[error("the replay differs: {0}")]
+    ReplayDiffers(String),
+    /// An intact part cannot be loaded.
+    #[error("the replay failed: {0}")]
+    ReplayFailed(String),
+}
+
+#[derive(Default)]
+pub(crate) struct FailureRecord {
+    /// Those since the last start of a generation.
+    pub failures: BTreeSet<Failure>,
+    /// The number of generations that each has ended since the bound became `bound`.
+    counts: BTreeMap<Failure, u32>,
+    bound: Nanos,
+}
+
+impl FailureRecord {
+    pub fn record_failure(&mut self, failure: Failure, bound: Nanos) {
+        if std::mem::replace(&mut self.bound, bound) != bound {
+            self.counts.clear();
+        }
+        if self.failures.insert(failure.clone()) {
+            let limit = if matches!(failure, Failure::NodeCrashed(_)) { MAX_CRASH_COUNT } else { MAX_KILL_COUNT };
+            let count = self.counts.entry(failure.clone()).or_default();
+            *count += 1;
+            if *count >= limit {
+                self.failures.insert(Failure::ReplayFailed(format!("{failure} {count} times in a row")));
+            }
+        }
+    }
+}
