@@ -3,8 +3,10 @@
 #![forbid(unsafe_code)]
 
 mod checksum;
+mod full_disk;
 
 pub use checksum::{add_checksum, format_number, has_wrong_checksum, parse_number};
+pub use full_disk::{FULL_DISK_TIMEOUT, enable_full_disk_wait, is_disk_full, retry_while_full};
 use rustix::io::Errno;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -30,16 +32,18 @@ pub fn replace_file(path: &Path, bytes: &[u8], durability: Durability) -> io::Re
 
 pub fn replace_file_with_mode(path: &Path, bytes: &[u8], durability: Durability, mode: u32) -> io::Result<()> {
     let temporary_path = path.with_added_extension("tmp");
-    let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&temporary_path)?;
-    file.write_all(bytes)?;
-    match durability {
-        Durability::Synced => {
-            file.sync_data()?;
-            fs::rename(&temporary_path, path)?;
-            sync_parent_directory(path)
+    retry_while_full(|| {
+        let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&temporary_path)?;
+        file.write_all(bytes)?;
+        match durability {
+            Durability::Synced => {
+                file.sync_data()?;
+                fs::rename(&temporary_path, path)?;
+                sync_parent_directory(path)
+            }
+            Durability::Unsynced => fs::rename(&temporary_path, path),
         }
-        Durability::Unsynced => fs::rename(&temporary_path, path),
-    }
+    })
 }
 
 /// Makes a file or a directory durable.
