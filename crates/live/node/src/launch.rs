@@ -70,7 +70,11 @@ fn parse_generation(text: &str) -> anyhow::Result<RunGeneration> {
 
 impl NodeArguments {
     pub fn get_external_store_paths(&self) -> ExternalPaths {
-        ExternalPaths { audited_slot: self.audited_slot_file.clone(), flush_position: self.flush_position_file.clone() }
+        ExternalPaths {
+            audited_slot: self.audited_slot_file.clone(),
+            flush_position: self.flush_position_file.clone(),
+            backup: None,
+        }
     }
 
     /// Returns the arguments that follow `slotsim node`.

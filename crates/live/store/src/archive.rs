@@ -20,7 +20,7 @@ pub(crate) enum Finding {
 pub(crate) struct Archive {
     pub layout: Arc<Layout>,
     pub chain: ChainTable,
-    shards: Table,
+    pub shards: Table,
     pub snapshots: CodedSnapshots,
     /// The chain has the commits up to this slot, also those that are not in the log yet.
     staged_tip_slot: Slot,

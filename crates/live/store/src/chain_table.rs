@@ -1,8 +1,9 @@
 //! The committed blocks and their certificates, by slot.
 
 use crate::{
+    backup::{ArchiveReport, is_same_file},
     compact_block::{BlockCodec, CommittedBlock, CompactBlock},
-    error::Result,
+    error::{IoContext, Result},
     layout::Layout,
     table::{Table, TableKind},
 };
@@ -11,9 +12,19 @@ use slotsim_types::{ChainSegment, Slot};
 use std::sync::Arc;
 
 /// Every slot from 1 to the tip has an entry, so an absent one is a hole.
+#[derive(PartialEq)]
 pub(crate) enum ChainEntry {
     Block(CommittedBlock),
     Empty { next_block_slot: Slot },
+}
+
+impl ChainEntry {
+    fn into_block(self) -> Option<CommittedBlock> {
+        match self {
+            ChainEntry::Block(committed) => Some(committed),
+            ChainEntry::Empty { .. } => None,
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -28,7 +39,12 @@ enum StoredEntry {
 
 pub(crate) struct ChainTable {
     pub table: Table,
+    layout: Arc<Layout>,
     codec: Arc<BlockCodec>,
+    /// The slot of the anchor that was verified last, and whether its file has it.
+    verified_anchor: Option<(Slot, bool)>,
+    /// The blocks that the backup supplied last.
+    fetched_blocks: Vec<CommittedBlock>,
     /// The entry that was read last, which is the parent of the next one in a sequential read.
     latest_read: Option<(Slot, Box<CompactBlock>)>,
     /// The entry that was inserted last, which is the parent of the next commit.
@@ -39,14 +55,54 @@ impl ChainTable {
     pub fn new(layout: &Arc<Layout>) -> ChainTable {
         ChainTable {
             table: Table::new(layout, TableKind::Chain),
+            layout: layout.clone(),
             codec: layout.block_codec.clone(),
+            verified_anchor: None,
+            fetched_blocks: Vec::new(),
             latest_read: None,
             latest_inserted: None,
         }
     }
 
-    /// Returns `None` if the entry of `slot` is absent or corrupt, or depends on a parent's entry that is.
+    /// Returns the entry of `slot` from its file, or else from the backup.
     pub fn get_entry(&mut self, slot: Slot) -> Result<Option<ChainEntry>> {
+        let layout = self.layout.clone();
+        let Some(link) = layout.get_backup().filter(|link| (1..=link.get_tip_slot().0).contains(&slot.0)) else {
+            return self.read_entry(slot);
+        };
+        self.verified_anchor.take_if(|(anchor_slot, _)| !is_same_file(*anchor_slot, slot));
+        if let Some(anchor) = link.find_anchor(slot).filter(|_| self.verified_anchor.is_none()) {
+            let is_found = self.read_block(anchor.slot)?.is_some_and(|committed| committed.block.get_ref() == anchor);
+            self.verified_anchor = Some((anchor.slot, is_found));
+        }
+        let suspect_slot = match self.verified_anchor {
+            Some((anchor_slot, false)) => anchor_slot,
+            _ => match self.read_entry(slot)? {
+                None => slot,
+                entry => return Ok(entry),
+            },
+        };
+        if self.find_fetched_entry(slot).is_none() {
+            layout.send_reports([ArchiveReport::Suspect(suspect_slot)])?;
+            let result = link.backup.fetch_blocks(slot);
+            self.fetched_blocks = result.add_context("rebuild the chain of", &layout.directory)?;
+        }
+        Ok(self.find_fetched_entry(slot))
+    }
+
+    fn find_fetched_entry(&self, slot: Slot) -> Option<ChainEntry> {
+        let index = self.fetched_blocks.partition_point(|committed| committed.block.slot < slot);
+        let next = self.fetched_blocks.get(index).filter(|next| next.block.get_parent().slot < slot)?;
+        let empty = ChainEntry::Empty { next_block_slot: next.block.slot };
+        Some(if next.block.slot == slot { ChainEntry::Block(next.clone()) } else { empty })
+    }
+
+    fn read_block(&mut self, slot: Slot) -> Result<Option<CommittedBlock>> {
+        Ok(self.read_entry(slot)?.and_then(ChainEntry::into_block))
+    }
+
+    /// Returns `None` if the entry of `slot` is absent or corrupt, or depends on a parent's entry that is.
+    fn read_entry(&mut self, slot: Slot) -> Result<Option<ChainEntry>> {
         let latest_read = self.latest_read.take();
         Ok(match self.table.get(slot)? {
             None => None,
@@ -77,10 +133,7 @@ impl ChainTable {
     }
 
     pub fn get_block(&mut self, slot: Slot) -> Result<Option<CommittedBlock>> {
-        Ok(match self.get_entry(slot)? {
-            Some(ChainEntry::Block(committed)) => Some(committed),
-            _ => None,
-        })
+        Ok(self.get_entry(slot)?.and_then(ChainEntry::into_block))
     }
 
     /// Returns the first block above `slot`; `None` at the tip or at a hole.
@@ -105,7 +158,8 @@ impl ChainTable {
     }
 
     pub fn insert_blocks(&mut self, segment: &ChainSegment) -> Result<()> {
-        for (index, block) in segment.blocks.iter().enumerate() {
+        for committed in CommittedBlock::iter_segment(segment) {
+            let block = &committed.block;
             let empty = StoredEntry::Empty { next_block_slot: block.slot };
             for slot in (block.get_parent().slot + 1).0..block.slot.0 {
                 self.table.insert(
@@ -114,19 +168,14 @@ impl ChainTable {
                     |existing| matches!(existing, StoredEntry::Empty { next_block_slot } if next_block_slot == block.slot),
                 )?;
             }
-            let is_last = index + 1 == segment.blocks.len();
-            self.insert_block(CommittedBlock {
-                block: block.clone(),
-                prevote_certificate: is_last.then(|| segment.prevote_certificate.clone()),
-                vote_certificate: segment.vote_certificate.clone().filter(|_| is_last),
-            })?;
+            self.insert_block(committed)?;
         }
         Ok(())
     }
 
     fn insert_block(&mut self, committed: CommittedBlock) -> Result<()> {
         let slot = committed.block.slot;
-        let is_present = self.get_block(slot)?.is_some_and(|existing| {
+        let is_present = self.read_block(slot)?.is_some_and(|existing| {
             existing.block == committed.block
                 && (existing.prevote_certificate.is_some() || committed.prevote_certificate.is_none())
         });
@@ -134,14 +183,32 @@ impl ChainTable {
         if is_present {
             return self.table.rewrite_value(slot);
         }
-        let latest_inserted = self.latest_inserted.take();
+        self.write_block(committed, replaced.map(|(_, compact)| *compact))
+    }
+
+    /// Writes `entry` unless the file has it. Returns whether it wrote.
+    pub fn restore_entry(&mut self, slot: Slot, entry: ChainEntry) -> Result<bool> {
+        if self.read_entry(slot)?.as_ref() == Some(&entry) {
+            return Ok(false);
+        }
+        match entry {
+            ChainEntry::Block(committed) => self.write_block(committed, None)?,
+            ChainEntry::Empty { next_block_slot } => {
+                self.table.replace(slot, &StoredEntry::Empty { next_block_slot })?
+            }
+        }
+        Ok(true)
+    }
+
+    fn write_block(&mut self, committed: CommittedBlock, replaced: Option<CompactBlock>) -> Result<()> {
+        let (slot, latest_inserted) = (committed.block.slot, self.latest_inserted.take());
         let parent = self.read_compact_block(committed.block.get_parent().slot, latest_inserted)?;
         let mut compact = self.codec.compact_block(&committed, parent.as_deref());
         if self.codec.expand_block(slot, &compact, parent.as_deref()).as_ref() != Some(&committed) {
             return self.table.replace(slot, &StoredEntry::Block(committed));
         }
-        if let Some((_, replaced)) = replaced {
-            compact.inherit_certificates(*replaced);
+        if let Some(replaced) = replaced {
+            compact.inherit_certificates(replaced);
         }
         self.latest_inserted = Some((slot, Box::new(compact.clone())));
         self.table.replace(slot, &StoredEntry::CompactBlock(Box::new(compact)))

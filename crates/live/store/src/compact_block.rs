@@ -3,17 +3,31 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use integer_encoding::{VarInt, VarIntReader};
 use slotsim_types::{
-    Aggregate, Bid, Bitmap, Block, BlockRef, BlsSignature, Config, Digest, Hashed, Header, Nanos, NodeId, Proof,
-    ProofClaim, Signature, Slot, Statement, StatementKind,
+    Aggregate, Bid, Bitmap, Block, BlockRef, BlsSignature, ChainSegment, Config, Digest, Hashed, Header, Nanos, NodeId,
+    Proof, ProofClaim, Signature, Slot, Statement, StatementKind,
 };
 use std::sync::Arc;
 
 /// A committed block. The last block of each commit has its certificates.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CommittedBlock {
+pub struct CommittedBlock {
     pub block: Arc<Block>,
     pub prevote_certificate: Option<Arc<Aggregate>>,
     pub vote_certificate: Option<Arc<Aggregate>>,
+}
+
+impl CommittedBlock {
+    /// Iterates over the blocks of a commit.
+    pub fn iter_segment(segment: &ChainSegment) -> impl Iterator<Item = CommittedBlock> {
+        segment.blocks.iter().enumerate().map(|(index, block)| {
+            let is_last = index + 1 == segment.blocks.len();
+            CommittedBlock {
+                block: block.clone(),
+                prevote_certificate: is_last.then(|| segment.prevote_certificate.clone()),
+                vote_certificate: segment.vote_certificate.clone().filter(|_| is_last),
+            }
+        })
+    }
 }
 
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]

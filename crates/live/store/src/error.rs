@@ -30,6 +30,13 @@ pub enum StoreError {
     Closed,
 }
 
+impl StoreError {
+    /// Returns whether a read needs a shard that is being rebuilt, so that the caller must repeat it.
+    pub fn is_rebuild_pending(&self) -> bool {
+        matches!(self, StoreError::Io { cause, .. } if cause.kind() == io::ErrorKind::WouldBlock)
+    }
+}
+
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 pub(crate) trait IoContext<T> {

@@ -1,10 +1,11 @@
 //! The files of a store, their sizes, and the checksums that bind them to one chain and node.
 
+use crate::backup::{ArchiveReport, BackupLink};
 use crate::bad_sector::{PAGE_BYTES, read_file};
 use crate::compact_block::BlockCodec;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{Config, Digest, NodeId, Slot};
+use slotsim_types::{Config, Digest, Fragment, NodeId, PayloadId, Slot};
 use std::{
     fs::{self, File},
     io,
@@ -79,6 +80,8 @@ pub struct ExternalPaths {
     pub audited_slot: Option<PathBuf>,
     /// Gets the log position of each flush, so that recovery can tell an older copy or a corrupt end of the log.
     pub flush_position: Option<PathBuf>,
+    /// Supplies the archive entries that the files have lost. Without it, the node sees such a loss and repairs it.
+    pub backup: Option<Arc<BackupLink>>,
 }
 
 /// Where one node's store is.
@@ -122,6 +125,22 @@ impl Layout {
         let Some(path) = &self.external_paths.audited_slot else { return Slot(u64::MAX) };
         Slot(fs::read(path).ok().and_then(|bytes| slotsim_files::parse_number(&bytes)?.try_into().ok()).unwrap_or(0))
             + 1
+    }
+
+    pub fn get_backup(&self) -> Option<&BackupLink> {
+        self.external_paths.backup.as_deref()
+    }
+
+    pub fn send_reports(&self, reports: impl IntoIterator<Item = ArchiveReport>) -> Result<()> {
+        let Some(link) = self.get_backup() else { return Ok(()) };
+        let result = reports.into_iter().try_for_each(|report| link.send_report(&report));
+        result.add_context("report a change of", &self.directory)
+    }
+
+    /// Returns the shard of `payload` if the node holds it according to the backup.
+    pub fn fetch_shard(&self, payload: PayloadId) -> Result<Option<Fragment>> {
+        let Some(link) = self.get_backup().filter(|link| payload.slot < link.get_tip_slot()) else { return Ok(None) };
+        link.backup.fetch_shard(payload).add_context("rebuild a shard of", &self.directory)
     }
 
     pub fn get_log_path(&self, file_index: usize) -> PathBuf {

@@ -6,11 +6,14 @@
 //!
 //! - [`Store`] is the writer and [`Flusher`] makes its writes durable from any thread.
 //! - [`Reader`] reads the archive from any thread or process.
+//! - [`ArchiveBackup`] supplies what the files have lost, and [`ArchiveFiles`] writes it back.
 //! - [`apply_disk_fault`] and [`estimate_disk_bytes`] serve the supervisor.
 
 #![forbid(unsafe_code)]
 
 mod archive;
+mod archive_files;
+mod backup;
 mod bad_sector;
 mod chain_table;
 mod coded_snapshots;
@@ -33,7 +36,10 @@ mod state;
 mod store;
 mod table;
 
+pub use archive_files::ArchiveFiles;
+pub use backup::{ArchiveBackup, ArchiveExtent, ArchiveReport, BackupLink, CHAIN_FILE_SLOTS};
 pub use bad_sector::{SectorReader, read_file, read_range, write_range};
+pub use compact_block::CommittedBlock;
 pub use disk_fault::{DamagePlanFile, DiskFault, apply_disk_fault};
 pub use error::StoreError;
 pub use estimate::{estimate_disk_bytes, estimate_reserve_bytes};

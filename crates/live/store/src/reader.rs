@@ -2,10 +2,11 @@
 
 use crate::{
     archive::Archive,
+    backup::BackupLink,
     chain_table::ChainEntry,
     compact_block::CommittedBlock,
     error::Result,
-    layout::Layout,
+    layout::{ExternalPaths, Layout},
     log::{Rotation, read_log_file},
 };
 use parking_lot::Mutex;
@@ -67,6 +68,14 @@ impl Reader {
         Reader { layout: Layout::new(directory, config, node), monitor: None }
     }
 
+    /// Returns a reader of the same store that takes from `backup` what the files have lost.
+    pub fn attach_backup(&self, backup: Arc<BackupLink>) -> Reader {
+        let (Layout { directory, config, node, .. }, backup) = (&*self.layout, Some(backup));
+        let layout =
+            Layout::new_audited(directory, config.clone(), *node, ExternalPaths { backup, ..Default::default() });
+        Reader { layout, monitor: None }
+    }
+
     /// Carries out a node's read, which sees no block above the tip.
     pub fn read(&self, read: Read) -> Result<ReadResult> {
         let tip_slot = self.monitor.as_ref().map_or(Slot(u64::MAX), |monitor| monitor.get_tip_slot());
@@ -86,7 +95,7 @@ impl Reader {
         if let (None, Some(monitor)) = (&shard, &self.monitor) {
             monitor.add_suspect(payload.slot);
         }
-        Ok(shard)
+        if shard.is_some() { Ok(shard) } else { self.layout.fetch_shard(payload) }
     }
 
     pub fn read_snapshot_custody(&self) -> Result<SnapshotCustody> {

@@ -152,6 +152,9 @@ impl Recovery {
                 None => _ = self.state.missing_shards.insert(payload),
             }
         }
+        if self.archive.layout.get_backup().is_some() {
+            return Ok(());
+        }
         let tip_slot = self.state.get_tip_slot();
         for slot in ((tip_slot - VERIFIED_SHARD_SLOTS).0 + 1..tip_slot.0).map(Slot) {
             if let Finding::MissingShard(payload) = self.archive.verify_slot(slot, tip_slot)?

@@ -2,10 +2,13 @@
 
 use crate::{
     archive::Archive,
-    error::{Result, StoreError},
+    backup::{ArchiveExtent, ArchiveReport},
+    compact_block::CommittedBlock,
+    error::{IoContext, Result, StoreError},
+    layout::Layout,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{ChainSegment, CustodyChange, PayloadId, Slot, WorkingSet, Write};
+use slotsim_types::{ChainSegment, CustodyChange, PayloadId, Slot, SnapshotWrite, WorkingSet, Write};
 use std::{collections::BTreeSet, io};
 
 /// The number and the random id of a generation of a live run.
@@ -73,6 +76,38 @@ impl State {
             self.missing_shards.pop_first();
         }
         Ok(found_shards)
+    }
+
+    /// Tells the backup what the archive holds, after an opening or after injected damage.
+    pub fn report_extent(&self, layout: &Layout) -> Result<()> {
+        let Some(link) = layout.get_backup() else { return Ok(()) };
+        let missing_slots = self.missing_shards.iter().map(|payload| payload.slot).collect();
+        let extent =
+            ArchiveExtent { tip_slot: self.get_tip_slot(), snapshot_slot: layout.get_snapshot_slot(), missing_slots };
+        link.set_extent(extent).add_context("report the contents of", &layout.directory)
+    }
+
+    /// Tells the backup how `write`, which [`State::apply`] has got last, has changed the archive.
+    pub fn report_write(&self, write: &Write, layout: &Layout) -> Result<()> {
+        let iter_missing_slots = |first_slot| {
+            self.missing_shards.iter().rev().map(|payload| payload.slot).take_while(move |&slot| slot >= first_slot)
+        };
+        match write {
+            Write::Commit(segment) => {
+                let missing = iter_missing_slots(segment.blocks[0].get_parent().slot).map(ArchiveReport::ShardMissing);
+                layout.send_reports(missing.chain(CommittedBlock::iter_segment(segment).map(ArchiveReport::Block)))
+            }
+            Write::Shard(shard) if shard.payload.slot < self.get_tip_slot() => {
+                let slot = shard.payload.slot;
+                layout.send_reports(
+                    (iter_missing_slots(slot).last() != Some(slot)).then_some(ArchiveReport::ShardRepaired(slot)),
+                )
+            }
+            Write::Snapshot(SnapshotWrite::Certificate(_)) => {
+                layout.send_reports([ArchiveReport::SnapshotCertified(layout.get_snapshot_slot())])
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether `segment` is a non-empty chain whose first block is a child of the tip.

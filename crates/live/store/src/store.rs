@@ -2,6 +2,7 @@
 
 use crate::{
     archive::{Archive, Finding},
+    backup::ArchiveReport,
     error::Result,
     flusher::Flusher,
     layout::{ExternalPaths, Layout, sync_path},
@@ -104,6 +105,7 @@ impl Store {
         let flusher = recovery.write_checkpoint()?;
         sync_path(&directory.join(".."))?;
         let Recovery { state, mut archive, lost_shard_slot, .. } = recovery;
+        state.report_extent(&layout)?;
         let recovered = Recovered {
             working_set: state.working_set.clone(),
             missing_shards: state.missing_shards.iter().copied().collect(),
@@ -172,8 +174,11 @@ impl Store {
             self.lost_snapshot = None;
         }
         self.flusher.append(&write)?;
-        let found_shards =
-            self.state.apply(write, &mut self.archive).inspect_err(|error| self.flusher.record_failure(error))?;
+        let found_shards = self
+            .state
+            .apply(write.clone(), &mut self.archive)
+            .inspect_err(|error| self.flusher.record_failure(error))?;
+        self.state.report_write(&write, &self.archive.layout)?;
         self.monitor.set_tip_slot(self.state.get_tip_slot());
         self.found_shards.extend(found_shards);
         Ok(())
@@ -215,10 +220,11 @@ impl Store {
     }
 
     /// Notes that [`ShardSync::sync_files`] has made `shards` durable.
-    pub fn confirm_repaired_shards(&mut self, shards: &[Fragment]) {
-        for shard in shards {
-            self.state.missing_shards.remove(&shard.payload);
+    pub fn confirm_repaired_shards(&mut self, shards: &[Fragment]) -> Result<()> {
+        for shard in shards.iter().filter(|shard| self.state.missing_shards.remove(&shard.payload)) {
+            self.archive.layout.send_reports([ArchiveReport::ShardRepaired(shard.payload.slot)])?;
         }
+        Ok(())
     }
 
     /// Returns whether every shard has been verified since the store was opened and since the latest damage, and
@@ -250,6 +256,9 @@ impl Store {
         }
         if shard.is_none() {
             self.monitor.add_suspect(payload.slot);
+            if !self.state.missing_shards.contains(&payload) {
+                shard = layout.fetch_shard(payload)?;
+            }
         }
         Ok(ReadResult::Shard(shard))
     }
@@ -291,6 +300,10 @@ impl Store {
                     damage.push(Damage::Chain(slot));
                     break;
                 }
+                Finding::MissingShard(payload) if self.archive.layout.get_backup().is_some() => {
+                    let is_held = !self.state.missing_shards.contains(&payload);
+                    self.archive.layout.send_reports(is_held.then_some(ArchiveReport::Suspect(slot)))?;
+                }
                 Finding::MissingShard(payload) if self.state.missing_shards.insert(payload) => {
                     self.lost_shard_slot = Some(self.lost_shard_slot.unwrap_or(slot).min(slot));
                     damage.push(Damage::Shard(payload));
@@ -314,7 +327,7 @@ impl Store {
                 Vec::from_iter(logged_shards.filter(|shard| self.state.missing_shards.contains(&shard.payload)));
             if !shards.is_empty() {
                 self.write_repaired_shards(&shards)?.sync_files()?;
-                self.confirm_repaired_shards(&shards);
+                self.confirm_repaired_shards(&shards)?;
                 self.found_shards.extend(shards.iter().map(|shard| shard.payload));
             }
         }

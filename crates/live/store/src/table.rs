@@ -14,14 +14,14 @@ use std::{
     collections::BTreeSet,
     fs::File,
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 const HEADER_BYTES: u64 = 8;
 pub(crate) const INDEX_ENTRY_BYTES: u64 = 12;
-const MAX_SLOTS_PER_FILE: u64 = 4096;
+const MAX_SLOTS_PER_FILE: u64 = crate::backup::CHAIN_FILE_SLOTS;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum TableKind {
@@ -132,11 +132,40 @@ impl Table {
         let (index_offset, data_start) =
             (self.get_index_offset(slot), HEADER_BYTES + self.slots_per_file * INDEX_ENTRY_BYTES);
         let OpenFile { file, path, .. } = self.open_file(slot, true)?.expect("a writable file is created");
-        let offset = file.metadata().add_context("stat", path)?.len().max(data_start);
-        let index_entry = [&offset.to_le_bytes()[..], &(bytes.len() as u32).to_le_bytes()].concat();
-        write_range(file, &bytes, offset)
-            .and_then(|()| write_range(file, &index_entry, index_offset))
-            .add_context("write", path)
+        let append_value = || {
+            let metadata = file.metadata()?;
+            let offset = metadata.len().max(data_start);
+            let index_entry = [&offset.to_le_bytes()[..], &(bytes.len() as u32).to_le_bytes()].concat();
+            write_range(file, &bytes, offset)?;
+            write_range(file, &index_entry, index_offset).map(|()| metadata.nlink())
+        };
+        // A rebuild appends to the same file from another process.
+        let result = file.lock().and_then(|()| append_value());
+        if file.unlock().and(result).add_context("write", path)? == 0 {
+            // The file was deleted or replaced since it was opened.
+            self.close_file();
+            return self.replace(slot, value);
+        }
+        Ok(())
+    }
+
+    /// Returns for each of the increasing `slots` whether its index entry names bytes within the file.
+    pub fn read_index(&mut self, slots: &[Slot]) -> Result<Vec<bool>> {
+        let (mut flags, slots_per_file) = (Vec::with_capacity(slots.len()), self.slots_per_file);
+        for slots in slots.chunk_by(|slot, next| slot.0 / slots_per_file == next.0 / slots_per_file) {
+            let (mut index, mut file_length) = (vec![[0; INDEX_ENTRY_BYTES as usize]; slots_per_file as usize], 0);
+            if let Some(OpenFile { file, path, .. }) = self.open_file(slots[0], false)? {
+                file_length = file.get_length().add_context("stat", path)?;
+                if file_length > HEADER_BYTES + slots_per_file * INDEX_ENTRY_BYTES {
+                    read_range(file, index.as_flattened_mut(), HEADER_BYTES).add_context("read", path)?;
+                }
+            }
+            flags.extend(slots.iter().map(|slot| {
+                let entry = borsh::from_slice::<(u64, u32)>(&index[(slot.0 % slots_per_file) as usize]);
+                entry.is_ok_and(|(offset, length)| length > 0 && offset.saturating_add(length.into()) <= file_length)
+            }));
+        }
+        Ok(flags)
     }
 
     /// Removes the value of `slot` from the index.

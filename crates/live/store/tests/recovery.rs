@@ -412,7 +412,7 @@ fn repaired_shards_survive_a_power_loss_exactly_if_they_were_synced() {
     let mut store = disk.open_store().0;
     write_durably(&mut store, [create_commit(&disk.config, &chain)]);
     store.write_repaired_shards(&shards[..2]).unwrap().sync_files().unwrap();
-    store.confirm_repaired_shards(&shards[..1]);
+    store.confirm_repaired_shards(&shards[..1]).unwrap();
     drop(store.write_repaired_shards(&shards[2..]).unwrap());
     drop(store);
     disk.apply_fault(DiskFault::DropUnsynced);
@@ -443,7 +443,7 @@ fn stale_and_empty_disks_lose_later_data() {
 fn expired_shards_are_kept_until_they_are_audited() {
     let host_directory = tempfile::tempdir().unwrap();
     let path = host_directory.path().join("audited-slot.json");
-    let external_paths = ExternalPaths { audited_slot: Some(path.clone()), flush_position: None };
+    let external_paths = ExternalPaths { audited_slot: Some(path.clone()), ..Default::default() };
     let disk = Disk { external_paths, ..Disk::new(Some(40)) };
     let chain = disk.write_proven_history(300, 1000);
     let list_holdings = || {

@@ -146,8 +146,7 @@ impl Storage for LiveEngine<'_> {
     fn sync_shards(&mut self, (): &mut (), shards: &[Fragment]) -> Result<(), NodeError> {
         self.connection.report_wait()?;
         self.store.write_repaired_shards(shards)?.sync_files()?;
-        self.store.confirm_repaired_shards(shards);
-        Ok(())
+        Ok(self.store.confirm_repaired_shards(shards)?)
     }
 
     /// The store writes it in the background, and finishes that before a fault stops the node.

@@ -5,7 +5,8 @@ use super::*;
 /// Returns a disk that records its flush position, and the directory of that file.
 fn create_supervised_disk() -> (Disk, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
-    let external_paths = ExternalPaths { audited_slot: None, flush_position: Some(directory.path().join("position")) };
+    let external_paths =
+        ExternalPaths { flush_position: Some(directory.path().join("position")), ..Default::default() };
     (Disk { external_paths, ..Disk::new(None) }, directory)
 }
 

@@ -243,7 +243,7 @@ impl<'process> Driver<'process> {
 
         // Until this input the node would ignore another loss of these shards, so the store must not report one.
         if let Input::BackgroundCompleted(BackgroundResult::ShardsStored(shards)) = &input {
-            self.store.confirm_repaired_shards(shards);
+            self.store.confirm_repaired_shards(shards)?;
         }
 
         let mut outputs = mem::take(&mut self.outputs);
