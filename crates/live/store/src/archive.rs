@@ -2,10 +2,13 @@
 
 use crate::{
     chain_table::{ChainEntry, ChainTable},
-    coded_snapshots::{CodedSnapshots, delete_coded_snapshots},
+    coded_snapshots::{CodedSnapshots, SNAPSHOT_TABLE_KINDS, delete_coded_snapshots, delete_snapshot_files},
     error::{IoContext, Result, allow_missing},
     layout::{Layout, sync_path},
-    table::{Table, TableKind, sync_table_file},
+    overlay::Overlay,
+    table::{Table, sync_table_file},
+    table_kind::TableKind,
+    undo::find_first_retained_slot,
 };
 use slotsim_types::{ChainSegment, Fragment, PayloadId, Slot};
 use std::{fs, path::PathBuf, sync::Arc};
@@ -137,6 +140,28 @@ impl Archive {
         })
     }
 
+    /// Writes the values of `overlay` that the files lack.
+    pub fn copy_overlay_values(&mut self, overlay: &Overlay) -> Result<()> {
+        self.close_files();
+        let tables =
+            [&mut self.shards, &mut self.chain.table, &mut self.snapshots.shards, &mut self.snapshots.certificates];
+        tables.into_iter().try_for_each(|table| table.copy_overlay_values(overlay))
+    }
+
+    /// Removes the values that a replay on `overlay` has removed, and the shards of `missing_slots`.
+    pub fn remove_obsolete_values(
+        &mut self,
+        overlay: &Overlay,
+        missing_slots: impl Iterator<Item = Slot>,
+    ) -> Result<()> {
+        self.chain.table.remove_obsolete_values(overlay, std::iter::empty())?;
+        self.shards.remove_obsolete_values(overlay, missing_slots)?;
+        SNAPSHOT_TABLE_KINDS.into_iter().try_for_each(|kind| {
+            let slots = overlay.list_written_slots(kind);
+            delete_snapshot_files(&self.layout, kind, |slot| !slots.contains(&slot))
+        })
+    }
+
     /// Closes the descriptors, which would still read and write a file that was deleted or replaced.
     pub fn close_files(&mut self) {
         self.chain.table.close_file();
@@ -176,6 +201,7 @@ pub(crate) fn delete_expired_shards(layout: &Layout, tip_slot: Slot, snapshot_sl
     delete_coded_snapshots(layout, |slot| slot < snapshot_slot)?;
     let custody_start =
         layout.config.get_custody_start(tip_slot, snapshot_slot).min(layout.read_first_unaudited_slot());
+    let custody_start = custody_start.min(find_first_retained_slot(&layout.directory)?);
     let last_slot_offset = TableKind::Shards.get_slots_per_file(&layout.config) - 1;
     for path in layout.list_files()? {
         let first_slot = TableKind::Shards.parse_first_slot(&path);

@@ -6,7 +6,7 @@ use crate::{
     compact_block::CommittedBlock,
     error::Result,
     layout::Layout,
-    table::TableKind,
+    table_kind::TableKind,
 };
 use slotsim_types::{Config, Fragment, NodeId, PayloadId, Slot};
 use std::{path::Path, sync::Arc};

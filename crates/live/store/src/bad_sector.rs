@@ -35,7 +35,7 @@ impl PagedFile for File {
     }
 
     fn write_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        slotsim_files::retry_while_full(|| self.write_all_at(bytes, offset))
     }
 
     fn evict_pages(&self, offset: u64) -> io::Result<()> {

@@ -5,7 +5,8 @@ use crate::{
     compact_block::{BlockCodec, CommittedBlock, CompactBlock},
     error::{IoContext, Result},
     layout::Layout,
-    table::{Table, TableKind},
+    table::Table,
+    table_kind::TableKind,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_types::{ChainSegment, Slot};

@@ -1,26 +1,27 @@
 //! A validator's shards and certificates of coded snapshots, each in a file of its own.
 
 use crate::{
-    error::{IoContext, Result},
-    layout::Layout,
-    table::{Table, TableKind},
+    error::Result,
+    layout::{Layout, delete_file},
+    table::Table,
+    table_kind::TableKind,
 };
 use slotsim_types::{Fragment, Slot, SnapshotCertificate, SnapshotCustody, SnapshotWrite};
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
-const TABLE_KINDS: [TableKind; 2] = [TableKind::SnapshotShards, TableKind::SnapshotCertificates];
+pub(crate) const SNAPSHOT_TABLE_KINDS: [TableKind; 2] = [TableKind::SnapshotShards, TableKind::SnapshotCertificates];
 
 pub(crate) struct CodedSnapshots {
     layout: Arc<Layout>,
-    shards: Table,
-    certificates: Table,
+    pub shards: Table,
+    pub certificates: Table,
     /// The highest certificate that [`Self::apply`] has written.
     latest_certificate: Option<Arc<SnapshotCertificate>>,
 }
 
 impl CodedSnapshots {
     pub fn new(layout: &Arc<Layout>) -> CodedSnapshots {
-        let [shards, certificates] = TABLE_KINDS.map(|kind| Table::new(layout, kind));
+        let [shards, certificates] = SNAPSHOT_TABLE_KINDS.map(|kind| Table::new(layout, kind));
         CodedSnapshots { layout: layout.clone(), shards, certificates, latest_certificate: None }
     }
 
@@ -61,10 +62,10 @@ impl CodedSnapshots {
     /// Returns the highest intact certificate, and the intact shards from its slot on.
     pub fn read_custody(&mut self) -> Result<SnapshotCustody> {
         let mut custody = SnapshotCustody::default();
-        for (slot, _) in list_files(&self.layout, TableKind::SnapshotShards)? {
+        for slot in list_slots(&self.layout, TableKind::SnapshotShards)? {
             custody.shards.extend(self.get_shard(slot)?);
         }
-        for (slot, _) in list_files(&self.layout, TableKind::SnapshotCertificates)? {
+        for slot in list_slots(&self.layout, TableKind::SnapshotCertificates)? {
             self.get_certificate(slot)?.into_iter().for_each(|it| custody.apply(SnapshotWrite::Certificate(it)));
         }
         Ok(custody)
@@ -74,10 +75,13 @@ impl CodedSnapshots {
     /// killed may have left it unsynced.
     pub fn recover_custody(&mut self) -> Result<SnapshotCustody> {
         let custody = self.read_custody()?;
+        self.write_custody(&custody).map(|()| custody)
+    }
+
+    pub fn write_custody(&mut self, custody: &SnapshotCustody) -> Result<()> {
         let shards = custody.shards.iter().cloned().map(SnapshotWrite::Shard);
         let mut writes = shards.chain(custody.certificate.clone().map(SnapshotWrite::Certificate));
-        writes.try_for_each(|write| self.apply(&write))?;
-        Ok(custody)
+        writes.try_for_each(|write| self.apply(&write))
     }
 
     pub fn close_files(&mut self) {
@@ -90,19 +94,38 @@ impl CodedSnapshots {
     }
 }
 
-/// Returns the files of `kind` with their slots, in increasing slots.
-fn list_files(layout: &Layout, kind: TableKind) -> Result<Vec<(Slot, PathBuf)>> {
-    Ok(layout.list_files()?.into_iter().filter_map(|path| Some((kind.parse_first_slot(&path)?, path))).collect())
+/// Returns the increasing slots that have a file of `kind`.
+fn list_slots(layout: &Layout, kind: TableKind) -> Result<Vec<Slot>> {
+    Ok(match &layout.overlay {
+        Some(overlay) => Vec::from_iter(overlay.list_written_slots(kind)),
+        None => layout.list_files()?.iter().filter_map(|path| kind.parse_first_slot(path)).collect(),
+    })
 }
 
 /// Deletes the shards and certificates of the snapshots whose slot satisfies `is_deleted`.
 pub(crate) fn delete_coded_snapshots(layout: &Layout, is_deleted: impl Fn(Slot) -> bool) -> Result<()> {
-    TABLE_KINDS.into_iter().try_for_each(|kind| delete_snapshot_files(layout, kind, &is_deleted))
+    SNAPSHOT_TABLE_KINDS.into_iter().try_for_each(|kind| delete_snapshot_files(layout, kind, &is_deleted))
 }
 
 pub(crate) fn delete_snapshot_files(layout: &Layout, kind: TableKind, is_deleted: impl Fn(Slot) -> bool) -> Result<()> {
-    for (_, path) in list_files(layout, kind)?.into_iter().filter(|(slot, _)| is_deleted(*slot)) {
-        fs::remove_file(&path).add_context("delete", &path)?;
+    for slot in list_slots(layout, kind)?.into_iter().filter(|&slot| is_deleted(slot)) {
+        match &layout.overlay {
+            Some(overlay) => overlay.remove_value(kind, slot),
+            None => delete_file(&layout.directory.join(kind.format_file_name(slot)))?,
+        }
     }
     Ok(())
+}
+
+/// Changes `custody` as `write` changes the result of [`CodedSnapshots::read_custody`].
+pub(crate) fn apply_custody_write(custody: &mut SnapshotCustody, write: &SnapshotWrite) {
+    let slot = match write {
+        SnapshotWrite::Shard(shard) => shard.payload.slot,
+        SnapshotWrite::Certificate(certificate) => certificate.snapshot.slot,
+    };
+    if slot >= custody.get_certified_slot() {
+        custody.shards.retain(|shard| shard.payload.slot != slot || matches!(write, SnapshotWrite::Certificate(_)));
+        custody.apply(write.clone());
+        custody.shards.sort_by_key(|shard| shard.payload.slot);
+    }
 }

@@ -3,18 +3,20 @@
 use crate::{
     archive::sync_archive,
     bad_sector::read_file,
-    coded_snapshots::delete_snapshot_files,
-    error::{IoContext, Result, allow_missing},
-    layout::{Layout, decode_checked, encode, encode_checked},
-    recovery::Recovery,
+    error::{IoContext, Result},
+    layout::{Layout, decode_checked, delete_file, encode, encode_checked},
+    recovery::{Recovery, rewrite_unsynced_files},
+    removal::Removal,
     snapshot::read_snapshot,
-    table::{TableKind, drop_unsynced_values},
+    table::drop_unsynced_values,
+    table_kind::TableKind,
+    undo::preserve_archive,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_files::{Durability, replace_file, sync_directory_files};
 use slotsim_machine::DiskDamage;
-use slotsim_types::{Config, Nanos, NodeId, Slot, WorkingSet};
-use std::{fs, path::Path, sync::Arc};
+use slotsim_types::{Config, Nanos, NodeId};
+use std::{path::Path, sync::Arc};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
@@ -49,7 +51,7 @@ pub fn apply_disk_fault(
     let layout = Layout::new(directory, config.clone(), node);
     let _lock = layout.acquire_lock()?;
     match fault {
-        DiskFault::Empty => layout.list_files()?.iter().try_for_each(|path| delete_file(path))?,
+        DiskFault::Empty => delete_files(&layout, plan_file)?,
         DiskFault::Stale { slot_count } => remove_items(&layout, DiskDamage::Stale { slot_count }, plan_file)?,
         DiskFault::Corrupt { seed } => remove_items(&layout, DiskDamage::Corrupt { seed }, plan_file)?,
         DiskFault::DropUnsynced => drop_unsynced(&layout)?,
@@ -73,55 +75,40 @@ fn read_or_create_plan<T: BorshSerialize + BorshDeserialize>(
     Ok(plan)
 }
 
-fn delete_file(path: &Path) -> Result<()> {
-    allow_missing(fs::remove_file(path)).add_context("delete", path).map(drop)
+/// Syncs the archive, and keeps it readable for a replay.
+fn prepare_damage(recovery: &mut Recovery, plan_file: Option<DamagePlanFile>) -> Result<()> {
+    let layout = recovery.archive.layout.clone();
+    sync_archive(&layout, &recovery.archive.take_unsynced_paths())?;
+    plan_file.map_or(Ok(()), |plan_file| preserve_archive(&layout, plan_file.fault_time))
 }
 
-/// The new checkpoint lists every lost shard, so what the next start finds does not depend on the scrub.
+fn delete_files(layout: &Arc<Layout>, plan_file: Option<DamagePlanFile>) -> Result<()> {
+    rewrite_unsynced_files(layout)?;
+    let mut recovery = Recovery::replay_log(layout)?;
+    prepare_damage(&mut recovery, plan_file)?;
+    // After an interruption the log must end where it did, or be empty, since a replay compares its end.
+    delete_file(&layout.get_log_path(recovery.checkpoint_file_index ^ 1))?;
+    layout.list_files()?.iter().try_for_each(|path| delete_file(path))
+}
+
 fn remove_items(layout: &Arc<Layout>, damage: DiskDamage, plan_file: Option<DamagePlanFile>) -> Result<()> {
     let mut recovery = Recovery::run(layout)?;
+    prepare_damage(&mut recovery, plan_file)?;
     let Recovery { state, archive, .. } = &mut recovery;
-    let (old_tip_slot, old_snapshot_slot) =
-        read_or_create_plan(layout, plan_file, || Ok((state.get_tip_slot(), layout.get_snapshot_slot())))?;
+    let old_slots = read_or_create_plan(layout, plan_file, || Ok((state.get_tip_slot(), layout.get_snapshot_slot())))?;
     let old_checkpoint = encode(&*state);
-    let max_tip_slot = damage.get_max_tip_slot(old_tip_slot);
-    if let Some(max_tip_slot) = max_tip_slot {
-        let tip = archive.chain.find_tip(state.get_tip_slot().min(max_tip_slot))?;
-        state.working_set = WorkingSet { tip, safety: state.working_set.safety, ..WorkingSet::default() };
-    }
-    damage.apply_to_working_set(&mut state.working_set);
-    let tip_slot = state.get_tip_slot();
-    let is_truncated = |slot| max_tip_slot.is_some() && slot > tip_slot;
-    let is_certificate_lost = |slot| is_truncated(slot) || damage.is_snapshot_certificate_lost(slot);
-
-    // An expired shard counts as deleted, also if its file is still there and the damage lowers the start of custody.
-    let snapshot_slot = if is_certificate_lost(old_snapshot_slot) { Slot::GENESIS } else { old_snapshot_slot };
-    let custody_start = layout.config.get_custody_start(tip_slot, snapshot_slot);
-    let expired_slots = custody_start.0..layout.config.get_custody_start(old_tip_slot, old_snapshot_slot).0;
-    let mut lost_slots = damage.list_lost_shard_slots(tip_slot);
-    lost_slots.extend(expired_slots.map(Slot));
-    lost_slots.retain(|slot| layout.config.is_validator(layout.node) && (custody_start..tip_slot).contains(slot));
-    state.missing_shards.retain(|payload| payload.slot < tip_slot);
-    for &slot in &lost_slots {
-        state.missing_shards.extend(archive.find_proven_payload(slot)?);
-    }
+    let removal = Removal::apply_to_state(state, archive, damage, old_slots)?;
 
     // Replaying the old rotations would put the removed items back into the archive. One checkpoint exists throughout.
     if recovery.has_writes || encode(&recovery.state) != old_checkpoint {
-        sync_archive(layout, &recovery.archive.take_unsynced_paths())?;
         delete_file(&layout.get_log_path(recovery.checkpoint_file_index ^ 1))?;
         recovery.write_checkpoint()?;
         delete_file(&layout.get_log_path(recovery.checkpoint_file_index))?;
     }
-    recovery.archive.roll_back(old_tip_slot, tip_slot)?;
-    lost_slots.into_iter().try_for_each(|slot| recovery.archive.remove_shard(slot))?;
-    if damage.is_snapshot_lost() || (max_tip_slot.is_some() && read_snapshot(layout, tip_slot)?.is_none()) {
+    if read_snapshot(layout)?.is_some_and(|(slot, _)| removal.is_builder_snapshot_lost(slot)) {
         delete_file(&layout.get_snapshot_path())?;
     }
-    delete_snapshot_files(layout, TableKind::SnapshotCertificates, is_certificate_lost)?;
-    delete_snapshot_files(layout, TableKind::SnapshotShards, |slot| {
-        is_truncated(slot) || damage.is_snapshot_shard_lost(slot)
-    })
+    removal.apply_to_archive(&mut recovery.archive)
 }
 
 /// The log needs no change, because its frames stay in the process's memory until the flush that syncs them.

@@ -26,11 +26,17 @@ pub enum StoreError {
     },
     #[error("the committed blocks are empty or do not extend the tip at slot {tip_slot}")]
     InvalidCommit { tip_slot: Slot },
+    #[error("a replay that ended after {replayed_count} writes has not reproduced the {stored_count} writes in {}", path.display())]
+    ReplayMismatch { path: PathBuf, stored_count: u64, replayed_count: u64 },
     #[error("the store is closed")]
     Closed,
 }
 
 impl StoreError {
+    pub fn is_replay_mismatch(&self) -> bool {
+        matches!(self, StoreError::ReplayMismatch { .. })
+    }
+
     /// Returns whether a read needs a shard that is being rebuilt, so that the caller must repeat it.
     pub fn is_rebuild_pending(&self) -> bool {
         matches!(self, StoreError::Io { cause, .. } if cause.kind() == io::ErrorKind::WouldBlock)

@@ -3,7 +3,7 @@
 use crate::{
     bad_sector::PAGE_BYTES,
     layout::{CHECKSUM_BYTES, get_log_capacity},
-    table::{INDEX_ENTRY_BYTES, TableKind},
+    table_kind::{INDEX_ENTRY_BYTES, TableKind},
 };
 use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, SNAPSHOT_BYTES, Slot};
 

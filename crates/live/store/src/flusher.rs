@@ -1,7 +1,7 @@
 //! Buffers log frames and makes them durable.
 
 use crate::{
-    bad_sector::{PAGE_BYTES, write_range},
+    bad_sector::{PAGE_BYTES, PagedFile, write_range},
     error::{IoContext, Result, StoreError},
     layout::{Layout, encode, get_log_capacity, open_writable},
     log::{LogPosition, encode_frame},
@@ -10,7 +10,7 @@ use crate::{
 };
 use parking_lot::Mutex;
 use slotsim_types::{Write, derive_index};
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
+use std::{fs::File, io, ops::Range, sync::Arc};
 
 /// The end of the log. Its lock is never held during I/O.
 #[derive(Default)]
@@ -176,5 +176,5 @@ impl LogFile {
 
 fn write_zeros(file: &File, offsets: Range<u64>) -> io::Result<()> {
     // A page at a time, so that the page cache holds single pages and a small write dirties no large folio.
-    offsets.step_by(PAGE_BYTES as usize).try_for_each(|offset| file.write_all_at(&[0; PAGE_BYTES as usize], offset))
+    offsets.step_by(PAGE_BYTES as usize).try_for_each(|offset| file.write_bytes(&[0; PAGE_BYTES as usize], offset))
 }

@@ -1,15 +1,16 @@
 //! The files of a store, their sizes, and the checksums that bind them to one chain and node.
 
 use crate::backup::{ArchiveReport, BackupLink};
-use crate::bad_sector::{PAGE_BYTES, read_file};
+use crate::bad_sector::{PAGE_BYTES, read_file, write_range};
 use crate::compact_block::BlockCodec;
 use crate::error::{IoContext, Result, StoreError, allow_missing};
+use crate::overlay::Overlay;
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_files::retry_while_full;
 use slotsim_types::{Config, Digest, Fragment, NodeId, PayloadId, Slot};
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -18,13 +19,15 @@ use std::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Version 2 adds compact chain entries, version 3 `Write::Discard`, and version 4 the generation in a checkpoint.
+/// Version 2 adds compact chain entries, version 3 `Write::Discard`, and version 4 the generation and the history in a checkpoint.
 /// Every file of an earlier version is valid.
 const FORMAT_VERSION: u32 = 4;
 /// The lowest version whose files are valid. It enters every checksum.
 const MIN_FORMAT_VERSION: u32 = 1;
 /// Begins the name of the file in which a host records the generation of a store. No disk fault damages that file.
 pub const STAMP_FILE_PREFIX: &str = "generation-";
+/// Begins the name of the marker of a checkpoint, which no disk fault damages either.
+pub(crate) const MARKER_FILE_PREFIX: &str = "checkpoint-";
 pub(crate) const CHECKSUM_BYTES: usize = 8;
 
 /// Returns whether validators may have dropped their shards of `slot` once `saved_slot` is saved.
@@ -57,7 +60,18 @@ pub(crate) fn decode_checked<T: BorshDeserialize>(seed: u64, bytes: &[u8]) -> Op
 
 /// Opens `path` for reading and writing, and creates it if it is absent.
 pub(crate) fn open_writable(path: &Path) -> Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).open(path).add_context("open", path)
+    retry_while_full(|| File::options().read(true).write(true).create(true).truncate(false).open(path))
+        .add_context("open", path)
+}
+
+pub(crate) fn delete_file(path: &Path) -> Result<()> {
+    allow_missing(fs::remove_file(path)).add_context("delete", path).map(drop)
+}
+
+/// Returns no paths if `directory` is absent.
+pub(crate) fn list_directory(directory: &Path) -> Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    Ok(allow_missing(paths).add_context("list", directory)?.unwrap_or_default())
 }
 
 pub(crate) fn sync_path(path: &Path) -> Result<()> {
@@ -95,6 +109,8 @@ pub(crate) struct Layout {
     /// The slot of the highest certified snapshot in the store.
     snapshot_slot: AtomicU64,
     pub external_paths: ExternalPaths,
+    /// Gets the archive's writes during a replay.
+    pub overlay: Option<Overlay>,
 }
 
 impl Layout {
@@ -117,7 +133,18 @@ impl Layout {
             seed,
             snapshot_slot: AtomicU64::new(0),
             external_paths,
+            overlay: None,
         })
+    }
+
+    /// Returns the layout of a replay of this store.
+    pub fn add_overlay(&self, overlay: Overlay) -> Arc<Layout> {
+        let layout = Layout::new_audited(&self.directory, self.config.clone(), self.node, self.external_paths.clone());
+        Arc::new(Layout { overlay: Some(overlay), ..Arc::into_inner(layout).expect("a new layout has one owner") })
+    }
+
+    pub fn get_undo_directory(&self) -> Option<&Path> {
+        self.overlay.as_ref()?.undo_directory.as_deref()
     }
 
     /// Returns the lowest slot whose shard the checker may still read. An absent or corrupt file means that it has read none.
@@ -163,6 +190,10 @@ impl Layout {
         Slot(self.snapshot_slot.load(Ordering::Relaxed))
     }
 
+    pub fn set_snapshot_slot(&self, slot: Slot) {
+        self.snapshot_slot.store(slot.0, Ordering::Relaxed);
+    }
+
     pub fn raise_snapshot_slot(&self, slot: Slot) {
         self.snapshot_slot.fetch_max(slot.0, Ordering::Relaxed);
     }
@@ -174,26 +205,26 @@ impl Layout {
 
     /// Returns the files of the store in the order of their names; none if its directory is absent.
     pub fn list_files(&self) -> Result<Vec<PathBuf>> {
-        let paths = fs::read_dir(&self.directory)
-            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>());
-        let mut paths = allow_missing(paths).add_context("list", &self.directory)?.unwrap_or_default();
-        let is_stamp =
-            |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().starts_with(STAMP_FILE_PREFIX);
-        paths.retain(|path| path.is_file() && !is_stamp(path));
+        let mut paths = list_directory(&self.directory)?;
+        let has_prefix =
+            |path: &Path, prefix| path.file_name().unwrap_or_default().to_string_lossy().starts_with(prefix);
+        paths.retain(|path| {
+            path.is_file() && !has_prefix(path, STAMP_FILE_PREFIX) && !has_prefix(path, MARKER_FILE_PREFIX)
+        });
         paths.sort();
         Ok(paths)
     }
 
     /// Creates the directory, locks it against other writers until the result is dropped, and checks its identity.
     pub fn acquire_lock(&self) -> Result<File> {
-        fs::create_dir_all(&self.directory).add_context("create", &self.directory)?;
+        retry_while_full(|| fs::create_dir_all(&self.directory)).add_context("create", &self.directory)?;
         let path = self.get_identity_path();
         let file = open_writable(&path)?;
         wait_for_lock(&file).add_context("take the writer's lock on", &path)?;
         if !self.check_identity(&read_file(&path)?.unwrap_or_default())? {
             // Recovery syncs it.
             file.set_len(0)
-                .and_then(|()| file.write_all_at(&encode_checked(0, &self.get_identity()), 0))
+                .and_then(|()| write_range(&file, &encode_checked(0, &self.get_identity()), 0))
                 .add_context("write", &path)?;
         }
         Ok(file)

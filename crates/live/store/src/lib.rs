@@ -5,6 +5,7 @@
 //! which a background thread syncs before the log that covers it is reused.
 //!
 //! - [`Store`] is the writer and [`Flusher`] makes its writes durable from any thread.
+//! - [`Store::rewind`] takes a store back to a [`StoreCheckpoint`] for a replay.
 //! - [`Reader`] reads the archive from any thread or process.
 //! - [`ArchiveBackup`] supplies what the files have lost, and [`ArchiveFiles`] writes it back.
 //! - [`apply_disk_fault`] and [`estimate_disk_bytes`] serve the supervisor.
@@ -16,6 +17,7 @@ mod archive_files;
 mod backup;
 mod bad_sector;
 mod chain_table;
+mod checkpoint;
 mod coded_snapshots;
 mod compact_block;
 mod disk_fault;
@@ -26,19 +28,24 @@ mod layout;
 mod log;
 mod loss;
 mod maintenance;
+mod overlay;
 mod progress;
 mod reader;
 mod recovery;
+mod removal;
 mod repair;
 mod scrub;
 mod snapshot;
 mod state;
 mod store;
 mod table;
+mod table_kind;
+mod undo;
 
 pub use archive_files::ArchiveFiles;
 pub use backup::{ArchiveBackup, ArchiveExtent, ArchiveReport, BackupLink, CHAIN_FILE_SLOTS};
 pub use bad_sector::{SectorReader, read_file, read_range, write_range};
+pub use checkpoint::{StoreCheckpoint, can_rewind_store, save_closed_checkpoint};
 pub use compact_block::CommittedBlock;
 pub use disk_fault::{DamagePlanFile, DiskFault, apply_disk_fault};
 pub use error::StoreError;
@@ -52,3 +59,4 @@ pub use reader::Reader;
 pub use repair::ShardSync;
 pub use state::RunGeneration;
 pub use store::{Damage, Recovered, Store};
+pub use undo::{discard_undo_data, list_checkpoint_times, sync_checkpoint};

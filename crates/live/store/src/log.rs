@@ -134,6 +134,14 @@ pub(crate) fn read_log_file(layout: &Layout, file_index: usize) -> Result<Vec<u8
     Ok(read_file(&layout.get_log_path(file_index))?.unwrap_or_default())
 }
 
+/// Returns the rotation of each log file with the index of that file, the earlier rotation first.
+pub(crate) fn read_rotations(layout: &Layout) -> Result<[(usize, Rotation); 2]> {
+    let decode = |file_index| Ok((file_index, Rotation::decode(layout.seed, &read_log_file(layout, file_index)?)));
+    let mut rotations = [decode(0)?, decode(1)?];
+    rotations.sort_by_key(|(_, rotation)| rotation.number);
+    Ok(rotations)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

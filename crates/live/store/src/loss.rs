@@ -1,16 +1,15 @@
 //! What tells that a store has lost flushed data: the position of its latest flush, and the file that records a loss.
 
 use crate::{
-    bad_sector::read_file,
-    error::{IoContext, Result, allow_missing},
-    layout::{ExternalPaths, Layout, decode_checked, encode_checked, open_writable, sync_path},
-    log::{LogPosition, Rotation, StorePosition, read_log_file},
+    bad_sector::{PagedFile, read_file},
+    error::{IoContext, Result},
+    layout::{ExternalPaths, Layout, decode_checked, delete_file, encode_checked, open_writable, sync_path},
+    log::{LogPosition, StorePosition, read_rotations},
 };
 use slotsim_files::{Durability, replace_file};
 use slotsim_types::{Config, NodeId};
 use std::{
     fs,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -34,7 +33,7 @@ impl FlushPositionFile {
     }
 
     pub fn write_position(&self, position: LogPosition) -> Result<()> {
-        self.file.write_all_at(&encode_checked(self.seed, &position), 0).add_context("write", &self.path)
+        self.file.write_bytes(&encode_checked(self.seed, &position), 0).add_context("write", &self.path)
     }
 }
 
@@ -64,8 +63,7 @@ pub fn has_lost_flushed_data(
     external_paths: ExternalPaths,
 ) -> Result<bool> {
     let layout = Layout::new_audited(directory, config, node, external_paths);
-    let read_end = |index| read_log_file(&layout, index).map(|bytes| Rotation::decode(layout.seed, &bytes).get_end());
-    Ok(read_loss(&layout)?.is_some() || read_flush_position(&layout)? > read_end(0)?.max(read_end(1)?))
+    Ok(read_loss(&layout)?.is_some() || read_flush_position(&layout)? > read_rotations(&layout)?[1].1.get_end())
 }
 
 /// Records a loss durably. The next checkpoint erases every other sign of it.
@@ -79,7 +77,6 @@ pub(crate) fn read_loss(layout: &Layout) -> Result<Option<String>> {
 }
 
 pub(crate) fn delete_loss(layout: &Layout) -> Result<()> {
-    let path = layout.get_loss_path();
-    allow_missing(fs::remove_file(&path)).add_context("delete", &path)?;
+    delete_file(&layout.get_loss_path())?;
     sync_path(&layout.directory)
 }

@@ -3,9 +3,9 @@
 use crate::{
     error::Result,
     layout::Layout,
-    log::{Rotation, StorePosition, read_log_file},
+    log::{StorePosition, read_rotations},
     state::RunGeneration,
-    table::TableKind,
+    table_kind::TableKind,
 };
 use slotsim_types::{Config, NodeId, Slot, Write};
 use std::{fs, path::Path, sync::Arc};
@@ -29,9 +29,7 @@ pub struct StoreProgress {
 pub fn read_store_progress(directory: &Path, config: &Arc<Config>, node: NodeId) -> Result<StoreProgress> {
     let layout = Layout::new(directory, config.clone(), node);
     layout.check_identity(&fs::read(layout.get_identity_path()).unwrap_or_default())?;
-    let decode_file = |file_index| Ok(Rotation::decode(layout.seed, &read_log_file(&layout, file_index)?));
-    let mut rotations = (0..2).map(decode_file).collect::<Result<Vec<_>>>().unwrap_or_default();
-    rotations.sort_by_key(|rotation| rotation.number);
+    let rotations = Vec::from_iter(read_rotations(&layout).into_iter().flatten().map(|(_, rotation)| rotation));
     let log_end = rotations.last().and_then(|rotation| rotation.get_end().to_store_position());
     let parse_slot = |path: &Path| TableKind::ALL.iter().find_map(|kind| kind.parse_first_slot(path));
     let file_slot = layout.list_files().iter().flatten().filter_map(|path| parse_slot(path)).max().unwrap_or_default();

@@ -170,7 +170,7 @@ impl Reader {
         })
     }
 
-    fn read_segment(&self, after_slot: Slot, limit: u32, max_slot: Slot) -> Result<Option<ChainSegment>> {
+    pub(crate) fn read_segment(&self, after_slot: Slot, limit: u32, max_slot: Slot) -> Result<Option<ChainSegment>> {
         // One block beyond `limit` is read, because a block without certificates is certified in its child.
         let mut entries = self
             .iter_committed(after_slot)

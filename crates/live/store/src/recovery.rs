@@ -2,13 +2,14 @@
 
 use crate::{
     archive::{Archive, Finding, delete_expired_shards, evict_archive_pages, sync_archive},
-    error::{IoContext, Result, StoreError, allow_missing},
+    error::{IoContext, Result, StoreError},
     flusher::Flusher,
-    layout::{Layout, sync_path},
-    log::{Rotation, read_log_file},
+    layout::{Layout, delete_file, open_writable, sync_path},
+    log::read_rotations,
     loss::read_flush_position,
     state::State,
-    table::{TableKind, rewrite_unsynced_values},
+    table::rewrite_unsynced_values,
+    table_kind::TableKind,
 };
 use slotsim_types::{Slot, WorkingSet};
 use std::{fs, sync::Arc};
@@ -29,20 +30,33 @@ pub(crate) struct Recovery {
     pub lost_shard_slot: Option<Slot>,
     /// Whether the log holds writes beside its checkpoints.
     pub has_writes: bool,
+    /// Whether writes before the last one are lost.
+    pub has_corrupt_log: bool,
     latest_rotation: u64,
     /// The log file with the latest intact checkpoint, which the next rotation must not overwrite.
     pub checkpoint_file_index: usize,
 }
 
 impl Recovery {
-    /// Replays both rotations of the log, since the archive may lack what the older one put there, then verifies
-    /// the recent part of the archive.
+    /// Replays the log, then verifies the recent part of the archive.
     pub fn run(layout: &Arc<Layout>) -> Result<Recovery> {
         rewrite_unsynced_files(layout)?;
         evict_archive_pages(layout)?;
-        let decode = |file_index| Ok((file_index, Rotation::decode(layout.seed, &read_log_file(layout, file_index)?)));
-        let mut rotations = [decode(0)?, decode(1)?];
-        rotations.sort_by_key(|(_, rotation)| rotation.number);
+        let mut recovery = Recovery::replay_log(layout)?;
+        if let Some(hole_slot) = recovery.find_chain_hole()? {
+            recovery.move_tip_below(hole_slot)?;
+            recovery.loss_causes.push(format!("the chain entry of slot {hole_slot} is corrupt or absent"));
+        }
+        recovery.find_missing_shards()?;
+        if !recovery.loss_causes.is_empty() {
+            remove_dangling_items(&mut recovery.state.working_set);
+        }
+        Ok(recovery)
+    }
+
+    /// Replays both rotations of the log, since the archive may lack what the older one put there.
+    pub fn replay_log(layout: &Arc<Layout>) -> Result<Recovery> {
+        let rotations = read_rotations(layout)?;
         let log_end = rotations[1].1.get_end();
         let flushed_end = read_flush_position(layout)?;
         // Positions must increase also after a loss, or a later restore of a copy could go unnoticed.
@@ -54,6 +68,7 @@ impl Recovery {
             loss_causes,
             lost_shard_slot: None,
             has_writes: rotations.iter().any(|(_, rotation)| !rotation.writes.is_empty()),
+            has_corrupt_log: false,
             latest_rotation,
             checkpoint_file_index: 1,
         };
@@ -71,21 +86,14 @@ impl Recovery {
                 }
             }
         }
+        recovery.has_corrupt_log = has_lost_data;
         if has_lost_data {
             recovery.loss_causes.push("the log has corrupt frames".into());
         }
         if log_end < flushed_end {
             recovery.loss_causes.push("the log ends before its latest flush, so it is corrupt or an older copy".into());
         }
-        if let Some(hole_slot) = recovery.find_chain_hole()? {
-            recovery.move_tip_below(hole_slot)?;
-            recovery.loss_causes.push(format!("the chain entry of slot {hole_slot} is corrupt or absent"));
-        }
-        recovery.find_missing_shards()?;
-        if !recovery.loss_causes.is_empty() {
-            remove_dangling_items(&mut recovery.state.working_set);
-        }
-        Ok(recovery)
+        recovery.find_repaired_shards().map(|()| recovery)
     }
 
     /// Describes why flushed data is lost and what remains; `None` if nothing is lost.
@@ -94,16 +102,20 @@ impl Recovery {
         (!causes.is_empty()).then(|| format!("{causes}; the chain is intact up to slot {tip_slot}"))
     }
 
+    /// Opens the log. The caller starts a rotation before the first write.
+    pub fn open_flusher(&self) -> Result<Flusher> {
+        Flusher::open(&self.archive.layout, self.latest_rotation, self.checkpoint_file_index)
+    }
+
     /// Makes the state durable as the checkpoint of a new rotation.
     pub fn write_checkpoint(&mut self) -> Result<Flusher> {
         let layout = self.archive.layout.clone();
-        let flusher = Flusher::open(&layout, self.latest_rotation, self.checkpoint_file_index)?;
+        let flusher = self.open_flusher()?;
         sync_archive(&layout, &self.archive.take_unsynced_paths())?;
         flusher.start_rotation(&self.state);
         flusher.flush()?;
         delete_expired_shards(&layout, self.state.get_tip_slot(), layout.get_snapshot_slot())?;
-        let hint_path = layout.get_damage_hint_path();
-        allow_missing(fs::remove_file(&hint_path)).add_context("delete", &hint_path)?;
+        delete_file(&layout.get_damage_hint_path())?;
         Ok(flusher)
     }
 
@@ -144,7 +156,7 @@ impl Recovery {
         Ok(None)
     }
 
-    fn find_missing_shards(&mut self) -> Result<()> {
+    fn find_repaired_shards(&mut self) -> Result<()> {
         // Repaired shards are not in the log. Inserting one again has the next checkpoint sync its file.
         for payload in std::mem::take(&mut self.state.missing_shards) {
             match self.archive.get_shard(payload)? {
@@ -152,6 +164,10 @@ impl Recovery {
                 None => _ = self.state.missing_shards.insert(payload),
             }
         }
+        Ok(())
+    }
+
+    fn find_missing_shards(&mut self) -> Result<()> {
         if self.archive.layout.get_backup().is_some() {
             return Ok(());
         }
@@ -168,7 +184,7 @@ impl Recovery {
 }
 
 /// Makes whatever recovery can read durable, also if the previous process ended after a failed writeback.
-fn rewrite_unsynced_files(layout: &Layout) -> Result<()> {
+pub(crate) fn rewrite_unsynced_files(layout: &Layout) -> Result<()> {
     for path in layout.list_files()? {
         fs::File::open(&path)
             .and_then(|file| slotsim_files::sync_or_rewrite(&file, &path))
@@ -187,8 +203,7 @@ fn rewrite_unsynced_files(layout: &Layout) -> Result<()> {
 
 /// Tells the next recovery to verify the whole chain. If the hint is lost, the scrub finds the hole again.
 pub(crate) fn write_damage_hint(layout: &Layout) -> Result<()> {
-    let path = layout.get_damage_hint_path();
-    fs::write(&path, []).add_context("write", &path)
+    open_writable(&layout.get_damage_hint_path()).map(drop)
 }
 
 /// Removes blocks that do not descend from the tip, certificates without a block, and views without a shard (R4).

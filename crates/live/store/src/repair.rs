@@ -29,6 +29,6 @@ impl ShardSync {
 
     /// Blocks until the shards are durable. Any thread may call it.
     pub fn sync_files(self) -> Result<()> {
-        sync_archive(&self.layout, &self.paths)
+        if self.paths.is_empty() { Ok(()) } else { sync_archive(&self.layout, &self.paths) }
     }
 }

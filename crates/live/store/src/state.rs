@@ -5,29 +5,47 @@ use crate::{
     backup::{ArchiveExtent, ArchiveReport},
     compact_block::CommittedBlock,
     error::{IoContext, Result, StoreError},
-    layout::Layout,
+    layout::{Layout, encode},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_state::Saveable;
 use slotsim_types::{ChainSegment, CustodyChange, PayloadId, Slot, SnapshotWrite, WorkingSet, Write};
 use std::{collections::BTreeSet, io};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The number and the random id of a generation of a live run.
 pub type RunGeneration = (u64, u64);
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+/// Identifies the sequence of writes that a store has got since it was empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, Saveable)]
+pub(crate) struct History {
+    pub write_count: u64,
+    hash: u64,
+}
+
+impl History {
+    pub fn add_write(&mut self, write: &Write) {
+        *self = History { write_count: self.write_count + 1, hash: xxh3_64_with_seed(&encode(write), self.hash) };
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, Saveable)]
 pub(crate) struct State {
     pub working_set: WorkingSet,
     pub missing_shards: BTreeSet<PayloadId>,
     /// The generation in which a supervised node last opened the store.
-    #[borsh(deserialize_with = "deserialize_generation")]
     pub generation: Option<RunGeneration>,
+    pub history: History,
 }
 
-/// A checkpoint before format version 4 ends without the field.
-fn deserialize_generation(reader: &mut impl io::Read) -> io::Result<Option<RunGeneration>> {
-    let mut bytes = Vec::new();
-    reader.read_to_end(&mut bytes)?;
-    if bytes.is_empty() { Ok(None) } else { borsh::from_slice(&bytes) }
+impl BorshDeserialize for State {
+    /// A checkpoint before format version 4 ends after `missing_shards`.
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<State> {
+        let ((working_set, missing_shards), mut bytes) = (BorshDeserialize::deserialize_reader(reader)?, Vec::new());
+        reader.read_to_end(&mut bytes)?;
+        let (generation, history) = if bytes.is_empty() { Default::default() } else { borsh::from_slice(&bytes)? };
+        Ok(State { working_set, missing_shards, generation, history })
+    }
 }
 
 impl State {
@@ -39,10 +57,11 @@ impl State {
     ///
     /// Returns the payloads whose shard is in the archive although the working set of a commit lacked it.
     pub fn apply(&mut self, write: Write, archive: &mut Archive) -> Result<Vec<PayloadId>> {
+        if matches!(&write, Write::Commit(segment) if !self.is_extension(segment)) {
+            return Err(StoreError::InvalidCommit { tip_slot: self.get_tip_slot() });
+        }
+        self.history.add_write(&write);
         match &write {
-            Write::Commit(segment) if !self.is_extension(segment) => {
-                return Err(StoreError::InvalidCommit { tip_slot: self.get_tip_slot() });
-            }
             Write::Commit(segment) => archive.insert_commit(segment)?,
             Write::Snapshot(write) => archive.snapshots.apply(write)?,
             Write::Shard(shard)

@@ -1,8 +1,12 @@
 //! The writer of a node's disk.
 
+mod replay;
+
+use self::replay::Replay;
 use crate::{
     archive::{Archive, Finding},
     backup::ArchiveReport,
+    coded_snapshots::apply_custody_write,
     error::Result,
     flusher::Flusher,
     layout::{ExternalPaths, Layout, sync_path},
@@ -11,7 +15,7 @@ use crate::{
     reader::{Monitor, Reader},
     recovery::{Recovery, VERIFIED_SHARD_SLOTS, write_damage_hint},
     repair::ShardSync,
-    snapshot::{read_snapshot, write_snapshot},
+    snapshot::{BuilderSnapshot, read_snapshot, write_snapshot},
     state::State,
 };
 use slotsim_types::{
@@ -56,6 +60,11 @@ pub enum Damage {
 pub struct Store {
     state: State,
     archive: Archive,
+    snapshot: Option<BuilderSnapshot>,
+    snapshot_custody: SnapshotCustody,
+    /// The commits that [`Store::stage_commit`] has got and [`Store::append`] has not.
+    staged_commits: Vec<ChainSegment>,
+    replay: Option<Replay>,
     flusher: Flusher,
     monitor: Arc<Monitor>,
     maintenance: Maintenance,
@@ -104,38 +113,53 @@ impl Store {
         recovery.state.generation = generation.or(recovery.state.generation);
         let flusher = recovery.write_checkpoint()?;
         sync_path(&directory.join(".."))?;
+        recovery.state.report_extent(&layout)?;
+        let mut store = Store::start(recovery, flusher, lock)?;
+        store.maintenance.request_full_scrub();
+        let tip_slot = store.state.get_tip_slot();
+        let unverified_slot = tip_slot - VERIFIED_SHARD_SLOTS;
+        store.is_custody_verified = unverified_slot == Slot::GENESIS || !layout.has_custody(unverified_slot, tip_slot);
+        let recovered = store.get_recovered();
+        Ok((store, recovered))
+    }
+
+    fn start(recovery: Recovery, flusher: Flusher, lock: File) -> Result<Store> {
         let Recovery { state, mut archive, lost_shard_slot, .. } = recovery;
-        state.report_extent(&layout)?;
-        let recovered = Recovered {
-            working_set: state.working_set.clone(),
-            missing_shards: state.missing_shards.iter().copied().collect(),
-            snapshot: read_snapshot(&layout, state.get_tip_slot())?,
-            snapshot_custody: archive.snapshots.read_custody()?,
-        };
-        let monitor = Arc::new(Monitor::default());
+        let (layout, monitor) = (archive.layout.clone(), Arc::new(Monitor::default()));
         monitor.set_tip_slot(state.get_tip_slot());
-        let maintenance = Maintenance::start(&layout, &monitor, &flusher)?;
-        maintenance.request_full_scrub();
-        let unverified_slot = state.get_tip_slot() - VERIFIED_SHARD_SLOTS;
-        let is_custody_verified =
-            unverified_slot == Slot::GENESIS || !layout.has_custody(unverified_slot, state.get_tip_slot());
-        Ok((
-            Store {
-                state,
-                archive,
-                flusher,
-                monitor,
-                maintenance,
-                is_custody_verified,
-                lost_snapshot: None,
-                staged_snapshot_slot: Slot::GENESIS,
-                loss_description: read_loss(&layout)?,
-                lost_shard_slot,
-                found_shards: Vec::new(),
-                _lock: lock,
-            },
-            recovered,
-        ))
+        Ok(Store {
+            snapshot: read_snapshot(&layout)?.map(BuilderSnapshot::Encoded),
+            snapshot_custody: archive.snapshots.read_custody()?,
+            staged_commits: Vec::new(),
+            replay: None,
+            maintenance: Maintenance::start(&layout, &monitor, &flusher)?,
+            state,
+            archive,
+            flusher,
+            monitor,
+            is_custody_verified: false,
+            lost_snapshot: None,
+            staged_snapshot_slot: Slot::GENESIS,
+            loss_description: read_loss(&layout)?,
+            lost_shard_slot,
+            found_shards: Vec::new(),
+            _lock: lock,
+        })
+    }
+
+    /// Returns what [`Store::open`] would find after a flush.
+    pub fn get_recovered(&self) -> Recovered {
+        let snapshot = self.snapshot.as_ref().filter(|snapshot| snapshot.get_slot() <= self.state.get_tip_slot());
+        Recovered {
+            working_set: self.state.working_set.clone(),
+            missing_shards: self.state.missing_shards.iter().copied().collect(),
+            snapshot: snapshot.map(BuilderSnapshot::encode),
+            snapshot_custody: self.snapshot_custody.clone(),
+        }
+    }
+
+    fn get_durable_layout(&self) -> &Arc<Layout> {
+        &self.replay.as_ref().map_or(&self.archive, |replay| &replay.durable_archive).layout
     }
 
     /// Returns the lowest slot whose payload shard was found corrupt or deleted since the previous call, or by the opening.
@@ -165,23 +189,37 @@ impl Store {
 
     /// Applies `write` without waiting for the disk. It is durable after the next [`Flusher::flush`].
     pub fn append(&mut self, write: Write) -> Result<()> {
-        if self.flusher.is_rotation_due() && !self.maintenance.is_archive_sync_pending() {
-            self.flusher.start_rotation(&self.state);
-            let (tip_slot, snapshot_slot) = (self.state.get_tip_slot(), self.archive.layout.get_snapshot_slot());
-            self.maintenance.request_archive_sync(self.archive.take_unsynced_paths(), tip_slot, snapshot_slot);
-        }
         if matches!(write, Write::Snapshot(SnapshotWrite::Shard(_))) {
             self.lost_snapshot = None;
         }
-        self.flusher.append(&write)?;
+        if self.replay.is_none() {
+            self.append_to_log(&write)?;
+        }
         let found_shards = self
             .state
             .apply(write.clone(), &mut self.archive)
             .inspect_err(|error| self.flusher.record_failure(error))?;
         self.state.report_write(&write, &self.archive.layout)?;
-        self.monitor.set_tip_slot(self.state.get_tip_slot());
+        if let Write::Snapshot(write) = &write {
+            apply_custody_write(&mut self.snapshot_custody, write);
+        }
+        let tip_slot = self.state.get_tip_slot();
+        self.staged_commits.retain(|segment| segment.blocks.last().is_some_and(|block| block.slot > tip_slot));
+        match self.replay {
+            Some(_) => self.compare_history(),
+            None => self.monitor.set_tip_slot(tip_slot),
+        }
         self.found_shards.extend(found_shards);
         Ok(())
+    }
+
+    fn append_to_log(&mut self, write: &Write) -> Result<()> {
+        if self.flusher.is_rotation_due() && !self.maintenance.is_archive_sync_pending() {
+            self.flusher.start_rotation(&self.state);
+            let (tip_slot, snapshot_slot) = (self.state.get_tip_slot(), self.archive.layout.get_snapshot_slot());
+            self.maintenance.request_archive_sync(self.archive.take_unsynced_paths(), tip_slot, snapshot_slot);
+        }
+        self.flusher.append(write)
     }
 
     /// Shows readers a commit that [`Store::append`] gets later, because clients may see its records already (V5).
@@ -193,6 +231,7 @@ impl Store {
             shards.find(|shard| (shard.payload.slot, shard.payload.commitment) == (claim.block.slot, claim.commitment))
         });
         let shards = shards.filter(|shard| layout.has_custody(shard.payload.slot, tip_slot.unwrap_or_default()));
+        self.staged_commits.push(segment.clone());
         self.archive.stage_commit(segment, shards).inspect_err(|error| self.flusher.record_failure(error))
     }
 
@@ -204,6 +243,7 @@ impl Store {
 
     /// Removes the staged commits that [`Store::append`] has not got.
     pub fn discard_staged_commits(&mut self) -> Result<()> {
+        self.staged_commits.clear();
         self.archive.discard_staged_commits(self.state.get_tip_slot())
     }
 
@@ -238,14 +278,20 @@ impl Store {
     }
 
     pub fn get_reader(&self) -> Reader {
-        Reader { layout: self.archive.layout.clone(), monitor: Some(self.monitor.clone()) }
+        Reader { layout: self.get_durable_layout().clone(), monitor: Some(self.monitor.clone()) }
     }
 
     /// Reads what the appended writes contain. Unlike a [`Reader`], it sees neither staged commits nor the expired
     /// shards that wait for their deletion, so its result does not depend on the host's timing.
     pub fn read(&self, read: Read) -> Result<ReadResult> {
-        let Read::Shard(payload) = read else { return self.get_reader().read(read) };
         let (layout, tip_slot) = (&self.archive.layout, self.state.get_tip_slot());
+        let payload = match read {
+            Read::Shard(payload) => payload,
+            Read::Chain { after_slot, limit } => {
+                let reader = Reader { layout: layout.clone(), ..self.get_reader() };
+                return reader.read_segment(after_slot, limit, tip_slot).map(ReadResult::Chain);
+            }
+        };
         let (mut archive, is_match) = (Archive::new(layout), |shard: &Fragment| shard.payload == payload);
         let mut shard = self.state.working_set.shards.iter().find(|shard| is_match(shard)).cloned();
         if shard.is_none() && payload.slot < tip_slot && layout.has_custody(payload.slot, tip_slot) {
@@ -264,8 +310,11 @@ impl Store {
     }
 
     /// Replaces the stored snapshot in the background.
-    pub fn write_snapshot(&self, snapshot: Snapshot) {
-        self.maintenance.request_snapshot(snapshot);
+    pub fn write_snapshot(&mut self, snapshot: Snapshot) {
+        self.snapshot = Some(BuilderSnapshot::Decoded(snapshot.clone()));
+        if self.replay.is_none() {
+            self.maintenance.request_snapshot(snapshot);
+        }
     }
 
     /// Replaces the stored snapshot by the encoded `state` before `slot`, and waits for the disk.
@@ -282,6 +331,9 @@ impl Store {
     ///
     /// The node calls it once a slot, which paces the periodic scrub.
     pub fn take_damage(&mut self) -> Result<Vec<Damage>> {
+        if self.replay.is_some() {
+            return Ok(Vec::new());
+        }
         self.maintenance.advance_periodic_scrub();
         let (mut damage, is_scrub_complete) = (Vec::new(), !self.maintenance.is_full_scrub_pending());
         let suspect_slots = self.monitor.take_suspects();

@@ -7,9 +7,12 @@ use crate::{
     bad_sector::{PagedFile, is_media_error, read_range, write_range},
     error::{IoContext, Result, allow_missing},
     layout::{Layout, decode_checked, encode_checked, open_writable},
+    overlay::Overlay,
+    table_kind::{HEADER_BYTES, INDEX_ENTRY_BYTES, TableKind},
+    undo::get_index_path,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{Config, Slot, derive_random};
+use slotsim_types::{Slot, derive_random};
 use std::{
     collections::BTreeSet,
     fs::File,
@@ -19,54 +22,16 @@ use std::{
     sync::Arc,
 };
 
-const HEADER_BYTES: u64 = 8;
-pub(crate) const INDEX_ENTRY_BYTES: u64 = 12;
-const MAX_SLOTS_PER_FILE: u64 = crate::backup::CHAIN_FILE_SLOTS;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum TableKind {
-    Chain,
-    Shards,
-    SnapshotShards,
-    SnapshotCertificates,
-}
-
-impl TableKind {
-    pub const ALL: [TableKind; 4] =
-        [TableKind::Chain, TableKind::Shards, TableKind::SnapshotShards, TableKind::SnapshotCertificates];
-
-    fn get_name(self) -> &'static str {
-        match self {
-            TableKind::Chain => "chain",
-            TableKind::Shards => "shards",
-            TableKind::SnapshotShards => "snapshot-shard",
-            TableKind::SnapshotCertificates => "snapshot-certificate",
-        }
-    }
-
-    /// Expired shards are deleted a file at a time, so a file covers an eighth of the retention period.
-    pub fn get_slots_per_file(self, config: &Config) -> u64 {
-        match (self, config.custody_retention_slots) {
-            (TableKind::Shards, Some(retention_slots)) => (retention_slots / 8).clamp(8, MAX_SLOTS_PER_FILE),
-            (TableKind::SnapshotShards | TableKind::SnapshotCertificates, _) => 1,
-            _ => MAX_SLOTS_PER_FILE,
-        }
-    }
-
-    /// Returns the first slot of the file at `path`, if it is a file of this kind.
-    pub fn parse_first_slot(self, path: &Path) -> Option<Slot> {
-        path.file_name()?.to_str()?.strip_prefix(self.get_name())?.strip_prefix('-')?.parse().ok().map(Slot)
-    }
-}
-
 struct OpenFile {
     first_slot: Slot,
     path: PathBuf,
     file: File,
+    /// The copy of the index, for a file in an undo directory.
+    index_file: Option<File>,
     is_writable: bool,
 }
 
-/// Reads and writes one table. It holds at most one descriptor.
+/// Reads and writes one table. It has at most one of its files open.
 pub(crate) struct Table {
     layout: Arc<Layout>,
     kind: TableKind,
@@ -83,11 +48,22 @@ impl Table {
 
     /// Returns the value of `slot`; `None` if it is absent or corrupt.
     pub fn get<T: BorshDeserialize>(&mut self, slot: Slot) -> Result<Option<T>> {
-        let (index_offset, seed) = (self.get_index_offset(slot), self.get_seed(slot));
-        let Some(open) = self.open_file(slot, false)? else { return Ok(None) };
-        match read_value(&open.file, index_offset) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-            result => Ok(decode_checked(seed, &result.add_context("read", &open.path)?)),
+        Ok(decode_checked(self.get_seed(slot), &self.read_bytes(slot)?))
+    }
+
+    /// Returns the unverified encoding of the value of `slot`; no bytes if it is absent.
+    fn read_bytes(&mut self, slot: Slot) -> Result<Vec<u8>> {
+        if let Some(overlay) = &self.layout.overlay
+            && let Some(bytes) =
+                overlay.read_value(self.kind, slot).add_context("read the overlay of", &self.layout.directory)?
+        {
+            return Ok(bytes);
+        }
+        let index_offset = self.get_index_offset(slot);
+        let Some(open) = self.open_file(slot, false)? else { return Ok(Vec::new()) };
+        match read_value(&open.file, open.index_file.as_ref().unwrap_or(&open.file), index_offset) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
+            result => result.add_context("read", &open.path),
         }
     }
 
@@ -108,12 +84,15 @@ impl Table {
     /// Writes the value of `slot` and its index entry again in place. A sync alone would skip the pages whose writeback
     /// failed, and the file's synced length can include them if another sync has taken the error.
     pub fn rewrite_value(&mut self, slot: Slot) -> Result<()> {
+        if self.layout.overlay.is_some() {
+            return Ok(());
+        }
         self.schedule_sync(slot);
         let index_offset = self.get_index_offset(slot);
         let OpenFile { file, path, .. } = self.open_file(slot, true)?.expect("a writable file is created");
         let rewrite_bytes = |offset, length| {
             let mut bytes = vec![0; length];
-            file.read_exact_at(&mut bytes, offset).and_then(|()| file.write_all_at(&bytes, offset)).map(|()| bytes)
+            file.read_exact_at(&mut bytes, offset).and_then(|()| write_range(file, &bytes, offset)).map(|()| bytes)
         };
         rewrite_bytes(index_offset, INDEX_ENTRY_BYTES as usize)
             .and_then(|index_entry| borsh::from_slice::<(u64, u32)>(&index_entry))
@@ -127,16 +106,23 @@ impl Table {
 
     /// Sets the value of `slot`. The bytes of an earlier value stay in the file.
     pub fn replace(&mut self, slot: Slot, value: &impl BorshSerialize) -> Result<()> {
+        self.write_bytes(slot, &encode_checked(self.get_seed(slot), value))
+    }
+
+    fn write_bytes(&mut self, slot: Slot, bytes: &[u8]) -> Result<()> {
+        if let Some(overlay) = &self.layout.overlay {
+            return overlay
+                .write_value(self.kind, slot, bytes)
+                .add_context("write the overlay of", &self.layout.directory);
+        }
         self.schedule_sync(slot);
-        let bytes = encode_checked(self.get_seed(slot), value);
-        let (index_offset, data_start) =
-            (self.get_index_offset(slot), HEADER_BYTES + self.slots_per_file * INDEX_ENTRY_BYTES);
+        let (index_offset, data_start) = (self.get_index_offset(slot), self.kind.get_data_start(&self.layout.config));
         let OpenFile { file, path, .. } = self.open_file(slot, true)?.expect("a writable file is created");
         let append_value = || {
             let metadata = file.metadata()?;
             let offset = metadata.len().max(data_start);
             let index_entry = [&offset.to_le_bytes()[..], &(bytes.len() as u32).to_le_bytes()].concat();
-            write_range(file, &bytes, offset)?;
+            write_range(file, bytes, offset)?;
             write_range(file, &index_entry, index_offset).map(|()| metadata.nlink())
         };
         // A rebuild appends to the same file from another process.
@@ -144,7 +130,7 @@ impl Table {
         if file.unlock().and(result).add_context("write", path)? == 0 {
             // The file was deleted or replaced since it was opened.
             self.close_file();
-            return self.replace(slot, value);
+            return self.write_bytes(slot, bytes);
         }
         Ok(())
     }
@@ -170,12 +156,45 @@ impl Table {
 
     /// Removes the value of `slot` from the index.
     pub fn remove(&mut self, slot: Slot) -> Result<()> {
+        if let Some(overlay) = &self.layout.overlay {
+            overlay.remove_value(self.kind, slot);
+            return Ok(());
+        }
+        self.schedule_sync(slot);
         let index_offset = self.get_index_offset(slot);
         let OpenFile { file, path, .. } = self.open_file(slot, true)?.expect("a writable file is created");
         write_range(file, &[0; INDEX_ENTRY_BYTES as usize], index_offset).add_context("write", path)
     }
 
-    /// Returns the files with insertions since the previous call, and closes the open file, which may expire next.
+    /// Writes the values of `overlay` that the files lack.
+    pub fn copy_overlay_values(&mut self, overlay: &Overlay) -> Result<()> {
+        for slot in overlay.list_written_slots(self.kind) {
+            let bytes =
+                overlay.read_value(self.kind, slot).add_context("read the overlay of", &self.layout.directory)?;
+            let bytes = bytes.expect("the overlay has each written value");
+            if self.read_bytes(slot)? != bytes {
+                self.write_bytes(slot, &bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the values beyond the base of `overlay` that it does not have, and those of `missing_slots`.
+    pub fn remove_obsolete_values(
+        &mut self,
+        overlay: &Overlay,
+        missing_slots: impl Iterator<Item = Slot>,
+    ) -> Result<()> {
+        let (base_end, mut slots) = (overlay.get_base_end(self.kind), BTreeSet::from_iter(missing_slots));
+        for first_slot in self.layout.list_files()?.iter().filter_map(|path| self.kind.parse_first_slot(path)) {
+            slots.extend((first_slot.max(base_end).0..first_slot.0 + self.slots_per_file).map(Slot));
+        }
+        let slots = Vec::from_iter(&slots - &overlay.list_written_slots(self.kind));
+        let mut flagged_slots = self.read_index(&slots)?.into_iter().zip(slots);
+        flagged_slots.try_for_each(|(is_present, slot)| if is_present { self.remove(slot) } else { Ok(()) })
+    }
+
+    /// Returns the files with changes since the previous call, and closes the open file, which may expire next.
     pub fn take_unsynced_paths(&mut self) -> BTreeSet<PathBuf> {
         self.close_file();
         std::mem::take(&mut self.unsynced_paths)
@@ -191,7 +210,8 @@ impl Table {
     }
 
     fn get_path(&self, slot: Slot) -> PathBuf {
-        self.layout.directory.join(format!("{}-{:010}", self.kind.get_name(), self.get_first_slot(slot).0))
+        let undo_directory = self.layout.get_undo_directory();
+        undo_directory.unwrap_or(&self.layout.directory).join(self.kind.format_file_name(self.get_first_slot(slot)))
     }
 
     fn get_index_offset(&self, slot: Slot) -> u64 {
@@ -211,19 +231,23 @@ impl Table {
                 true => Some(open_writable(&path)?),
                 false => allow_missing(File::open(&path)).add_context("open", &path)?,
             };
-            self.current = file.map(|file| OpenFile { first_slot, path, file, is_writable });
+            let index_file = match self.layout.get_undo_directory() {
+                Some(_) => allow_missing(File::open(get_index_path(&path))).add_context("open the index of", &path)?,
+                None => None,
+            };
+            self.current = file.map(|file| OpenFile { first_slot, path, file, index_file, is_writable });
         }
         Ok(self.current.as_ref())
     }
 }
 
 /// Returns the bytes that the index entry at `index_offset` names; none if they lie outside the file.
-fn read_value(file: &File, index_offset: u64) -> io::Result<Vec<u8>> {
+fn read_value(file: &File, index_file: &File, index_offset: u64) -> io::Result<Vec<u8>> {
     /// Bounds the allocation that a corrupt index entry causes. It exceeds the largest shard.
     const MAX_VALUE_BYTES: u32 = 1 << 28;
     const MAX_SHORT_VALUE_BYTES: u32 = 1 << 16;
     let mut index_entry = [0; INDEX_ENTRY_BYTES as usize];
-    read_range(file, &mut index_entry, index_offset)?;
+    read_range(index_file, &mut index_entry, index_offset)?;
     let (offset, length): (u64, u32) = borsh::from_slice(&index_entry)?;
     // Reading a short value beyond the end fails at less cost than asking for the file's length.
     let max_end = if length <= MAX_SHORT_VALUE_BYTES { i64::MAX as u64 } else { file.metadata()?.len() };

@@ -7,6 +7,8 @@ mod damage;
 mod disk_faults;
 #[path = "recovery/loss.rs"]
 mod loss;
+#[path = "recovery/replay.rs"]
+mod replay;
 
 use common::*;
 use slotsim_files::format_number;

@@ -1,0 +1,110 @@
+//! What keeps a store's archive readable as of each kept checkpoint.
+//!
+//! A *marker* is an empty file whose name has the time of a checkpoint and the start of custody at that time. Retention
+//! deletes no shard from there on. An *undo directory* preserves the archive from before the disk fault at its time.
+
+use crate::{
+    bad_sector::read_range,
+    error::{IoContext, Result, allow_missing},
+    layout::{Layout, MARKER_FILE_PREFIX, list_directory, open_writable, sync_path},
+    table_kind::TableKind,
+};
+use slotsim_files::retry_while_full;
+use slotsim_types::{Nanos, Slot};
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+const UNDO_DIRECTORY_PREFIX: &str = "undo-";
+
+fn parse_marker(path: &Path) -> Option<(Nanos, Slot)> {
+    let (time, slot) = path.file_name()?.to_str()?.strip_prefix(MARKER_FILE_PREFIX)?.rsplit_once('-')?;
+    Some((time.parse().ok()?, Slot(slot.parse().ok()?)))
+}
+
+/// It also accepts an incomplete undo directory, which has an extension.
+fn parse_undo_time(path: &Path) -> Option<Nanos> {
+    path.file_stem()?.to_str()?.strip_prefix(UNDO_DIRECTORY_PREFIX)?.parse().ok()
+}
+
+fn iter_markers(directory: &Path) -> Result<impl Iterator<Item = (Nanos, Slot)> + use<>> {
+    Ok(list_directory(directory)?.into_iter().filter_map(|path| parse_marker(&path)))
+}
+
+pub(crate) fn create_marker(directory: &Path, time: Nanos, custody_start: Slot) -> Result<()> {
+    open_writable(&directory.join(format!("{MARKER_FILE_PREFIX}{time}-{}", custody_start.0))).map(drop)
+}
+
+/// Returns the times of the checkpoints for which the store in `directory` keeps its undo data.
+pub fn list_checkpoint_times(directory: &Path) -> Result<Vec<Nanos>> {
+    Ok(iter_markers(directory)?.map(|(time, _)| time).collect())
+}
+
+/// Returns the lowest slot whose shard a replay may read.
+pub(crate) fn find_first_retained_slot(directory: &Path) -> Result<Slot> {
+    Ok(iter_markers(directory)?.map(|(_, custody_start)| custody_start).min().unwrap_or(Slot(u64::MAX)))
+}
+
+/// Ensures that the store in `directory` can be rewound to its saved checkpoints also after a power loss.
+pub fn sync_checkpoint(directory: &Path) -> Result<()> {
+    sync_path(directory)
+}
+
+/// Deletes what the store in `directory` keeps for the checkpoints before `time`. Its node may be running.
+pub fn discard_undo_data(directory: &Path, time: Nanos) -> Result<()> {
+    let paths = list_directory(directory)?;
+    for path in paths.iter().filter(|path| parse_marker(path).is_some_and(|marker| marker.0 < time)) {
+        allow_missing(fs::remove_file(path)).add_context("delete", path)?;
+    }
+    for path in paths.iter().filter(|path| parse_undo_time(path).is_some_and(|fault_time| fault_time < time)) {
+        // No marker may outlast its undo directory.
+        sync_path(directory)?;
+        allow_missing(fs::remove_dir_all(path)).add_context("delete", path)?;
+    }
+    Ok(())
+}
+
+/// Returns the undo directory of the first disk fault at or after `time`.
+pub(crate) fn find_undo_directory(directory: &Path, time: Nanos) -> Result<Option<PathBuf>> {
+    let paths = list_directory(directory)?.into_iter().filter(|path| path.extension().is_none());
+    Ok(paths.filter(|path| parse_undo_time(path) >= Some(time)).min_by_key(|path| parse_undo_time(path)))
+}
+
+/// Returns where an undo directory has the index of its table file at `path`.
+pub(crate) fn get_index_path(path: &Path) -> PathBuf {
+    path.with_extension("index")
+}
+
+/// Preserves the synced archive before the disk fault at `fault_time`, unless that is done or no checkpoint needs it.
+pub(crate) fn preserve_archive(layout: &Layout, fault_time: Nanos) -> Result<()> {
+    let path = layout.directory.join(format!("{UNDO_DIRECTORY_PREFIX}{fault_time}"));
+    if path.exists() || iter_markers(&layout.directory)?.next().is_none() {
+        return Ok(());
+    }
+    let (temporary_path, sources) = (path.with_extension("tmp"), layout.list_files()?);
+    let create_directory = || {
+        allow_missing(fs::remove_dir_all(&temporary_path))?;
+        fs::create_dir(&temporary_path)?;
+        for kind in [TableKind::Chain, TableKind::Shards] {
+            let mut sources = sources.iter().filter(|source| kind.parse_first_slot(source).is_some());
+            sources
+                .try_for_each(|source| preserve_file(source, kind.get_data_start(&layout.config), &temporary_path))?;
+        }
+        slotsim_files::sync_path(&temporary_path)?;
+        fs::rename(&temporary_path, &path)
+    };
+    retry_while_full(create_directory).add_context("create", &path)?;
+    sync_path(&layout.directory)
+}
+
+/// A synced value is never overwritten, so a hard link and a copy of the index preserve a table file.
+fn preserve_file(source: &Path, data_start: u64, directory: &Path) -> io::Result<()> {
+    let (file, target) = (File::open(source)?, directory.join(source.file_name().unwrap_or_default()));
+    let mut index = vec![0; file.metadata()?.len().min(data_start) as usize];
+    read_range(&file, &mut index, 0)?;
+    fs::hard_link(source, &target)?;
+    let mut index_file = File::create(get_index_path(&target))?;
+    index_file.write_all(&index).and_then(|()| index_file.sync_data())
+}
