@@ -122,7 +122,7 @@ impl Recovery {
         // A coordinator that is replaced or cut off fails here, so it knows that `input` has no effect.
         let barrier = LoggedInput::ReadBarrier { sequence_number: 0 }.encode();
         ensure!(
-            self.supervisor.commit_input(0, barrier, Duration::MAX).is_ok(),
+            self.supervisor.commit_transient_input(barrier, Duration::MAX).is_ok(),
             "the coordinator has stopped or was replaced before it reached a majority of the hosts"
         );
         ensure!(

@@ -1,10 +1,12 @@
 //! Runs the [`Supervisor`] of one process on a thread, with the file and the connections of the replicated log.
 //!
-//! The caller gets every [`Output`] except `WriteLog` and `Send`, in order.
+//! The caller gets every [`Output`] except `WriteLog`, `Send` and `SendSnapshot`, in order.
 
 #![cfg(target_os = "linux")]
 #![forbid(unsafe_code)]
 
+mod archive;
+mod frame;
 mod local_socket;
 mod log_file;
 mod transport;
@@ -25,6 +27,7 @@ use slotsim_supervisor::{
 };
 use slotsim_types::{Nanos, NodeId};
 
+pub use crate::archive::ARCHIVE_FILE_NAME;
 pub use crate::log_file::LOG_FILE_NAME;
 use crate::log_file::LogFile;
 pub use crate::transport::{Caller, Connector};
@@ -111,6 +114,15 @@ impl SupervisorHandle {
 
     /// Returns the protocol time of the input once it is committed. After a timeout it may still be committed later.
     pub fn commit_input(&self, min_time: Nanos, data: Vec<u8>, timeout: Duration) -> Result<Nanos> {
+        self.submit_input(min_time, data, false, timeout)
+    }
+
+    /// Like [`commit_input`](Self::commit_input), for an input that only this process needs. A compaction drops it.
+    pub fn commit_transient_input(&self, data: Vec<u8>, timeout: Duration) -> Result<()> {
+        self.submit_input(0, data, true, timeout).map(drop)
+    }
+
+    fn submit_input(&self, min_time: Nanos, data: Vec<u8>, is_transient: bool, timeout: Duration) -> Result<Nanos> {
         let (sender, receiver) = mpsc::channel();
         let mut submissions = self.shared.submissions.lock();
         ensure!(!self.shared.is_stop_requested.load(Ordering::Acquire), "the run has ended");
@@ -122,7 +134,7 @@ impl SupervisorHandle {
         submissions.count += 1;
         let request_id = submissions.count;
         submissions.pending.insert(request_id, (data.len(), sender));
-        self.send_input(Input::SubmitInput { request_id, min_time, data: data.into() });
+        self.send_input(Input::SubmitInput { request_id, min_time, data: data.into(), is_transient });
         drop(submissions);
         let result = receiver.recv_timeout(timeout).ok();
         result.context("a majority of the hosts has not stored the input yet; it may still take effect")

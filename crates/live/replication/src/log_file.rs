@@ -1,6 +1,6 @@
 //! `supervisor.log`: a header, two regions for the recorded store versions, and then the appended [`LogWrite`]s.
 //!
-//! Each item is a frame: a 32-bit length, a CRC-32 of the length and the body, and a postcard body. The versions share the
+//! Each item is a frame. A write is stored with the checksum of the archive that it needs. The versions share the
 //! file with the bound, so that no copy of a running run has a recent bound without recent versions.
 
 use std::fs::{self, File};
@@ -9,20 +9,22 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use slotsim_files::{Durability, replace_file, sync_parent_directory};
-use slotsim_supervisor::{LogWrite, StoreVersions, StoredState};
+use slotsim_supervisor::{Log, LogWrite, StoreVersions, StoredState};
+
+use crate::archive::Archive;
+use crate::frame::{decode_frame, encode_frame};
 
 pub const LOG_FILE_NAME: &str = "supervisor.log";
 const FORMAT_VERSION: u32 = 1;
 const HEADER_BYTES: usize = 32;
-const FRAME_HEADER_BYTES: usize = 8;
 /// The largest encoding of a node's id and version.
 const MAX_VERSION_BYTES: usize = 50;
 
 pub(crate) struct LogFile {
     pub path: PathBuf,
+    pub archive: Archive,
+    node_count: usize,
     region_bytes: usize,
     /// `None` until the first write.
     file: Option<File>,
@@ -63,14 +65,22 @@ impl LogFile {
         let regions = bytes[HEADER_BYTES..end].chunks(region_bytes).filter_map(decode_frame::<(u64, StoreVersions)>);
         let (sync_count, versions) = regions.map(|(region, _)| region).max().unwrap_or_default();
         let mut stored = StoredState { recorded_versions: versions.clone(), ..StoredState::default() };
-        while let Some((write, length)) = decode_frame(&bytes[end..])
-            && stored.log.apply_write(&write).is_ok()
-        {
+        let mut archive = Archive::create_empty(directory);
+        while let Some(((write, checksum), length)) = decode_frame::<(LogWrite, u32)>(&bytes[end..]) {
+            if let Some(input_count) = write.get_archive_length() {
+                let Some((file, inputs)) = Archive::read_file(directory, input_count, checksum)? else { break };
+                (archive, stored.log) = (file, Log::with_archive(inputs));
+            }
+            if stored.log.apply_write(&write).is_err() {
+                break;
+            }
             end += length;
         }
         bytes.truncate(end);
         let file = LogFile {
             path,
+            archive,
+            node_count,
             region_bytes,
             file: None,
             initial_length,
@@ -97,6 +107,14 @@ impl LogFile {
         if self.file.is_none() && !writes.is_empty() {
             self.create_file()?;
         }
+        if let Some(index) = writes.iter().rposition(|write| write.get_archive_length().is_some()) {
+            for write in writes {
+                if let Some(input_count) = write.get_archive_length() {
+                    self.archive.write_inputs(input_count, write.get_new_archived_inputs())?;
+                }
+            }
+            return self.replace_contents(&writes[index..], versions);
+        }
         let Some(file) = &self.file else { return Ok(()) };
         let needs_sync = writes.iter().any(LogWrite::needs_sync);
         if *versions != self.versions || (needs_sync && self.are_versions_unsynced) {
@@ -108,8 +126,7 @@ impl LogFile {
         if writes.is_empty() {
             return Ok(());
         }
-        let mut bytes = self.unsynced_bytes.clone();
-        writes.iter().for_each(|write| bytes.extend(encode_frame(write)));
+        let mut bytes = [&self.unsynced_bytes[..], &self.encode_writes(writes)].concat();
         file.write_all_at(&bytes, self.synced_length)?;
         if needs_sync {
             file.sync_data()?;
@@ -117,6 +134,24 @@ impl LogFile {
             self.sync_count += u64::from(std::mem::take(&mut self.are_versions_unsynced));
         }
         self.unsynced_bytes = bytes;
+        Ok(())
+    }
+
+    fn encode_writes(&self, writes: &[LogWrite]) -> Vec<u8> {
+        Vec::from_iter(writes.iter().map(|write| encode_frame(&(write, self.archive.get_checksum())))).concat()
+    }
+
+    fn replace_contents(&mut self, writes: &[LogWrite], versions: &StoreVersions) -> io::Result<()> {
+        let mut bytes = encode_frame(&(FORMAT_VERSION, self.node_count));
+        bytes.resize(HEADER_BYTES, 0);
+        let mut region = encode_frame(&(self.sync_count, versions));
+        region.resize(self.region_bytes, 0);
+        bytes.extend([region.repeat(2), self.encode_writes(writes)].concat());
+        replace_file(&self.path, &bytes, Durability::Synced)?;
+        self.file = Some(File::options().write(true).open(&self.path)?);
+        (self.synced_length, self.unsynced_bytes) = (bytes.len() as u64, Vec::new());
+        (self.versions, self.are_versions_unsynced) = (versions.clone(), false);
+        self.sync_count += 1;
         Ok(())
     }
 
@@ -136,28 +171,6 @@ impl LogFile {
         self.synced_length = std::mem::take(&mut self.unsynced_bytes).len() as u64;
         Ok(())
     }
-}
-
-fn encode_frame(value: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(value).expect("the value has a known length");
-    let length = u32::try_from(body.len()).expect("a frame is below 4 GiB");
-    [&length.to_le_bytes(), &compute_checksum(length, &body).to_le_bytes(), &body[..]].concat()
-}
-
-/// Returns the value at the start of `bytes`, and the length of its frame.
-fn decode_frame<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, usize)> {
-    let (length, rest) = bytes.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
-    let length = u32::from_le_bytes(*length);
-    let body = rest.get(..length as usize).filter(|body| compute_checksum(length, body).to_le_bytes() == *checksum)?;
-    Some((postcard::from_bytes(body).ok()?, FRAME_HEADER_BYTES + body.len()))
-}
-
-fn compute_checksum(length: u32, body: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&length.to_le_bytes());
-    hasher.update(body);
-    hasher.finalize()
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! The thread that drives the supervisor: it makes the ticks, writes the log and sends the messages.
 
 use std::collections::HashMap;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use slotsim_supervisor::{Address, HostIndex, Input, LogWrite, Output, ProcessId, Supervisor, TICK_INTERVAL};
 use slotsim_types::Nanos;
 
+use crate::archive::ARCHIVE_FILE_NAME;
 use crate::log_file::LogFile;
 use crate::transport::{Connector, Mailboxes, start_sender};
 
@@ -69,7 +71,12 @@ impl Worker {
             if (is_tick_due || is_last_batch || !writes.is_empty()) && !self.write_with_retries(&writes) {
                 break;
             }
-            outputs.into_iter().for_each(|output| self.execute_output(output));
+            if let Err(error) = outputs.into_iter().try_for_each(|output| self.execute_output(output)) {
+                let path = self.directory.join(ARCHIVE_FILE_NAME);
+                let message = format!("cannot read {}: {error}; start this process again", path.display());
+                *self.shared.write_error.lock() = Some(message);
+                break;
+            }
             if is_last_batch {
                 break;
             }
@@ -116,7 +123,7 @@ impl Worker {
         true
     }
 
-    fn execute_output(&mut self, output: Output) {
+    fn execute_output(&mut self, output: Output) -> io::Result<()> {
         if let Output::ApplyInput(input) = &output
             && input.process == self.shared.process
             && let Some((_, waiter)) = self.shared.submissions.lock().pending.remove(&input.request_id)
@@ -130,7 +137,12 @@ impl Worker {
             Output::Send { to: Address::Host(host), message } => {
                 _ = self.senders.entry(host).or_insert_with(|| start_sender((self.connector)(host))).try_send(message);
             }
+            Output::SendSnapshot { to, message } => {
+                let inputs = self.file.archive.read_batch(message.get_input_range())?;
+                self.execute_output(Output::Send { to, message: message.attach_inputs(inputs) })?;
+            }
             other => _ = self.outputs.send(other),
         }
+        Ok(())
     }
 }

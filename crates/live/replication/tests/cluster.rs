@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use slotsim_replication::{LOG_FILE_NAME, MAX_PENDING_INPUT_BYTES, SupervisorHandle, Transport};
+use slotsim_replication::{ARCHIVE_FILE_NAME, LOG_FILE_NAME, MAX_PENDING_INPUT_BYTES, SupervisorHandle, Transport};
 use slotsim_supervisor::{
     Cause, CoordinatorSettings, Input, Inventory, LossCause, Output, Settings, StoreReport, StoreVersion,
 };
@@ -138,6 +138,15 @@ impl Cluster {
     }
 }
 
+#[track_caller]
+fn wait_until(is_done: impl Fn() -> bool) {
+    let started_at = std::time::Instant::now();
+    while !is_done() {
+        assert!(started_at.elapsed() < TIMEOUT, "the condition was not met within {TIMEOUT:?}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.stop_processes();
@@ -227,11 +236,45 @@ fn failed_write_is_reported_and_repeated() {
     let temporary_path = cluster.get_log_path(0).with_added_extension("tmp");
     fs::create_dir_all(&temporary_path).unwrap();
     cluster.start_processes(0);
-    let started_at = std::time::Instant::now();
-    while cluster.get_host(0).get_write_error().is_none() {
-        assert!(started_at.elapsed() < TIMEOUT, "no error is reported");
-        thread::sleep(Duration::from_millis(5));
-    }
+    wait_until(|| cluster.get_host(0).get_write_error().is_some());
     fs::remove_dir(temporary_path).unwrap();
     assert_eq!((cluster.wait_for_start(), cluster.get_host(0).get_write_error()), (Ok((0, vec![])), None));
+}
+
+/// Returns a stopped run of three hosts whose logs are compacted, and its inputs.
+fn create_compacted_run() -> (Cluster, Vec<Vec<u8>>) {
+    let (mut cluster, mut inputs) = (Cluster::start_run(3), vec![b"input".to_vec()]);
+    for round in 0..2 {
+        for index in 0..8 {
+            let data = vec![8 * round + index; 200_000];
+            cluster.get_host(1).commit_transient_input(data.clone(), TIMEOUT).unwrap();
+            cluster.get_host(1).commit_input(0, data.clone(), TIMEOUT).unwrap();
+            inputs.push(data);
+        }
+        let get_length = |path: PathBuf| fs::metadata(path).map_or(0, |metadata| metadata.len());
+        let expected_length = 1_600_000 * (u64::from(round) + 1);
+        for path in ["coordinator", "0", "1", "2"].map(|name| cluster.get_log_path(name)) {
+            wait_until(|| {
+                get_length(path.with_file_name(ARCHIVE_FILE_NAME)).abs_diff(expected_length) < 250_000
+                    && get_length(path.clone()) < 250_000
+            });
+        }
+    }
+    cluster.stop_processes();
+    (cluster, inputs)
+}
+
+#[test]
+fn archived_inputs_reach_an_empty_coordinator_and_a_host_with_a_damaged_archive() {
+    let (mut cluster, inputs) = create_compacted_run();
+    for host in 0..3 {
+        fs::remove_dir_all(cluster.get_log_path("coordinator").parent().unwrap()).unwrap();
+        let path = cluster.get_log_path(host).with_file_name(ARCHIVE_FILE_NAME);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[1_500_000] ^= 1;
+        fs::write(&path, bytes).unwrap();
+        cluster.start_processes(7);
+        assert!(cluster.wait_for_start() == Ok((100, inputs.clone())), "the inputs differ after damage on host {host}");
+        cluster.stop_processes();
+    }
 }

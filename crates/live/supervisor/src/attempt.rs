@@ -104,7 +104,7 @@ impl Attempt {
                 Phase::Sealing => {
                     Body::Seal { members: self.members.clone(), must_stop_nodes: self.stopping_hosts.contains(&host) }
                 }
-                Phase::Fetching(_) => Body::FetchSealed { start: self.log.get_committed_length() },
+                Phase::Fetching(_) => Body::FetchSealed(self.log.get_fetch_position()),
                 Phase::VerifyingCheckpoint => {
                     Body::Verify { checkpoint: self.checkpoint.clone().into(), nodes: self.assessment.list_nodes(host) }
                 }
@@ -176,9 +176,10 @@ impl Attempt {
                     self.adopt_latest_log(replica, settings)?;
                 }
             }
-            (Body::Committed(batch), Some(_), Phase::Fetching(_)) if batch.start == self.log.get_committed_length() => {
-                self.log.extend_committed(batch);
-                self.adopt_latest_log(replica, settings)?;
+            (Body::Committed(batch), Some(_), Phase::Fetching(_)) => {
+                if self.log.extend_committed(batch) {
+                    self.adopt_latest_log(replica, settings)?;
+                }
             }
             (Body::Verified(verification), Some(host), Phase::VerifyingCheckpoint) => {
                 self.verifications.insert(Party::Host(host), verification.clone());
@@ -224,7 +225,7 @@ impl Attempt {
 
     fn validate_stores(&mut self, replica: &mut Replica, settings: &CoordinatorSettings) -> Result<(), Abort> {
         let mut state = replica.state.clone();
-        self.pending_inputs = state.apply_prefix(self.log.get_entries());
+        self.pending_inputs = self.log.advance_state(&mut state, self.log.get_length());
         if let Some(previous) = state.get_generation() {
             if replica.has_had_generation() && previous.coordinator != replica.process {
                 return Err(Abort::Refused(Cause::Replaced));

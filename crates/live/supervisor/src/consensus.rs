@@ -3,6 +3,8 @@
 //! A process never loads an instance from its disk, because that may be an old copy. A voter's promise therefore needs no
 //! write, and its accepted entries are written only for the next generation to find.
 
+use std::collections::BTreeMap;
+
 use omnipaxos::ballot_leader_election::Ballot;
 use omnipaxos::storage::NoSnapshot;
 use omnipaxos::util::LogEntry;
@@ -24,6 +26,7 @@ impl omnipaxos::storage::Entry for Entry {
 pub(crate) struct PaxosMessage {
     /// OmniPaxos tolerates lost messages, but not reordered ones.
     sequence_number: u64,
+    decided_count: usize,
     message: omnipaxos::messages::Message<Entry>,
 }
 
@@ -36,6 +39,8 @@ pub(crate) struct Consensus {
     decided_count: usize,
     sent_count: u64,
     received_numbers: Vec<u64>,
+    /// The `decided_count` of each other voter.
+    peer_decided_counts: BTreeMap<usize, usize>,
 }
 
 impl Consensus {
@@ -52,7 +57,15 @@ impl Consensus {
         };
         let build = || cluster.build_for_server(server, MemoryStorage::default()).expect("the configuration is valid");
         let paxos = (voter_count > 1).then(build).map(Box::new);
-        Consensus { paxos, base_index, decided_count: 0, sent_count: 0, received_numbers: vec![0; voter_count] }
+        let peer_decided_counts = (0..voter_count).filter(|&peer| peer != voter).map(|peer| (peer, 0)).collect();
+        Consensus {
+            paxos,
+            base_index,
+            peer_decided_counts,
+            decided_count: 0,
+            sent_count: 0,
+            received_numbers: vec![0; voter_count],
+        }
     }
 
     /// Before the first election, this is the voter that would win it.
@@ -64,7 +77,7 @@ impl Consensus {
     pub fn append_entry(&mut self, entry: Entry, log: &mut Log) {
         let Some(paxos) = &mut self.paxos else {
             log.append_entry(entry);
-            return log.commit_prefix(log.get_entries().len());
+            return log.commit_prefix(log.get_length());
         };
         if paxos.get_promise() == Ballot::default() {
             paxos.try_become_leader();
@@ -78,6 +91,7 @@ impl Consensus {
             && message.sequence_number > self.received_numbers[sender]
         {
             self.received_numbers[sender] = message.sequence_number;
+            self.peer_decided_counts.insert(sender, message.decided_count);
             paxos.handle_incoming(message.message);
             self.update_log(log);
         }
@@ -87,13 +101,24 @@ impl Consensus {
         self.paxos.iter_mut().for_each(|paxos| paxos.tick());
     }
 
+    /// Frees the entries that every voter has decided. The library would also free those that a voter has only accepted, and
+    /// could then not synchronize that voter.
+    pub fn trim_entries(&mut self) {
+        let count = self.peer_decided_counts.values().copied().fold(self.decided_count, usize::min);
+        // Only the leader succeeds, and it tells the others.
+        self.paxos.iter_mut().for_each(|paxos| _ = paxos.trim(Some(count)));
+    }
+
     /// Returns the messages to send, each with its recipient.
     pub fn take_messages(&mut self) -> Vec<(usize, PaxosMessage)> {
         let mut messages = Vec::new();
         self.paxos.iter_mut().for_each(|paxos| paxos.take_outgoing_messages(&mut messages));
         let add_number = |message: omnipaxos::messages::Message<Entry>| {
             self.sent_count += 1;
-            (message.get_receiver() as usize - 1, PaxosMessage { sequence_number: self.sent_count, message })
+            (
+                message.get_receiver() as usize - 1,
+                PaxosMessage { sequence_number: self.sent_count, decided_count: self.decided_count, message },
+            )
         };
         messages.into_iter().map(add_number).collect()
     }
@@ -106,7 +131,7 @@ impl Consensus {
         };
         let read_entry = |index| match paxos.read(index) {
             Some(LogEntry::Decided(entry) | LogEntry::Undecided(entry)) => entry,
-            other => unreachable!("entry {index} is {other:?}, although the log is never compacted"),
+            other => unreachable!("entry {index} is {other:?}, although only decided entries are trimmed"),
         };
         let entries = (self.decided_count..paxos.get_accepted_idx()).map(read_entry).collect();
         // This fails if `log` has learned from a peer that more was committed, or something else in a later ballot.

@@ -8,12 +8,12 @@ use crate::checkpointer::Checkpointer;
 use crate::detector::{FailureDetector, SILENCE_TICKS};
 use crate::generation::{Address, GenerationId};
 use crate::input::Input;
-use crate::log::LogSummary;
 use crate::message::{Body, HostStatus, Message};
 use crate::output::Output;
 use crate::quorum::{Answer, Survey};
 use crate::replica::Replica;
 use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
+use crate::summary::LogSummary;
 
 /// A refused attempt is repeated after this many ticks, because nodes get repaired and a read may have failed only once.
 const BACKOFF_TICKS: u64 = 20;

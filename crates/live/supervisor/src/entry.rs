@@ -109,6 +109,8 @@ pub struct InputEntry {
     /// In the log this is the submitted `min_time`, and in [`Output::ApplyInput`](crate::Output::ApplyInput) the final time.
     pub time: Nanos,
     pub data: Arc<[u8]>,
+    /// Only its submitter needs it, so a compaction drops it.
+    pub is_transient: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,6 +129,10 @@ pub(crate) enum Entry {
 }
 
 impl Entry {
+    pub fn estimate_size(&self) -> usize {
+        size_of::<Entry>() + if let Entry::Input(input) = self { input.data.len() } else { 0 }
+    }
+
     /// Returns whether its proposal ends with the generation.
     pub fn is_of_one_generation(&self) -> bool {
         !matches!(self, Entry::Bound(_) | Entry::Input(_))

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use crate::checkpoint::Verification;
 use crate::generation::Address;
 use crate::input::Input;
-use crate::log::{LogSummary, Span};
+use crate::log::Span;
 use crate::message::{Body, HostStatus, Message, SealedHost};
 use crate::output::Output;
 use crate::replica::Replica;
 use crate::settings::HostIndex;
 use crate::store::StoreVersions;
+use crate::summary::LogSummary;
 
 #[derive(Default)]
 pub(crate) struct Host {
@@ -98,8 +99,8 @@ impl Host {
                 let members = Arc::unwrap_or_clone(members);
                 replica.outputs.push(Output::Fence { generation, members, must_stop_nodes });
             }
-            Body::FetchSealed { start } if is_current && !replica.needs_recovery => {
-                replica.send_committed_batch(from, start)
+            Body::FetchSealed(position) if is_current && !replica.needs_recovery => {
+                replica.send_committed_batch(from, position)
             }
             Body::Verify { .. } if is_current && self.is_verifying => self.answer_verification(replica),
             Body::Verify { checkpoint, nodes } if is_current => {
@@ -111,8 +112,7 @@ impl Host {
                 self.begin_installation(replica, from, &log, suffix)
             }
             Body::Committed(batch) if is_current && self.pending_suffix.is_some() => {
-                if batch.start == replica.log.get_committed_length() {
-                    replica.log.extend_committed(&batch);
+                if replica.log.extend_committed(&batch) {
                     self.continue_installation(replica, from);
                 }
             }
@@ -145,7 +145,7 @@ impl Host {
     fn continue_installation(&mut self, replica: &mut Replica, coordinator: Address) {
         let start = replica.log.get_committed_length();
         let Some(suffix) = self.pending_suffix.take_if(|suffix| suffix.start <= start) else {
-            return replica.send_message(coordinator, Body::Fetch { start });
+            return replica.send_message(coordinator, Body::Fetch(replica.log.get_fetch_position()));
         };
         if replica.log.replace_suffix(&suffix, Default::default()) {
             replica.open_session();

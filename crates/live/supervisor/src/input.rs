@@ -19,12 +19,14 @@ pub enum Input {
     /// which its process was stopped counts toward no timeout.
     Tick,
     Message(Message),
-    /// Appends `data` to the log exactly once, at a time that is at least `min_time` and after the bound. `request_id` is
-    /// unique within the process. The driver limits how many are pending.
+    /// Appends `data` to the log exactly once, at a time that is at least `min_time` and after the bound. `request_id`
+    /// counts the inputs of the process from 1. The driver limits how many are pending.
     SubmitInput {
         request_id: u64,
         min_time: Nanos,
         data: Arc<[u8]>,
+        /// See [`InputEntry::is_transient`](crate::InputEntry::is_transient).
+        is_transient: bool,
     },
     /// Asks for a bound of at least this time.
     RequestBound(Nanos),

@@ -19,14 +19,17 @@ mod failure;
 mod generation;
 mod host;
 mod input;
+mod lineage;
 mod log;
 mod message;
 mod output;
 mod quorum;
 mod replica;
 mod settings;
+mod snapshot;
 mod state;
 mod store;
+mod summary;
 mod validation;
 
 use slotsim_types::NodeId;
@@ -41,9 +44,10 @@ pub use crate::failure::Failure;
 pub use crate::generation::{Address, Generation, GenerationId};
 use crate::host::Host;
 pub use crate::input::{Input, StoredState};
+pub use crate::lineage::Lineage;
 pub use crate::log::{InvalidWrite, Log, LogWrite};
-pub use crate::message::Message;
-pub use crate::output::{Lineage, Output, ShardQuery};
+pub use crate::message::{Message, SnapshotMessage};
+pub use crate::output::{Output, ShardQuery};
 use crate::replica::Replica;
 pub use crate::settings::{
     CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, ProcessId, ReplaySettings, Settings, TICK_INTERVAL,
@@ -90,8 +94,14 @@ impl Supervisor {
             replica.handle_tick();
         }
         match (input, &mut self.role) {
-            (Input::SubmitInput { request_id, min_time: time, data }, _) => {
-                replica.add_proposal(Entry::Input(InputEntry { process: replica.process, request_id, time, data }));
+            (Input::SubmitInput { request_id, min_time: time, data, is_transient }, _) => {
+                replica.add_proposal(Entry::Input(InputEntry {
+                    process: replica.process,
+                    request_id,
+                    time,
+                    data,
+                    is_transient,
+                }));
             }
             (Input::RequestBound(time), _) => replica.request_bound(time),
             (Input::RequestRecovery, _) => replica.needs_recovery |= replica.is_started(),
@@ -114,6 +124,11 @@ impl Supervisor {
         // Every other output may depend on the write.
         outputs.extend(replica.log.take_write().map(Output::WriteLog));
         outputs.append(&mut replica.outputs);
+    }
+
+    /// Sets the size from which a snapshot replaces the applied entries.
+    pub fn set_compaction_threshold(&mut self, byte_count: usize) {
+        self.replica.compaction_threshold = byte_count;
     }
 
     pub fn get_address(&self) -> Address {

@@ -1,29 +1,39 @@
-//! One process's copy of the replicated log: a committed prefix, and a suffix that it has only accepted.
+//! One process's copy of the replicated log: a snapshot, further committed entries, and a suffix that it has only accepted.
 
 use std::sync::Arc;
 
 use omnipaxos::ballot_leader_election::Ballot;
 use serde::{Deserialize, Serialize};
+use slotsim_types::Nanos;
 
-use crate::entry::Entry;
-use crate::generation::{Generation, GenerationId};
+use crate::entry::{Entry, InputEntry};
+use crate::generation::Generation;
+use crate::lineage::Lineage;
+use crate::settings::Settings;
+use crate::snapshot::{FetchPosition, Snapshot, SnapshotBatch};
+use crate::state::LogState;
+use crate::summary::{BallotKey, LogSummary};
 
 /// A batch of committed entries ends once it has this size.
 const BATCH_BYTES: usize = 1 << 20;
 
-/// The round, the priority and the id of a Paxos leader.
-type BallotKey = (u32, u32, u64);
-
 #[derive(Clone, Debug, Default)]
 pub struct Log {
+    snapshot: Option<Arc<Snapshot>>,
+    /// The last inputs of the snapshot, until the process has written and applied them.
+    archive_tail: Vec<InputEntry>,
+    /// The inputs after those, while a later snapshot is fetched.
+    fetched_inputs: Vec<InputEntry>,
+    /// Those after the snapshot. All indices and lengths count from the run's first entry.
     entries: Vec<Entry>,
     committed_length: usize,
     /// The ballot in which the suffix was accepted. Each generation counts its own.
     ballot: BallotKey,
     /// Each [`Entry::Generation`] with its index.
     generations: Vec<(usize, Arc<Generation>)>,
-    /// This prefix of `entries` has not changed since the last [`LogWrite`].
+    /// This prefix has not changed since the last [`LogWrite`].
     written_length: usize,
+    written_archive_length: usize,
     is_changed: bool,
     needs_sync: bool,
 }
@@ -31,9 +41,12 @@ pub struct Log {
 /// One record of the log's file. It replaces the entries from `start` on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LogWrite {
+    snapshot: Option<Arc<Snapshot>>,
     span: Span,
     committed_length: usize,
     ballot: BallotKey,
+    #[serde(skip)]
+    new_archived_inputs: Vec<InputEntry>,
     #[serde(skip)]
     needs_sync: bool,
 }
@@ -44,17 +57,10 @@ pub(crate) struct Span {
     pub entries: Vec<Entry>,
 }
 
-/// Describes a log well enough to compare it with another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LogSummary {
-    pub length: usize,
-    pub committed_length: usize,
-    ballot: BallotKey,
-    generation_ids: Vec<(usize, GenerationId)>,
-    /// The last generation that has a `Start`.
-    pub started_generation: Option<Arc<Generation>>,
-    /// Those after it. Another log may show that one of them has started.
-    pub later_generations: Vec<Arc<Generation>>,
+pub(crate) enum CommittedBatch {
+    Entries(Span),
+    Snapshot(SnapshotBatch),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -69,14 +75,34 @@ impl LogWrite {
     pub fn needs_sync(&self) -> bool {
         self.needs_sync
     }
+
+    /// Returns the number of archived inputs that the record needs, if it replaces all earlier records.
+    pub fn get_archive_length(&self) -> Option<usize> {
+        self.snapshot.as_ref().map(|snapshot| snapshot.state.input_count).or((self.span.start == 0).then_some(0))
+    }
+
+    /// Returns the last of those inputs, which the archive lacks. They must be durable before the record.
+    pub fn get_new_archived_inputs(&self) -> &[InputEntry] {
+        &self.new_archived_inputs
+    }
 }
 
 impl Log {
+    /// Returns an empty log for a file whose first record needs `archived_inputs`.
+    pub fn with_archive(archived_inputs: Vec<InputEntry>) -> Log {
+        Log { archive_tail: archived_inputs, ..Log::default() }
+    }
+
     /// Replays one record of the log's file.
     pub fn apply_write(&mut self, write: &LogWrite) -> Result<(), InvalidWrite> {
         let &LogWrite { span: Span { start, ref entries }, committed_length, ballot, .. } = write;
-        if start > self.entries.len() || committed_length > start + entries.len() {
-            return Err(InvalidWrite { start, committed_length, length: self.entries.len() });
+        if self.get_length() == 0 && write.get_archive_length() == Some(self.archive_tail.len()) {
+            write.snapshot.iter().for_each(|snapshot| self.replace_by_snapshot(snapshot));
+        }
+        let (base_index, length) = (self.get_base_index(), self.get_length());
+        if !(base_index..=length).contains(&start) || !(base_index..=start + entries.len()).contains(&committed_length)
+        {
+            return Err(InvalidWrite { start, committed_length, length });
         }
         self.truncate_entries(start);
         self.merge_entries(start, entries);
@@ -88,9 +114,11 @@ impl Log {
     /// Returns the changes since the previous call.
     pub(crate) fn take_write(&mut self) -> Option<LogWrite> {
         let write = self.is_changed.then(|| LogWrite {
-            span: self.copy_span(self.written_length, self.entries.len()),
+            snapshot: self.snapshot.clone().filter(|_| self.written_length < self.get_base_index()),
+            span: self.copy_span(self.written_length.max(self.get_base_index()), self.get_length()),
             committed_length: self.committed_length,
             ballot: self.ballot,
+            new_archived_inputs: self.get_archived_inputs(self.written_archive_length).to_vec(),
             needs_sync: self.needs_sync,
         });
         self.mark_written();
@@ -98,52 +126,163 @@ impl Log {
     }
 
     fn mark_written(&mut self) {
-        (self.written_length, self.is_changed, self.needs_sync) = (self.entries.len(), false, false);
+        (self.written_length, self.written_archive_length) = (self.get_length(), self.get_archive_length());
+        (self.is_changed, self.needs_sync) = (false, false);
     }
 
-    pub(crate) fn get_entries(&self) -> &[Entry] {
-        &self.entries
+    /// Returns the number of entries that the snapshot has replaced.
+    fn get_base_index(&self) -> usize {
+        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.state.applied_length)
+    }
+
+    fn get_archive_length(&self) -> usize {
+        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.state.input_count)
+    }
+
+    fn get_archived_inputs(&self, start: usize) -> &[InputEntry] {
+        &self.archive_tail[start + self.archive_tail.len() - self.get_archive_length()..]
+    }
+
+    pub(crate) fn get_length(&self) -> usize {
+        self.get_base_index() + self.entries.len()
     }
 
     pub(crate) fn get_committed_length(&self) -> usize {
         self.committed_length
     }
 
-    pub(crate) fn copy_suffix(&self) -> Span {
-        self.copy_span(self.committed_length, self.entries.len())
+    fn get_entries(&self, start: usize, end: usize) -> &[Entry] {
+        &self.entries[start - self.get_base_index()..end - self.get_base_index()]
     }
 
-    /// Returns the next committed entries from `start` on, if there are any.
-    pub(crate) fn copy_committed_batch(&self, start: usize) -> Option<Span> {
-        let mut byte_count = 0;
-        let has_room = |entry: &&Entry| {
-            let data_bytes = if let Entry::Input(input) = entry { input.data.len() } else { 0 };
-            let previous_count = byte_count;
-            byte_count += size_of::<Entry>() + data_bytes;
-            previous_count < BATCH_BYTES
-        };
-        let count = self.entries.get(start..self.committed_length)?.iter().take_while(has_room).count();
-        (count > 0).then(|| self.copy_span(start, start + count))
+    pub(crate) fn get_suffix(&self) -> &[Entry] {
+        self.get_entries(self.committed_length, self.get_length())
+    }
+
+    pub(crate) fn copy_suffix(&self) -> Span {
+        self.copy_span(self.committed_length, self.get_length())
     }
 
     fn copy_span(&self, start: usize, end: usize) -> Span {
-        Span { start, entries: self.entries[start..end].to_vec() }
+        Span { start, entries: self.get_entries(start, end).to_vec() }
     }
 
-    /// Adds entries that are committed in a log of the same timeline. The rest of the suffix stays unless they contradict it.
-    pub(crate) fn extend_committed(&mut self, span: &Span) {
-        let known_count = self.committed_length.checked_sub(span.start);
-        if let Some(entries) = known_count.and_then(|count| span.entries.get(count..)) {
-            self.merge_entries(self.committed_length, entries);
-            self.commit_prefix(self.committed_length + entries.len());
+    /// Advances `state` to the first `length` entries, and returns their new inputs.
+    pub(crate) fn advance_state(&self, state: &mut LogState, length: usize) -> Vec<InputEntry> {
+        let mut inputs = Vec::new();
+        if let Some(snapshot) = self.snapshot.as_ref().filter(|it| it.state.applied_length > state.applied_length) {
+            inputs = self.get_archived_inputs(state.input_count).to_vec();
+            state.clone_from(&snapshot.state);
+        }
+        inputs.extend(state.apply_entries(self.get_entries(state.applied_length, length)));
+        inputs
+    }
+
+    /// Returns the generations, the inputs and the bound of a log that was just read, as if all its entries were committed.
+    pub fn read_contents(&self, settings: &Settings) -> (Lineage, Vec<InputEntry>, Nanos) {
+        let mut state = LogState::new(settings);
+        let inputs = self.advance_state(&mut state, self.get_length());
+        (state.lineage, inputs, state.bound)
+    }
+
+    pub(crate) fn estimate_committed_size(&self) -> usize {
+        self.get_entries(self.get_base_index(), self.committed_length).iter().map(Entry::estimate_size).sum()
+    }
+
+    /// Replaces the first `length` entries, which are committed, by a snapshot.
+    pub(crate) fn compact_prefix(&mut self, length: usize, settings: &Settings) {
+        let Some(entry_count @ 1..) = length.checked_sub(self.get_base_index()) else { return };
+        let mut state = self.snapshot.as_ref().map_or_else(|| LogState::new(settings), |it| it.state.clone());
+        let inputs = self.advance_state(&mut state, length);
+        self.archive_tail.extend(inputs.into_iter().filter(|input| !input.is_transient));
+        let generations = self.generations.iter().take_while(|(index, _)| *index < length).cloned().collect();
+        self.entries.drain(..entry_count);
+        self.set_snapshot(Arc::new(Snapshot { state, generations }));
+    }
+
+    /// Frees the archived inputs once they are written. Call it only when the process has applied them.
+    pub(crate) fn release_archived_inputs(&mut self) {
+        if self.written_archive_length == self.get_archive_length() {
+            self.archive_tail = Vec::new();
         }
     }
 
-    /// Makes `span` the end of the log. Returns false, and changes nothing, unless it continues the committed prefix.
+    fn set_snapshot(&mut self, snapshot: Arc<Snapshot>) {
+        (self.snapshot, self.fetched_inputs) = (Some(snapshot), Vec::new());
+        (self.written_length, self.is_changed, self.needs_sync) = (0, true, true);
+    }
+
+    /// The accepted entries after the snapshot stay if they are of its generation, because they may be committed.
+    fn replace_by_snapshot(&mut self, snapshot: &Arc<Snapshot>) {
+        let length = snapshot.state.applied_length;
+        let generations = self.generations.iter().take_while(|(index, _)| *index < length);
+        if !generations.eq(&snapshot.generations) {
+            (self.entries, self.ballot) = Default::default();
+            self.generations.clone_from(&snapshot.generations);
+        }
+        self.entries.drain(..self.entries.len().min(length - self.get_base_index()));
+        self.committed_length = length;
+        self.set_snapshot(snapshot.clone());
+    }
+
+    pub(crate) fn get_fetch_position(&self) -> FetchPosition {
+        let input_index = self.get_archive_length() + self.fetched_inputs.len();
+        FetchPosition { entry_index: self.committed_length, input_index }
+    }
+
+    /// Returns the snapshot, if it has replaced the entry at `index`.
+    pub(crate) fn find_snapshot(&self, index: usize) -> Option<Arc<Snapshot>> {
+        self.snapshot.clone().filter(|_| index < self.get_base_index())
+    }
+
+    /// Returns the next committed entries from `start` on, if the log has any.
+    pub(crate) fn copy_committed_batch(&self, start: usize) -> Option<CommittedBatch> {
+        let mut byte_count = 0;
+        let has_room = |entry: &&Entry| {
+            let previous_count = byte_count;
+            byte_count += entry.estimate_size();
+            previous_count < BATCH_BYTES
+        };
+        (self.get_base_index()..self.committed_length).contains(&start).then(|| {
+            let count = self.get_entries(start, self.committed_length).iter().take_while(has_room).count();
+            CommittedBatch::Entries(self.copy_span(start, start + count))
+        })
+    }
+
+    /// Adds what is committed in a log of the same timeline, and returns whether any of it was new. The rest of the suffix
+    /// stays unless that contradicts it.
+    pub(crate) fn extend_committed(&mut self, batch: &CommittedBatch) -> bool {
+        let position = self.get_fetch_position();
+        match batch {
+            CommittedBatch::Entries(span) => {
+                let known_count = self.committed_length.checked_sub(span.start);
+                if let Some(entries) = known_count.and_then(|count| span.entries.get(count..)) {
+                    self.merge_entries(self.committed_length, entries);
+                    self.commit_prefix(self.committed_length + entries.len());
+                }
+            }
+            CommittedBatch::Snapshot(SnapshotBatch { snapshot, first_input_index, inputs })
+                if snapshot.state.applied_length > self.committed_length
+                    && *first_input_index == position.input_index =>
+            {
+                self.fetched_inputs.extend_from_slice(inputs);
+                if let Some(inputs) = self.fetched_inputs.get(..snapshot.state.input_count - self.get_archive_length())
+                {
+                    self.archive_tail.extend_from_slice(inputs);
+                    self.replace_by_snapshot(snapshot);
+                }
+            }
+            CommittedBatch::Snapshot(_) => {}
+        }
+        self.get_fetch_position() != position
+    }
+
+    /// Makes `span` the end of the log. Returns false, and changes nothing, unless it continues the committed entries.
     pub(crate) fn replace_suffix(&mut self, span: &Span, ballot: Ballot) -> bool {
-        let start = span.start.max(self.committed_length);
-        let committed_entries = self.entries.get(span.start..start);
-        let Some(entries) = committed_entries.and_then(|entries| span.entries.strip_prefix(entries)) else {
+        let (first_index, start) = (span.start.max(self.get_base_index()), span.start.max(self.committed_length));
+        let entries = span.entries.get(first_index - span.start..).filter(|_| start <= self.get_length());
+        let Some(entries) = entries.and_then(|entries| entries.strip_prefix(self.get_entries(first_index, start)))
+        else {
             return false;
         };
         self.merge_entries(start, entries);
@@ -157,7 +296,7 @@ impl Log {
 
     pub(crate) fn append_entry(&mut self, entry: Entry) {
         if let Entry::Generation(generation) = &entry {
-            self.generations.push((self.entries.len(), generation.clone()));
+            self.generations.push((self.get_length(), generation.clone()));
             self.ballot = BallotKey::default();
         }
         self.entries.push(entry);
@@ -165,7 +304,8 @@ impl Log {
     }
 
     pub(crate) fn commit_prefix(&mut self, length: usize) {
-        if let Some(entries @ [_, ..]) = self.entries.get(self.committed_length..length) {
+        if (self.committed_length + 1..=self.get_length()).contains(&length) {
+            let entries = self.get_entries(self.committed_length, length);
             // After a power cut, only the committed prefix keeps the log of another timeline from replacing this one.
             self.needs_sync |= entries.iter().any(|entry| !matches!(entry, Entry::Bound(_)));
             (self.committed_length, self.is_changed) = (length, true);
@@ -174,13 +314,12 @@ impl Log {
 
     /// Discards a log of another timeline.
     pub(crate) fn clear_entries(&mut self) {
-        self.truncate_entries(0);
-        self.committed_length = 0;
+        *self = Log { is_changed: true, needs_sync: true, ..Log::default() };
     }
 
     fn merge_entries(&mut self, start: usize, entries: &[Entry]) {
         for (index, entry) in (start..).zip(entries) {
-            if self.entries.get(index) != Some(entry) {
+            if self.entries.get(index - self.get_base_index()) != Some(entry) {
                 self.truncate_entries(index);
                 self.append_entry(entry.clone());
             }
@@ -188,54 +327,27 @@ impl Log {
     }
 
     fn truncate_entries(&mut self, length: usize) {
-        if length < self.entries.len() {
-            self.entries.truncate(length);
+        if length < self.get_length() {
+            self.entries.truncate(length - self.get_base_index());
             self.generations.retain(|&(index, _)| index < length);
             (self.written_length, self.is_changed, self.needs_sync) = (self.written_length.min(length), true, true);
         }
     }
 
     pub(crate) fn create_summary(&self) -> LogSummary {
-        let has_start = |(index, _): &(usize, _)| matches!(self.entries.get(index + 1), Some(Entry::Start(_)));
+        let has_start = |(index, generation): &(usize, Arc<Generation>)| match self.find_snapshot(index + 1) {
+            Some(snapshot) => snapshot.state.is_in_lineage(generation.id),
+            None => matches!(self.entries.get(index + 1 - self.get_base_index()), Some(Entry::Start(_))),
+        };
         let started_count = self.generations.iter().rposition(has_start).map_or(0, |position| position + 1);
         let (started, later) = self.generations.split_at(started_count);
         LogSummary {
-            length: self.entries.len(),
+            length: self.get_length(),
             committed_length: self.committed_length,
             ballot: self.ballot,
             generation_ids: self.generations.iter().map(|(index, generation)| (*index, generation.id)).collect(),
             started_generation: started.last().map(|(_, generation)| generation.clone()),
             later_generations: later.iter().map(|(_, generation)| generation.clone()).collect(),
         }
-    }
-}
-
-impl LogSummary {
-    /// Returns whether the committed prefixes differ. Within a generation they cannot, so its id and index suffice.
-    pub fn conflicts_with(&self, other: &LogSummary) -> bool {
-        !self.has_same_generations(other, self.committed_length.min(other.committed_length))
-    }
-
-    /// Returns whether this log, with its suffix, can contain all that `other` has committed.
-    pub fn can_extend(&self, other: &LogSummary) -> bool {
-        self.length >= other.committed_length && self.has_same_generations(other, other.committed_length)
-    }
-
-    fn has_same_generations(&self, other: &LogSummary, length: usize) -> bool {
-        let is_in_prefix = |&&(index, _): &&(usize, GenerationId)| index < length;
-        self.generation_ids.iter().take_while(is_in_prefix).eq(other.generation_ids.iter().take_while(is_in_prefix))
-    }
-
-    pub fn has_generation(&self, generation: GenerationId) -> bool {
-        self.generation_ids.iter().rev().any(|&(_, id)| id == generation)
-    }
-
-    pub fn get_last_generation(&self) -> GenerationId {
-        self.generation_ids.last().map(|&(_, id)| id).unwrap_or_default()
-    }
-
-    /// Among the logs of a majority, the one with the highest rank contains every committed entry.
-    pub fn get_rank(&self) -> impl Ord + use<> {
-        (self.get_last_generation(), self.ballot, self.length)
     }
 }

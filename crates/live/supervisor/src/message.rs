@@ -1,6 +1,7 @@
 //! The messages between the supervisors of a run's processes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,12 +9,14 @@ use slotsim_types::NodeId;
 
 use crate::checkpoint::{Checkpoint, StoredParts, Verification};
 use crate::consensus::PaxosMessage;
-use crate::entry::Entry;
+use crate::entry::{Entry, InputEntry};
 use crate::failure::Failure;
 use crate::generation::{Address, GenerationId};
-use crate::log::{LogSummary, Span};
+use crate::log::{CommittedBatch, Span};
 use crate::settings::{HostIndex, ProcessId};
+use crate::snapshot::{FetchPosition, SnapshotBatch};
 use crate::store::{Inventory, StoreVersions};
+use crate::summary::LogSummary;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
@@ -21,6 +24,28 @@ pub struct Message {
     /// The latest generation for which the sender has sealed its log.
     pub(crate) generation: GenerationId,
     pub(crate) body: Body,
+}
+
+/// A message that still lacks its archived inputs.
+#[derive(Clone, Debug)]
+pub struct SnapshotMessage {
+    pub(crate) from: Address,
+    pub(crate) generation: GenerationId,
+    pub(crate) batch: SnapshotBatch,
+}
+
+impl SnapshotMessage {
+    /// Returns the indices of the archived inputs that the recipient lacks.
+    pub fn get_input_range(&self) -> Range<usize> {
+        let end = self.batch.snapshot.state.input_count;
+        self.batch.first_input_index.min(end)..end
+    }
+
+    /// `inputs` are the first ones of that range, and at least one unless it is empty.
+    pub fn attach_inputs(self, inputs: Vec<InputEntry>) -> Message {
+        let body = Body::Committed(CommittedBatch::Snapshot(SnapshotBatch { inputs, ..self.batch }));
+        Message { from: self.from, generation: self.generation, body }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,9 +63,7 @@ pub(crate) enum Body {
     },
     Sealed(Arc<SealedHost>),
     /// Like `Fetch`, which a sealed host ignores because its log may be of another timeline.
-    FetchSealed {
-        start: usize,
-    },
+    FetchSealed(FetchPosition),
     Verify {
         checkpoint: Box<Checkpoint>,
         nodes: BTreeSet<NodeId>,
@@ -57,11 +80,9 @@ pub(crate) enum Body {
 
     Propose(Entry),
     Paxos(Box<PaxosMessage>),
-    /// Asks for the committed entries from `start` on.
-    Fetch {
-        start: usize,
-    },
-    Committed(Span),
+    /// Asks for the committed entries from a position on.
+    Fetch(FetchPosition),
+    Committed(CommittedBatch),
     Record(Arc<StoreVersions>),
     /// Asks a voter for a `Record` of every store.
     FetchVersions,

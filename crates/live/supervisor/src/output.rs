@@ -1,27 +1,29 @@
 //! What the supervisor tells a driver to do.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use slotsim_types::{Nanos, NodeId};
 
 use crate::cause::Cause;
 use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan, PartHolders};
-use crate::entry::{InputEntry, Start};
-use crate::generation::{Address, Generation, GenerationId};
+use crate::entry::InputEntry;
+use crate::generation::{Address, GenerationId};
+use crate::lineage::Lineage;
 use crate::log::LogWrite;
-use crate::message::Message;
+use crate::message::{Message, SnapshotMessage};
 use crate::settings::{HostIndex, ProcessId};
 
 #[derive(Clone, Debug)]
 pub enum Output {
-    /// Append this to the log's file, atomically. If [`LogWrite::needs_sync`], it must be durable before any later output.
+    /// Append this to the log's file, or replace that, atomically.
+    /// If [`LogWrite::needs_sync`], it must be durable before any later output.
     WriteLog(LogWrite),
     /// The message may be lost, delayed, reordered or duplicated.
     Send { to: Address, message: Message },
+    /// Read a batch of the archived inputs from [`SnapshotMessage::get_input_range`], and send the message with it.
+    SendSnapshot { to: Address, message: SnapshotMessage },
     /// A committed input. A process gets all of them, from the run's first on, each before any bound that reaches its time.
-    /// Their times never decrease.
+    /// Their times never decrease. It may miss the transient inputs of other processes.
     ApplyInput(InputEntry),
     /// The nodes may run up to and including this time.
     RaiseBound(Nanos),
@@ -71,24 +73,4 @@ pub struct ShardQuery {
     pub holders: BTreeSet<NodeId>,
     /// Before the moves.
     pub node_hosts: Vec<HostIndex>,
-}
-
-/// The generations of a run that have started.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lineage {
-    /// The current one is last.
-    pub generations: Vec<(Arc<Generation>, Arc<Start>)>,
-    /// The current host of each node.
-    pub node_hosts: Vec<HostIndex>,
-}
-
-impl Lineage {
-    /// Returns the host whose part of `checkpoint` has each node.
-    pub fn list_node_hosts_at(&self, checkpoint: CheckpointId) -> Vec<HostIndex> {
-        let mut node_hosts = self.node_hosts.clone();
-        for (_, start) in self.generations.iter().rev().take_while(|(it, _)| it.id > checkpoint.generation) {
-            start.moves.iter().for_each(|it| node_hosts[it.node.as_usize()] = it.from_host);
-        }
-        node_hosts
-    }
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cause::Cause;
 use crate::generation::{Address, Generation};
-use crate::log::LogSummary;
 use crate::settings::{HostIndex, ProcessId, Settings};
+use crate::summary::LogSummary;
 
 pub(crate) struct Answer<'a> {
     pub host: HostIndex,

@@ -6,13 +6,14 @@ use slotsim_types::Nanos;
 
 use crate::checkpoint::{CheckpointId, StoredParts};
 use crate::consensus::Consensus;
-use crate::entry::Entry;
+use crate::entry::{Entry, InputEntry};
 use crate::failure::{Failure, FailureRecord};
 use crate::generation::{Address, Generation, GenerationId};
 use crate::log::Log;
-use crate::message::{Body, Message};
+use crate::message::{Body, Message, SnapshotMessage};
 use crate::output::Output;
 use crate::settings::{ProcessId, Settings};
+use crate::snapshot::{FetchPosition, SnapshotBatch};
 use crate::state::{INITIAL_BOUND, LogState};
 use crate::store::StoreVersions;
 
@@ -21,6 +22,11 @@ pub(crate) const RETRY_TICKS: u64 = 5;
 
 /// The voters together relay about this many versions in a tick.
 const RELAYED_VERSION_COUNT: usize = 10_000;
+
+/// About 4,000 bounds.
+const COMPACTION_THRESHOLD_BYTES: usize = 256 << 10;
+/// A compaction keeps the entries of this many ticks, so that a peer which lags less needs no snapshot.
+const COMPACTION_DELAY_TICKS: u64 = 10;
 
 pub(crate) struct Replica {
     pub settings: Settings,
@@ -38,6 +44,9 @@ pub(crate) struct Replica {
     /// `generation` cannot start or continue, because what it has validated here is no longer true.
     pub needs_recovery: bool,
     pub outputs: Vec<Output>,
+    pub compaction_threshold: usize,
+    /// The length of the prefix that the next compaction replaces.
+    compactable_length: Option<usize>,
     /// `None` while the log is sealed.
     session: Option<Session>,
     /// The proposals that are not known to be committed, each with the tick at which it was last sent.
@@ -73,6 +82,8 @@ impl Replica {
             failure_record: FailureRecord::default(),
             needs_recovery: false,
             outputs: Vec::new(),
+            compaction_threshold: COMPACTION_THRESHOLD_BYTES,
+            compactable_length: None,
             session: None,
             proposals: Vec::new(),
         }
@@ -83,9 +94,13 @@ impl Replica {
         self.outputs.push(Output::Send { to, message });
     }
 
-    pub fn send_committed_batch(&mut self, to: Address, start: usize) {
-        if let Some(batch) = self.log.copy_committed_batch(start) {
+    pub fn send_committed_batch(&mut self, to: Address, position: FetchPosition) {
+        if let Some(batch) = self.log.copy_committed_batch(position.entry_index) {
             self.send_message(to, Body::Committed(batch));
+        } else if let Some(snapshot) = self.log.find_snapshot(position.entry_index) {
+            let batch = SnapshotBatch { snapshot, first_input_index: position.input_index, inputs: Vec::new() };
+            let message = SnapshotMessage { from: self.address, generation: self.generation, batch };
+            self.outputs.push(Output::SendSnapshot { to, message });
         }
     }
 
@@ -98,10 +113,10 @@ impl Replica {
 
     /// Joins the generation with which the log ends.
     pub fn open_session(&mut self) {
-        let Some(Entry::Generation(generation)) = self.log.get_entries().last().cloned() else {
+        let Some(Entry::Generation(generation)) = self.log.get_suffix().last().cloned() else {
             unreachable!("an installed log ends with its generation");
         };
-        let (voters, base_index) = (generation.list_voters(), self.log.get_entries().len());
+        let (voters, base_index) = (generation.list_voters(), self.log.get_length());
         let voter = voters.iter().position(|&voter| voter == self.address);
         let consensus = voter.map(|voter| Consensus::new(voter, voters.len(), base_index));
         let progress = (self.log.get_committed_length(), self.tick);
@@ -173,7 +188,7 @@ impl Replica {
         let Some(session) = &mut self.session else { return };
         let sender = session.voters.iter().position(|&voter| voter == from);
         match (body, sender, &mut session.consensus) {
-            (Body::Fetch { start }, ..) => self.send_committed_batch(from, start),
+            (Body::Fetch(position), ..) => self.send_committed_batch(from, position),
             (Body::FetchVersions, ..) => {
                 self.send_message(from, Body::Record(Arc::new(self.recorded_versions.clone())))
             }
@@ -192,6 +207,9 @@ impl Replica {
     pub fn handle_tick(&mut self) {
         self.tick += 1;
         let is_started = self.is_started();
+        if is_started && self.tick.is_multiple_of(COMPACTION_DELAY_TICKS) {
+            self.compact_log();
+        }
         let Some(session) = &mut self.session else { return };
         if let Some(consensus) = &mut session.consensus {
             consensus.handle_tick();
@@ -218,8 +236,18 @@ impl Replica {
             }
         }
         if voter != self.address {
-            self.send_message(voter, Body::Fetch { start: self.log.get_committed_length() });
+            self.send_message(voter, Body::Fetch(self.log.get_fetch_position()));
         }
+    }
+
+    fn compact_log(&mut self) {
+        self.log.release_archived_inputs();
+        if let Some(length) = self.compactable_length {
+            self.log.compact_prefix(length, &self.settings);
+        }
+        self.session.iter_mut().flat_map(|session| &mut session.consensus).for_each(Consensus::trim_entries);
+        let is_due = self.log.estimate_committed_size() >= self.compaction_threshold;
+        self.compactable_length = is_due.then_some(self.log.get_committed_length());
     }
 
     fn send_proposal(&mut self, entry: Entry) {
@@ -228,7 +256,7 @@ impl Replica {
         let Some(consensus) = session.consensus.as_mut().filter(|_| voter == self.address) else {
             return self.send_message(voter, Body::Propose(entry));
         };
-        let suffix = &self.log.get_entries()[self.log.get_committed_length()..];
+        let suffix = self.log.get_suffix();
         if !self.state.contains_entry(&entry) && !suffix.iter().any(|accepted| includes_entry(accepted, &entry)) {
             consensus.append_entry(entry, &mut self.log);
         }
@@ -257,7 +285,7 @@ impl Replica {
                 }
             }
         }
-        if committed_length > session.progress.0 || committed_length == self.log.get_entries().len() {
+        if committed_length > session.progress.0 || committed_length == self.log.get_length() {
             session.progress = (committed_length, self.tick);
         }
         if committed_length > session.base_index {
@@ -270,7 +298,15 @@ impl Replica {
         let (was_started, previous_bound) = (self.is_started(), self.state.bound);
         let (previous_begun_id, previous_complete_id) =
             (self.state.last_begun_checkpoint, self.state.checkpoint.as_ref().map(|it| it.id));
-        let inputs = self.state.apply_prefix(&self.log.get_entries()[..self.log.get_committed_length()]);
+        let mut inputs = self.log.advance_state(&mut self.state, self.log.get_committed_length());
+        // A snapshot may have dropped a transient input of this process.
+        for (entry, _) in self.proposals.iter().filter(|(entry, _)| self.state.contains_entry(entry)) {
+            if let Entry::Input(input @ InputEntry { is_transient: true, .. }) = entry
+                && !inputs.iter().any(|it| (it.process, it.request_id) == (input.process, input.request_id))
+            {
+                inputs.push(InputEntry { time: self.state.last_input_time, ..input.clone() });
+            }
+        }
         self.outputs.extend(inputs.into_iter().map(Output::ApplyInput));
         if !was_started {
             self.recorded_versions.retain(|_, version| self.state.is_in_lineage(version.generation));

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use slotsim_types::{Nanos, NodeId};
 
 use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan};
 use crate::entry::{Entry, InputEntry, Start};
 use crate::generation::{Generation, GenerationId};
-use crate::output::Lineage;
+use crate::lineage::Lineage;
 use crate::settings::{ProcessId, Settings};
 
 /// The bound of a run whose clock has never been allowed to start.
@@ -17,9 +18,11 @@ pub(crate) const INITIAL_BOUND: Nanos = -1;
 /// checkpoint cannot share their time.
 const CHECKPOINT_OFFSET: Nanos = 2;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LogState {
     pub applied_length: usize,
+    /// Transient inputs do not count.
+    pub input_count: usize,
     pub bound: Nanos,
     pub lineage: Lineage,
     /// The generation in which each node last lost its store.
@@ -32,14 +35,35 @@ pub(crate) struct LogState {
     pub incomplete_nodes: BTreeSet<NodeId>,
     /// The last generation, until its `Start`.
     unstarted_generation: Option<Arc<Generation>>,
-    last_input_time: Nanos,
-    input_ids: BTreeSet<(ProcessId, u64)>,
+    pub last_input_time: Nanos,
+    request_ids: BTreeMap<ProcessId, RequestIds>,
+}
+
+/// The requests of one process that have been applied.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct RequestIds {
+    last_contiguous_id: u64,
+    later_ids: BTreeSet<u64>,
+}
+
+impl RequestIds {
+    fn insert(&mut self, id: u64) {
+        self.later_ids.insert(id);
+        while self.later_ids.remove(&(self.last_contiguous_id + 1)) {
+            self.last_contiguous_id += 1;
+        }
+    }
+
+    fn contains(&self, id: u64) -> bool {
+        id <= self.last_contiguous_id || self.later_ids.contains(&id)
+    }
 }
 
 impl LogState {
     pub fn new(settings: &Settings) -> LogState {
         LogState {
             applied_length: 0,
+            input_count: 0,
             bound: INITIAL_BOUND,
             lineage: Lineage { generations: Vec::new(), node_hosts: settings.node_hosts.clone() },
             loss_generations: BTreeMap::new(),
@@ -49,14 +73,14 @@ impl LogState {
             incomplete_nodes: BTreeSet::new(),
             unstarted_generation: None,
             last_input_time: 0,
-            input_ids: BTreeSet::new(),
+            request_ids: BTreeMap::new(),
         }
     }
 
-    /// Applies the new entries of `prefix`, and returns their inputs with the final times.
-    pub fn apply_prefix(&mut self, prefix: &[Entry]) -> Vec<InputEntry> {
-        let start = std::mem::replace(&mut self.applied_length, prefix.len());
-        prefix[start..].iter().filter_map(|entry| self.apply_entry(entry)).collect()
+    /// Applies the next `entries`, and returns their inputs with the final times.
+    pub fn apply_entries(&mut self, entries: &[Entry]) -> Vec<InputEntry> {
+        self.applied_length += entries.len();
+        entries.iter().filter_map(|entry| self.apply_entry(entry)).collect()
     }
 
     fn apply_entry(&mut self, entry: &Entry) -> Option<InputEntry> {
@@ -79,7 +103,8 @@ impl LogState {
             }
             Entry::Bound(time) => self.bound = *time,
             Entry::Input(input) => {
-                self.input_ids.insert((input.process, input.request_id));
+                self.request_ids.entry(input.process).or_default().insert(input.request_id);
+                self.input_count += usize::from(!input.is_transient);
                 self.last_input_time = input.time.max(self.bound + 1).max(self.last_input_time);
                 return Some(InputEntry { time: self.last_input_time, ..input.clone() });
             }
@@ -106,7 +131,9 @@ impl LogState {
             Entry::BeginCheckpoint { previous, .. } => *previous != self.last_begun_checkpoint,
             Entry::CompleteCheckpoint(it) => self.pending_checkpoint.as_ref().is_none_or(|plan| plan.id != it.id),
             Entry::Bound(time) => *time <= self.bound,
-            Entry::Input(input) => self.input_ids.contains(&(input.process, input.request_id)),
+            Entry::Input(input) => {
+                self.request_ids.get(&input.process).is_some_and(|ids| ids.contains(input.request_id))
+            }
         }
     }
 

@@ -111,9 +111,11 @@ impl JobContext {
         let path = self.layout.get_flush_position_directory();
         fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
         let (supervisor, read_barrier) = (self.supervisor.clone(), self.read_barrier.clone());
+        let barrier_log = supervisor.clone();
         let commit_input =
             move |input: LoggedInput| supervisor.commit_input(0, input.encode(), COMMIT_TIMEOUT).map(drop);
-        let commit_barrier = commit_input.clone();
+        let commit_barrier =
+            move |input: LoggedInput| barrier_log.commit_transient_input(input.encode(), COMMIT_TIMEOUT);
         slotsim_node::serve_transfers(
             self.layout.get_root(),
             move |transfers| commit_input(LoggedInput::Transfers(transfers.into())),

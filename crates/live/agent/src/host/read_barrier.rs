@@ -65,7 +65,13 @@ mod tests {
         for (process, sequence_number, expected) in [(8, 1, false), (7, 1, false), (7, 3, true)] {
             let data = LoggedInput::ReadBarrier { sequence_number }.encode().into();
             let commit_input = |_| {
-                barrier.record_output(&Output::ApplyInput(InputEntry { process, request_id: 0, time: 0, data }));
+                barrier.record_output(&Output::ApplyInput(InputEntry {
+                    process,
+                    request_id: 0,
+                    time: 0,
+                    data,
+                    is_transient: true,
+                }));
                 Ok(())
             };
             assert_eq!(barrier.synchronize_log(commit_input, Duration::ZERO).is_ok(), expected);

@@ -163,7 +163,10 @@ impl Checker {
         for input in process.applied_inputs.iter().skip(self.inputs.len()) {
             assert!(Some(input.time) > self.bound, "an input is not after the bound");
             assert!(self.inputs.last().is_none_or(|last| last.time <= input.time), "the times of inputs decrease");
-            assert!(self.inputs.iter().all(|it| it.request_id != input.request_id), "an input took effect twice");
+            assert!(
+                self.inputs.iter().all(|it| (it.process, it.request_id) != (input.process, input.request_id)),
+                "an input took effect twice"
+            );
             self.inputs.push(input.clone());
         }
         self.bound = self.bound.max(knowledge.bound);

@@ -11,6 +11,8 @@ use crate::machine::{Machine, Store};
 use crate::nodes::run_slot;
 use crate::world::{STEPS_PER_TICK, World};
 
+const ARCHIVE_BATCH_LENGTH: usize = 5;
+
 pub fn run_ticks(world: &mut World, tick_count: u64) {
     (0..tick_count * STEPS_PER_TICK).for_each(|_| run_step(world));
 }
@@ -75,6 +77,13 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 let needs_sync = write.needs_sync();
                 process.has_written = true;
                 world.checker.installed_attempts.extend(process.fenced_for.take());
+                if let Some(length) = write.get_archive_length() {
+                    disk.archive.splice(
+                        length - write.get_new_archived_inputs().len()..,
+                        write.get_new_archived_inputs().to_vec(),
+                    );
+                    disk.writes.clear();
+                }
                 disk.writes.push(Rc::new(write));
                 disk.versions.clone_from(process.supervisor.get_recorded_versions());
                 if needs_sync {
@@ -82,8 +91,16 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 }
             }
             Output::Send { to, message } => send_message(world, index, to, message),
+            Output::SendSnapshot { to, message } => {
+                let inputs =
+                    disk.archive[message.get_input_range()].iter().take(ARCHIVE_BATCH_LENGTH).cloned().collect();
+                send_message(world, index, to, message.attach_inputs(inputs));
+            }
+            Output::ApplyInput(input) if input.is_transient => {
+                assert!(id != Some(input.process) || process.pending_requests.remove(&input.request_id));
+            }
             Output::ApplyInput(input) => {
-                process.pending_requests.remove(&input.request_id);
+                assert!(id != Some(input.process) || process.pending_requests.remove(&input.request_id));
                 process.applied_inputs.push(input);
                 process.knowledge.input_count += 1;
             }

@@ -34,6 +34,7 @@ pub fn run_history(seed: u64) -> (Outcome, World) {
     world.loss_probability = rng.choice([0.0, 0.01, 0.05, 0.15]).unwrap();
     world.slot_probability = rng.choice([0.1, 0.4, 1.0]).unwrap();
     world.checker.byzantine_validators.extend((rng.u8(..4) == 0).then_some(NodeId(3)));
+    world.transient_probability = 0.2;
     let mut failures = FAILURES;
     rng.shuffle(&mut failures);
     let (failures, failure_probability) = (&failures[..rng.usize(2..7)], rng.choice([0.01, 0.02, 0.05]).unwrap());
@@ -107,10 +108,18 @@ fn lose_host(world: &mut World) -> bool {
 }
 
 pub fn submit_input(world: &mut World, index: usize) {
-    let (request_id, min_time) = (world.rng.u64(..), world.checker.bound.unwrap_or(0) + world.rng.i64(-3..3));
+    let (is_transient, min_time) =
+        (world.draw_event(world.transient_probability), world.checker.bound.unwrap_or(0) + world.rng.i64(-3..3));
     if let Some(process) = &mut world.machines[index].process {
+        process.request_count += 1;
+        let request_id = process.request_count;
         process.pending_requests.insert(request_id);
-        process.inputs.push_back(Input::SubmitInput { request_id, min_time, data: request_id.to_le_bytes().into() });
+        process.inputs.push_back(Input::SubmitInput {
+            request_id,
+            min_time,
+            data: request_id.to_le_bytes().into(),
+            is_transient,
+        });
     }
 }
 

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use slotsim_supervisor::{
-    Address, Generation, GenerationId, Input, InputEntry, LogWrite, Output, StoreReport, StoreVersions, StoredState,
-    Supervisor,
+    Address, Generation, GenerationId, Input, InputEntry, Log, LogWrite, Output, StoreReport, StoreVersions,
+    StoredState, Supervisor,
 };
 use slotsim_types::{Nanos, NodeId};
 
@@ -38,6 +38,7 @@ impl Knowledge {
 #[derive(Clone, Default)]
 pub struct Disk {
     pub writes: Vec<Rc<LogWrite>>,
+    pub archive: Vec<InputEntry>,
     pub versions: StoreVersions,
     pub synced: (usize, StoreVersions),
     pub stores: BTreeMap<NodeId, Store>,
@@ -57,7 +58,8 @@ impl Disk {
     }
 
     pub fn read_state(&self) -> StoredState {
-        let mut stored = StoredState { recorded_versions: self.versions.clone(), ..StoredState::default() };
+        let mut stored =
+            StoredState { recorded_versions: self.versions.clone(), log: Log::with_archive(self.archive.clone()) };
         self.writes.iter().for_each(|write| stored.log.apply_write(write).unwrap());
         stored
     }
@@ -85,6 +87,7 @@ pub struct Process {
     pub running_nodes: BTreeSet<NodeId>,
     pub unready_nodes: BTreeSet<NodeId>,
     pub applied_inputs: Vec<InputEntry>,
+    pub request_count: u64,
     pub pending_requests: BTreeSet<u64>,
 }
 
@@ -106,6 +109,7 @@ impl Process {
             running_nodes: BTreeSet::new(),
             unready_nodes: BTreeSet::new(),
             applied_inputs: Vec::new(),
+            request_count: 0,
             pending_requests: BTreeSet::new(),
         }
     }

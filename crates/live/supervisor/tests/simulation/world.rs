@@ -25,6 +25,8 @@ pub struct World {
     pub loss_probability: f32,
     /// The probability that the nodes run a slot in a tick.
     pub slot_probability: f32,
+    /// The probability that an input is transient.
+    pub transient_probability: f32,
     pub checker: Checker,
     /// The cause of the latest `Stop` or `Wait`, until a generation starts.
     pub cause: Option<Cause>,
@@ -53,6 +55,7 @@ impl World {
             cut_until: vec![vec![0; host_count + 2]; host_count + 2],
             loss_probability: 0.0,
             slot_probability: 0.5,
+            transient_probability: 0.0,
             cause: None,
             deliveries: VecDeque::new(),
         };
@@ -67,7 +70,7 @@ impl World {
     /// Replaces any process of the machine.
     pub fn start_process_with_lost_hosts(&mut self, index: usize, declared_lost_hosts: BTreeSet<usize>) {
         let (id, machine, settings) = (self.rng.u64(..), &mut self.machines[index], self.settings.clone());
-        let supervisor = if index < self.host_count {
+        let mut supervisor = if index < self.host_count {
             Supervisor::create_host(settings, index, id, machine.disk.read_state())
         } else {
             self.checker.declared_lost_hosts.insert(id, declared_lost_hosts.clone());
@@ -84,6 +87,7 @@ impl World {
             let settings = Settings { saved_time: machine.disk.saved_time, ..settings };
             Supervisor::create_coordinator(settings, coordinator_settings, id, machine.disk.read_state())
         };
+        supervisor.set_compaction_threshold(self.rng.choice([0, 0, 1000, usize::MAX]).unwrap());
         (machine.process, machine.restart_at) = (Some(Process::new(id, supervisor)), None);
     }
 
