@@ -14,6 +14,7 @@ use backon::{BlockingRetryable, ConstantBuilder};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use slotsim_control::layout::{Durability, Layout, iter_nodes, read_number, write_number};
+use slotsim_rebuild::{RebuildClient, is_unrebuilt};
 use slotsim_results::{Audit, DiskTime, find_chain_end};
 use slotsim_store::Reader;
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
@@ -79,6 +80,8 @@ pub trait Stores: Send + Sync {
 /// Stores in this machine's file system.
 pub struct LocalStores {
     readers: Arc<[Reader]>,
+    /// Indexed by node: the run directory of its host, and the directory of its store.
+    directories: Arc<[(PathBuf, PathBuf)]>,
     /// Indexed by node. Empty if every store must be readable.
     failure_detectors: Arc<[NodeFailureDetector]>,
     audited_slot_paths: BTreeSet<PathBuf>,
@@ -96,7 +99,11 @@ impl LocalStores {
         };
         let create_detector =
             |node| NodeFailureDetector::new(get_layout(node).get_node_arguments(config, node).event_log);
+        let get_directories = |node| {
+            (get_layout(node).get_root().into(), get_layout(node).get_node_arguments(config, node).data_directory)
+        };
         LocalStores {
+            directories: iter_nodes(config).map(get_directories).collect(),
             readers: iter_nodes(config).map(open_reader).collect(),
             failure_detectors: iter_nodes(config).map(create_detector).collect(),
             audited_slot_paths: iter_nodes(config).map(|node| get_layout(node).get_audited_slot_path()).collect(),
@@ -115,6 +122,7 @@ impl LocalStores {
     pub fn create_handle(&self) -> LocalStores {
         LocalStores {
             readers: self.readers.clone(),
+            directories: self.directories.clone(),
             failure_detectors: self.failure_detectors.clone(),
             audited_slot_paths: self.audited_slot_paths.clone(),
             retention_slot_count: self.retention_slot_count,
@@ -139,6 +147,36 @@ impl LocalStores {
         let reader = self.readers.get(node.as_usize())?;
         let result = (|| read(reader)).retry(READ_RETRIES).when(|_| self.failure.get().is_none()).call();
         result.inspect_err(|error| _ = self.failure.set(error.to_string())).ok()?
+    }
+
+    /// Returns `None` if the files of `node` are the only source, as on the wall clock or after the run.
+    fn connect_rebuilder(&self, node: NodeId) -> anyhow::Result<Option<RebuildClient>> {
+        let (run_directory, data_directory) = &self.directories[node.as_usize()];
+        let client = RebuildClient::connect(run_directory).ok();
+        let is_incomplete =
+            is_unrebuilt(data_directory) && client.as_ref().map_or(Ok(true), RebuildClient::is_replaying)?;
+        anyhow::ensure!(
+            !is_incomplete,
+            "{} is not rebuilt yet; `slotsim resume` completes it",
+            data_directory.display()
+        );
+        Ok(client)
+    }
+
+    fn attach_backup(&self, node: NodeId, reader: &Reader) -> anyhow::Result<Reader> {
+        let backup = self.connect_rebuilder(node)?.map(|client| client.into_backup(node)).transpose()?;
+        Ok(backup.map_or_else(|| reader.clone(), |backup| reader.attach_backup(backup)))
+    }
+
+    /// Returns those of `validators`, whose files lack their shard of `payload`, that get it back from a rebuild.
+    fn filter_rebuilt_holders(&self, validators: &Bitmap, payload: PayloadId) -> Option<Bitmap> {
+        // All stores of a running host have one rebuilder, which only an unrebuilt store requires.
+        let directories = validators.iter().filter_map(|node| Some((node, &self.directories.get(node.as_usize())?.1)));
+        let (node, _) = directories.max_by_key(|(_, directory)| is_unrebuilt(directory))?;
+        self.read_required_store(node, |_| {
+            let client = self.connect_rebuilder(node)?;
+            anyhow::Ok(client.map(|client| client.filter_holders(validators.clone(), payload)).transpose()?)
+        })
     }
 
     fn find_shard(&self, validator: NodeId, payload: PayloadId, search: ShardSearch) -> Option<Fragment> {
@@ -182,16 +220,22 @@ impl LocalStores {
 
 impl Stores for LocalStores {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
-        self.read_store(node, |reader| reader.read_chain(after_slot, limit))
+        self.read_store(node, |reader| anyhow::Ok(self.attach_backup(node, reader)?.read_chain(after_slot, limit)?))
     }
 
     fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
         let holders = self.map_validators(validators, |node| self.find_shard(node, payload, search).map(|_| node));
-        holders.into_iter().collect()
+        let mut holders = Bitmap::from_iter(holders);
+        holders.union_with(&self.filter_rebuilt_holders(&validators.subtract(&holders), payload).unwrap_or_default());
+        holders
     }
 
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {
-        let read_shard = |node| Some((node, self.read_shard(node, payload, ShardSearch::ArchiveAndLog, true)?));
+        let read_shard = |node| {
+            let rebuild_shard = |reader: &Reader| anyhow::Ok(self.attach_backup(node, reader)?.read_shard(payload)?);
+            let shard = self.read_shard(node, payload, ShardSearch::ArchiveAndLog, true);
+            Some((node, shard.or_else(|| self.read_required_store(node, rebuild_shard))?))
+        };
         self.map_validators(validators, read_shard)
     }
 

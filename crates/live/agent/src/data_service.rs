@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use slotsim_channel::{Mesh, serve_requests};
 use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::ClusterSettings;
@@ -24,6 +23,7 @@ use crate::audit::{LocalStores, Stores};
 use crate::lease::start_lease_renewal;
 use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, Json, Request};
 use crate::part_transfer::answer_part_request;
+use crate::rebuild_hosts::open_host_files;
 use crate::tail::LogTail;
 
 /// The longest time span of one batch of events.
@@ -172,23 +172,18 @@ impl DataService {
 
     fn read_stores(&self, request: Request) -> Result<Vec<u8>> {
         // The checker would keep the shards as lost that an old copy lacks, although the host may return with its latest data.
-        let is_validation = matches!(request, Request::ValidationChain { .. } | Request::HolderCounts { .. });
+        let is_validation = matches!(&request, Request::Rebuild { request, .. } if request.is_validation());
         ensure!(is_validation || self.is_admitted(), "no generation has admitted the host yet");
         let stores = self.stores.create_handle();
         let response = match request {
             Request::Chain { node, after_slot, limit } => {
                 borsh::to_vec(&stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
             }
-            Request::ValidationChain { node, after_slot } => {
-                borsh::to_vec(&stores.read_chain(node, after_slot, MAX_CHAIN_LIMIT))?
-            }
             Request::Holders { validators, payload, search } => {
                 borsh::to_vec(&stores.filter_holders(&validators, payload, search))?
             }
-            Request::HolderCounts { validators, payloads, search } => {
-                // The clock stands still before a failover, so this takes no core from the nodes.
-                let count_holders = |payload| stores.filter_holders(&validators, payload, search).len();
-                borsh::to_vec(&payloads.into_par_iter().map(count_holders).collect::<Vec<_>>())?
+            Request::Rebuild { nodes, request } => {
+                borsh::to_vec(&open_host_files(&self.layout, &self.config).answer_request(&nodes, &request)?)?
             }
             Request::Snapshots { validators } => borsh::to_vec(&stores.list_snapshots(&validators))?,
             Request::Shards { validators, payload } => borsh::to_vec(&stores.read_shards(&validators, payload))?,
@@ -259,6 +254,7 @@ impl DataService {
 #[cfg(test)]
 mod tests {
 
+    use slotsim_rebuild::HostRequest;
     use slotsim_types::{Bitmap, NodeId, Slot};
 
     use super::*;
@@ -292,7 +288,7 @@ mod tests {
             let requests = [
                 Request::Chain { node, after_slot, limit: 1 },
                 Request::Snapshots { validators: Bitmap::default() },
-                Request::ValidationChain { node, after_slot },
+                Request::Rebuild { nodes: Bitmap::default(), request: HostRequest::ListBlocks { after_slot } },
             ];
             let is_answered = requests.map(|request| service.handle_request(request).is_ok());
             assert_eq!(is_answered, [generation.is_some(), generation.is_some(), true]);

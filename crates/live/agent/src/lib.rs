@@ -11,5 +11,6 @@ pub mod lease;
 mod log_entries;
 pub mod messages;
 pub mod part_transfer;
+pub mod rebuild_hosts;
 pub mod requests;
 pub mod tail;

@@ -13,6 +13,7 @@ use slotsim_control::plan::{EncodedProof, PlanUpdate, PlanVersion};
 use slotsim_control::resources::ResourceSample;
 use slotsim_node::LogEntry;
 use slotsim_preflight::DiskRequirement;
+use slotsim_rebuild::HostRequest;
 use slotsim_supervisor::ProcessId;
 use slotsim_types::{Bitmap, Digest, Nanos, NodeId, PayloadId, Slot};
 
@@ -67,16 +68,10 @@ pub enum Request {
     },
     /// Returns the highest such `Slot`.
     ReleasedSlot,
-    /// Returns a `Vec<usize>` with the number of `validators` that hold their shard of each of `payloads`.
-    HolderCounts {
-        validators: Bitmap,
-        payloads: Vec<PayloadId>,
-        search: ShardSearch,
-    },
-    /// Like `Chain` without a limit, for the validation of a generation. A host answers it also before its admission.
-    ValidationChain {
-        node: NodeId,
-        after_slot: Slot,
+    /// Returns a `Vec<u8>` with the response to `request`.
+    Rebuild {
+        nodes: Bitmap,
+        request: HostRequest,
     },
     Part(PartRequest),
 }

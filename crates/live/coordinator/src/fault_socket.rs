@@ -7,12 +7,10 @@
 //! 3. The client's confirmation. A request without one has no effect, so until then the client may give up.
 //! 4. The server's response, for which the client waits without a timeout.
 
-use std::fs::{self, DirBuilder, File};
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -21,14 +19,15 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::socket::{Shutdown, shutdown};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use slotsim_files::SocketDirectory;
 
+const SOCKET_NAME: &str = "fault.sock";
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Returns a path to the socket that fits the 108 bytes of `sockaddr_un`, however long the directory's path is.
-fn get_short_path(directory: &File) -> PathBuf {
-    format!("/proc/self/fd/{}/fault.sock", directory.as_raw_fd()).into()
+fn connect_socket(directory: &Path) -> std::io::Result<UnixStream> {
+    UnixStream::connect(SocketDirectory::open(directory)?.get_socket_path(SOCKET_NAME))
 }
 
 fn write_message(mut stream: &UnixStream, message: &impl Serialize) -> Result<()> {
@@ -78,11 +77,7 @@ pub fn serve_requests<T: DeserializeOwned>(
     create_offer: impl Fn() -> usize + Send + 'static,
     handle_request: impl Fn(T) -> Result<String> + Send + 'static,
 ) -> Result<RequestServer> {
-    match fs::remove_dir_all(directory) {
-        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
-        _ => DirBuilder::new().mode(0o700).create(directory)?,
-    }
-    let listener = UnixListener::bind(get_short_path(&File::open(directory)?))
+    let listener = UnixListener::bind(SocketDirectory::create(directory)?.get_socket_path(SOCKET_NAME))
         .with_context(|| format!("cannot create a socket in {}", directory.display()))?;
     let answer_request = move |stream: UnixStream| {
         let request: serde_json::Value = read_message(&stream, Some(TIMEOUT))?;
@@ -120,8 +115,7 @@ pub enum Response {
 
 /// Sends `request` to the process that listens in `directory`. After an error the request has no effect.
 pub fn send_request(directory: &Path, request: &impl Serialize) -> Result<Response> {
-    let stream = File::open(directory)
-        .and_then(|directory| UnixStream::connect(get_short_path(&directory)))
+    let stream = connect_socket(directory)
         .with_context(|| format!("no live cluster is listening in {}", directory.display()))?;
     let offer = write_message(&stream, request)
         .and_then(|()| read_message(&stream, Some(TIMEOUT)))
@@ -151,7 +145,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("x".repeat(200));
         let _server = start_server(&directory);
-        assert_eq!(fs::metadata(&directory).unwrap().permissions().mode() & 0o777, 0o700);
+        assert_eq!(std::fs::metadata(&directory).unwrap().permissions().mode() & 0o777, 0o700);
         assert!(send_request(&directory, &"text").unwrap_err().to_string().contains("expected u32"));
         assert_eq!(send_request(&directory, &41).unwrap(), Response::Applied("42".into()));
     }
@@ -160,7 +154,7 @@ mod tests {
     fn request_of_a_client_that_has_given_up_has_no_effect() {
         let directory = tempfile::tempdir().unwrap();
         let (_server, requests) = start_server(directory.path());
-        let stream = UnixStream::connect(get_short_path(&File::open(&directory).unwrap())).unwrap();
+        let stream = connect_socket(directory.path()).unwrap();
         write_message(&stream, &1).unwrap();
         drop(stream);
         send_request(directory.path(), &2).unwrap();

@@ -22,7 +22,6 @@ mod recovery;
 mod remote;
 mod resume;
 mod run;
-mod shard_audit;
 mod shared_plan;
 mod start_files;
 mod supervision;

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
-use slotsim_agent::audit::LocalStores;
 use slotsim_agent::lease::LEASE_EXPIRY_DELAY;
+use slotsim_agent::rebuild_hosts::{RunHosts, open_host_files};
 use slotsim_agent::requests::create_transport;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::log_follower::LogFollower;
 use slotsim_control::plan::AppliedLog;
 use slotsim_input_log::LoggedInput;
+use slotsim_rebuild::{check_shard_counts, list_unexpired_slots};
 use slotsim_replication::{SupervisorHandle, Transport};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::{Cause, CoordinatorSettings, HostIndex, Input, Lineage, LossCause, Output};
@@ -22,8 +23,7 @@ use slotsim_types::{Bitmap, Config, Nanos};
 
 use crate::fault_model::list_scheduled_faulty_validators;
 use crate::fault_socket::UnknownOutcome;
-use crate::remote::{ClusterClient, ShardAuditClient};
-use crate::shard_audit::check_shards;
+use crate::remote::ClusterClient;
 use crate::shared_plan::SharedPlan;
 
 /// A host may not have applied the disk faults of this many slots before a generation.
@@ -240,11 +240,8 @@ impl Recovery {
     fn check_remaining_shards(&self, holders: &Bitmap, node_hosts: Vec<HostIndex>) -> Result<()> {
         // No node would repair the lost stores any more.
         ensure!(!self.plan.get_copy().is_stop_requested, "the nodes have stopped");
-        match &self.cluster_client {
-            Some(client) => {
-                check_shards(&self.config, &mut ShardAuditClient::new(&client.cluster, node_hosts), holders)
-            }
-            None => check_shards(&self.config, &mut LocalStores::open(&self.config, |_| &self.plan.layout), holders),
-        }
+        let (files, cluster) = (open_host_files(&self.plan.layout, &self.config), self.cluster_client.as_ref());
+        let hosts = RunHosts::new(files, cluster.map(|client| &client.cluster), &node_hosts, holders.iter());
+        check_shard_counts(&self.config, &hosts, &list_unexpired_slots(&self.config, &hosts)?)
     }
 }

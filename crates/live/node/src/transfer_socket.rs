@@ -5,20 +5,19 @@
 
 use anyhow::{Context, Result};
 use slotsim_api::MAX_BATCH_SIZE;
+use slotsim_files::SocketDirectory;
 use slotsim_types::Transfer;
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::Shutdown;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 /// In the host's run directory. Only its owner can enter it.
 const DIRECTORY_NAME: &str = "transfers";
+const SOCKET_NAME: &str = "commit.sock";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each entry of the log costs a flush on every host.
@@ -29,14 +28,10 @@ const MIN_BARRIER_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_BATCH_COUNT: usize = 64;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Returns a path that fits the 108 bytes of `sockaddr_un`, however long the directory's path is.
-fn get_short_path(directory: &File) -> PathBuf {
-    format!("/proc/self/fd/{}/commit.sock", directory.as_raw_fd()).into()
-}
-
 /// Returns once `transfers` are committed. After an error they may still be.
 pub(crate) fn commit_transfers(run_directory: &Path, transfers: &[Transfer]) -> io::Result<()> {
-    let mut stream = UnixStream::connect(get_short_path(&File::open(run_directory.join(DIRECTORY_NAME))?))?;
+    let mut stream =
+        UnixStream::connect(SocketDirectory::open(&run_directory.join(DIRECTORY_NAME))?.get_socket_path(SOCKET_NAME))?;
     stream.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
     stream.write_all(&borsh::to_vec(transfers)?)?;
     stream.shutdown(Shutdown::Write)?;
@@ -98,11 +93,7 @@ fn spawn_batch_thread(
 }
 
 fn bind_listener(directory: &Path) -> io::Result<UnixListener> {
-    match fs::remove_dir_all(directory) {
-        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-        _ => DirBuilder::new().mode(0o700).create(directory)?,
-    }
-    UnixListener::bind(get_short_path(&File::open(directory)?))
+    UnixListener::bind(SocketDirectory::create(directory)?.get_socket_path(SOCKET_NAME))
 }
 
 fn read_request(stream: UnixStream) -> io::Result<Request> {

@@ -6,6 +6,7 @@ use crate::{
     compact_block::CommittedBlock,
     error::Result,
     layout::Layout,
+    reader::Reader,
     table_kind::TableKind,
 };
 use slotsim_types::{Config, Fragment, NodeId, PayloadId, Slot};
@@ -36,6 +37,30 @@ impl ArchiveFiles {
 
     pub fn read_shard(&mut self, payload: PayloadId) -> Result<Option<Fragment>> {
         Ok(self.0.get_slot_shard(payload.slot)?.filter(|shard| shard.payload == payload))
+    }
+
+    /// Returns the shards in the log, which include those of the slots that the node has not saved yet.
+    pub fn list_logged_shards(&self) -> Result<Vec<Fragment>> {
+        let Layout { directory, config, node, .. } = &*self.0.layout;
+        let reader = Reader::open(directory, config.clone(), *node);
+        Ok(reader.iter_logged_shards(0)?.chain(reader.iter_logged_shards(1)?).collect())
+    }
+
+    /// Returns the slot of the certified snapshot.
+    pub fn read_snapshot_slot(&mut self) -> Result<Slot> {
+        Ok(self.0.snapshots.read_custody()?.get_certified_slot())
+    }
+
+    /// Returns the slot below which the node may have deleted its shards.
+    pub fn read_custody_start(&mut self) -> Result<Slot> {
+        let snapshot_slot = self.read_snapshot_slot()?;
+        let mut tip_slot = snapshot_slot;
+        while snapshot_slot > Slot::GENESIS
+            && let Some(committed) = self.read_next_block(tip_slot)?
+        {
+            tip_slot = committed.block.slot;
+        }
+        Ok(self.0.layout.config.get_custody_start(tip_slot, snapshot_slot))
     }
 
     pub fn write_shards(&mut self, shards: &[Fragment]) -> Result<()> {

@@ -2,9 +2,10 @@
 
 use crate::{
     archive::sync_archive,
+    backup::BackupLink,
     bad_sector::read_file,
     error::{IoContext, Result},
-    layout::{Layout, decode_checked, delete_file, encode, encode_checked},
+    layout::{ExternalPaths, Layout, decode_checked, delete_file, encode, encode_checked},
     recovery::{Recovery, rewrite_unsynced_files},
     removal::Removal,
     snapshot::read_snapshot,
@@ -47,8 +48,9 @@ pub fn apply_disk_fault(
     node: NodeId,
     fault: DiskFault,
     plan_file: Option<DamagePlanFile>,
+    backup: Option<Arc<BackupLink>>,
 ) -> Result<()> {
-    let layout = Layout::new(directory, config.clone(), node);
+    let layout = Layout::new_audited(directory, config.clone(), node, ExternalPaths { backup, ..Default::default() });
     let _lock = layout.acquire_lock()?;
     match fault {
         DiskFault::Empty => delete_files(&layout, plan_file)?,

@@ -126,7 +126,7 @@ impl Disk {
     }
 
     fn apply_fault(&self, fault: DiskFault) {
-        apply_disk_fault(self.directory.path(), &self.config, NODE, fault, None).unwrap();
+        apply_disk_fault(self.directory.path(), &self.config, NODE, fault, None, None).unwrap();
     }
 
     fn get_path(&self, name: &str) -> PathBuf {

@@ -224,7 +224,7 @@ impl JobContext {
         let path = &self.layout.get_disk_damage_path(&self.config, node);
         for &(fault, fault_time) in disk_faults {
             let plan_file = fault_time.map(|fault_time| DamagePlanFile { path, fault_time });
-            apply_disk_fault(&arguments.data_directory, &self.config, node, fault, plan_file)?;
+            apply_disk_fault(&arguments.data_directory, &self.config, node, fault, plan_file, None)?;
             if let Some(time) = fault_time {
                 write_number(&self.layout.get_disk_fault_path(&self.config, node), time, Durability::Synced)?;
             }

@@ -259,7 +259,7 @@ mod tests {
             assert_store_is_valid(false);
             stores.mark_unrepaired(NODE, GENERATION).unwrap();
             let version = assert_store_is_valid(true);
-            apply_disk_fault(&stores.get_directory(NODE), &stores.config, NODE, fault, None).unwrap();
+            apply_disk_fault(&stores.get_directory(NODE), &stores.config, NODE, fault, None, None).unwrap();
             assert_store_is_valid(true);
             flush_write(&stores, GENERATION);
             assert_store_is_valid(true);
@@ -275,7 +275,7 @@ mod tests {
         let (_root, stores) = create_stores();
         let directory = stores.get_directory(NODE);
         stores.mark_unrepaired(NODE, GENERATION).unwrap();
-        apply_disk_fault(&directory, &stores.config, NODE, DiskFault::Empty, None).unwrap();
+        apply_disk_fault(&directory, &stores.config, NODE, DiskFault::Empty, None, None).unwrap();
         flush_write(&stores, GENERATION);
         let paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
         let backup = Vec::from_iter(paths.filter(|path| path.is_file()).map(|path| (fs::read(&path).unwrap(), path)));

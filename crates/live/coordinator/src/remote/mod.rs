@@ -10,7 +10,6 @@ mod events;
 mod failure_service;
 mod launcher;
 mod plan_sender;
-mod shard_audit_client;
 mod survey;
 mod totals;
 
@@ -19,5 +18,4 @@ pub use cluster_client::ClusterClient;
 pub use events::RemoteEvents;
 pub use failure_service::serve_failures;
 pub use launcher::Launcher;
-pub use shard_audit_client::ShardAuditClient;
 pub use survey::{are_hosts_silent, list_admitted_hosts, release_hosts};

@@ -13,7 +13,7 @@ fn read_files(disk: &Disk) -> Files {
 
 fn apply_planned_fault(disk: &Disk, fault: DiskFault, directory: &Path, fault_time: Nanos) {
     let plan_file = DamagePlanFile { path: &directory.join("plan"), fault_time };
-    apply_disk_fault(disk.directory.path(), &disk.config, NODE, fault, Some(plan_file)).unwrap();
+    apply_disk_fault(disk.directory.path(), &disk.config, NODE, fault, Some(plan_file), None).unwrap();
 }
 
 #[test]

@@ -120,7 +120,7 @@ fn apply_operation(disk: &Disk, mut store: Store, operation: &Operation, step: u
             };
             let plan_directory = tempfile::tempdir().unwrap();
             let plan_file = DamagePlanFile { path: &plan_directory.path().join("plan"), fault_time: time };
-            apply_disk_fault(disk.directory.path(), &disk.config, NODE, fault, Some(plan_file)).unwrap();
+            apply_disk_fault(disk.directory.path(), &disk.config, NODE, fault, Some(plan_file), None).unwrap();
             return disk.open_store().0;
         }
     }

@@ -1,0 +1,83 @@
+//! Gives a rebuild, or a count of shards, access to the stores of every host.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use slotsim_backend::RealBackend;
+use slotsim_channel::Client;
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::layout::{Layout, iter_nodes};
+use slotsim_node::DecodedGenesis;
+use slotsim_rebuild::{HostFiles, HostRequest, Hosts, Rebuilder};
+use slotsim_types::{Bitmap, Config, NodeId};
+
+use crate::messages::Request;
+
+pub fn open_host_files(layout: &Layout, config: &Arc<Config>) -> HostFiles {
+    let (layout, node_config) = (layout.clone(), config.clone());
+    HostFiles::new(config.clone(), move |node| layout.get_node_arguments(&node_config, node).data_directory)
+}
+
+pub fn start_rebuilder(layout: &Layout, genesis: &DecodedGenesis) -> Result<Rebuilder> {
+    let backend = RealBackend::from_key_table(genesis.config.clone(), genesis.keys.clone(), [])?;
+    Rebuilder::start(layout.get_root(), open_host_files(layout, &genesis.config), Arc::new(backend))
+        .with_context(|| format!("cannot start the rebuild service in {}", layout.get_root().display()))
+}
+
+pub struct RunHosts {
+    files: HostFiles,
+    /// `None` in a run on one machine.
+    cluster: Option<ClusterSettings>,
+    /// The host whose stores are `files`.
+    local_index: Option<usize>,
+    hosts: Vec<(usize, Bitmap)>,
+    /// With the index of their host.
+    idle_clients: Mutex<Vec<(usize, Client)>>,
+}
+
+impl RunHosts {
+    /// Returns the stores of `nodes` as the coordinator reads them. `node_hosts` holds the index of each node's host.
+    pub fn new(
+        files: HostFiles,
+        cluster: Option<&ClusterSettings>,
+        node_hosts: &[usize],
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> RunHosts {
+        let mut hosts = BTreeMap::<usize, Bitmap>::new();
+        nodes.for_each(|node| _ = hosts.entry(node_hosts[node.as_usize()]).or_default().insert(node));
+        let (cluster, hosts) = (cluster.cloned(), hosts.into_iter().collect());
+        RunHosts { files, cluster, local_index: None, hosts, idle_clients: Mutex::default() }
+    }
+
+    /// Returns all stores as host `host_index` reads them: first its own, and then those of the following hosts.
+    pub fn new_for_host(
+        (layout, config): (&Layout, &Arc<Config>),
+        cluster: Option<&ClusterSettings>,
+        node_hosts: &[usize],
+        host_index: usize,
+    ) -> Arc<RunHosts> {
+        let mut run_hosts = RunHosts::new(open_host_files(layout, config), cluster, node_hosts, iter_nodes(config));
+        run_hosts.hosts.sort_by_key(|(index, _)| index.wrapping_sub(host_index));
+        Arc::new(RunHosts { local_index: Some(host_index), ..run_hosts })
+    }
+}
+
+impl Hosts for RunHosts {
+    fn list_hosts(&self) -> &[(usize, Bitmap)] {
+        &self.hosts
+    }
+
+    fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>> {
+        let Some(cluster) = self.cluster.as_ref().filter(|_| self.local_index != Some(host_index)) else {
+            return self.files.answer_request(nodes, request);
+        };
+        let idle_client = self.idle_clients.lock().extract_if(.., |(index, _)| *index == host_index).next();
+        let mut client =
+            idle_client.map_or_else(|| Client::new(cluster.host_addresses[host_index], cluster.key), |it| it.1);
+        let response = client.send_request(&Request::Rebuild { nodes: nodes.clone(), request: request.clone() })?;
+        self.idle_clients.lock().push((host_index, client));
+        Ok(response)
+    }
+}

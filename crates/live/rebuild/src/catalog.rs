@@ -1,0 +1,206 @@
+//! What the archives of a host's nodes hold, with each distinct chain entry once.
+
+use crate::entry_file::{EntryFile, Location};
+use anyhow::Result;
+use bytes::Bytes;
+use slotsim_state::{ChunkedVec, Environment, Saveable, SavedState};
+use slotsim_store::{ArchiveExtent, CHAIN_FILE_SLOTS, CommittedBlock};
+use slotsim_types::{Bitmap, BlockRef, Config, NodeId, Slot};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use xxhash_rust::xxh3::xxh3_64;
+
+#[derive(Clone, Copy, Saveable)]
+pub struct Entry {
+    pub location: Location,
+    is_parent_proven: bool,
+}
+
+#[derive(Default, Saveable)]
+pub struct NodeArchive {
+    pub tip_slot: Slot,
+    pub snapshot_slot: Slot,
+    pub missing_slots: BTreeSet<Slot>,
+    /// The slots at which the index of the node's variant changes. It is 0 before the first.
+    variant_changes: Vec<(Slot, usize)>,
+}
+
+impl NodeArchive {
+    fn get_variant_index(&self, slot: Slot) -> usize {
+        let count = self.variant_changes.partition_point(|change| change.0 <= slot);
+        self.variant_changes[..count].last().map_or(0, |change| change.1)
+    }
+
+    fn push_variant_index(&mut self, index: usize) {
+        self.tip_slot = self.tip_slot + 1;
+        if index != self.variant_changes.last().map_or(0, |change| change.1) {
+            self.variant_changes.push((self.tip_slot, index));
+        }
+    }
+
+    /// `extent.tip_slot` must not exceed the present tip.
+    pub fn set_extent(&mut self, extent: ArchiveExtent) {
+        (self.tip_slot, self.snapshot_slot) = (extent.tip_slot, extent.snapshot_slot);
+        self.missing_slots = extent.missing_slots.into_iter().collect();
+        self.variant_changes.retain(|change| change.0 <= extent.tip_slot);
+    }
+}
+
+/// A catalog without the bytes of its entries.
+#[derive(Default, Saveable)]
+pub struct CatalogIndex {
+    /// By slot, the distinct entries that nodes have committed. `None` is an empty slot.
+    variants: ChunkedVec<Vec<Option<Entry>>>,
+    pub nodes: BTreeMap<NodeId, NodeArchive>,
+}
+
+impl CatalogIndex {
+    pub fn get_tip_slot(&self, node: NodeId) -> Slot {
+        self.nodes.get(&node).map_or(Slot::GENESIS, |archive| archive.tip_slot)
+    }
+
+    /// Iterates over the blocks of `node` from `first_slot` to `last_slot`.
+    pub fn iter_entries(
+        &self,
+        node: NodeId,
+        first_slot: Slot,
+        last_slot: Slot,
+    ) -> impl DoubleEndedIterator<Item = (Slot, Entry)> {
+        let archive = self.nodes.get(&node);
+        (first_slot.0.max(1)..=last_slot.min(self.get_tip_slot(node)).0)
+            .map(Slot)
+            .filter_map(move |slot| Some((slot, self.variants[slot.0 as usize][archive?.get_variant_index(slot)]?)))
+    }
+
+    /// Returns the block of `slot` if `node` holds a shard of its payload.
+    pub fn find_held_entry(&self, config: &Config, node: NodeId, slot: Slot) -> Option<Entry> {
+        let archive =
+            self.nodes.get(&node).filter(|it| config.is_validator(node) && !it.missing_slots.contains(&slot))?;
+        let mut entries = self.iter_entries(node, slot, archive.tip_slot);
+        let ((block_slot, entry), (_, child)) = (entries.next()?, entries.next()?);
+        let is_in_custody = slot >= config.get_custody_start(archive.tip_slot, archive.snapshot_slot);
+        (block_slot == slot && child.is_parent_proven && is_in_custody).then_some(entry)
+    }
+
+    /// Returns the index of the variant of `slot` with `hash`. If there is none, it adds the result of `create_entry`.
+    fn intern_variant<E>(
+        &mut self,
+        slot: Slot,
+        hash: Option<u64>,
+        create_entry: impl FnOnce() -> Result<Option<Entry>, E>,
+    ) -> Result<usize, E> {
+        let slot_index = slot.0 as usize;
+        self.variants.extend((self.variants.len()..=slot_index).map(|_| Vec::with_capacity(1)));
+        if let Some(index) = self.variants[slot_index].iter().position(|it| it.map(|it| it.location.hash) == hash) {
+            return Ok(index);
+        }
+        let variants = self.variants.get_mut(slot_index).expect("`variants` was extended to `slot`");
+        variants.push(create_entry()?);
+        Ok(variants.len() - 1)
+    }
+}
+
+pub struct Catalog {
+    pub index: CatalogIndex,
+    pub file: EntryFile,
+}
+
+impl Catalog {
+    /// Appends `committed` to the chain of `node`. Returns false unless it is a child of the tip.
+    pub fn append_block(&mut self, node: NodeId, committed: &CommittedBlock) -> bool {
+        let (block, bytes) = (&committed.block, borsh::to_vec(committed).expect("writing to a Vec cannot fail"));
+        if self.index.get_tip_slot(node) != block.get_parent().slot {
+            return false;
+        }
+        for slot in (block.get_parent().slot.0 + 1..=block.slot.0).map(Slot) {
+            let (hash, is_parent_proven) =
+                ((slot == block.slot).then(|| xxh3_64(&bytes)), block.parent_proof.is_some());
+            let Ok(index) = self.index.intern_variant::<std::convert::Infallible>(slot, hash, || {
+                Ok(hash.map(|_| Entry { location: self.file.append_entry(&bytes), is_parent_proven }))
+            });
+            self.index.nodes.entry(node).or_default().push_variant_index(index);
+        }
+        true
+    }
+
+    pub fn read_block(&mut self, entry: Entry) -> io::Result<CommittedBlock> {
+        borsh::from_slice(&self.file.read_entry(entry.location)?)
+    }
+
+    /// Returns the encodings of at most `limit` blocks of `node` from `first_slot` on.
+    pub fn read_encoded_blocks(&mut self, node: NodeId, first_slot: Slot, limit: usize) -> io::Result<Vec<Vec<u8>>> {
+        let entries = self.index.iter_entries(node, first_slot, self.index.get_tip_slot(node));
+        entries.take(limit).map(|(_, entry)| self.file.read_entry(entry.location)).collect()
+    }
+
+    /// Returns the last block in each `chain` file of `node`.
+    pub fn list_anchors(&mut self, node: NodeId) -> io::Result<Vec<BlockRef>> {
+        let first_slots = (0..=self.index.get_tip_slot(node).0).step_by(CHAIN_FILE_SLOTS as usize).map(Slot);
+        let find_last = |slot| self.index.iter_entries(node, slot, slot + (CHAIN_FILE_SLOTS - 1)).next_back();
+        let entries = Vec::from_iter(first_slots.filter_map(find_last));
+        entries.into_iter().map(|(_, entry)| Ok(self.read_block(entry)?.block.get_ref())).collect()
+    }
+
+    /// Adds the archives of `source`. `read_entry` reads from its file the entries that this catalog lacks.
+    pub fn import_archives(
+        &mut self,
+        source: CatalogIndex,
+        mut read_entry: impl FnMut(Location) -> io::Result<Vec<u8>>,
+    ) -> io::Result<()> {
+        let mut archives =
+            Vec::from_iter(source.nodes.into_iter().map(|(node, old)| (node, old, NodeArchive::default())));
+        for (slot, variants) in (0..).map(Slot).zip(source.variants.iter()).skip(1) {
+            let mut copy_entry = |entry: Entry| {
+                io::Result::Ok(Entry { location: self.file.append_entry(&read_entry(entry.location)?), ..entry })
+            };
+            let indices = variants.iter().map(|variant| {
+                let hash = variant.map(|entry| entry.location.hash);
+                self.index.intern_variant(slot, hash, || variant.map(&mut copy_entry).transpose())
+            });
+            let indices = indices.collect::<io::Result<Vec<_>>>()?;
+            for (_, old, new) in archives.iter_mut().filter(|(_, old, _)| slot <= old.tip_slot) {
+                new.push_variant_index(indices[old.get_variant_index(slot)]);
+            }
+        }
+        for (node, old, new) in archives {
+            self.index.nodes.insert(node, NodeArchive { variant_changes: new.variant_changes, ..old });
+        }
+        Ok(())
+    }
+
+    pub fn save_state(&mut self) -> io::Result<SavedCatalog> {
+        let (file_length, SavedState { root, shared_values }) =
+            (self.file.write_buffer()?, SavedState::new(&self.index));
+        Ok(SavedCatalog { root, shared_values, file_name: self.file.name.clone(), file_length })
+    }
+}
+
+/// A host's catalog at a checkpoint, which must also hold the file of [`SavedCatalog::get_file_length`].
+#[derive(Clone, Saveable)]
+pub struct SavedCatalog {
+    root: Bytes,
+    shared_values: Vec<Bytes>,
+    pub(crate) file_name: String,
+    file_length: u64,
+}
+
+impl SavedCatalog {
+    /// Returns the name of an append-only file in the run directory, and its length.
+    pub fn get_file_length(&self) -> (String, u64) {
+        (self.file_name.clone(), self.file_length)
+    }
+
+    pub(crate) fn load_index(&self) -> Result<CatalogIndex> {
+        let state = SavedState { root: self.root.clone(), shared_values: self.shared_values.clone() };
+        Ok(state.load_root(&Environment::default())?)
+    }
+
+    /// Returns the slots of which any of `nodes` holds a shard.
+    pub fn list_held_slots(&self, config: &Config, nodes: &Bitmap) -> Result<Vec<Slot>> {
+        let mut index = self.load_index()?;
+        index.nodes.retain(|&node, _| nodes.contains(node));
+        let is_held =
+            |&slot: &Slot| index.nodes.keys().any(|&node| index.find_held_entry(config, node, slot).is_some());
+        Ok((0..index.variants.len() as u64).map(Slot).filter(is_held).collect())
+    }
+}

@@ -1,0 +1,83 @@
+//! The connection of a node or of the audit to the rebuilder of its host.
+
+use crate::messages::{DIRECTORY_NAME, QUERY_SOCKET_NAME, Query, REPORT_SOCKET_NAME, SHARD_TIMEOUT};
+use borsh::BorshDeserialize;
+use slotsim_files::SocketDirectory;
+use slotsim_store::{ArchiveBackup, ArchiveExtent, ArchiveReport, BackupLink, CommittedBlock};
+use slotsim_types::{Bitmap, BlockRef, Fragment, NodeId, PayloadId, Slot};
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::unix::net::{UnixDatagram, UnixStream};
+use std::path::Path;
+use std::sync::Arc;
+
+#[derive(Debug)]
+pub struct RebuildClient {
+    directory: SocketDirectory,
+    reports: UnixDatagram,
+}
+
+impl RebuildClient {
+    /// Fails unless a [`Rebuilder`](crate::Rebuilder) runs in `run_directory`.
+    pub fn connect(run_directory: &Path) -> io::Result<RebuildClient> {
+        let (directory, reports) =
+            (SocketDirectory::open(&run_directory.join(DIRECTORY_NAME))?, UnixDatagram::unbound()?);
+        reports.connect(directory.get_socket_path(REPORT_SOCKET_NAME))?;
+        Ok(RebuildClient { directory, reports })
+    }
+
+    /// Returns the backup of the store of `node`.
+    pub fn into_backup(self, node: NodeId) -> io::Result<Arc<BackupLink>> {
+        BackupLink::connect(Arc::new(NodeBackup { client: self, node }))
+    }
+
+    /// Returns those of `validators`, whose files seem to lack their shard of `payload`, that get it back from a rebuild.
+    pub fn filter_holders(&self, validators: Bitmap, payload: PayloadId) -> io::Result<Bitmap> {
+        self.send_query(&Query::Holders(validators, payload))
+    }
+
+    /// Returns whether the catalog is behind the published slots.
+    pub fn is_replaying(&self) -> io::Result<bool> {
+        self.send_query(&Query::IsReplaying)
+    }
+
+    fn send_query<T: BorshDeserialize>(&self, query: &Query) -> io::Result<T> {
+        let (mut stream, mut response) =
+            (UnixStream::connect(self.directory.get_socket_path(QUERY_SOCKET_NAME))?, Vec::new());
+        stream.set_read_timeout(matches!(query, Query::Shard(..)).then_some(SHARD_TIMEOUT))?;
+        stream.write_all(&borsh::to_vec(query)?)?;
+        stream.shutdown(Shutdown::Write)?;
+        stream.read_to_end(&mut response)?;
+        borsh::from_slice(&borsh::from_slice::<Result<Vec<u8>, String>>(&response)?.map_err(io::Error::other)?)
+    }
+}
+
+#[derive(Debug)]
+struct NodeBackup {
+    client: RebuildClient,
+    node: NodeId,
+}
+
+impl ArchiveBackup for NodeBackup {
+    fn send_report(&self, report: &ArchiveReport) -> io::Result<()> {
+        self.client.reports.send(&borsh::to_vec(&(self.node, report))?).map(drop)
+    }
+
+    fn set_extent(&self, extent: ArchiveExtent) -> io::Result<()> {
+        self.client.send_query(&Query::SetExtent(self.node, extent))
+    }
+
+    fn fetch_anchors(&self) -> io::Result<Vec<BlockRef>> {
+        self.client.send_query(&Query::Anchors(self.node))
+    }
+
+    fn fetch_blocks(&self, first_slot: Slot) -> io::Result<Vec<CommittedBlock>> {
+        let blocks: Vec<Vec<u8>> = self.client.send_query(&Query::Blocks(self.node, first_slot))?;
+        blocks.iter().map(|bytes| borsh::from_slice(bytes)).collect()
+    }
+
+    fn fetch_shard(&self, payload: PayloadId) -> io::Result<Option<Fragment>> {
+        let response: Option<_> = self.client.send_query(&Query::Shard(self.node, payload))?;
+        response.ok_or_else(|| io::ErrorKind::WouldBlock.into())
+    }
+}

@@ -1,0 +1,46 @@
+//! Decodes payloads from the shards in the hosts' files.
+
+use crate::host_files::HostRequest;
+use crate::hosts::{Hosts, ShardShortage, query_all_hosts, query_host};
+use anyhow::Result;
+use slotsim_types::{Backend, Config, EncodedPayload, Fragment, PayloadId};
+use std::sync::Arc;
+
+#[derive(Clone)]
+pub struct Decoder {
+    pub config: Arc<Config>,
+    pub backend: Arc<dyn Backend>,
+    pub hosts: Arc<dyn Hosts>,
+}
+
+impl Decoder {
+    /// Returns up to W archived shards of each of `payloads`. It skips the hosts that do not answer.
+    pub fn gather_shards(&self, payloads: &[PayloadId]) -> Vec<Vec<Fragment>> {
+        let (mut lists, threshold) = (vec![Vec::new(); payloads.len()], self.config.get_witness_threshold());
+        for host in self.hosts.list_hosts() {
+            let counts = lists.iter().map(|shards| threshold.saturating_sub(shards.len()));
+            if counts.clone().all(|count| count == 0) {
+                break;
+            }
+            let payloads = payloads.iter().copied().zip(counts).collect();
+            let request = HostRequest::ReadShards { payloads, includes_logs: false };
+            let response: Vec<Vec<Fragment>> = query_host(&*self.hosts, host, &request).unwrap_or_default();
+            lists.iter_mut().zip(response).for_each(|(shards, new_shards)| shards.extend(new_shards));
+        }
+        lists
+    }
+
+    /// Returns the payload, verified against its commitment. If `shards` do not suffice, it searches every store, logs
+    /// included. The error is a [`ShardShortage`] only if every host has answered.
+    pub fn decode_payload(&self, payload: PayloadId, shards: &[Fragment]) -> Result<Arc<dyn EncodedPayload>> {
+        if let Some(encoded) = self.backend.rebuild_payload(payload, shards) {
+            return Ok(encoded);
+        }
+        let request = HostRequest::ReadShards { payloads: vec![(payload, usize::MAX)], includes_logs: true };
+        let mut shards = query_all_hosts::<Vec<Vec<Fragment>>>(&*self.hosts, &request)?.concat().concat();
+        shards.retain(|shard| self.backend.verify_shard(shard));
+        let shortage =
+            ShardShortage { slot: payload.slot, count: shards.len(), threshold: self.config.get_witness_threshold() };
+        Ok(self.backend.rebuild_payload(payload, &shards).ok_or(shortage)?)
+    }
+}

@@ -1,0 +1,126 @@
+//! Reads the stores of one host for a rebuild, whether their nodes are up or down.
+
+use crate::marker::is_unrebuilt;
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_store::ArchiveFiles;
+use slotsim_types::{Bitmap, Config, Fragment, NodeId, PayloadId, Slot};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// Concerns some nodes of the host that gets it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum HostRequest {
+    /// Returns a `Vec<Vec<Fragment>>` with at most the given number of shards of each payload.
+    ReadShards { payloads: Vec<(PayloadId, usize)>, includes_logs: bool },
+    /// Returns a `Vec<usize>` with the number of holders of each of the increasing `slots`. It reads no archived shard.
+    CountHolders { slots: Vec<Slot>, includes_logs: bool },
+    /// Returns a `Vec<(Slot, bool)>` with some of the blocks that follow the one of `after_slot`, and whether each proves its
+    /// parent.
+    ListBlocks { after_slot: Slot },
+    /// Returns the highest `Slot` below which a node may have deleted its shards.
+    FindCustodyStart,
+    /// Returns a `bool`.
+    HasUnrebuiltStore,
+}
+
+impl HostRequest {
+    /// Returns whether a count of shards needs it, which precedes the admission of a host.
+    pub fn is_validation(&self) -> bool {
+        !matches!(self, HostRequest::ReadShards { .. } | HostRequest::HasUnrebuiltStore)
+    }
+}
+
+#[derive(Clone)]
+pub struct HostFiles {
+    pub(crate) config: Arc<Config>,
+    pub(crate) get_data_directory: Arc<dyn Fn(NodeId) -> PathBuf + Send + Sync>,
+}
+
+impl HostFiles {
+    pub fn new(
+        config: Arc<Config>,
+        get_data_directory: impl Fn(NodeId) -> PathBuf + Send + Sync + 'static,
+    ) -> HostFiles {
+        HostFiles { config, get_data_directory: Arc::new(get_data_directory) }
+    }
+
+    pub(crate) fn open_archive(&self, node: NodeId) -> ArchiveFiles {
+        ArchiveFiles::open(&(self.get_data_directory)(node), self.config.clone(), node)
+    }
+
+    pub fn is_unrebuilt(&self, node: NodeId) -> bool {
+        is_unrebuilt(&(self.get_data_directory)(node))
+    }
+
+    /// Returns the response in Borsh's encoding.
+    pub fn answer_request(&self, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>> {
+        Ok(match request {
+            HostRequest::ReadShards { payloads, includes_logs } => {
+                borsh::to_vec(&self.read_shards(nodes, payloads, *includes_logs)?)
+            }
+            HostRequest::CountHolders { slots, includes_logs } => {
+                borsh::to_vec(&self.count_holders(nodes, slots, *includes_logs)?)
+            }
+            HostRequest::ListBlocks { after_slot } => borsh::to_vec(&self.list_blocks(nodes, *after_slot)?),
+            HostRequest::FindCustodyStart => borsh::to_vec(&self.find_custody_start(nodes)?),
+            HostRequest::HasUnrebuiltStore => borsh::to_vec(&nodes.iter().any(|node| self.is_unrebuilt(node))),
+        }?)
+    }
+
+    /// A shard moves from the log to the archive, so callers read the log first.
+    fn list_logged_shards(&self, node: NodeId, includes_logs: bool) -> Result<Vec<Fragment>> {
+        Ok(if includes_logs { self.open_archive(node).list_logged_shards()? } else { Vec::new() })
+    }
+
+    fn read_shards(
+        &self,
+        nodes: &Bitmap,
+        payloads: &[(PayloadId, usize)],
+        includes_logs: bool,
+    ) -> Result<Vec<Vec<Fragment>>> {
+        let mut lists = vec![Vec::new(); payloads.len()];
+        for node in nodes.iter() {
+            let (logged_shards, mut archive) = (self.list_logged_shards(node, includes_logs)?, self.open_archive(node));
+            for (shards, &(payload, _)) in lists.iter_mut().zip(payloads).filter(|(shards, it)| shards.len() < it.1) {
+                let find_logged = || logged_shards.iter().find(|shard| shard.payload == payload).cloned();
+                // The other validators' shards may suffice, so only the last search needs every store to be readable.
+                let result =
+                    archive.read_shard(payload).or_else(|error| if includes_logs { Err(error) } else { Ok(None) });
+                shards.extend(result?.or_else(find_logged));
+            }
+        }
+        Ok(lists)
+    }
+
+    fn count_holders(&self, nodes: &Bitmap, slots: &[Slot], includes_logs: bool) -> Result<Vec<usize>> {
+        let mut counts = vec![0; slots.len()];
+        for node in nodes.iter() {
+            let logged_shards = self.list_logged_shards(node, includes_logs)?;
+            let mut flags = self.open_archive(node).read_shard_index(slots)?;
+            let indices = logged_shards.iter().filter_map(|shard| slots.binary_search(&shard.payload.slot).ok());
+            indices.for_each(|index| flags[index] = true);
+            counts.iter_mut().zip(flags).for_each(|(count, is_held)| *count += usize::from(is_held));
+        }
+        Ok(counts)
+    }
+
+    fn list_blocks(&self, nodes: &Bitmap, mut after_slot: Slot) -> Result<Vec<(Slot, bool)>> {
+        const MAX_BLOCK_COUNT: usize = 65_536;
+        let mut blocks = Vec::new();
+        for mut archive in nodes.iter().map(|node| self.open_archive(node)) {
+            while blocks.len() < MAX_BLOCK_COUNT
+                && let Some(next) = archive.read_next_block(after_slot)?
+                && next.block.get_parent().slot == after_slot
+            {
+                after_slot = next.block.slot;
+                blocks.push((after_slot, next.block.parent_proof.is_some()));
+            }
+        }
+        Ok(blocks)
+    }
+
+    fn find_custody_start(&self, nodes: &Bitmap) -> Result<Slot> {
+        nodes.iter().try_fold(Slot::GENESIS, |slot, node| Ok(slot.max(self.open_archive(node).read_custody_start()?)))
+    }
+}

@@ -1,0 +1,31 @@
+//! The Unix sockets of a host's rebuilder, and their messages.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_store::ArchiveExtent;
+use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
+use std::time::Duration;
+
+/// In the host's run directory.
+pub const DIRECTORY_NAME: &str = "rebuild";
+/// Takes datagrams, each a `(NodeId, ArchiveReport)`.
+pub const REPORT_SOCKET_NAME: &str = "reports.sock";
+/// A connection carries one [`Query`], and one `Result<Vec<u8>, String>` back. It sees every earlier report.
+pub const QUERY_SOCKET_NAME: &str = "queries.sock";
+/// After this time a node stops waiting for a shard, shows that it is not stuck, and asks again.
+pub const SHARD_TIMEOUT: Duration = Duration::from_millis(200);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    /// Returns `()`.
+    SetExtent(NodeId, ArchiveExtent),
+    /// Returns a `Vec<BlockRef>`.
+    Anchors(NodeId),
+    /// Returns a `Vec<Vec<u8>>` of encoded `CommittedBlock`s from this slot on.
+    Blocks(NodeId, Slot),
+    /// Returns an `Option<Option<Fragment>>`, which is `None` if the shard cannot be decoded yet.
+    Shard(NodeId, PayloadId),
+    /// Returns a `Bitmap` of those validators that hold their shard although their files seem to lack it.
+    Holders(Bitmap, PayloadId),
+    /// Returns a `bool`.
+    IsReplaying,
+}

@@ -1,0 +1,192 @@
+//! What a host's agent calls.
+
+use crate::catalog::{Catalog, CatalogIndex, SavedCatalog};
+use crate::decoder::Decoder;
+use crate::entry_file::EntryFile;
+use crate::host_files::HostFiles;
+use crate::hosts::Hosts;
+use crate::messages::{DIRECTORY_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
+use crate::service::{receive_reports, serve_queries};
+use crate::shared::{Backlog, Shared, State};
+use crate::writer::run_writer;
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use slotsim_files::SocketDirectory;
+use slotsim_types::{Backend, NodeId, Slot};
+use std::os::unix::net::{UnixDatagram, UnixListener};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io, thread};
+
+/// The catalog in one host's part of a checkpoint.
+pub struct CatalogPart<'a> {
+    pub catalog: &'a SavedCatalog,
+    /// Restores the part's files below a directory that stands for the run directory.
+    pub restore_files: &'a dyn Fn(&Path) -> io::Result<()>,
+}
+
+/// Its threads run until the process ends.
+pub struct Rebuilder {
+    shared: Arc<Shared>,
+    backend: Arc<dyn Backend>,
+    run_directory: PathBuf,
+}
+
+/// The name differs in each `epoch`, because a checkpoint's encoder remembers the hashes of a file by its name.
+fn create_catalog(run_directory: &Path, epoch: u64) -> io::Result<Catalog> {
+    let file = EntryFile::open(run_directory, format!("{DIRECTORY_NAME}/entries-{epoch}.bin"))?;
+    Ok(Catalog { index: CatalogIndex::default(), file })
+}
+
+impl Rebuilder {
+    /// Starts with an empty catalog. `files` are the stores of this host.
+    pub fn start(run_directory: &Path, files: HostFiles, backend: Arc<dyn Backend>) -> io::Result<Rebuilder> {
+        let directory = SocketDirectory::create(&run_directory.join(DIRECTORY_NAME))?;
+        let listener = UnixListener::bind(directory.get_socket_path(QUERY_SOCKET_NAME))?;
+        let reports = UnixDatagram::bind(directory.get_socket_path(REPORT_SOCKET_NAME))?;
+        reports.set_nonblocking(true)?;
+        let shared = Arc::new(Shared {
+            files,
+            demand: Default::default(),
+            reports,
+            state: State::new(create_catalog(run_directory, 0)?).into(),
+            backlog_condition: Default::default(),
+            write_lock: Default::default(),
+        });
+        let create_thread = |name: &str| thread::Builder::new().name(format!("rebuild-{name}"));
+        let [receiver, server, writer] = [(); 3].map(|()| shared.clone());
+        create_thread("reports").spawn(move || receive_reports(&receiver))?;
+        create_thread("queries").spawn(move || serve_queries(&server, &listener))?;
+        create_thread("writer").spawn(move || run_writer(&writer))?;
+        Ok(Rebuilder { shared, backend, run_directory: run_directory.into() })
+    }
+
+    /// Replaces the catalog by what the stores of `nodes` hold, which restart from their disks.
+    pub fn restart_from_stores(&self, hosts: Arc<dyn Hosts>, nodes: &[NodeId]) -> Result<()> {
+        self.reset_state(&mut self.shared.start_epoch(), hosts, nodes, false)?;
+        nodes.par_iter().for_each(|&node| {
+            // A node fails by itself if its store is unreadable.
+            _ = self.import_store(node);
+        });
+        self.shared.lock_state().detached_nodes.clear();
+        Ok(())
+    }
+
+    fn import_store(&self, node: NodeId) -> Result<()> {
+        let Shared { files, .. } = &*self.shared;
+        let slots = Vec::from_iter((0..self.shared.import_chain(node, Slot(u64::MAX))?.0).map(Slot));
+        let flags = files.open_archive(node).read_shard_index(&slots)?;
+        let snapshot_slot = files.open_archive(node).read_snapshot_slot()?;
+        let index = &mut self.shared.lock_state().catalog.index;
+        index.nodes.entry(node).or_default().snapshot_slot = snapshot_slot;
+        let is_missing =
+            |&slot: &Slot| !flags[slot.0 as usize] && index.find_held_entry(&files.config, node, slot).is_some();
+        let missing_slots = slots.into_iter().filter(is_missing).collect();
+        index.nodes.entry(node).or_default().missing_slots = missing_slots;
+        Ok(())
+    }
+
+    /// Gives each of `nodes` an empty archive, and forgets the other nodes.
+    fn reset_state(
+        &self,
+        state: &mut State,
+        hosts: Arc<dyn Hosts>,
+        nodes: &[NodeId],
+        is_replaying: bool,
+    ) -> io::Result<()> {
+        (state.backlog, state.shortage, state.wait_cause, state.is_replaying) =
+            (Backlog::default(), None, None, is_replaying);
+        state.decoder =
+            Some(Decoder { config: self.shared.files.config.clone(), backend: self.backend.clone(), hosts });
+        if state.catalog.file.is_damaged {
+            state.catalog = create_catalog(&self.run_directory, state.epoch)?;
+        }
+        state.detached_nodes = nodes.iter().copied().collect();
+        state.catalog.index.nodes = nodes.iter().map(|&node| (node, Default::default())).collect();
+        Ok(())
+    }
+
+    /// The clock must hold at the checkpoint.
+    pub fn save_catalog(&self) -> io::Result<SavedCatalog> {
+        self.shared.lock_state().catalog.save_state()
+    }
+
+    /// Rewinds the catalog to the checkpoint of `parts`, or to genesis if there are none. No store is written until
+    /// [`Rebuilder::finish_replay`]. `nodes` are all that the host runs from now on.
+    pub fn start_replay(&self, hosts: Arc<dyn Hosts>, nodes: &[NodeId], parts: &[CatalogPart]) -> Result<()> {
+        let (mut state, mut node_count) = (self.shared.start_epoch(), 0);
+        self.reset_state(&mut state, hosts, nodes, true)?;
+        let import_directory = self.run_directory.join(DIRECTORY_NAME).join("import");
+        for CatalogPart { catalog, restore_files } in parts {
+            let (mut index, mut file) = (catalog.load_index()?, None);
+            index.nodes.retain(|node, _| state.detached_nodes.contains(node));
+            node_count += index.nodes.len();
+            fs::create_dir_all(import_directory.join(DIRECTORY_NAME))?;
+            let open_file = || {
+                restore_files(&import_directory)
+                    .and_then(|()| EntryFile::open(&import_directory, catalog.file_name.clone()))
+            };
+            state.catalog.import_archives(index, |location| {
+                if let Some(file) = &mut file { file } else { file.insert(open_file()?) }.read_entry(location)
+            })?;
+            fs::remove_dir_all(&import_directory)?;
+        }
+        ensure!(
+            parts.is_empty() || node_count == nodes.len(),
+            "the checkpoint describes the archives of {node_count} of the host's {} nodes",
+            nodes.len()
+        );
+        Ok(())
+    }
+
+    /// Starts to write the [unrebuilt](crate::mark_unrebuilt) stores. Every node must have finished its replay.
+    pub fn finish_replay(&self) {
+        let state = &mut *self.shared.lock_state();
+        (state.is_replaying, state.backlog.has_unconfirmed_hosts) = (false, true);
+        for (&node, archive) in state.catalog.index.nodes.iter().filter(|it| self.shared.files.is_unrebuilt(*it.0)) {
+            state.backlog.add_slots(node, 0..archive.tip_slot.0 + 1);
+        }
+        self.shared.backlog_condition.notify_one();
+    }
+
+    /// Stops writing the store of `node`, which a fault is about to damage, until it is opened again.
+    pub fn suspend_store(&self, node: NodeId) {
+        self.shared.start_epoch().detached_nodes.insert(node);
+    }
+
+    /// Returns whether the files of this host's stores have everything that is known to have been lost.
+    pub fn is_complete(&self) -> bool {
+        let state = self.shared.lock_state();
+        !state.is_replaying && !state.backlog.has_writes()
+    }
+
+    /// Returns whether any host may still need this host's shards. Until then, neither a fault nor retention may delete any.
+    pub fn are_shards_needed(&self) -> bool {
+        let state = self.shared.lock_state();
+        state.is_replaying || state.backlog.has_unconfirmed_hosts
+    }
+
+    /// Returns why the rebuild makes no progress at present.
+    pub fn get_wait_cause(&self) -> Option<String> {
+        self.shared.lock_state().wait_cause.clone()
+    }
+
+    /// Fails if too few shards remain for a rebuild.
+    pub fn check_shards(&self) -> Result<()> {
+        self.shared.lock_state().shortage.map_or(Ok(()), Err).context(
+            "cannot rebuild a lost or damaged store; restore the validators' files, and continue with `slotsim resume`",
+        )
+    }
+
+    /// Returns the nodes whose files were found damaged since the previous call.
+    pub fn take_damaged_nodes(&self) -> Vec<NodeId> {
+        std::mem::take(&mut self.shared.lock_state().damaged_nodes)
+    }
+}
+
+impl Drop for Rebuilder {
+    fn drop(&mut self) {
+        // The next process deletes what remains.
+        _ = fs::remove_dir_all(self.run_directory.join(DIRECTORY_NAME));
+    }
+}

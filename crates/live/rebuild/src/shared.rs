@@ -1,0 +1,147 @@
+//! What the threads of a rebuilder share.
+
+use crate::catalog::Catalog;
+use crate::decoder::Decoder;
+use crate::demand::DemandDecoder;
+use crate::host_files::HostFiles;
+use crate::hosts::ShardShortage;
+use anyhow::Result;
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+use slotsim_store::ArchiveReport;
+use slotsim_types::{NodeId, Slot};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::os::unix::net::UnixDatagram;
+
+/// The slots that one step of the background thread verifies and rebuilds.
+pub const RANGE_SLOTS: u64 = 512;
+/// It exceeds a chain entry with the most validators.
+const MAX_REPORT_BYTES: usize = 64 << 10;
+
+/// The work of the background thread.
+#[derive(Default)]
+pub struct Backlog {
+    pub suspects: BTreeSet<(Slot, NodeId)>,
+    /// By its first slot, the nodes whose files may lack something in a range of [`RANGE_SLOTS`].
+    pub ranges: BTreeMap<u64, BTreeSet<NodeId>>,
+    /// The nodes whose files need a sync once `ranges` is empty.
+    pub incomplete_nodes: BTreeSet<NodeId>,
+    /// Whether another host may have an unrebuilt store.
+    pub has_unconfirmed_hosts: bool,
+}
+
+impl Backlog {
+    pub fn add_slots(&mut self, node: NodeId, slots: Range<u64>) {
+        self.incomplete_nodes.insert(node);
+        slots.step_by(RANGE_SLOTS as usize).for_each(|start| _ = self.ranges.entry(start).or_default().insert(node));
+    }
+
+    pub fn has_slot(&self, node: NodeId, slot: Slot) -> bool {
+        self.ranges.get(&(slot.0 - slot.0 % RANGE_SLOTS)).is_some_and(|nodes| nodes.contains(&node))
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.suspects.is_empty() || !self.incomplete_nodes.is_empty()
+    }
+}
+
+pub struct State {
+    pub catalog: Catalog,
+    pub backlog: Backlog,
+    /// It has the hosts of the current generation. `None` only while the catalog has no nodes.
+    pub decoder: Option<Decoder>,
+    /// Increases whenever an archive shrinks, which invalidates what the background thread is about to write.
+    pub epoch: u64,
+    /// The files are then ahead of the catalog, and are not written.
+    pub is_replaying: bool,
+    /// The nodes that are being rewound or damaged, whose reports are ignored until they set their extent.
+    pub detached_nodes: BTreeSet<NodeId>,
+    /// The nodes whose files were found damaged, once for each finding.
+    pub damaged_nodes: Vec<NodeId>,
+    pub shortage: Option<ShardShortage>,
+    /// The error of the background thread's latest step, which it repeats.
+    pub wait_cause: Option<String>,
+    report_buffer: Vec<u8>,
+}
+
+impl State {
+    pub fn new(catalog: Catalog) -> State {
+        State {
+            catalog,
+            backlog: Backlog::default(),
+            decoder: None,
+            epoch: 0,
+            is_replaying: false,
+            detached_nodes: BTreeSet::new(),
+            damaged_nodes: Vec::new(),
+            shortage: None,
+            wait_cause: None,
+            report_buffer: vec![0; MAX_REPORT_BYTES],
+        }
+    }
+
+    pub fn get_decoder(&self) -> Decoder {
+        self.decoder.clone().expect("the catalog has nodes")
+    }
+
+    pub fn apply_report(&mut self, node: NodeId, report: ArchiveReport) {
+        let is_attached = !self.detached_nodes.contains(&node);
+        let Some(archive) = self.catalog.index.nodes.get_mut(&node).filter(|_| is_attached) else { return };
+        match report {
+            ArchiveReport::Block(committed) => _ = self.catalog.append_block(node, &committed),
+            ArchiveReport::ShardMissing(slot) => _ = archive.missing_slots.insert(slot),
+            ArchiveReport::ShardRepaired(slot) => _ = archive.missing_slots.remove(&slot),
+            ArchiveReport::SnapshotCertified(slot) => archive.snapshot_slot = slot,
+            ArchiveReport::Suspect(slot) if self.is_replaying || self.backlog.has_slot(node, slot) => {}
+            ArchiveReport::Suspect(slot) => _ = self.backlog.suspects.insert((slot, node)),
+        }
+    }
+}
+
+pub struct Shared {
+    pub files: HostFiles,
+    pub demand: DemandDecoder,
+    /// Nonblocking.
+    pub reports: UnixDatagram,
+    pub state: Mutex<State>,
+    /// Wakes the background thread.
+    pub backlog_condition: Condvar,
+    /// Each write to a store holds it shared, and whoever increases the epoch holds it exclusively.
+    pub write_lock: RwLock<()>,
+}
+
+impl Shared {
+    /// Returns the state after every report that was sent before the call.
+    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        while let Ok(length) = self.reports.recv(&mut state.report_buffer) {
+            if let Ok((node, report)) = borsh::from_slice(&state.report_buffer[..length]) {
+                state.apply_report(node, report);
+            }
+        }
+        if !state.backlog.suspects.is_empty() {
+            self.backlog_condition.notify_one();
+        }
+        state
+    }
+
+    /// Like [`Shared::lock_state`], once no write of the present epoch can follow.
+    pub fn start_epoch(&self) -> MutexGuard<'_, State> {
+        let (_guard, mut state) = (self.write_lock.write(), self.lock_state());
+        state.epoch += 1;
+        state
+    }
+
+    /// Extends the catalog's chain of `node` from its files, up to `max_slot` or the first hole. Returns the new tip.
+    pub fn import_chain(&self, node: NodeId, max_slot: Slot) -> Result<Slot> {
+        let (mut archive, mut tip_slot) =
+            (self.files.open_archive(node), self.lock_state().catalog.index.get_tip_slot(node));
+        while tip_slot < max_slot
+            && let Some(committed) = archive.read_next_block(tip_slot)?
+            && self.state.lock().catalog.append_block(node, &committed)
+        {
+            tip_slot = committed.block.slot;
+        }
+        Ok(tip_slot)
+    }
+}
