@@ -48,6 +48,13 @@ fn node_that_restarts_in_a_pause_reports_no_status_before_its_start() {
 }
 
 #[test]
+fn simple_strategy_with_unpaced_gossip_gives_the_virtual_rows() {
+    let settings = "protocol.strategy = 'simple'\nnetwork.gossip = 'whole'\nnetwork.mesh.pace_forwards = false
+        faults = [{ kind = 'split-view', slots = '3' }, { kind = 'withhold-payload', slots = '6', release_at = '74%' }]";
+    assert_engines_agree(&Workspace::new(8, settings), "--clock fast");
+}
+
+#[test]
 fn clock_step_at_a_restart_reaches_no_node() {
     let settings = "faults = [
         { kind = 'crash', validators = '1', builders = '0', slots = '3' },

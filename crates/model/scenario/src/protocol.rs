@@ -57,6 +57,10 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     config.voting_rule.parameters =
         resolve_rule_parameters(&config, parameters, &all_parameters, &protocol.rule_parameters)?;
 
+    if let Some(name) = &protocol.strategy {
+        find_name("protocol.strategy", "strategy", name, &slotsim_strategy::list_strategy_names())?;
+    }
+    config.strategy.clone_from(&protocol.strategy);
     config.proposer_selection = match protocol.proposer_selection {
         None | Some(ProposerSelectionName::Scheduled) => ProposerSelection::Scheduled,
         Some(ProposerSelectionName::SkipAbsent) => ProposerSelection::SkipAbsent,
@@ -155,6 +159,7 @@ fn apply_gossip(gossip: &mut GossipConfig, network: &NetworkSettings, timing: &T
         LibraryName::GoLibp2p => GossipsubLibrary::Go,
     };
     gossip.has_flood_publishing = mesh.flood_publish.unwrap_or(gossip.library == GossipsubLibrary::Rust);
+    gossip.is_unpaced = mesh.pace_forwards == Some(false);
     gossip.chunk_bytes =
         check_range("chunk_size", mesh.chunk_size, Size(1024)..=Size(MAX_CHUNK_BYTES.into()))?.0 as u32;
     gossip.peer_count = check_range("peer_count", mesh.peer_count, 2..=MAX_PEER_COUNT)?;

@@ -140,6 +140,9 @@ define_table! {
         /// Values for the parameters that an added voting rule declares: times, or shares of the validators.
         #[serde(skip_serializing_if = "BTreeMap::is_empty")]
         rule_parameters: BTreeMap<String, SlotTime> = BTreeMap::new(),
+        /// What honest proposers and builders prefer: `adaptive`, `simple`, or a strategy added to `slotsim-strategy`.
+        /// Default: `adaptive`.
+        strategy: Option<String> = None,
         /// Default: `scheduled`.
         proposer_selection: Option<ProposerSelectionName> = None,
         /// When `timely` validators sign their observations. Default: `on-demand`.
@@ -301,6 +304,9 @@ define_table! {
         /// Under `whole` the publisher sends to as many peers as its uplink serves in a heartbeat, and not only to
         /// `degree`. Default: that of `library`, which is true for `rust-libp2p` only.
         flood_publish: Option<bool> = None,
+        /// Validators delay the forwards that would hold up their votes and the next block. With `false` they write
+        /// every forward at once, as gossipsub does. Default: true.
+        pace_forwards: Option<bool> = None,
         /// Trees over which `segmented` spreads the chunks, at most 16.
         stripe_count: u32 = 4,
     }

@@ -1,5 +1,5 @@
-//! The validator and the builder, as state machines without I/O. `docs/concepts/protocol.md` specifies the rules that comments
-//! here cite by id (B1, V2, ...), and `slotsim-spec` has the functions that decide them.
+//! The validator and the builder, as state machines without I/O. Comments here cite the rules of `docs/concepts/` by id (B1,
+//! V2, ...). `slotsim-spec` and `slotsim-strategy` have the functions that decide them.
 //!
 //! Both roles contain a `Follower`, which tracks the chain and the payloads. The validator adds voting, proposing,
 //! aggregation and custody; the builder adds execution, bidding and proving.
@@ -28,7 +28,7 @@ mod validator;
 
 pub use aggregation::Tally;
 pub use payloads::scheduler::{CollectionResult, RequestPolicy, ShardRequest, ShardResponse, ShardScheduler};
-pub use protocol::Protocol;
+pub use protocol::{ConfigError, Protocol};
 pub use slotsim_spec::voting;
 
 use slotsim_types::{Node, NodeId};

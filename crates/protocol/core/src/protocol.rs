@@ -3,8 +3,17 @@
 use crate::aggregation::Groups;
 use crate::voting::{self, UnknownVotingRule, VotingRule};
 use slotsim_gossip::{Overlay, ProofOverlay};
+use slotsim_strategy::{Strategy, UnknownStrategy, find_strategy};
 use slotsim_types::{Backend, Block, Config, Workload};
 use std::sync::Arc;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error(transparent)]
+    VotingRule(#[from] UnknownVotingRule),
+    #[error(transparent)]
+    Strategy(#[from] UnknownStrategy),
+}
 
 /// Immutable data that the nodes of one process share.
 pub struct Protocol {
@@ -14,6 +23,7 @@ pub struct Protocol {
     pub(crate) overlay: Arc<Overlay>,
     pub(crate) proof_overlay: Option<ProofOverlay>,
     pub(crate) voting_rule: &'static dyn VotingRule,
+    pub(crate) strategy: &'static dyn Strategy,
     pub workload: Arc<dyn Workload>,
 }
 
@@ -22,13 +32,14 @@ impl Protocol {
         config: Arc<Config>,
         backend: &dyn Backend,
         workload: Arc<dyn Workload>,
-    ) -> Result<Arc<Protocol>, UnknownVotingRule> {
+    ) -> Result<Arc<Protocol>, ConfigError> {
         Ok(Arc::new(Protocol {
             genesis: Arc::new(Block::new_genesis(&config, backend.get_genesis_root())),
             groups: Groups::new(&config),
             overlay: Arc::new(Overlay::new(&config)),
             proof_overlay: ProofOverlay::new(&config),
             voting_rule: voting::find_rule(&config.voting_rule.name)?,
+            strategy: find_strategy(&config)?,
             workload,
             config,
         }))

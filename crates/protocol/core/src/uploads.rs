@@ -116,6 +116,9 @@ impl UploadQueue {
 #[inline]
 fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<Nanos> {
     let Output::Send { to, message } = output else { return None };
+    if config.gossip.is_unpaced && matches!(message, Message::Gossip(_) | Message::ProofGossip(_)) {
+        return None;
+    }
     if config.is_builder(*to)
         && message.get_priority(config) == Priority::Bulk
         && (config.has_builder_majority() || !message.is_gossip_chunk())

@@ -7,7 +7,6 @@
 
 mod arrivals;
 pub mod auction;
-pub mod bidding;
 pub mod blocks;
 pub mod draws;
 mod proposers;

@@ -16,6 +16,9 @@ pub struct Config {
     pub builder_count: u32,
     pub timing: Timing,
     pub voting_rule: VotingRuleConfig,
+    /// A name registered in `slotsim_strategy`; `None` for the default.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub strategy: Option<String>,
     /// The default is not serialized, so that files of version 0.1.0 keep their hashes.
     #[serde(default, skip_serializing_if = "ProposerSelection::is_scheduled")]
     pub proposer_selection: ProposerSelection,
@@ -160,6 +163,11 @@ pub struct GossipConfig {
     /// The mean between nodes. Send buffers grow to what an uplink sends in this time.
     #[serde(default, skip_serializing_if = "is_default")]
     pub round_trip_time: Nanos,
+    /// Validators write every forward at once, as gossipsub does, instead of pacing some (A6). It is off by default
+    /// because a late payload can then cost the next slot. Turn it on for claims about gossipsub itself
+    /// (journal/decisions/strategies.md).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_unpaced: bool,
 }
 
 impl GossipConfig {
@@ -336,6 +344,7 @@ impl Config {
                 committee_threshold: validator_count.min(512) / 2 + 1,
                 parameters: BTreeMap::new(),
             },
+            strategy: None,
             proposer_selection: ProposerSelection::Scheduled,
             observation_mode: ObservationMode::default(),
             availability: Availability::Full,
@@ -359,6 +368,7 @@ impl Config {
                 library: GossipsubLibrary::Rust,
                 has_flood_publishing: true,
                 round_trip_time: 0,
+                is_unpaced: false,
             },
             transport: TransportModel::Ideal,
             congestion_control: CongestionControl::Reno,

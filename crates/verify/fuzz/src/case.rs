@@ -1,15 +1,16 @@
 //! Applies every check to one case, in order.
 
 use crate::check::{
-    Failure, check_completeness, check_last_retrievals, check_progress, check_promises, check_statuses, reject_case,
-    run_scenario,
+    Failure, check_completeness, check_last_retrievals, check_progress, check_promises, check_statuses,
+    is_due_to_slow_clocks, reject_case, run_scenario,
 };
 use crate::consistency::find_contradiction;
 use crate::honest_blocks::check_honest_blocks;
+use crate::other_strategy::check_other_strategy;
 use crate::reload::find_reload_difference;
 use crate::requirement::Requirement;
 use crate::weaker_rules::check_weaker_rule;
-use slotsim_results::{ExcessCause, Finding, SlotRow, Summary, ViolationKind};
+use slotsim_results::{SlotRow, Summary};
 
 /// Runs the scenario in `text` on the calling thread, and returns the first check that fails.
 pub fn check_case(text: &str) -> Result<Summary, Failure> {
@@ -19,6 +20,7 @@ pub fn check_case(text: &str) -> Result<Summary, Failure> {
     check_last_retrievals(outcome.unanswered_request_slot, scenario.get_final_slot())?;
     check_completeness(&outcome.summary)?;
     check_weaker_rule(text)?;
+    check_other_strategy(text)?;
     find_reload_difference(&scenario, &outcome).map(Failure::ReloadDifference).map_or(Ok(()), Err)?;
     Ok(outcome.summary)
 }
@@ -33,13 +35,4 @@ pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<
         check_honest_blocks(text, requirement, rows)?;
     }
     find_contradiction(summary, rows).map(Failure::Contradiction).map_or(Ok(()), Err)
-}
-
-/// Only clocks that were slow between the block's slot and its save are an excuse.
-fn is_due_to_slow_clocks(summary: &Summary, rows: &[SlotRow], finding: &Finding) -> bool {
-    let saved_in_slot = rows.iter().find(|row| row.slot == finding.slot).and_then(|row| row.saved_in_slot);
-    let excesses = summary.fault_model_excesses.iter().filter(|excess| excess.cause == ExcessCause::SlowClocks);
-    let mut ranges = excesses.flat_map(|excess| &excess.slots.ranges);
-    finding.kind == Some(ViolationKind::LateProofOnSlowClocks)
-        && ranges.any(|&(first, last)| last >= finding.slot && Some(first) <= saved_in_slot)
 }

@@ -1,7 +1,7 @@
 //! Runs one scenario, and defines the individual checks of its outcome.
 
 use crate::requirement::Requirement;
-use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary};
+use slotsim_results::{ExcessCause, Finding, RowOutcome, SlotRow, Summary, ViolationKind};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Slot, Status};
 use slotsim_virtual::{RunOptions, RunOutcome, RunProgress, run_in_memory};
@@ -46,8 +46,8 @@ pub enum Failure {
     RowDifference(String),
     #[error("the engines differ: {0}")]
     SummaryDifference(String),
-    #[error("with {rule}: {cause}")]
-    WeakerRule { rule: String, cause: Box<Failure> },
+    #[error("with {keys}: {cause}")]
+    Variant { keys: String, cause: Box<Failure> },
 }
 
 pub fn run_scenario(text: &str) -> Result<(Scenario, RunOutcome), Failure> {
@@ -66,6 +66,22 @@ pub fn run_scenario(text: &str) -> Result<(Scenario, RunOutcome), Failure> {
     Ok((scenario, outcome))
 }
 
+/// Runs the scenario in `text` with `protocol_keys` added to its table `protocol`, and applies `check` to the outcome.
+pub fn run_variant(
+    text: &str,
+    protocol_keys: toml::Table,
+    check: impl FnOnce(&Scenario, &RunOutcome) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    let mut scenario: toml::Table = text.parse().map_err(reject_case)?;
+    let protocol = scenario.entry("protocol").or_insert_with(|| toml::Table::new().into());
+    protocol.as_table_mut().ok_or_else(|| reject_case("`protocol` is not a table"))?.extend(protocol_keys.clone());
+    let (scenario, outcome) = run_scenario(&scenario.to_string())?;
+    check(&scenario, &outcome).map_err(|cause| match cause {
+        Failure::InvalidCase(_) => cause,
+        _ => Failure::Variant { keys: toml::Value::from(protocol_keys).to_string(), cause: Box::new(cause) },
+    })
+}
+
 pub fn reject_case(error: impl std::fmt::Display) -> Failure {
     Failure::InvalidCase(error.to_string())
 }
@@ -81,6 +97,15 @@ pub fn check_promises(summary: &Summary, is_excused: impl Fn(&Finding) -> bool) 
         }
     }
     Ok(())
+}
+
+/// Only clocks that were slow between the block's slot and its save are an excuse.
+pub fn is_due_to_slow_clocks(summary: &Summary, rows: &[SlotRow], finding: &Finding) -> bool {
+    let saved_in_slot = rows.iter().find(|row| row.slot == finding.slot).and_then(|row| row.saved_in_slot);
+    let excesses = summary.fault_model_excesses.iter().filter(|excess| excess.cause == ExcessCause::SlowClocks);
+    let mut ranges = excesses.flat_map(|excess| &excess.slots.ranges);
+    finding.kind == Some(ViolationKind::LateProofOnSlowClocks)
+        && ranges.any(|&(first, last)| last >= finding.slot && Some(first) <= saved_in_slot)
 }
 
 pub fn check_progress(requirement: &Requirement, rows: &[SlotRow], validator_count: u32) -> Result<(), Failure> {

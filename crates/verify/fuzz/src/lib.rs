@@ -12,6 +12,7 @@ mod consistency;
 mod engines;
 mod generator;
 mod honest_blocks;
+mod other_strategy;
 mod reload;
 mod requirement;
 mod shrink;

@@ -23,9 +23,15 @@ pub struct Requirement {
     pub slow_validator: Option<u32>,
     /// Keys of `protocol` that select a weaker voting rule, under which a second run must also make progress.
     pub weaker_rule: Option<toml::Table>,
+    /// A strategy under which a further run must keep the promises, and make progress in the intervals without faults.
+    pub other_strategy: Option<String>,
 }
 
 impl Requirement {
+    pub fn is_fault_free(&self) -> bool {
+        self.excluded.is_empty() && !self.has_faulty_builders
+    }
+
     pub fn format_comment(&self) -> String {
         format!("{COMMENT_PREFIX}{}\n", toml::Value::try_from(self).expect("TOML can represent every field"))
     }

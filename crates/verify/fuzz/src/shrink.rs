@@ -50,9 +50,7 @@ pub fn shrink_case(
 fn is_same_check(first: &Failure, second: &Failure) -> bool {
     match (first, second) {
         (Failure::Violation { promise: first, .. }, Failure::Violation { promise: second, .. }) => first == second,
-        (Failure::WeakerRule { cause: first, .. }, Failure::WeakerRule { cause: second, .. }) => {
-            is_same_check(first, second)
-        }
+        (Failure::Variant { cause: first, .. }, Failure::Variant { cause: second, .. }) => is_same_check(first, second),
         _ => std::mem::discriminant(first) == std::mem::discriminant(second),
     }
 }

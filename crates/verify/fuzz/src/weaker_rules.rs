@@ -2,7 +2,7 @@
 
 use crate::check::{
     Failure, check_completeness, check_last_retrievals, check_progress, check_promises, check_statuses, reject_case,
-    run_scenario,
+    run_variant,
 };
 use crate::consistency::find_contradiction;
 use crate::generator::GRACE_SLOTS;
@@ -17,14 +17,7 @@ use slotsim_virtual::RunOutcome;
 pub fn check_weaker_rule(text: &str) -> Result<(), Failure> {
     let requirements = Requirement::parse_comments(text).map_err(reject_case)?;
     let Some(rule) = requirements.iter().find_map(|requirement| requirement.weaker_rule.clone()) else { return Ok(()) };
-    let mut scenario: toml::Table = text.parse().map_err(reject_case)?;
-    let protocol = scenario.entry("protocol").or_insert_with(|| toml::Table::new().into());
-    protocol.as_table_mut().ok_or_else(|| reject_case("`protocol` is not a table"))?.extend(rule.clone());
-    let (scenario, outcome) = run_scenario(&scenario.to_string())?;
-    check_second_run(&scenario, &outcome, requirements).map_err(|cause| match cause {
-        Failure::InvalidCase(_) => cause,
-        _ => Failure::WeakerRule { rule: toml::Value::from(rule).to_string(), cause: Box::new(cause) },
-    })
+    run_variant(text, rule, |scenario, outcome| check_second_run(scenario, outcome, requirements))
 }
 
 fn check_second_run(scenario: &Scenario, outcome: &RunOutcome, requirements: Vec<Requirement>) -> Result<(), Failure> {
@@ -79,6 +72,7 @@ fn can_byzantine_observers_form_late_evidence(scenario: &Scenario, block_slot: S
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::check::run_scenario;
 
     #[test]
     fn second_run_excuses_a_late_proof_but_no_further_violation_or_unanswered_retrieval() {

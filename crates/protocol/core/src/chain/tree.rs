@@ -137,11 +137,6 @@ impl BlockTree {
         &parent.unwrap_or(self.get_tip()).block
     }
 
-    /// Returns whether a block below `slot` carries the proof of `parent`.
-    pub fn has_proving_child(&self, parent: BlockRef, slot: Slot) -> bool {
-        self.iter_proving_children(parent, slot).next().is_some()
-    }
-
     /// Iterates over the blocks below `slot` that carry the proof of `parent`.
     pub fn iter_proving_children(&self, parent: BlockRef, slot: Slot) -> impl Iterator<Item = &Arc<Block>> {
         let blocks = self.entries.iter().map(|entry| &entry.block);

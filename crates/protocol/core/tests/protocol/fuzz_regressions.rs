@@ -2,9 +2,8 @@
 
 use crate::support::*;
 use slotsim_core::testing::{Disk, LATENCY};
-use slotsim_spec::auction::{Support, get_rank};
-use slotsim_spec::bidding::{HeadStatus, choose_outcomes};
 use slotsim_spec::{ProposerRules, views::Arrivals, voting::find_rule};
+use slotsim_strategy::{BidAssessment, HeadStatus, find_strategy};
 use slotsim_types::{Announcement, Bid, Config, Event, Hashed, Header, Input, Message, NodeId, SECOND, Slot, View};
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
@@ -80,7 +79,8 @@ fn proven_bid_wins_a_tie() {
     cluster.run_until_slot(3);
     let proven = Header { builder: NodeId(4), ..Header::clone(&find_proposed_block(&cluster, 2).bid.header) };
     let noop = Header { builder: NodeId(5), parent_proof: None, ..proven.clone() };
-    assert!(get_rank(&proven, Support::OwnView) > get_rank(&noop, Support::OwnView));
+    let assessment = BidAssessment::default();
+    assert!(assessment.get_rank(&proven) > assessment.get_rank(&noop));
 }
 
 /// A1: `timely` evidence can follow `late` evidence, and the validators may lack the shards even then.
@@ -101,7 +101,8 @@ fn builder_with_late_evidence_bids_noop_and_also_a_proof_that_was_on_time() {
             is_conclusive: has_timely_evidence,
             ..HeadStatus::default()
         };
-        let outcomes = choose_outcomes(&config, find_rule("view-merge").unwrap(), &head);
+        let outcomes =
+            find_strategy(&config).unwrap().choose_outcomes(&config, find_rule("view-merge").unwrap(), &head);
         assert_eq!((outcomes.bids_proven, outcomes.bids_noop), (bids_proven, true), "proof_time = {proof_time}");
     }
 }

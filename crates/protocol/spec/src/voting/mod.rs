@@ -103,13 +103,6 @@ impl dyn VotingRule {
         self.observes_on_demand(config) && self.has_evidence(config)
     }
 
-    /// A1, A2: returns whether a block of `slot` can fall back to `noop` for the parent that `arrivals` describe. That
-    /// needs a slot between the two, and a rule under which no evidence is required to overrule a `timely` view.
-    pub fn has_noop_fallback(&self, config: &Config, arrivals: Arrivals, slot: Slot) -> bool {
-        let ballot = Ballot { config, arrivals, claimed_view: View::Late, own_view: View::Timely, is_next_slot: false };
-        arrivals.slot + 1 < slot && (!self.has_evidence(config) || self.accepts_outcome(ballot))
-    }
-
     /// Returns whether `parts` are evidence (O3, O4) of `view` for `block`, provided that their signatures verify.
     pub fn is_evidence(&self, config: &Config, parts: &[Arc<Aggregate>], block: BlockRef, view: View) -> bool {
         let is_relevant = |part: &Arc<Aggregate>| {

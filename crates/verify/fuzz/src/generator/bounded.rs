@@ -69,6 +69,7 @@ impl Schedule<'_> {
             early_arrival_ms: Some((settings.observation_percent - settings.prevote_percent) * settings.slot_ms / 100),
             slow_validator: has_slow_validator.then(|| absent[0]),
             weaker_rule: settings.weaker_rule.clone(),
+            other_strategy: settings.other_strategy.clone(),
         };
         self.comments += &requirement.format_comment();
         self.add_fault_free_interval(GRACE_SLOTS);

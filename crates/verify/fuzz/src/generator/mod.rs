@@ -82,6 +82,7 @@ impl Schedule<'_> {
             grace_slots,
             has_faulty_builders,
             weaker_rule: self.settings.weaker_rule.clone(),
+            other_strategy: self.settings.other_strategy.clone(),
             ..Requirement::default()
         }
         .format_comment();

@@ -4,6 +4,8 @@ use super::random::Random;
 
 const STANDARD_SLOT_MS: u64 = 1200;
 const WEAKER_RULE_PERCENT: u64 = 50;
+/// The share of the cases that also run under the strategy `simple`.
+const SIMPLE_STRATEGY_PERCENT: u64 = 25;
 
 pub struct Settings {
     pub validators: Vec<u32>,
@@ -15,6 +17,7 @@ pub struct Settings {
     pub has_full_availability: bool,
     /// The keys of `protocol` for a second run of the case.
     pub weaker_rule: Option<toml::Table>,
+    pub other_strategy: Option<String>,
     /// The TOML tables of these and all other settings.
     pub tables: String,
 }
@@ -130,6 +133,7 @@ work_time_factor = {work_time_factor:?}
         let list_indices = |count| (0..count as u32).collect();
         let (validators, builders) = (list_indices(validator_count), list_indices(builder_count));
         let weaker_rule = draw_weaker_rule(&mut random.fork("weaker rule"), validator_count);
+        let other_strategy = random.fork("strategy").draw_boolean(SIMPLE_STRATEGY_PERCENT).then(|| "simple".into());
         Settings {
             validators,
             builders,
@@ -139,6 +143,7 @@ work_time_factor = {work_time_factor:?}
             has_retention,
             has_full_availability: availability == "full",
             weaker_rule,
+            other_strategy,
             tables,
         }
     }

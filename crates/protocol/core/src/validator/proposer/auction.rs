@@ -1,29 +1,35 @@
 //! A2: the proposer's choice among the bids.
 
-use super::support::{AuctionInputs, BidAssessment};
+use super::parent_status::AuctionInputs;
 use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::payloads::Requester;
 use slotsim_spec::ProposerRules;
-use slotsim_spec::auction::{Support, get_rank, get_reordering_timeout};
 use slotsim_spec::blocks;
 use slotsim_state::Saveable;
+use slotsim_strategy::{BidAssessment, BidStatus, ParentStatus};
 use slotsim_types::{
     Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, Nanos, NodeId, PayloadPart, Slot, StatementKind,
     Timer, View,
 };
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 /// A builder bids for both outcomes, and again when it learns of a new head.
 const MAX_BIDS_PER_BUILDER: usize = 6;
 
-#[derive(Saveable)]
-struct Offer {
-    bid: Arc<Bid>,
+#[derive(Clone, Saveable)]
+pub struct Offer {
+    pub bid: Arc<Bid>,
     has_valid_evidence: bool,
     /// A4: until then, a `proven` bid that this `noop` bid has overtaken may still arrive.
     reordering_deadline: Option<Nanos>,
     is_fallback: bool,
+}
+
+pub enum Selection {
+    Offer(Offer),
+    /// No bid is acceptable now. The time is the earliest end of a bid's waiting time.
+    Wait(Option<Nanos>),
 }
 
 #[derive(Default, Saveable)]
@@ -84,11 +90,13 @@ impl Auction {
         if view == View::Timely {
             fetch_head_payload(context, follower, header.slot, &[header.builder]);
         }
+        let (rule, strategy) = (follower.protocol.voting_rule, follower.protocol.strategy);
         let is_fallback = view == View::Late
             && follower.chain.tree.find_entry(&parent).is_some_and(|entry| {
-                follower.protocol.voting_rule.has_noop_fallback(context.config, entry.get_arrivals(), header.slot)
+                strategy.has_noop_fallback(context.config, rule, entry.get_arrivals(), header.slot)
             });
-        let reordering_deadline = (view == View::Late).then(|| context.now + get_reordering_timeout(context.config));
+        let reordering_timeout = strategy.get_reordering_timeout(context.config).filter(|_| view == View::Late);
+        let reordering_deadline = reordering_timeout.map(|timeout| context.now + timeout);
         if let Some(deadline) = reordering_deadline.filter(|&time| time > context.config.get_slot_start(header.slot)) {
             context.set_timer(deadline, Timer::SlotStart(header.slot));
         }
@@ -96,36 +104,66 @@ impl Auction {
     }
 
     /// Iterates over the builders of the bids that give `parent` the outcome for which `view` stands.
-    pub fn iter_bidders(&self, parent: BlockRef, view: View) -> impl Iterator<Item = NodeId> + '_ {
+    fn iter_bidders(&self, parent: BlockRef, view: View) -> impl Iterator<Item = NodeId> + '_ {
         let headers = self.offers.iter().map(|offer| &offer.bid.header);
         headers
             .filter(move |header| (header.get_parent(), header.get_claimed_view()) == (parent, view))
             .map(|header| header.builder)
     }
 
-    /// Returns the best bid that is valid and acceptable now, and whether it has valid evidence of its own. Invalid
-    /// bids are dropped as they come up.
-    pub fn select_bid(&mut self, context: &mut Context, inputs: AuctionInputs) -> Option<(Arc<Bid>, bool)> {
-        let follower = inputs.follower;
-        loop {
-            // A4: a held bid ends no wait, but competes with a bid that does.
-            let mut is_every_offer_held = true;
-            let ranked_offers = self.offers.iter().enumerate().filter_map(|(index, offer)| {
-                let header = &offer.bid.header;
-                let parent = follower.chain.tree.find_entry(&header.get_parent())?;
-                let (support, is_held) = offer.find_support(context, inputs, self, parent)?;
-                is_every_offer_held &= is_held;
-                Some((get_rank(header, support), index, parent))
+    pub fn describe_parent<'c>(
+        &self,
+        context: &Context<'c>,
+        inputs: AuctionInputs,
+        parent: &Entry,
+    ) -> ParentStatus<'c> {
+        inputs.describe_parent(context, parent, |view| {
+            self.iter_bidders(parent.reference, view).filter(|&builder| builder != parent.block.builder).collect()
+        })
+    }
+
+    /// Returns the index, the parent and the assessment of each offer that the proposer may take, now or after a wait.
+    fn assess_offers<'a>(
+        &self,
+        context: &Context,
+        inputs: AuctionInputs<'a>,
+    ) -> Vec<(usize, &'a Entry, BidAssessment)> {
+        let (tree, strategy) = (&inputs.follower.chain.tree, inputs.follower.protocol.strategy);
+        let mut statuses = BTreeMap::new();
+        let assessments = self.offers.iter().enumerate().filter_map(|(index, offer)| {
+            let parent = tree.find_entry(&offer.bid.header.get_parent())?;
+            let status = statuses.entry(parent.reference).or_insert_with(|| {
+                let may_extend =
+                    context.config.iter_proposers(inputs.slot, &parent.block).any(|node| node == context.node)
+                        && !tree.has_pending_block(parent.reference.slot, inputs.slot);
+                may_extend.then(|| self.describe_parent(context, inputs, parent))
             });
-            let (_, index, parent) = ranked_offers.min_by_key(|&(rank, ..)| Reverse(rank))?;
-            if is_every_offer_held {
-                return None;
-            }
-            let Offer { bid, has_valid_evidence, .. } = &self.offers[index];
-            if follower.chain.has_valid_parent_certificate(context, bid)
+            Some((index, parent, strategy.assess_bid(status.as_ref()?, &offer.get_status())?))
+        });
+        assessments.collect()
+    }
+
+    /// Selects the best bid that is valid and acceptable now. Invalid bids are dropped as they come up.
+    pub fn select_bid(&mut self, context: &mut Context, inputs: AuctionInputs) -> Selection {
+        let (now, slot_start) = (context.now, context.config.get_slot_start(inputs.slot));
+        loop {
+            let (acceptable, waiting): (Vec<_>, Vec<_>) = (self.assess_offers(context, inputs).into_iter())
+                .partition(|(.., assessment)| now >= slot_start + assessment.waiting_time);
+            let is_every_offer_held = acceptable.iter().all(|&(index, _, assessment)| {
+                assessment.is_held && self.offers[index].reordering_deadline.is_some_and(|deadline| now < deadline)
+            });
+            let best = acceptable
+                .into_iter()
+                .min_by_key(|&(index, _, assessment)| Reverse(assessment.get_rank(&self.offers[index].bid.header)));
+            let Some((index, parent, _)) = best.filter(|_| !is_every_offer_held) else {
+                let waiting_time = waiting.iter().map(|(.., assessment)| assessment.waiting_time).min();
+                return Selection::Wait(waiting_time.map(|offset| slot_start + offset));
+            };
+            let bid = &self.offers[index].bid;
+            if inputs.follower.chain.has_valid_parent_certificate(context, bid)
                 && blocks::validate_bid(context, bid, &parent.block, parent.get_proof().map(|proof| &**proof)).is_ok()
             {
-                return Some((bid.clone(), *has_valid_evidence));
+                return Selection::Offer(self.offers[index].clone());
             }
             self.offers.remove(index);
         }
@@ -133,25 +171,10 @@ impl Auction {
 }
 
 impl Offer {
-    /// Returns `None` if the proposer may not take this offer, or not yet. The flag is set until `reordering_deadline`.
-    fn find_support(
-        &self,
-        context: &Context,
-        inputs: AuctionInputs,
-        auction: &Auction,
-        parent: &Entry,
-    ) -> Option<(Support, bool)> {
-        let (config, header) = (context.config, &self.bid.header);
-        let assessment = BidAssessment::new(inputs, auction, parent, header, self.has_valid_evidence);
-        let support = assessment.get_support(context);
-        let prefers_proven =
-            self.is_fallback || (support == Support::None && inputs.observations.has_evidence(parent.reference));
-        let is_acceptable = config.iter_proposers(header.slot, &parent.block).any(|node| node == context.node)
-            && context.now >= config.get_slot_start(header.slot) + assessment.get_waiting_time(context, support)
-            && !inputs.follower.chain.tree.has_pending_block(parent.reference.slot, header.slot)
-            && !assessment.lacks_proof(config);
-        let is_held = prefers_proven && self.reordering_deadline.is_some_and(|deadline| context.now < deadline);
-        is_acceptable.then_some((support, is_held))
+    pub fn get_status(&self) -> BidStatus<'_> {
+        let header = &self.bid.header;
+        let evidence = header.evidence.as_deref().filter(|_| self.has_valid_evidence);
+        BidStatus { claimed_view: header.get_claimed_view(), evidence, is_fallback: self.is_fallback }
     }
 }
 

@@ -1,22 +1,23 @@
 //! The state of one proposed slot, from the observations before it to its vote certificate.
 
 use super::{
-    auction::Auction,
+    auction::{Auction, Offer, Selection},
     late_votes::LateVotes,
     observations::{ObservationCollection, Publication},
+    parent_status::AuctionInputs,
     proof_supply::ProofSupply,
-    supply,
-    support::{AuctionInputs, BidAssessment},
-    takeover,
+    supply, takeover,
 };
 use crate::aggregation::{Broadcast, Collector, RELAY_GROWTH_FACTOR};
+use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::round::{Phase, Round};
 use crate::validator::head_certificate;
 use slotsim_spec::auction::{list_timeouts, may_propose};
 use slotsim_state::Saveable;
+use slotsim_strategy::ParentStatus;
 use slotsim_types::{
-    Aggregate, Announcement, Attestation, Availability, Bid, Bitmap, Block, BroadcastId, Context, Event, Message,
+    Aggregate, Announcement, Attestation, Availability, Bitmap, Block, BroadcastId, Context, Event, Message, Nanos,
     NodeId, SigningDomain, Slot, Statement, StatementKind, Timer, View,
 };
 use std::sync::Arc;
@@ -42,7 +43,8 @@ pub struct Duty {
     broadcasts: Vec<Broadcast>,
     broadcast_count: u64,
     responsive: Bitmap,
-    are_timeouts_set: bool,
+    /// The times of the timers that end a wait for a bid (A4).
+    timeout_times: Vec<Nanos>,
     is_deferral_timer_set: bool,
 }
 
@@ -61,7 +63,7 @@ impl Duty {
             broadcasts: Vec::new(),
             broadcast_count: 0,
             responsive: Bitmap::default(),
-            are_timeouts_set: false,
+            timeout_times: Vec::new(),
             is_deferral_timer_set: false,
         }
     }
@@ -148,20 +150,57 @@ impl Duty {
         if follower.chain.tree.has_pending_block(head_slot, self.slot) {
             return false;
         }
-        let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };
-        let Some((bid, has_valid_evidence)) = self.auction.select_bid(context, inputs) else {
-            if !std::mem::replace(&mut self.are_timeouts_set, true) {
-                // O6: evidence makes builders fetch what they lack for a `proven` bid (A1).
-                self.observations.add_demand(false);
-                self.answer_demands(context, follower);
-                for timeout in list_timeouts(config) {
-                    context.set_timer(config.get_slot_start(self.slot) + timeout, Timer::SlotStart(self.slot));
-                }
-            }
-            return false;
+        let inputs = AuctionInputs {
+            slot: self.slot,
+            follower,
+            observations: &self.observations,
+            proof_supply: &self.proof_supply,
         };
-        self.propose(context, follower, &bid, has_valid_evidence);
-        true
+        match self.auction.select_bid(context, inputs) {
+            Selection::Offer(offer) => {
+                self.propose(context, follower, &offer);
+                true
+            }
+            Selection::Wait(end_time) => {
+                self.wait_for_bid(context, follower, end_time);
+                false
+            }
+        }
+    }
+
+    fn wait_for_bid(&mut self, context: &mut Context, follower: &Follower, end_time: Option<Nanos>) {
+        if self.timeout_times.is_empty() {
+            // O6: evidence makes builders fetch what they lack for a `proven` bid (A1).
+            self.observations.add_demand(false);
+            self.answer_demands(context, follower);
+        }
+        let slot_start = context.config.get_slot_start(self.slot);
+        for time in list_timeouts(context.config).map(|timeout| slot_start + timeout).into_iter().chain(end_time) {
+            if !self.timeout_times.contains(&time) {
+                self.timeout_times.push(time);
+                context.set_timer(time, Timer::SlotStart(self.slot));
+            }
+        }
+    }
+
+    fn describe_parent<'c>(&self, context: &Context<'c>, follower: &Follower, parent: &Entry) -> ParentStatus<'c> {
+        let inputs = AuctionInputs {
+            slot: self.slot,
+            follower,
+            observations: &self.observations,
+            proof_supply: &self.proof_supply,
+        };
+        self.auction.describe_parent(context, inputs, parent)
+    }
+
+    fn expects_timely_observations(&self, context: &Context, follower: &Follower) -> bool {
+        let head = self.describe_parent(context, follower, follower.chain.tree.get_head());
+        follower.protocol.strategy.expects_timely_observations(&head)
+    }
+
+    fn get_observers_if_incomplete(&self, context: &Context, follower: &Follower) -> Option<Bitmap> {
+        self.observations
+            .get_observers_if_incomplete(context, follower, || self.expects_timely_observations(context, follower))
     }
 
     /// S3: returns whether to leave the slot, for now, to an earlier candidate that has sent a heartbeat because it lacked
@@ -181,7 +220,8 @@ impl Duty {
         context.now < end_time
     }
 
-    fn propose(&mut self, context: &mut Context, follower: &Follower, bid: &Bid, has_valid_evidence: bool) {
+    fn propose(&mut self, context: &mut Context, follower: &Follower, offer: &Offer) {
+        let bid = &*offer.bid;
         let signature = context.sign(SigningDomain::Block, bid.header.get_digest());
         let block = Arc::new(Block { bid: bid.clone(), signature });
         self.collection = Some((Statement::new_prevote(block.get_ref()), Collector::default()));
@@ -190,20 +230,18 @@ impl Duty {
         context.send(block.builder, Message::Announcement(Announcement::Block(block.clone())));
         let parent = follower.chain.tree.find_entry(&block.get_parent()).expect("the bid was validated");
         takeover::send_block(context, &block, &parent.block);
-        let inputs = AuctionInputs { follower, observations: &self.observations, proof_supply: &self.proof_supply };
-        let assessment = BidAssessment::new(inputs, &self.auction, parent, &bid.header, has_valid_evidence);
+        let (status, bid_status) = (self.describe_parent(context, follower, parent), offer.get_status());
+        let attachment = self.observations.find_evidence(parent.reference, bid_status.claimed_view);
+        let attachment = attachment.filter(|_| bid_status.evidence.is_none());
         let (mut needed_proof, mut remaining_shards) = (None, Vec::new());
         if block.parent_proof.is_some() {
-            remaining_shards = supply::supply_shards(context, &assessment);
-            needed_proof = supply::find_needed_proof(context, &assessment, self.slot);
-            if assessment.is_presumed_timely(context.config)
-                && !has_valid_evidence
-                && assessment.find_attachment().is_none()
-            {
+            remaining_shards = supply::supply_shards(context, follower, parent, &status, &bid_status);
+            needed_proof = supply::find_needed_proof(parent, &status, &bid_status);
+            if status.is_presumed_timely && bid_status.evidence.is_none() && attachment.is_none() {
                 self.block_without_evidence = Some(block.clone());
             }
         }
-        let announcement = match assessment.find_attachment() {
+        let announcement = match attachment {
             Some(evidence) => Announcement::BlockWithEvidence(block, evidence.clone()),
             None => Announcement::Block(block),
         };
@@ -236,7 +274,7 @@ impl Duty {
         if !self.observations.is_overdue
             && follower.chain.get_tip_slot() + 1 >= self.slot
             && self.observations.find_evidence(head.reference, View::Timely).is_none()
-            && self.observations.expects_timely_observations(config, follower, head)
+            && self.expects_timely_observations(context, follower)
         {
             let time = (config.get_observation_deadline(self.slot - 1) + timeout).max(context.now);
             context.set_timer(time, Timer::ObservationCollection(self.slot - 1));
@@ -276,21 +314,13 @@ impl Duty {
         }
     }
 
-    /// A5: under `sampling`, rebuilds a payload whose samples were early and that has `late` evidence nonetheless.
-    /// Neither the bids nor the observations show that enough shards exist.
+    /// A5: under `sampling`, rebuilds the payload of a head with `late` evidence, if the strategy needs it.
     pub fn rebuild_parent_payload(&self, context: &mut Context, follower: &mut Follower) {
         let (config, head) = (context.config, follower.chain.tree.get_head());
         if config.availability != Availability::Full
             && context.now < config.get_slot_start(self.slot)
             && self.observations.find_evidence(head.reference, View::Late).is_some()
-            && head.view == View::Timely
-            && supply::is_payload_early(config, head)
-            && supply::can_send_shards(
-                context,
-                head,
-                self.observations.get_viewers(head.reference, View::Late).len(),
-                list_timeouts(config)[0],
-            )
+            && follower.protocol.strategy.needs_payload(&self.describe_parent(context, follower, head))
         {
             follower.payloads.rebuild_from_every_validator(context, head.block.get_payload_id());
         }
@@ -326,7 +356,7 @@ impl Duty {
     }
 
     pub fn request_observations(&mut self, context: &mut Context, follower: &Follower) {
-        if let Some(observers) = self.observations.get_observers_if_incomplete(context, follower) {
+        if let Some(observers) = self.get_observers_if_incomplete(context, follower) {
             let announcement = Announcement::ObservationRequest(self.slot - 1);
             // The first relays have had their turn without a request.
             self.start_broadcast(context, follower, announcement, RELAY_GROWTH_FACTOR, Some(&observers));
@@ -408,7 +438,7 @@ impl Duty {
         let attested = Round::from_announcement(&self.broadcasts[index].announcement).and_then(|round| match &mut self
             .collection
         {
-            _ if round.phase == Phase::Observation => self.observations.get_observers_if_incomplete(context, follower),
+            _ if round.phase == Phase::Observation => self.get_observers_if_incomplete(context, follower),
             Some((statement, collector)) if Round::from_statement(statement) == round => {
                 collector.verify_claims(context, &follower.chain.tree.get_head_certificate().signers);
                 Some(collector.get_signers(|_| true))

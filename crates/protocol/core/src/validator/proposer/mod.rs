@@ -5,9 +5,9 @@ mod auction;
 mod duty;
 mod late_votes;
 mod observations;
+mod parent_status;
 mod proof_supply;
 mod supply;
-mod support;
 mod takeover;
 
 use crate::follower::Follower;

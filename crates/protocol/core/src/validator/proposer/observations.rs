@@ -1,12 +1,10 @@
 //! A proposer's collection of the previous slot's observations into evidence (O3, O4) and into a quorum (R2).
 
 use crate::aggregation::Collector;
-use crate::chain::Entry;
 use crate::follower::Follower;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, Bitmap, BlockRef, BlsSignature, Config, Context, Event, Evidence, NodeId, Slot, Statement,
-    StatementKind, View,
+    Aggregate, Bitmap, BlockRef, Config, Context, Event, Evidence, NodeId, Slot, Statement, StatementKind, View,
 };
 use std::sync::Arc;
 
@@ -105,27 +103,18 @@ impl ObservationCollection {
         !self.is_quorum_published && follower.chain.get_tip_slot() < self.slot
     }
 
-    /// Returns whether this proposer had the data of `entry` early, and outstanding observations can still let `proven`
-    /// outrank `late` evidence. False `late` observations can arrive before the `timely` ones.
-    pub fn expects_timely_observations(&self, config: &Config, follower: &Follower, entry: &Entry) -> bool {
-        let (rule, block) = (follower.protocol.voting_rule, entry.reference);
-        let possibly_timely =
-            config.iter_validators().collect::<Bitmap>().subtract(&self.get_viewers(block, View::Late));
-        // An honest block is early if it is complete one prevote round before the deadline.
-        let lead_time = config.get_delay_bound().min(config.timing.prevote_deadline);
-        entry.get_arrivals().is_complete_at(config.get_observation_deadline(block.slot) - lead_time)
-            && !possibly_timely.subtract(&self.get_viewers(block, View::Timely)).is_empty()
-            && rule.meets_threshold(config, &create_timely_claim(block, possibly_timely), View::Timely)
-    }
-
-    /// Returns the validators whose observations have arrived, if more are needed.
-    pub fn get_observers_if_incomplete(&self, context: &Context, follower: &Follower) -> Option<Bitmap> {
+    /// Returns the validators whose observations have arrived, if more are needed. `expects_timely_observations`
+    /// returns whether outstanding ones may overrule `late` evidence.
+    pub fn get_observers_if_incomplete(
+        &self,
+        context: &Context,
+        follower: &Follower,
+        expects_timely_observations: impl Fn() -> bool,
+    ) -> Option<Bitmap> {
         let (config, head) = (context.config, follower.chain.tree.get_head());
         // A4: the relay of the `timely` observations may be the slow validator that completed the `late` evidence.
-        let may_overrule_late_evidence = || {
-            self.find_evidence(head.reference, View::Late).is_some()
-                && self.expects_timely_observations(config, follower, head)
-        };
+        let may_overrule_late_evidence =
+            || self.find_evidence(head.reference, View::Late).is_some() && expects_timely_observations();
         let needs_evidence = follower.protocol.voting_rule.has_evidence(config)
             && (!self.has_evidence(head.reference) || may_overrule_late_evidence());
         let is_in_time = (config.get_observation_deadline(self.slot)..config.get_prevote_deadline(self.slot + 1))
@@ -201,10 +190,4 @@ impl ObservationCollection {
         self.is_quorum_published = observers.len() >= context.config.get_quorum();
         self.is_quorum_published.then_some(aggregates)
     }
-}
-
-/// Returns unsigned `timely` observations of `block` by `signers`, for comparison with a threshold.
-pub fn create_timely_claim(block: BlockRef, signers: Bitmap) -> Aggregate {
-    let statement = Statement { kind: StatementKind::Observation(View::Timely), slot: block.slot, block };
-    Aggregate { statement, signers, signature: BlsSignature([0; 48]) }
 }
