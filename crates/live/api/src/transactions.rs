@@ -147,6 +147,10 @@ pub(crate) async fn submit_transfer(
     }
     check_nonce(&transfer, sender)?;
     if amount > sender.balance {
+        // The balance may have fallen since an earlier submission, which can still execute.
+        if let Some(receipt) = find_current_receipt(&shared, id).await? {
+            return Ok((if receipt.slot.is_some() { StatusCode::OK } else { StatusCode::ACCEPTED }, receipt));
+        }
         let message = format!("amount is {amount}; the saved balance of account {from} is {}", sender.balance);
         return Err(ApiError::new(ErrorCode::InsufficientBalance, message));
     }
@@ -197,8 +201,16 @@ pub(crate) async fn get_transfer(
     hex::decode_to_slice(&text, &mut id.0).map_err(|_| {
         ApiError::new(ErrorCode::InvalidRequest, format!("the id is {text:?}; expected 64 hexadecimal digits"))
     })?;
-    if let Some(receipt) = find_receipt(&shared, id)? {
-        return Ok(receipt);
+    find_current_receipt(&shared, id).await?.ok_or_else(|| {
+        let message = format!("transfer {id} is neither pending nor among the last {MAX_RECEIPT_COUNT} executed");
+        ApiError::new(ErrorCode::NotFound, message)
+    })
+}
+
+/// Like [`find_receipt`], but returns `None` only if no builder has acknowledged the transfer.
+async fn find_current_receipt(shared: &Arc<Shared>, id: Digest) -> ApiResult<Option<Json<ReceiptBody>>> {
+    if let Some(receipt) = find_receipt(shared, id)? {
+        return Ok(Some(receipt));
     }
     // Another builder may have acknowledged the transfer before this host's copy of the log got it.
     if !wait_for_read_barrier(shared.clone()).await {
@@ -206,10 +218,7 @@ pub(crate) async fn get_transfer(
             format!("transfer {id} is unknown here, and this host cannot confirm that its input log is current");
         return Err(ApiError::new(ErrorCode::NotReady, message));
     }
-    find_receipt(&shared, id)?.ok_or_else(|| {
-        let message = format!("transfer {id} is neither pending nor among the last {MAX_RECEIPT_COUNT} executed");
-        ApiError::new(ErrorCode::NotFound, message)
-    })
+    find_receipt(shared, id)
 }
 
 /// Looks `id` up in the saved state and in this host's copy of the input log.

@@ -927,6 +927,17 @@ fn transfer_that_reaches_this_host_just_after_the_request_is_pending() {
 }
 
 #[test]
+fn repeated_submission_of_a_pending_transfer_is_accepted_despite_the_balance() {
+    let (transfer, read_count) = (Transfer { from: 1, to: 2, amount: u64::MAX, nonce: 0 }, AtomicI64::new(0));
+    let read_log = move || (read_count.fetch_add(1, Ordering::Relaxed) == 1).then(|| [transfer].into());
+    let node = TestNode::start_with(BUILDER, |options| options.read_logged_transfers = Box::new(read_log));
+    node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+    node.publish_status(true, 0);
+    assert_eq!(node.post_transfer(&json!(transfer)).0, 202);
+    assert_eq!(node.post_transfer(&json!(Transfer { to: 3, ..transfer })).1["error"], "insufficient_balance");
+}
+
+#[test]
 fn transfer_is_unknown_only_after_a_read_barrier_that_started_after_the_request() {
     let ((start_sender, barrier_starts), (results, result_receiver)) = (mpsc::channel(), mpsc::channel());
     let (log, log_reader) = mpsc::channel();
