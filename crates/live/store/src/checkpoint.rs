@@ -6,6 +6,7 @@ use crate::{
     layout::{ExternalPaths, Layout},
     log::read_rotations,
     recovery::Recovery,
+    seal::verify_seal,
     snapshot::read_snapshot,
     state::{History, State},
     undo::{create_marker, find_undo_directory, list_checkpoint_times},
@@ -46,7 +47,9 @@ pub fn save_closed_checkpoint(
 ) -> Result<StoreCheckpoint> {
     let layout = Layout::new_audited(directory, config.clone(), node, external_paths);
     let _lock = layout.acquire_lock()?;
-    let Recovery { state, mut archive, .. } = Recovery::replay_log(&layout)?;
+    let mut recovery = Recovery::replay_log(&layout)?;
+    verify_seal(&mut recovery)?;
+    let Recovery { state, mut archive, .. } = recovery;
     let checkpoint = StoreCheckpoint {
         time,
         state: State { generation: None, ..state },

@@ -8,6 +8,7 @@ use crate::{
     layout::{ExternalPaths, Layout, decode_checked, delete_file, encode, encode_checked},
     recovery::{Recovery, rewrite_unsynced_files},
     removal::Removal,
+    seal::remove_seal,
     snapshot::read_snapshot,
     table::drop_unsynced_values,
     table_kind::TableKind,
@@ -95,6 +96,7 @@ fn delete_files(layout: &Arc<Layout>, plan_file: Option<DamagePlanFile>) -> Resu
 
 fn remove_items(layout: &Arc<Layout>, damage: DiskDamage, plan_file: Option<DamagePlanFile>) -> Result<()> {
     let mut recovery = Recovery::run(layout)?;
+    remove_seal(&mut recovery)?;
     prepare_damage(&mut recovery, plan_file)?;
     let Recovery { state, archive, .. } = &mut recovery;
     let old_slots = read_or_create_plan(layout, plan_file, || Ok((state.get_tip_slot(), layout.get_snapshot_slot())))?;

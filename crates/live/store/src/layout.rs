@@ -28,6 +28,7 @@ const MIN_FORMAT_VERSION: u32 = 1;
 pub const STAMP_FILE_PREFIX: &str = "generation-";
 /// Begins the name of the marker of a checkpoint, which no disk fault damages either.
 pub(crate) const MARKER_FILE_PREFIX: &str = "checkpoint-";
+pub(crate) const SEAL_FILE_NAME: &str = "seal";
 pub(crate) const CHECKSUM_BYTES: usize = 8;
 
 /// Returns whether validators may have dropped their shards of `slot` once `saved_slot` is saved.

@@ -35,6 +35,7 @@ mod recovery;
 mod removal;
 mod repair;
 mod scrub;
+mod seal;
 mod snapshot;
 mod state;
 mod store;

@@ -15,6 +15,7 @@ use crate::{
     reader::{Monitor, Reader},
     recovery::{Recovery, VERIFIED_SHARD_SLOTS, write_damage_hint},
     repair::ShardSync,
+    seal::{remove_seal, write_seal},
     snapshot::{BuilderSnapshot, read_snapshot, write_snapshot},
     state::State,
 };
@@ -107,6 +108,7 @@ impl Store {
         let layout = Layout::new_audited(directory, config, node, external_paths);
         let lock = layout.acquire_lock()?;
         let mut recovery = Recovery::run(&layout)?;
+        remove_seal(&mut recovery)?;
         if let Some(description) = recovery.describe_loss() {
             write_loss(&layout, &description)?;
         }
@@ -247,6 +249,13 @@ impl Store {
         self.archive.discard_staged_commits(self.state.get_tip_slot())
     }
 
+    /// Closes the flushed store of a node that a fault has stopped. Unless it then stays intact or is replayed, its next
+    /// use fails with [`crate::StoreError::BrokenSeal`].
+    pub fn close_sealed(self) -> Result<()> {
+        let snapshot = self.snapshot.as_ref().map(BuilderSnapshot::encode);
+        write_seal(&self.archive.layout, &self.state, snapshot, &self.snapshot_custody)
+    }
+
     /// Returns the payloads, new since the previous call, whose shards need no repair: the archive kept them when the
     /// tip fell back, or [`Store::take_damage`] restored them from the log.
     pub fn take_found_shards(&mut self) -> Vec<PayloadId> {
@@ -298,7 +307,10 @@ impl Store {
             shard = archive.get_slot_shard(payload.slot)?.filter(is_match);
         }
         if shard.is_none() && payload.slot >= layout.get_snapshot_slot() {
-            shard = archive.snapshots.get_shard(payload.slot)?.filter(is_match);
+            shard = match layout.get_backup() {
+                Some(_) => self.snapshot_custody.find_shard(&payload).cloned(),
+                None => archive.snapshots.get_shard(payload.slot)?.filter(is_match),
+            };
         }
         if shard.is_none() {
             self.monitor.add_suspect(payload.slot);
@@ -341,7 +353,10 @@ impl Store {
             self.archive.close_files();
         }
         for slot in suspect_slots {
-            if slot == self.archive.layout.get_snapshot_slot() && slot >= self.staged_snapshot_slot {
+            let is_snapshot_slot = slot == self.archive.layout.get_snapshot_slot();
+            if is_snapshot_slot && self.archive.layout.get_backup().is_some() {
+                self.archive.snapshots.write_custody(&self.snapshot_custody)?;
+            } else if is_snapshot_slot && slot >= self.staged_snapshot_slot {
                 self.archive.snapshots.restore_certificate()?;
                 let previous = std::mem::replace(&mut self.lost_snapshot, self.archive.find_lost_snapshot()?);
                 damage.extend(self.lost_snapshot.filter(|&lost| Some(lost) != previous).map(Damage::Shard));

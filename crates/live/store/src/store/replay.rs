@@ -7,7 +7,7 @@ use crate::{
     archive::{Archive, sync_archive},
     checkpoint::StoreCheckpoint,
     error::{IoContext, Result, StoreError},
-    layout::{ExternalPaths, Layout, delete_file, sync_path},
+    layout::{ExternalPaths, Layout, SEAL_FILE_NAME, delete_file, sync_path},
     loss::delete_loss,
     maintenance::Maintenance,
     overlay::{BaseExtent, Overlay},
@@ -162,6 +162,7 @@ impl Store {
         durable_archive
             .remove_obsolete_values(overlay, self.state.missing_shards.iter().map(|payload| payload.slot))?;
         delete_file(&layout.get_damage_hint_path())?;
+        delete_file(&layout.directory.join(SEAL_FILE_NAME))?;
         sync_archive(layout, &durable_archive.take_unsynced_paths())?;
         delete_loss(layout)?;
         self.initialize_archive()

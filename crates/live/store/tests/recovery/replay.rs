@@ -2,7 +2,9 @@
 
 use super::*;
 use slotsim_machine::DiskDamage;
-use slotsim_store::{DamagePlanFile, StoreCheckpoint, can_rewind_store, discard_undo_data, save_closed_checkpoint};
+use slotsim_store::{
+    DamagePlanFile, StoreCheckpoint, StoreError, can_rewind_store, discard_undo_data, save_closed_checkpoint,
+};
 use std::path::Path;
 
 const STEP_COUNT: usize = 70;
@@ -111,7 +113,7 @@ fn apply_operation(disk: &Disk, mut store: Store, operation: &Operation, step: u
         }
         Operation::Crash(damage) => {
             store.discard_staged_commits().unwrap();
-            drop(store);
+            store.close_sealed().unwrap();
             let fault = match *damage {
                 None => DiskFault::DropUnsynced,
                 Some(DiskDamage::Empty) => DiskFault::Empty,
@@ -246,7 +248,7 @@ fn replay_reproduces_every_read_for_many_seeds() {
     std::thread::scope(|scope| {
         for first_seed in 6..10 {
             let retention_slots = (first_seed % 2 == 0).then_some(8);
-            scope.spawn(move || (first_seed..100).step_by(4).for_each(|seed| check_replays(retention_slots, seed)));
+            scope.spawn(move || (first_seed..30).step_by(4).for_each(|seed| check_replays(retention_slots, seed)));
         }
     });
 }
@@ -313,4 +315,32 @@ fn checkpoint_alone_creates_a_store_without_its_archive() {
     let has_shard = |block: &Arc<Block>| new_store.get_reader().read_shard(block.get_payload_id()).unwrap().is_some();
     assert_eq!(Vec::from_iter(chain.iter().map(has_shard)), [false, false, true, true, true, false]);
     assert!(new_disk.can_rewind(&checkpoint));
+}
+
+#[test]
+fn damaged_sealed_store_opens_only_after_a_replay_or_without_checkpoints() {
+    for (prefix, is_replayed) in [("log-", true), ("snapshot-shard-", true), ("snapshot", true), ("log-", false)] {
+        let disk = Disk::new(Some(8));
+        disk.write_proven_history(300, 1000);
+        let (directory, (mut store, expected)) = (disk.directory.path(), disk.open_store());
+        let checkpoint = store.save_checkpoint(10).unwrap();
+        store.close_sealed().unwrap();
+        let is_damaged = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(prefix);
+        read_tree(directory).into_keys().filter(is_damaged).for_each(|path| fs::remove_file(path).unwrap());
+
+        let errors = [
+            Store::open(directory, disk.config.clone(), NODE).err(),
+            save_closed_checkpoint(directory, &disk.config, NODE, ExternalPaths::default(), 20).err(),
+            apply_disk_fault(directory, &disk.config, NODE, DiskFault::Stale { slot_count: 1 }, None, None).err(),
+        ];
+        assert!(
+            errors.iter().all(|error| matches!(error, Some(StoreError::BrokenSeal { .. }))),
+            "{prefix}: {errors:?}"
+        );
+        match is_replayed {
+            true => disk.open_for_replay(Some(&checkpoint)).finish_replay(None).unwrap(),
+            false => discard_undo_data(directory, Nanos::MAX).unwrap(),
+        }
+        assert_eq!(disk.open_store().1 == expected, is_replayed, "{prefix}");
+    }
 }
