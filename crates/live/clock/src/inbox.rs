@@ -18,6 +18,10 @@ impl<M> Inbox<M> {
         self.0.insert(self.0.partition_point(|&(other, _)| other <= arrival), (arrival, message));
     }
 
+    pub fn iter_messages(&self) -> impl Iterator<Item = &M> {
+        self.0.iter().map(|(_, message)| message)
+    }
+
     /// Returns `Nanos::MAX` if the inbox is empty.
     pub fn get_first_arrival(&self) -> Nanos {
         self.0.front().map_or(Nanos::MAX, |&(arrival, _)| arrival)

@@ -45,6 +45,8 @@ struct Entry<M> {
     inbox: Inbox<M>,
     /// Increases whenever the node shows that it is not stuck.
     answer_count: u64,
+    /// The requests of the host that the node has not answered.
+    request_count: usize,
 }
 
 /// `M` is a message, which the scheduler keeps until its arrival is due.
@@ -74,12 +76,13 @@ impl<M> Scheduler<M> {
             start_time: 0,
             inbox: Inbox::new(),
             answer_count: 0,
+            request_count: 0,
         };
         Scheduler {
             entries: (0..window.get_node_count()).map(create_entry).collect(),
             tree: MinimumTree::new(window.get_node_count()),
             window,
-            position: Position::START,
+            position: Position::new_before(0),
             promised_time: -1,
             start_time: 0,
             woken_nodes: VecDeque::new(),
@@ -110,6 +113,17 @@ impl<M> Scheduler<M> {
     /// Sets the input time after all hosts have agreed that no clock has reached `start_time`.
     pub fn set_start_time(&mut self, start_time: Nanos) {
         (self.start_time, self.promised_time) = (start_time, self.position.time);
+    }
+
+    /// Moves the clock to just before `start_time`. Every node is down afterwards, and has no grant and no messages.
+    pub fn rewind_clock(&mut self, start_time: Nanos) {
+        self.position = Position::new_before(start_time);
+        self.set_start_time(start_time);
+        self.woken_nodes.clear();
+        for node in (0..self.entries.len() as u32).map(NodeId) {
+            self.detach_node(node);
+            self.update_entry(node, |entry| (entry.start_time, entry.inbox) = (start_time, Inbox::new()));
+        }
     }
 
     /// Returns what the clock would read after [`Scheduler::advance_clock`].
@@ -165,6 +179,18 @@ impl<M> Scheduler<M> {
         });
     }
 
+    /// Iterates over the messages that `node` has not been given, earliest first.
+    pub fn iter_messages(&self, node: NodeId) -> impl Iterator<Item = &M> {
+        self.entries[node.as_usize()].inbox.iter_messages()
+    }
+
+    /// Sets the number of the host's requests that `node` has not answered. They do not hold the clock.
+    pub fn set_request_count(&mut self, node: NodeId, request_count: usize) {
+        let entry = &mut self.entries[node.as_usize()];
+        entry.answer_count += u64::from(request_count < entry.request_count);
+        entry.request_count = request_count;
+    }
+
     /// Holds the clock until `node` has answered a further grant, because its next input may have become earlier.
     pub fn request_report(&mut self, node: NodeId) {
         let time = self.get_input_time();
@@ -186,8 +212,12 @@ impl<M> Scheduler<M> {
         self.running_count + self.blocked_count == 0 && self.find_due_node().is_none()
     }
 
-    /// Returns whether `node` has a grant that it has not answered.
+    /// Returns whether `node` has a grant or a request that it has not answered.
     pub fn is_busy(&self, node: NodeId) -> bool {
+        self.has_open_grant(node) || self.entries[node.as_usize()].request_count > 0
+    }
+
+    fn has_open_grant(&self, node: NodeId) -> bool {
         self.entries[node.as_usize()].activity != Activity::Idle
     }
 
@@ -221,15 +251,16 @@ impl<M> Scheduler<M> {
 
     /// Records that `node` is alive, and needs no core until its disk or its prover has finished.
     pub fn block_node(&mut self, node: NodeId) {
-        if self.is_busy(node) {
-            self.blocked_answer_count += 1;
+        self.blocked_answer_count += 1;
+        self.entries[node.as_usize()].answer_count += 1;
+        if self.has_open_grant(node) {
             self.set_activity(node, Activity::Blocked);
         }
     }
 
     /// Records the answer to a grant. The messages that the node sent must be queued first.
     pub fn finish_grant(&mut self, node: NodeId, next_time: Nanos) {
-        if self.is_busy(node) {
+        if self.has_open_grant(node) {
             self.set_activity(node, Activity::Idle);
             self.update_entry(node, |entry| entry.next_time = next_time);
         }

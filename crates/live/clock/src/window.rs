@@ -71,7 +71,7 @@ impl Window {
     }
 }
 
-/// The state of the clock. No field ever decreases.
+/// The state of the clock. Only a rewind decreases a field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Position {
     /// The clock's reading. No node has handled a later input.
@@ -84,7 +84,10 @@ pub(crate) struct Position {
 }
 
 impl Position {
-    pub const START: Position = Position { time: -1, horizon: -1, watermark: 0 };
+    /// Returns the position at which every input before `time` has been handled, and no other.
+    pub fn new_before(time: Nanos) -> Position {
+        Position { time: time - 1, horizon: time - 1, watermark: time }
+    }
 
     pub fn max(self, other: Position) -> Position {
         Position {

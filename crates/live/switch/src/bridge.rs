@@ -75,12 +75,26 @@ pub(crate) struct HostBridge {
     cache: DataCache,
     outgoing: BTreeMap<usize, (Vec<Item>, Vec<Packet>)>,
     batch_sent_at: Instant,
+    /// That of the switch when the current generation began.
+    rewind_count: u64,
+    /// The first generation since the latest rewind. The frames of earlier ones are dropped.
+    min_generation_number: u64,
 }
 
 impl HostBridge {
     pub fn new(switch: Arc<Switch>, remote_hosts: Box<dyn RemoteHosts>) -> HostBridge {
         let ((early_frames, outgoing), cache) = (Default::default(), DataCache::new(switch.settings.slot_duration));
-        HostBridge { switch, remote_hosts, current: None, early_frames, cache, outgoing, batch_sent_at: Instant::now() }
+        HostBridge {
+            switch,
+            remote_hosts,
+            current: None,
+            early_frames,
+            cache,
+            outgoing,
+            batch_sent_at: Instant::now(),
+            rewind_count: 0,
+            min_generation_number: 0,
+        }
     }
 
     pub fn run_to_end(mut self, events: &Receiver<BridgeEvent>) {
@@ -129,6 +143,9 @@ impl HostBridge {
     }
 
     fn handle_frame(&mut self, host_index: usize, frame: Frame) {
+        if frame.0.0 < self.min_generation_number {
+            return;
+        }
         let Some(current) = self.current.as_mut().filter(|current| current.generation.number >= frame.0.0) else {
             return self.early_frames.push((host_index, frame));
         };
@@ -151,14 +168,20 @@ impl HostBridge {
         let switch = self.switch.clone();
         let (window, waiting_minima) = (&switch.settings.window, self.get_waiting_minima());
         let mut state = switch.state.lock();
-        for packet in self.cache.complete_packets.drain(..) {
+        let is_rewound = state.rewind_count != self.rewind_count;
+        for packet in self.cache.complete_packets.drain(..).filter(|_| !is_rewound) {
             packet.queue_in(&mut state.scheduler);
         }
+        state.has_incomplete_packets = !is_rewound && waiting_minima != Minima::NONE;
         let Some(generation) = state.generation.clone().filter(|generation| generation.members.len() > 1) else {
             return false;
         };
         let Some(current) = self.current.as_mut().filter(|current| current.generation.number == generation.number)
         else {
+            if is_rewound {
+                (self.rewind_count, self.min_generation_number) = (state.rewind_count, generation.number);
+                self.cache = DataCache::new(switch.settings.slot_duration);
+            }
             drop(state);
             self.begin_generation(generation);
             return true;

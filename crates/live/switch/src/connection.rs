@@ -3,13 +3,16 @@
 use crate::forwarding::DeliveredBodies;
 use crate::frame::{FrameReader, FrameWriter};
 use crate::packet::{FromNode, Packet, ToNode};
+use bytes::Bytes;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use slotsim_types::NodeId;
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::sync::mpsc::Sender;
 
 /// The kernel buffer that each direction asks for. A smaller one only takes more writes.
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
@@ -23,6 +26,10 @@ pub struct Connection {
     writer: FrameWriter,
     delivered_bodies: DeliveredBodies,
     is_write_blocked: bool,
+    /// The port's epoch at each grant that has no report, oldest first. Only a rewind makes them more than one.
+    pub grant_epochs: VecDeque<u64>,
+    /// One for each request that has no response, oldest first.
+    pub response_senders: VecDeque<Sender<Vec<Bytes>>>,
 }
 
 impl Connection {
@@ -34,13 +41,27 @@ impl Connection {
             .into_iter()
             .try_for_each(|end| set_socket_send_buffer_size(end, SOCKET_BUFFER_BYTES))?;
         epoll::add(poller, &socket, EventData::new_u64(node.0.into()), READ_INTEREST)?;
-        let (reader, writer, delivered_bodies) = Default::default();
-        Ok((Connection { node, socket, reader, writer, delivered_bodies, is_write_blocked: false }, node_socket))
+        let (reader, writer, delivered_bodies, grant_epochs, response_senders, is_write_blocked) = Default::default();
+        let connection = Connection {
+            node,
+            socket,
+            reader,
+            writer,
+            delivered_bodies,
+            is_write_blocked,
+            grant_epochs,
+            response_senders,
+        };
+        Ok((connection, node_socket))
     }
 
     /// Returns the next frame that the socket holds whole.
     pub fn read_frame(&mut self) -> Option<(FromNode, Vec<Packet>)> {
         let frame = self.reader.read_frame(&self.socket).and_then(|(header, mut packets)| {
+            // A later grant has changed `delivered_bodies`, and the switch drops the messages of the earlier one.
+            if matches!(header, FromNode::Report(_)) && self.grant_epochs.len() > 1 {
+                packets.clear();
+            }
             self.delivered_bodies.resolve_references(&mut packets).map(|()| (header, packets))
         });
         frame.map_err(|error| self.handle_error(&error)).ok()

@@ -4,10 +4,11 @@ use crate::memory_file::MemoryFile;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use slotsim_clock::{Grant, Scheduler};
+use slotsim_state::Saveable;
 use slotsim_types::{Digest, Nanos, NodeId};
 use std::sync::{Arc, OnceLock};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Route {
     pub from: NodeId,
     pub to: NodeId,
@@ -18,7 +19,7 @@ pub struct Route {
 }
 
 /// How the data of a message reaches other hosts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Sharing {
     /// With each message.
     None,
@@ -29,7 +30,7 @@ pub enum Sharing {
 }
 
 /// An encoded message, which its copies to several recipients share.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Body {
     pub encoding: Vec<u8>,
     /// The bulk of the message, which is never copied in user space.
@@ -41,9 +42,11 @@ pub struct Body {
     /// From a node: the index among its [`crate::DeliveredBodies`] of the body for which this empty one stands.
     pub(crate) delivered_index: Option<u32>,
     #[borsh(skip)]
+    #[saveable(cache)]
     digest: OnceLock<Digest>,
     /// In the switch: a copy of the data, once a node has forwarded it.
     #[borsh(skip)]
+    #[saveable(cache)]
     pub(crate) file: OnceLock<Option<Arc<MemoryFile>>>,
 }
 
@@ -67,13 +70,25 @@ impl Body {
 }
 
 /// One message to one node.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Saveable)]
 pub struct Packet {
     pub route: Route,
     pub body: Arc<Body>,
 }
 
 impl Packet {
+    /// Returns packets whose only purpose is to carry `values` in the frame of a request or a response.
+    pub fn wrap_values(values: Vec<Bytes>) -> Vec<Packet> {
+        let route = Route { from: NodeId(0), to: NodeId(0), arrival: 0, order: 0 };
+        let wrap_value = |value| Packet { route, body: Arc::new(Body::new(Vec::new(), value, Sharing::None)) };
+        values.into_iter().map(wrap_value).collect()
+    }
+
+    /// Reverses [`Packet::wrap_values`].
+    pub fn unwrap_values(packets: Vec<Packet>) -> Vec<Bytes> {
+        packets.iter().map(|packet| packet.body.data.clone()).collect()
+    }
+
     pub(crate) fn queue_in(self, scheduler: &mut Scheduler<Packet>) {
         scheduler.queue_message(self.route.to, self.route.arrival, self);
     }
@@ -86,6 +101,8 @@ pub enum ToNode {
     Command(Vec<u8>),
     /// The frame holds the messages that arrive up to the grant's horizon.
     Grant(Grant),
+    /// The frame holds the values of a request of the host agent.
+    Request,
 }
 
 /// The header of a frame from a node.
@@ -95,6 +112,8 @@ pub enum FromNode {
     Report(NodeReport),
     /// The node is alive, and waits for its disk or its prover.
     Blocked,
+    /// The frame holds the values that answer the oldest open request.
+    Response,
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]

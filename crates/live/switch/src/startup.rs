@@ -36,6 +36,8 @@ impl Switch {
                 reports: vec![None; node_count],
                 pace: None,
                 figures: SwitchFigures::default(),
+                rewind_count: 0,
+                has_incomplete_packets: false,
             }),
             ports: (0..node_count).map(|_| Port::default()).collect(),
             bridge: remote_hosts.is_some().then_some(sender),

@@ -11,8 +11,11 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::Sender;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
 use std::{collections::BTreeMap, io};
+
+const INCOMPLETE_PACKET_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A set of host processes, and the nodes that each runs.
 #[derive(Debug)]
@@ -60,6 +63,9 @@ pub(crate) struct State {
     pub reports: Vec<Option<NodeReport>>,
     pub pace: Option<Pace>,
     pub figures: SwitchFigures,
+    pub rewind_count: u64,
+    /// Whether the bridge holds packets for this host's nodes whose data has not arrived.
+    pub has_incomplete_packets: bool,
 }
 
 impl State {
@@ -75,8 +81,8 @@ impl State {
 #[derive(Default)]
 pub(crate) struct Port {
     pub connection: Mutex<Option<Connection>>,
-    /// Increases with each connection, so that a node's next process never gets a grant of the previous one.
-    pub connection_count: AtomicU64,
+    /// Increases with each connection and each rewind. A grant or a report of an earlier epoch is dropped.
+    pub epoch: AtomicU64,
 }
 
 /// Its threads run until the process ends.
@@ -97,7 +103,7 @@ impl Switch {
         let port = &self.ports[node.as_usize()];
         let mut current = port.connection.lock();
         let (connection, node_socket) = Connection::open(node, &self.poller)?;
-        port.connection_count.fetch_add(1, Ordering::SeqCst);
+        port.epoch.fetch_add(1, Ordering::SeqCst);
         *current = Some(connection);
         Ok(node_socket)
     }
@@ -106,7 +112,9 @@ impl Switch {
     pub fn disconnect_node(&self, node: NodeId) -> Option<NodeReport> {
         self.serve_connection(node);
         *self.ports[node.as_usize()].connection.lock() = None;
-        self.state.lock().reports[node.as_usize()].take()
+        let mut state = self.state.lock();
+        state.scheduler.set_request_count(node, 0);
+        state.reports[node.as_usize()].take()
     }
 
     /// The node gets `command` before any later grant, and the clock waits until it has answered one.
@@ -115,6 +123,39 @@ impl Switch {
             connection.send_frame(&ToNode::Command(command), &[], &self.poller);
         }
         self.update_scheduler(|scheduler| scheduler.request_report(node));
+    }
+
+    /// Sends `values` to the process of `node`. The returned channel gets its response, or closes if the process ends first.
+    pub fn send_request(&self, node: NodeId, values: Vec<Bytes>) -> Receiver<Vec<Bytes>> {
+        let (sender, receiver) = mpsc::channel();
+        if let Some(connection) = &mut *self.ports[node.as_usize()].connection.lock() {
+            connection.response_senders.push_back(sender);
+            self.state.lock().scheduler.set_request_count(node, connection.response_senders.len());
+            connection.send_frame(&ToNode::Request, &Packet::wrap_values(values), &self.poller);
+        }
+        receiver
+    }
+
+    /// Returns every message to `node` that was sent before `time` and arrives from then on. It waits for their data from
+    /// other hosts. Returns `None` unless the clock of a running generation is at a barrier at `time`.
+    pub fn list_packets_in_flight(&self, node: NodeId, time: Nanos) -> Option<Vec<Packet>> {
+        loop {
+            let state = self.state.lock();
+            let scheduler = &state.scheduler;
+            if state.generation.is_none() || (scheduler.get_time(), scheduler.get_watermark()) != (time - 1, time) {
+                return None;
+            }
+            if !state.has_incomplete_packets {
+                return Some(scheduler.iter_messages(node).filter(|it| it.route.arrival >= time).cloned().collect());
+            }
+            drop(state);
+            std::thread::sleep(INCOMPLETE_PACKET_POLL_INTERVAL);
+        }
+    }
+
+    /// Queues a result of [`Switch::list_packets_in_flight`] again, after [`Switch::rewind_clock`].
+    pub fn restore_packets(&self, packets: Vec<Packet>) {
+        self.update_scheduler(|scheduler| packets.into_iter().for_each(|packet| packet.queue_in(scheduler)));
     }
 
     pub fn request_exit(&self, node: NodeId) {
@@ -151,13 +192,33 @@ impl Switch {
     pub fn end_generation(&self) -> Nanos {
         let mut state = self.state.lock();
         state.generation = None;
-        state.scheduler.get_input_time()
+        self.get_unreached_time(&state)
+    }
+
+    /// During a replay the table is ahead of the scheduler.
+    fn get_unreached_time(&self, state: &State) -> Nanos {
+        state.scheduler.get_input_time().max(self.settings.table.get_time())
+    }
+
+    /// Between two generations: sets the clock to just before `start_time`, for a replay up to `end_time`. It detaches every
+    /// node, and drops every grant, report and message of the earlier generations, also those that arrive later.
+    ///
+    /// The table never goes back. It reads `end_time - 1` during the replay, which is therefore not paced.
+    pub fn rewind_clock(&self, start_time: Nanos, end_time: Nanos) {
+        let mut state = self.state.lock();
+        assert!(state.generation.is_none(), "`end_generation` must precede `rewind_clock`");
+        self.ports.iter().for_each(|port| _ = port.epoch.fetch_add(1, Ordering::SeqCst));
+        state.scheduler.rewind_clock(start_time);
+        state.outbox.clear();
+        state.reports.fill(None);
+        (state.rewind_count, state.has_incomplete_packets) = (state.rewind_count + 1, false);
+        self.settings.table.raise_time(end_time - 1);
     }
 
     /// Starts the clock. The scheduler must already hold the nodes that start with `generation`.
     pub fn begin_generation(&self, generation: Generation) {
         let (mut state, SwitchSettings { is_paced, slot_duration, .. }) = (self.state.lock(), &self.settings);
-        let start_time = state.scheduler.get_input_time();
+        let start_time = self.get_unreached_time(&state);
         state.pace = state.pace.or(is_paced.then(|| Pace::start(start_time, *slot_duration)));
         (state.node_hosts, state.generation) = (generation.node_hosts.clone(), Some(Arc::new(generation)));
         // A recipient may have moved here, and a host has no connection to itself.

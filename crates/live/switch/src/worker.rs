@@ -1,6 +1,6 @@
 //! The threads that read the nodes' reports and write their grants.
 
-use crate::packet::{FromNode, Packet, ToNode};
+use crate::packet::{FromNode, NodeReport, Packet, ToNode};
 use crate::switch::{BridgeEvent, Switch};
 use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
@@ -38,29 +38,38 @@ impl Switch {
         if let Some(connection) = &mut *self.ports[node.as_usize()].connection.lock() {
             connection.write_frames(&self.poller);
             while let Some((header, packets)) = connection.read_frame() {
-                self.handle_node_frame(node, header, packets);
+                match header {
+                    FromNode::Report(report) => {
+                        self.handle_report(node, connection.grant_epochs.pop_front(), report, packets)
+                    }
+                    FromNode::Blocked => self.state.lock().scheduler.block_node(node),
+                    FromNode::Response => {
+                        let sender = connection.response_senders.pop_front();
+                        self.state.lock().scheduler.set_request_count(node, connection.response_senders.len());
+                        // It fails only if the caller has stopped waiting.
+                        _ = sender.map(|sender| sender.send(Packet::unwrap_values(packets)));
+                    }
+                }
             }
         }
     }
 
-    fn handle_node_frame(&self, node: NodeId, header: FromNode, packets: Vec<Packet>) {
+    fn handle_report(&self, node: NodeId, grant_epoch: Option<u64>, report: NodeReport, packets: Vec<Packet>) {
         if self.bridge.is_some() {
             // The workers hash in parallel, and the bridge has one thread.
             packets.iter().for_each(|packet| _ = packet.body.get_digest());
         }
         let state = &mut *self.state.lock();
+        if grant_epoch != Some(self.ports[node.as_usize()].epoch.load(Ordering::SeqCst)) {
+            return;
+        }
         let was_outbox_empty = state.outbox.is_empty();
         for mut packet in packets {
             packet.route.from = node;
             state.route_packet(packet, self.settings.host_index);
         }
-        match header {
-            FromNode::Report(report) => {
-                state.scheduler.finish_grant(node, report.next_time);
-                state.reports[node.as_usize()] = Some(report);
-            }
-            FromNode::Blocked => state.scheduler.block_node(node),
-        }
+        state.scheduler.finish_grant(node, report.next_time);
+        state.reports[node.as_usize()] = Some(report);
         if self.bridge.is_some() && (was_outbox_empty != state.outbox.is_empty() || state.scheduler.is_idle()) {
             self.send_event(BridgeEvent::Changed);
         }
@@ -73,15 +82,16 @@ impl Switch {
             let Some((node, grant, packets)) = state.scheduler.take_grant() else { return };
             state.figures.grant_count += 1;
             let port = &self.ports[node.as_usize()];
-            let connection_count = port.connection_count.load(Ordering::SeqCst);
+            let epoch = port.epoch.load(Ordering::SeqCst);
             let needs_help = grant_count % GRANTS_PER_WAKE == 0 && state.scheduler.has_grant();
             drop(state);
             if needs_help {
                 self.wake_worker();
             }
             if let Some(connection) = &mut *port.connection.lock()
-                && port.connection_count.load(Ordering::SeqCst) == connection_count
+                && port.epoch.load(Ordering::SeqCst) == epoch
             {
+                connection.grant_epochs.push_back(epoch);
                 connection.send_frame(&ToNode::Grant(grant), &packets, &self.poller);
             }
         }
