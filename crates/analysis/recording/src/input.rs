@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 /// Something that the engine measured or did. It counts toward the slot that contains its time.
 ///
 /// Event logs store the index of the variant, so new variants go last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Measurement {
     /// Bytes and messages sent on links. A slot's measurements add up.
     Traffic { byte_count: u64, message_count: u64 },

@@ -200,6 +200,12 @@ impl ApiHandle {
         });
     }
 
+    /// Makes the server answer as it does before the first [`Self::publish_status`], because a fault has stopped the node.
+    pub fn withdraw_status(&self) {
+        *self.shared.ledger.lock() = Ledger::default();
+        self.shared.progress.send_replace(Progress::default());
+    }
+
     /// Sets a builder's state. Clients see it once every slot that it includes is saved.
     pub fn publish_saved_state(&self, snapshot: Snapshot) {
         self.shared.ledger.lock().update_state(snapshot);

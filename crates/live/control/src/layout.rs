@@ -127,6 +127,7 @@ impl Layout {
             flush_position_file: Some(self.get_flush_position_directory().join(node.0.to_string())),
             api_address: None,
             generation: None,
+            is_replay: false,
             input_log: None,
             secrets: directory.join("secrets.json"),
             data_directory: directory.join("data"),

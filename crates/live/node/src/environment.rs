@@ -1,6 +1,6 @@
 //! What a node process derives from the scenario: its node, the topology, and the faults that it applies to itself.
 
-use crate::logged_inputs::follow_input_log;
+use crate::logged_inputs::follow_input_log_until;
 use anyhow::Result;
 use slotsim_backend::{FSYNC_DURATION, scale_duration};
 use slotsim_core::{Protocol, voting::list_rule_names};
@@ -8,22 +8,23 @@ use slotsim_input_log::add_transfer_feed;
 use slotsim_link::{NetworkConditions, Topology};
 use slotsim_machine::Model;
 use slotsim_scenario::{
-    FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule, TraceFilter,
+    FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule,
 };
-use slotsim_types::{Backend, Config, Nanos, Node, NodeId};
+use slotsim_types::{Backend, Config, Nanos, Node, NodeConstructor, NodeId};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 /// Every method takes a true time.
 pub struct Environment {
     /// Multiplies CPU and disk time in the model.
     pub work_time_factor: f64,
     node: NodeId,
-    input_log_path: Option<PathBuf>,
+    node_constructor: NodeConstructor,
+    max_input_time: Arc<AtomicI64>,
     protocol: Arc<Protocol>,
     model: Arc<Model>,
     clock_skew: Nanos,
-    trace_filter: Option<TraceFilter>,
     shared_schedule: SharedFaultSchedule,
     schedule: Arc<FaultSchedule>,
     applied_command_count: usize,
@@ -43,14 +44,32 @@ impl Environment {
         let scenario = Scenario::parse("genesis file", scenario_text, &Overrides::default(), &list_rule_names())?;
         let shared_schedule = scenario.create_shared_fault_schedule();
         let schedule = scenario.get_fault_schedule().clone();
+        let protocol = Protocol::new(config.clone(), &*backend, Arc::new(scenario.create_workload(&shared_schedule)))?;
+        let max_input_time = Arc::new(AtomicI64::new(Nanos::MAX));
+        let node_constructor = Arc::new({
+            let (protocol, schedule, max_input_time) =
+                (protocol.clone(), shared_schedule.clone(), max_input_time.clone());
+            let trace_filter = scenario.get_trace_filter().cloned();
+            move |id| {
+                let node = slotsim_faults::create_node(&protocol, &schedule, id);
+                let node = slotsim_results::add_message_tracing(node, id, trace_filter.as_ref());
+                match protocol.config.is_builder(id) {
+                    true => add_transfer_feed(
+                        node,
+                        follow_input_log_until(input_log_path.as_deref(), max_input_time.clone()),
+                    ),
+                    false => node,
+                }
+            }
+        });
         Ok(Environment {
             work_time_factor: scenario.get_settings().get_work_time_factor(),
             node,
-            input_log_path,
-            protocol: Protocol::new(config.clone(), &*backend, Arc::new(scenario.create_workload(&shared_schedule)))?,
+            node_constructor,
+            max_input_time,
+            protocol,
             model: Arc::new(Model::new(&scenario, config, backend)),
             clock_skew: scenario.get_clock_skew(node),
-            trace_filter: scenario.get_trace_filter().cloned(),
             shared_schedule,
             network_conditions: IntervalCache::default(),
             local_faults: IntervalCache::default(),
@@ -60,12 +79,19 @@ impl Environment {
     }
 
     pub fn create_node(&self) -> Box<dyn Node> {
-        let node = slotsim_faults::create_node(&self.protocol, &self.shared_schedule, self.node);
-        let node = slotsim_results::add_message_tracing(node, self.node, self.trace_filter.as_ref());
-        match self.protocol.config.is_builder(self.node) {
-            true => add_transfer_feed(node, follow_input_log(self.input_log_path.as_deref())),
-            false => node,
-        }
+        (self.node_constructor)(self.node)
+    }
+
+    /// Returns the inputs that a saved state refers to.
+    pub fn create_load_environment(&self) -> slotsim_state::Environment {
+        slotsim_faults::create_environment(&self.protocol, &self.shared_schedule, self.model.backend.clone())
+            .with_value(self.node_constructor.clone())
+    }
+
+    /// Withholds the logged inputs after `time`, that of the current event. A busy core starts a handler later, perhaps after
+    /// the bound, where the input log is not final. A replay would then find more transfers than the original run.
+    pub fn set_event_time(&self, time: Nanos) {
+        self.max_input_time.store(time, Ordering::Relaxed);
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {

@@ -1,8 +1,8 @@
 //! A node's append-only event log, which the supervisor tails and the checker reads.
 //!
 //! The file is [`FILE_HEADER`] followed by frames. A frame is a varint length, the CRC-32 of that length and the body,
-//! and the body: entries in the encoding of [`codec`]. Each writer starts with an empty frame, which resets the codec.
-//! The frames of one writer are a *segment*. Damage costs the rest of its segment, and readers continue with the next one.
+//! and the body: entries in the encoding of [`codec`]. An empty frame resets the codec and starts a *segment*.
+//! Each writer and each checkpoint starts one. Damage costs the rest of its segment, and readers continue with the next one.
 //!
 //! Up to the first empty one, frames have format version 1: the length has 32 bits, and the body is the LZ4 block of
 //! Borsh-encoded entries, with the last 1,024 bytes of earlier entries as its dictionary.
@@ -10,12 +10,16 @@
 //! Each frame is one `write` call. It survives the death of the process, and after [`EventLogWriter::request_sync`] that of the host.
 
 mod codec;
+mod suffix;
+
+pub(crate) use suffix::LogSuffix;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use codec::EntryCodec;
 use integer_encoding::{VarInt, VarIntReader, VarIntWriter};
 use slotsim_files::sync_or_rewrite;
 use slotsim_results::Measurement;
+use slotsim_state::Saveable;
 use slotsim_store::{SectorReader, read_range, write_range};
 use slotsim_types::{Event, Nanos};
 use std::collections::BTreeMap;
@@ -44,14 +48,14 @@ const MAX_FRAME_BYTES: usize = 128 * 1024;
 /// A writer verifies once in this many writes, which is every few slots, that its path still names its file.
 const PATH_CHECK_INTERVAL_WRITES: u64 = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct LogEntry {
     /// The host's time since genesis, without the node's modelled clock error.
     pub time: Nanos,
     pub item: LogItem,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum LogItem {
     Event(Event),
     Measurement(Measurement),
@@ -277,7 +281,7 @@ impl EventLogWriter {
     /// Opens or creates the log at `path`, and truncates an incomplete last frame. The frames after a corrupt one stay,
     /// because a reader that has passed it can still decode them.
     pub fn open(path: &Path) -> Result<EventLogWriter, EventLogError> {
-        let mut reader = EventLogReader::new(path);
+        let mut reader = EventLogReader::open_near(path, Nanos::MAX);
         let is_corrupt = loop {
             match reader.read_entries(1024) {
                 Ok(entries) if entries.is_empty() => break false,
@@ -330,6 +334,14 @@ impl EventLogWriter {
         if self.entries.len() >= FRAME_TARGET_BYTES {
             self.finish_frame();
         }
+    }
+
+    /// Starts a segment, at which [`EventLogReader::open_near`] can begin to read.
+    pub fn start_segment(&mut self) -> Result<(), EventLogError> {
+        self.finish_frame();
+        self.frames.extend(create_empty_frame(1));
+        self.codec = EntryCodec::default();
+        self.write_frames()
     }
 
     /// Makes the next [`EventLogWriter::write_frames`] sync the log.

@@ -7,9 +7,11 @@
 //! 3. The supervisor sends [`Command::Start`]. It may do so before the node is ready.
 //! 4. The node exits with status 0 at the end of its standard input, and otherwise as [`NodeError`] describes.
 
+use crate::event_log::EventLogError;
 use serde::{Deserialize, Serialize};
 use slotsim_api::GenerationStart;
 use slotsim_scenario::FaultCommand;
+use slotsim_state::LoadError;
 use slotsim_store::{ExternalPaths, RunGeneration, StoreError};
 use slotsim_types::Slot;
 use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
@@ -21,6 +23,12 @@ pub const DISK_FAILURE_EXIT_STATUS: u8 = 4;
 
 /// The exit status of a node that must start again, from the intact part of its chain (R4).
 pub const CORRUPT_CHAIN_EXIT_STATUS: u8 = 5;
+
+/// The exit status of a node whose replay differs from its event log or its store.
+pub const REPLAY_MISMATCH_EXIT_STATUS: u8 = 6;
+
+/// The exit status of a node that cannot load its part of a checkpoint.
+pub const INVALID_CHECKPOINT_EXIT_STATUS: u8 = 7;
 
 /// The command line of `slotsim node`.
 #[derive(Clone, Debug, clap::Args)]
@@ -52,6 +60,9 @@ pub struct NodeArguments {
     /// The number and the id of the generation that the store records
     #[arg(long, hide = true, value_name = "NUMBER:ID", value_parser = parse_generation)]
     pub generation: Option<RunGeneration>,
+    /// Begin with a replay, and do not open the store before it
+    #[arg(long = "replay", hide = true, requires = "clock_table")]
+    pub is_replay: bool,
     /// The node's secret file
     #[arg(long)]
     pub secrets: PathBuf,
@@ -97,7 +108,10 @@ impl NodeArguments {
         let address = self.api_address.map(|address| ("--api-address", address.to_string().into()));
         let generation = self.generation.map(|(number, id)| ("--generation", format!("{number}:{id}").into()));
         let options = options.into_iter().chain(paths).chain(address).chain(generation);
-        options.flat_map(|(name, value)| [name.into(), value]).collect()
+        options
+            .flat_map(|(name, value)| [name.into(), value])
+            .chain(self.is_replay.then(|| "--replay".into()))
+            .collect()
     }
 }
 
@@ -131,12 +145,26 @@ pub enum NodeError {
     Disk(anyhow::Error),
     #[error("the stored chain is corrupt at slot {0}; the next start syncs it again")]
     CorruptChain(Slot),
+    #[error("the replay differs from the original run: {0}")]
+    ReplayMismatch(String),
+    #[error("cannot load the checkpoint: {0}")]
+    InvalidCheckpoint(LoadError),
     #[error("{0:#}")]
     Other(#[from] anyhow::Error),
 }
 
 impl From<StoreError> for NodeError {
     fn from(error: StoreError) -> NodeError {
+        if error.is_replay_mismatch() {
+            NodeError::ReplayMismatch(error.to_string())
+        } else {
+            NodeError::Disk(error.into())
+        }
+    }
+}
+
+impl From<EventLogError> for NodeError {
+    fn from(error: EventLogError) -> NodeError {
         NodeError::Disk(error.into())
     }
 }
@@ -146,6 +174,8 @@ impl NodeError {
         match self {
             NodeError::Disk(_) => DISK_FAILURE_EXIT_STATUS,
             NodeError::CorruptChain(_) => CORRUPT_CHAIN_EXIT_STATUS,
+            NodeError::ReplayMismatch(_) => REPLAY_MISMATCH_EXIT_STATUS,
+            NodeError::InvalidCheckpoint(_) => INVALID_CHECKPOINT_EXIT_STATUS,
             NodeError::Other(_) => 2,
         }
     }

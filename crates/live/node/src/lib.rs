@@ -7,7 +7,6 @@ mod clock;
 mod encoding;
 mod environment;
 mod event_log;
-mod event_loop;
 mod genesis;
 mod genesis_cache;
 pub mod launch;
@@ -17,6 +16,8 @@ mod modelled;
 mod ports;
 mod process;
 mod prover;
+mod recovery;
+mod replayed_log;
 mod reporting;
 mod startup;
 mod store_loss;
@@ -29,9 +30,13 @@ pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, Log
 pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
 pub use genesis_cache::DecodedGenesis;
 pub use launch::{
-    CORRUPT_CHAIN_EXIT_STATUS, Command, DISK_FAILURE_EXIT_STATUS, NodeArguments, NodeError, READY_PREFIX,
+    CORRUPT_CHAIN_EXIT_STATUS, Command, DISK_FAILURE_EXIT_STATUS, INVALID_CHECKPOINT_EXIT_STATUS, NodeArguments,
+    NodeError, READY_PREFIX, REPLAY_MISMATCH_EXIT_STATUS,
 };
 pub use ports::{NodeAddress, PortReservation, wait_for_ports};
+pub use recovery::{
+    NodePart, Replay, ReplayOutcome, finish_replay, save_running_nodes, save_stopped_node, start_replay,
+};
 pub use slotsim_api::GenerationStart;
 pub use startup::{BUFFERED_PAYLOAD_COUNT, run_node};
 pub use transfer_socket::serve_transfers;

@@ -4,14 +4,16 @@ use crate::api_addresses::read_api_addresses;
 use crate::clock::{self, Clock};
 use crate::environment::Environment;
 use crate::logged_inputs::create_transfer_reader;
+use crate::replayed_log::ReplayedLog;
 use crate::sys::Notifier;
 use crate::transfer_socket::{commit_transfers, synchronize_log};
 use crate::{Command, DecodedGenesis, EventLogWriter, NodeArguments, NodeError, Secrets};
 use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
+use slotsim_state::Saveable;
 use slotsim_store::Reader;
-use slotsim_types::{Backend, Config, Nanos, Node, NodeId, Slot, Status};
+use slotsim_types::{Backend, Config, MILLISECOND, Nanos, Node, NodeId, Slot, Status};
 use std::net::TcpListener;
 use std::sync::Arc;
 
@@ -22,7 +24,26 @@ const BULK_SLACK_DIVISOR: Nanos = 300;
 /// a `timely` view of each proven slot that it had not yet read.
 const SYNCED_LOG_COUNT: u32 = 8;
 
+/// An event loop sends what the node has output after handling inputs for this long, even if more are due.
+pub const MAX_BATCH_DURATION: Nanos = MILLISECOND;
+
+/// What the event log needs to know of the node's latest start.
+#[derive(Default, Saveable)]
+pub struct Incarnation {
+    /// Earlier records are catch-up, and have no time to save.
+    pub start_slot: Slot,
+    /// Whether the log has this start's `Measurement::CaughtUp`.
+    pub is_caught_up: bool,
+}
+
+impl Incarnation {
+    pub fn new(config: &Config, start_time: Nanos) -> Incarnation {
+        Incarnation { start_slot: config.get_slot_at(start_time), is_caught_up: false }
+    }
+}
+
 pub struct Process {
+    pub arguments: NodeArguments,
     pub id: NodeId,
     pub config: Arc<Config>,
     pub backend: Arc<dyn Backend>,
@@ -33,10 +54,13 @@ pub struct Process {
     pub log: EventLogWriter,
     /// Whether the node is one of the [`SYNCED_LOG_COUNT`].
     pub is_log_synced: bool,
-    /// Earlier records are catch-up, and have no time to save.
-    pub start_slot: Slot,
-    /// Whether the log has this start's `Measurement::CaughtUp`.
-    pub is_caught_up: bool,
+    /// During a replay it takes the entries instead of `log`.
+    pub replayed_log: Option<ReplayedLog>,
+    /// The end of the latest replay. Clients see no new state until the clock has reached it.
+    pub replay_end_time: Nanos,
+    pub incarnation: Incarnation,
+    /// The time of the latest state that clients were shown.
+    pub published_time: Nanos,
     /// What clients were last told.
     pub published_status: Status,
     /// The buffers of a rebuild may have been freed since the last release of memory.
@@ -92,8 +116,11 @@ impl Process {
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
         Ok(Process {
             clock: clock.clone(),
-            start_slot: Slot::GENESIS,
-            is_caught_up: false,
+            arguments: arguments.clone(),
+            replayed_log: None,
+            replay_end_time: Nanos::MIN,
+            incarnation: Incarnation::default(),
+            published_time: Nanos::MIN,
             published_status: Status::default(),
             has_rebuilt: false,
             log: EventLogWriter::open(&arguments.event_log)?,
@@ -126,6 +153,10 @@ impl Process {
             Command::SetFaults { commands } => self.environment.apply_fault_commands(&commands)?,
         }
         Ok(())
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.replayed_log.is_some()
     }
 
     pub fn get_bulk_slack(&self) -> Nanos {

@@ -8,8 +8,15 @@ use slotsim_store::Store;
 use slotsim_types::{Event, Nanos, Node, Outcome};
 
 impl Process {
+    fn log_entry(&mut self, entry: LogEntry) {
+        match &mut self.replayed_log {
+            Some(log) => log.append_entry(entry),
+            None => self.log.append_entry(&entry),
+        }
+    }
+
     pub fn log_measurement(&mut self, time: Nanos, measurement: Measurement) {
-        self.log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
+        self.log_entry(LogEntry { time, item: LogItem::Measurement(measurement) });
     }
 
     pub fn log_event(&mut self, time: Nanos, event: Event) {
@@ -22,12 +29,12 @@ impl Process {
         }
         if let Event::Saved(record) = &event
             && record.outcome != Outcome::Empty
-            && record.slot >= self.start_slot
+            && record.slot >= self.incarnation.start_slot
             && let Some(duration) = self.clock.measure_wall_time_since(&self.config, record.slot + 1)
         {
             self.log_measurement(time, Measurement::WallTimeToSave { slot: record.slot, duration });
         }
-        self.log.append_entry(&LogEntry { time, item: LogItem::Event(event) });
+        self.log_entry(LogEntry { time, item: LogItem::Event(event) });
     }
 
     /// Writes the events of a batch of inputs to the log, and then shows clients the state of `changed_node`.
@@ -37,16 +44,25 @@ impl Process {
         changed_node: Option<&dyn Node>,
         store: &Store,
     ) -> Result<(), NodeError> {
-        if !self.is_caught_up
-            && let Some(status) = changed_node.map(Node::get_status).filter(|status| status.is_caught_up)
-        {
-            self.is_caught_up = true;
-            self.log_measurement(time, Measurement::CaughtUp { node: self.id, saved_slot: status.saved_slot });
-        }
-        self.log.write_frames().map_err(|error| NodeError::Disk(error.into()))?;
+        self.write_log(time, changed_node)?;
         if let Some(node) = changed_node {
-            self.published_status = self.publish_state(node, store.is_custody_verified());
+            (self.published_status, self.published_time) =
+                (self.publish_state(node, store.is_custody_verified()), time);
         }
         Ok(())
+    }
+
+    /// Like [`Process::finish_batch`], but shows clients nothing.
+    pub fn write_log(&mut self, time: Nanos, changed_node: Option<&dyn Node>) -> Result<(), NodeError> {
+        if !self.incarnation.is_caught_up
+            && let Some(status) = changed_node.map(Node::get_status).filter(|status| status.is_caught_up)
+        {
+            self.incarnation.is_caught_up = true;
+            self.log_measurement(time, Measurement::CaughtUp { node: self.id, saved_slot: status.saved_slot });
+        }
+        match &self.replayed_log {
+            Some(log) => log.check_events(),
+            None => Ok(self.log.write_frames()?),
+        }
     }
 }

@@ -1,14 +1,13 @@
 //! The start and the lifetime of a node process.
 
-use crate::clock::{self, Clock};
-use crate::event_loop::EventLoop;
-use crate::modelled::ModelledLoop;
+use crate::clock::Clock;
+use crate::modelled;
 use crate::process::Process;
 use crate::wall::WallLoop;
-use crate::{Command, DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
+use crate::{DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
 use anyhow::{Context, Result, anyhow};
 use slotsim_clock::ClockTable;
-use slotsim_store::Store;
+use slotsim_store::{Reader, Store};
 use slotsim_types::{Availability, NodeId};
 use std::io::{self, Write};
 use std::net::TcpListener;
@@ -42,40 +41,33 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     }
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(api_address).with_context(|| format!("cannot listen on {api_address}"))?;
-    let (store, recovered) = Store::open_in_generation(
-        &arguments.data_directory,
-        config.clone(),
-        id,
-        arguments.get_external_store_paths(),
-        arguments.generation,
-    )?;
-    let secrets = Secrets::read_file(&arguments.secrets)?;
-    let mut event_loop: Box<dyn EventLoop> = match clock {
-        Clock::Wall => Box::new(WallLoop::bind(&config, id, &genesis.addresses, secrets.transport_key)?),
-        Clock::Protocol(_) => Box::new(ModelledLoop::open(&config)?),
+    let open_store = || {
+        Store::open_in_generation(
+            &arguments.data_directory,
+            config.clone(),
+            id,
+            arguments.get_external_store_paths(),
+            arguments.generation,
+        )
     };
-    let mut process = Process::create(arguments, (genesis, secrets), listener, store.get_reader(), &clock)?;
+    let opened_store = (!arguments.is_replay).then(open_store).transpose()?;
+    let secrets = Secrets::read_file(&arguments.secrets)?;
+    let bind_wall_loop = || WallLoop::bind(&config, id, &genesis.addresses, secrets.transport_key);
+    let wall_loop = matches!(clock, Clock::Wall).then(bind_wall_loop).transpose()?;
+    let reader = match &opened_store {
+        Some((store, _)) => store.get_reader(),
+        None => Reader::open(&arguments.data_directory, config.clone(), id),
+    };
+    let mut process = Process::create(arguments, (genesis, secrets), listener, reader, &clock)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
-    let Some(is_restart) = wait_for_start(&mut process, &mut *event_loop)? else { return Ok(()) };
-
-    let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
-    let result = event_loop.run_node(&mut process, store, stored_state);
+    let result = match wall_loop {
+        Some(mut wall_loop) => wall_loop.run_node(&mut process, opened_store.context("--replay needs --clock-table")?),
+        None => modelled::run_node(&mut process, opened_store),
+    };
     // Events of the last batch remain after an error, and that error matters more than one from here.
     let _ = process.log.write_frames();
     if result.is_ok() {
         process.api.finish_downloads();
     }
     result
-}
-
-/// Returns whether this is a restart, or `None` if standard input ends first.
-fn wait_for_start(process: &mut Process, event_loop: &mut dyn EventLoop) -> Result<Option<bool>> {
-    while let Some(command) = event_loop.read_command()? {
-        if let Command::Start { genesis_monotonic_time, is_restart } = command {
-            clock::set_genesis(genesis_monotonic_time);
-            return Ok(Some(is_restart));
-        }
-        process.apply_command(command)?;
-    }
-    Ok(None)
 }

@@ -1,6 +1,6 @@
 //! Tells the checker what happened to the store before this start.
 
-use crate::process::Process;
+use crate::process::{Incarnation, Process};
 use anyhow::Result;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
@@ -9,9 +9,9 @@ use slotsim_types::Nanos;
 impl Process {
     /// The event log has each finding durably before the file that holds it is changed, so no interruption erases it.
     pub fn record_start(&mut self, time: Nanos, store: &mut Store) -> Result<()> {
-        self.start_slot = self.config.get_slot_at(time);
+        self.incarnation = Incarnation::new(&self.config, time);
         let has_loss = store.get_loss_description().is_some();
-        let kept_shard_slot = if has_loss { store.find_kept_shard_slot(self.start_slot)? } else { None };
+        let kept_shard_slot = if has_loss { store.find_kept_shard_slot(self.incarnation.start_slot)? } else { None };
         let lost_shard_slot = store.take_lost_shard_slot();
         let loss = store.get_loss_description();
         let findings = [

@@ -103,6 +103,7 @@ impl Cluster {
             flush_position_file: None,
             api_address: None,
             generation: None,
+            is_replay: false,
             input_log: None,
             secrets,
             data_directory,

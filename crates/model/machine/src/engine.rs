@@ -20,6 +20,11 @@ pub trait Storage {
         Ok(())
     }
 
+    /// Forgets the observed writes that have not become durable, because the node has stopped.
+    fn discard_unsynced_writes(&mut self) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
     /// Makes `writes` durable.
     fn sync_writes(
         &mut self,
@@ -39,7 +44,12 @@ pub trait Storage {
     fn load_state(&mut self, contents: &Self::Contents) -> StoredState;
 
     /// Damages the disk of a node that is down.
-    fn apply_damage(&mut self, contents: &mut Self::Contents, node: NodeId, damage: DiskDamage);
+    fn apply_damage(
+        &mut self,
+        contents: &mut Self::Contents,
+        node: NodeId,
+        damage: DiskDamage,
+    ) -> Result<(), Self::Error>;
 }
 
 /// The surroundings of a machine while it handles one event, the *current* one.

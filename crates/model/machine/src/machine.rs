@@ -126,16 +126,32 @@ impl<C> Machine<C> {
     }
 
     pub(crate) fn reset(&mut self, model: &Model, faults: &FaultSchedule, process: Box<dyn Node>, time: Nanos) {
-        let (id, local_faults) = (self.id, faults.get_local_faults(self.id, time));
+        let id = self.id;
         self.process = Some(process);
         (self.busy_until, self.min_crash_time) = (time, time);
         // Messages of the previous process may be in flight, so each start counts from another value.
         self.event_counter = derive_random(model.config.seed, "event-order", &[id.0.into()])
             .wrapping_add(model.config.get_time_counter(time).wrapping_mul(EVENT_COUNTER_STRIDE));
-        self.clock_offset = self.cold.clock_skew + local_faults.clock_offset;
-        (self.is_paused, self.is_disk_full) = (faults.has_pause(id, time), local_faults.is_disk_full);
-        self.fsync_duration = model.fsync_duration + local_faults.disk_delay;
+        self.apply_local_faults(model, faults, time);
         (self.downlink, self.uplink) = (Downlink::new(id), Uplink::new(id));
+    }
+
+    /// Replaces [`Machine::boot`] for a node that a crash or a failed write holds down at `time`. The end of that fault starts it.
+    pub fn hold_down(&mut self, model: &Model, faults: &FaultSchedule, time: Nanos, has_failed_write: bool) {
+        (self.is_crashed, self.has_failed_write) = (faults.find_crash_mode(self.id, time).is_some(), has_failed_write);
+        self.apply_local_faults(model, faults, time);
+    }
+
+    fn apply_local_faults(&mut self, model: &Model, faults: &FaultSchedule, time: Nanos) {
+        let local_faults = faults.get_local_faults(self.id, time);
+        self.clock_offset = self.cold.clock_skew + local_faults.clock_offset;
+        (self.is_paused, self.is_disk_full) = (faults.has_pause(self.id, time), local_faults.is_disk_full);
+        self.fsync_duration = model.fsync_duration + local_faults.disk_delay;
+    }
+
+    /// Iterates over the blocks that the prover works on, each with the CPU time of its whole proof.
+    pub fn iter_unfinished_proofs(&self) -> impl Iterator<Item = (BlockRef, Nanos)> {
+        self.cold.prover_jobs.iter().map(|job| (job.block, job.cpu_time))
     }
 
     /// Returns the process unless a pause still holds its start, before which its status has no meaning.

@@ -22,6 +22,19 @@ impl From<Saver> for SavedState {
     }
 }
 
+/// Keeps the shared values apart, so that the outer state holds equal ones of several inner states once.
+impl Saveable for SavedState {
+    fn save_state(&self, saver: &mut Saver) {
+        let SavedState { root, shared_values } = self;
+        saver.save_value(root);
+        saver.save_value(shared_values);
+    }
+
+    fn load_state(loader: &mut Loader) -> LoadResult<Self> {
+        Ok(SavedState { root: loader.load_value()?, shared_values: loader.load_value()? })
+    }
+}
+
 impl SavedState {
     pub fn new(root: &impl Saveable) -> SavedState {
         let mut saver = Saver::default();

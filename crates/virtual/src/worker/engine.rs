@@ -100,11 +100,12 @@ impl Storage for WorkerEngine<'_> {
         disk.load_state(&self.chain.lock())
     }
 
-    fn apply_damage(&mut self, disk: &mut DiskContents, node: NodeId, damage: DiskDamage) {
+    fn apply_damage(&mut self, disk: &mut DiskContents, node: NodeId, damage: DiskDamage) -> Result<(), Infallible> {
         match damage {
             DiskDamage::Empty => *disk = DiskContents::new(&self.setup.model.config, node),
             _ => disk.apply_damage(&self.chain.lock(), damage),
         }
+        Ok(())
     }
 }
 

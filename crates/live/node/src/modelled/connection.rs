@@ -1,11 +1,15 @@
 //! The node's socket to the switch of its host, which is its standard input.
 
+use crate::Command;
 use crate::encoding::{create_proof_padding, get_fragment_data};
+use crate::recovery::requests::{Request, Response, decode_values, encode_values};
 use crate::sys::Notifier;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
+use slotsim_clock::Grant;
+use slotsim_state::Saveable;
 use slotsim_switch::{
     Body, DeliveredBodies, FrameReader, FrameWriter, FromNode, NodeReport, Packet, Route, Sharing, ToNode,
 };
@@ -14,6 +18,12 @@ use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::{mem, sync::Arc};
+
+pub enum Frame {
+    Command(Command),
+    Grant(Grant, Vec<Packet>),
+    Request(Request),
+}
 
 pub struct SwitchConnection {
     socket: OwnedFd,
@@ -31,14 +41,37 @@ impl SwitchConnection {
     }
 
     /// Blocks until the next frame, and returns `None` at the end of the input.
-    pub fn read_frame(&mut self) -> Result<Option<(ToNode, Vec<Packet>)>> {
-        match self.reader.read_frame(&self.socket) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
-            frame => {
-                let (header, packets) = frame.context("cannot read from the switch")?;
-                self.delivered_bodies.record_packets(&packets);
-                Ok(Some((header, packets)))
+    pub fn read_frame(&mut self) -> Result<Option<Frame>> {
+        let (header, packets) = match self.reader.read_frame(&self.socket) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
+            frame => frame.context("cannot read from the switch")?,
+        };
+        self.delivered_bodies.record_packets(&packets);
+        Ok(Some(match header {
+            ToNode::Command(json) => {
+                Frame::Command(serde_json::from_slice(&json).context("cannot parse a command of the agent")?)
             }
+            ToNode::Grant(grant) => Frame::Grant(grant, packets),
+            ToNode::Request => Frame::Request(
+                decode_values(Packet::unwrap_values(packets)).context("cannot decode a request of the agent")?,
+            ),
+        }))
+    }
+
+    /// Answers the oldest open request.
+    pub fn send_response(&mut self, response: Response<impl Saveable>) -> Result<()> {
+        self.send_values(encode_values(&response))
+    }
+
+    /// Answers a [`Request::TakeValues`].
+    pub fn send_values(&mut self, values: Vec<Bytes>) -> Result<()> {
+        self.send_frame(FromNode::Response, &Packet::wrap_values(values))
+    }
+
+    pub fn refuse_request(&mut self, request: &Request, cause: &str) -> Result<()> {
+        match request {
+            Request::TakeValues { .. } => self.send_values(Vec::new()),
+            _ => self.send_response(Response::<()>::Err(cause.into())),
         }
     }
 

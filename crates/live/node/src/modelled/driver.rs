@@ -1,33 +1,52 @@
 //! Hands the machine its events in order, as far as each grant allows.
 
-use super::connection::{SwitchConnection, decode_message};
-use super::engine::LiveEngine;
-use crate::event_loop::MAX_BATCH_DURATION;
-use crate::process::Process;
+use super::connection::{Frame, SwitchConnection, decode_message};
+use super::engine::{EngineState, LiveEngine};
+use crate::process::{MAX_BATCH_DURATION, Process};
 use crate::{Command, NodeError};
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use slotsim_clock::get_monotonic_time;
 use slotsim_machine::{Engine, EventKind, FaultCalendar, Machine, Model, PendingEvent, iter_retrieval_events};
+use slotsim_state::Saveable;
 use slotsim_store::Store;
 use slotsim_switch::{NodeReport, Packet, Route};
-use slotsim_types::{BackgroundResult, Input, Nanos, Slot, StoredState, Timer};
+use slotsim_types::{BackgroundResult, Config, Input, Nanos, Slot, StoredState, Timer};
 use std::sync::Arc;
 
 /// Faults and retrievals are queued this many slots ahead, so that a node with other events needs no grant to load them.
 const LOADED_SLOT_COUNT: u64 = 3;
 
-pub struct ModelDriver<'a> {
-    model: Arc<Model>,
-    machine: Machine<()>,
-    pub engine: LiveEngine<'a>,
+#[derive(Saveable)]
+pub struct DriverState {
+    pub machine: Machine<()>,
     /// The time of the latest event.
     now: Nanos,
     /// The horizon of the latest grant.
-    horizon: Nanos,
+    pub horizon: Nanos,
     /// The faults and the retrievals of earlier slots are queued.
-    first_unloaded_slot: Slot,
-    has_unpublished_state: bool,
+    pub first_unloaded_slot: Slot,
 }
+
+impl DriverState {
+    pub fn new(config: &Config, machine: Machine<()>, start_time: Nanos) -> DriverState {
+        DriverState {
+            machine,
+            now: start_time,
+            horizon: start_time - 1,
+            first_unloaded_slot: config.get_slot_at(start_time),
+        }
+    }
+}
+
+pub struct ModelDriver<'a> {
+    pub model: Arc<Model>,
+    pub state: DriverState,
+    pub engine: LiveEngine<'a>,
+    pub has_unpublished_state: bool,
+}
+
+/// What remains of a driver whose node has stopped, with the report that holds the clock until its process has ended.
+type StoppedNode<'a> = (&'a mut Process, &'a mut SwitchConnection, NodeReport);
 
 impl<'a> ModelDriver<'a> {
     pub fn start(
@@ -47,42 +66,42 @@ impl<'a> ModelDriver<'a> {
             start_time,
             stored_state.is_some(),
         );
-        let mut engine = LiveEngine::new(process, connection, (store, *stored_state.unwrap_or_default()), start_time);
+        let mut engine = LiveEngine::new(process, connection, store, EngineState::new(start_time), start_time);
+        engine.stored_state = stored_state.map(|state| *state);
         engine.queue_event(start);
-        Ok(ModelDriver {
-            first_unloaded_slot: model.config.get_slot_at(start_time),
-            model,
-            machine,
-            engine,
-            now: start_time,
-            horizon: start_time - 1,
-            has_unpublished_state: false,
-        })
+        Ok(ModelDriver::new(DriverState::new(&model.config, machine, start_time), engine))
+    }
+
+    pub fn new(state: DriverState, engine: LiveEngine<'a>) -> ModelDriver<'a> {
+        ModelDriver { model: engine.process.environment.get_model(), state, engine, has_unpublished_state: false }
     }
 
     pub fn apply_command(&mut self, command: Command) -> Result<()> {
         self.engine.process.apply_command(command)?;
         let loaded_time = self.engine.calendar.get_horizon();
-        self.engine.calendar = FaultCalendar::new(self.engine.process.environment.get_schedule(), self.now);
+        self.engine.calendar = FaultCalendar::new(self.engine.process.environment.get_schedule(), self.state.now);
         self.engine.load_fault_actions(loaded_time);
-        self.machine.forget_crash_time();
+        self.state.machine.forget_crash_time();
         Ok(())
     }
 
-    /// Tells the API whether the node has the payloads that clients have requested. It changes no state.
-    pub fn answer_lookups(&self) {
-        self.engine.process.api.answer_lookups(|id| self.machine.process.as_ref()?.find_payload(id));
+    /// Blocks until the next frame. Meanwhile it tells the API whether the node has the payloads that clients request.
+    pub fn read_frame(&mut self) -> Result<Option<Frame>> {
+        let (LiveEngine { process, connection, .. }, node) = (&mut self.engine, &self.state.machine.process);
+        connection
+            .wait_for_frame(&process.notifier, || process.api.answer_lookups(|id| node.as_ref()?.find_payload(id)))?;
+        connection.read_frame()
     }
 
-    /// Returns whether a fault has stopped the node.
+    /// Returns whether the process must end, because a fault has stopped the node outside a replay.
     pub fn is_stopped(&self) -> bool {
-        self.machine.process.is_none()
+        self.state.machine.process.is_none() && !self.engine.process.is_replaying()
     }
 
     /// Handles events up to `horizon`. It returns early rather than keep other nodes waiting for messages that are ready.
     pub fn run_until(&mut self, horizon: Nanos, packets: &[Packet]) -> Result<(), NodeError> {
         packets.iter().try_for_each(|packet| self.queue_arrival(packet))?;
-        self.horizon = self.horizon.max(horizon);
+        self.state.horizon = self.state.horizon.max(horizon);
         self.load_events();
         let started_at = get_monotonic_time();
         while !self.is_stopped() && self.get_next_time() <= horizon {
@@ -97,7 +116,7 @@ impl<'a> ModelDriver<'a> {
     }
 
     fn queue_arrival(&mut self, packet: &Packet) -> Result<()> {
-        let (Route { from, arrival, order, .. }, horizon) = (packet.route, self.horizon);
+        let (Route { from, arrival, order, .. }, horizon) = (packet.route, self.state.horizon);
         ensure!(
             arrival > horizon,
             "a message of node {from} arrives at {arrival} ns, within the earlier horizon {horizon} ns"
@@ -113,20 +132,21 @@ impl<'a> ModelDriver<'a> {
 
     fn load_events(&mut self) {
         let config = &*self.model.config;
-        while self.first_unloaded_slot < config.get_slot_at(self.horizon + 1) + LOADED_SLOT_COUNT {
-            let events = iter_retrieval_events(config, self.first_unloaded_slot);
-            let events = events.filter(|event| event.node == self.machine.id && event.time >= self.now);
+        while self.state.first_unloaded_slot < config.get_slot_at(self.state.horizon + 1) + LOADED_SLOT_COUNT {
+            let events = iter_retrieval_events(config, self.state.first_unloaded_slot);
+            let events = events.filter(|event| event.node == self.state.machine.id && event.time >= self.state.now);
             events.for_each(|event| self.engine.queue_event(event));
-            self.first_unloaded_slot = self.first_unloaded_slot + 1;
-            self.engine.load_fault_actions(config.get_slot_start(self.first_unloaded_slot));
+            self.state.first_unloaded_slot = self.state.first_unloaded_slot + 1;
+            self.engine.load_fault_actions(config.get_slot_start(self.state.first_unloaded_slot));
         }
     }
 
     /// Returns the horizon that the next event needs. The clock stops just before a crash until the agent has killed the
-    /// process, so the node handles its crash at that earlier horizon. No other event lies in between.
-    fn get_next_time(&self) -> Nanos {
+    /// process, so the node handles its crash at that earlier horizon. No other event lies in between. In a replay no process is killed.
+    pub fn get_next_time(&self) -> Nanos {
         let calendar = &self.engine.calendar;
-        let limit = calendar.find_crash_time(self.machine.id).unwrap_or(calendar.get_horizon()) - 1;
+        let kill_time = calendar.find_crash_time(self.state.machine.id).filter(|_| !self.engine.process.is_replaying());
+        let limit = kill_time.unwrap_or(calendar.get_horizon()) - 1;
         // An obsolete timer needs no grant of its own. It stays queued, because an earlier message can make it necessary again.
         let mut events = self.engine.iter_events().skip_while(|(_, event)| self.is_obsolete_timer(event));
         events.next().map_or(limit, |(time, _)| time.min(limit))
@@ -138,9 +158,10 @@ impl<'a> ModelDriver<'a> {
         let is_deadline = matches!(completion, Some(Input::Timer(Timer::Deadline(_))));
         self.engine.process.has_rebuilt |=
             matches!(completion, Some(Input::BackgroundCompleted(BackgroundResult::Rebuilt { .. })));
-        (self.now, self.has_unpublished_state) = (time, true);
+        (self.state.now, self.has_unpublished_state) = (time, true);
         self.engine.advance_log_time(time);
-        self.machine.handle_event(&self.model, &mut self.engine, time, order)?;
+        self.engine.process.environment.set_event_time(time);
+        self.state.machine.handle_event(&self.model, &mut self.engine, time, order)?;
         self.report_store_findings(is_deadline)
     }
 
@@ -151,9 +172,11 @@ impl<'a> ModelDriver<'a> {
             if is_deadline { engine.process.run_maintenance(time, &mut engine.store)? } else { Vec::new() };
         let found_payloads = engine.store.take_found_shards().into_iter();
         for input in lost_payloads.into_iter().map(Input::ShardLost).chain(found_payloads.map(Input::ShardFound)) {
-            self.machine.handle_unplanned_input(&self.model, engine, self.now, input)?;
+            self.state.machine.handle_unplanned_input(&self.model, engine, self.state.now, input)?;
         }
-        if let Some(node) = self.machine.process.as_deref().filter(|_| is_deadline && !self.machine.is_paused()) {
+        if let Some(node) =
+            self.state.machine.process.as_deref().filter(|_| is_deadline && !self.state.machine.is_paused())
+        {
             engine.process.log_complete_custody(engine.get_log_time(), node, &engine.store);
         }
         Ok(())
@@ -167,39 +190,46 @@ impl<'a> ModelDriver<'a> {
         let is_cut = self
             .engine
             .calendar
-            .find_crash_time(self.machine.id)
-            .is_some_and(|time| time <= self.machine.get_busy_time());
-        let has_changed = std::mem::take(&mut self.has_unpublished_state) && !is_cut;
+            .find_crash_time(self.state.machine.id)
+            .is_some_and(|time| time <= self.state.machine.get_busy_time());
+        let changed_node = self.state.machine.get_started_process().filter(|_| self.has_unpublished_state && !is_cut);
         let (time, LiveEngine { process, store, connection, outbox, .. }) =
             (self.engine.get_log_time(), &mut self.engine);
-        process.finish_batch(time, self.machine.get_started_process().filter(|_| has_changed), store)?;
-        process.api.set_paused(self.machine.is_paused());
+        // The clock passes the end of a replay only after every node of the run has verified and stored its own.
+        if self.state.horizon < process.replay_end_time {
+            process.write_log(time, changed_node)?;
+        } else {
+            process.finish_batch(time, changed_node, store)?;
+            process.api.set_paused(self.state.machine.is_paused());
+            self.has_unpublished_state = false;
+        }
         release_messages(process, connection, outbox, NodeReport { next_time, ..NodeReport::default() })
     }
 
-    /// Like [`ModelDriver::send_report`] for a node that [is stopped](ModelDriver::is_stopped). It first leaves exactly the
-    /// modelled contents in the store. The report holds the clock until the agent has seen the process end.
-    pub fn send_final_report(mut self) -> Result<NodeReport, NodeError> {
-        self.engine.log_traffic_before(Nanos::MAX);
-        let LiveEngine { process, mut store, connection, mut outbox, .. } = self.engine;
-        process.api.set_paused(true);
-        process.finish_batch(self.now, None, &store)?;
-        connection.report_wait()?;
-        store.discard_staged_commits()?;
-        drop(store);
-        let has_failed_write = self.machine.has_failed_write();
-        let report = NodeReport { next_time: self.now, has_failed_write, ..NodeReport::default() };
+    /// Like [`ModelDriver::send_report`] for a node that [is stopped](ModelDriver::is_stopped).
+    pub fn send_final_report(mut self) -> Result<StoppedNode<'a>, NodeError> {
+        let mut outbox = std::mem::take(&mut self.engine.outbox);
+        let (process, connection, report) = self.close_store()?;
         let report = release_messages(process, connection, &mut outbox, report)?;
-        if has_failed_write {
-            Err(NodeError::Disk(anyhow!("a `disk-full` fault has failed a write")))
-        } else {
-            Ok(report)
-        }
+        Ok((process, connection, report))
+    }
+
+    /// Closes the store of a node that [is stopped](ModelDriver::is_stopped).
+    pub fn close_store(mut self) -> Result<StoppedNode<'a>, NodeError> {
+        self.engine.log_traffic_before(Nanos::MAX);
+        let (LiveEngine { process, store, connection, .. }, DriverState { machine, now, .. }) =
+            (self.engine, self.state);
+        process.api.set_paused(true);
+        process.write_log(now, None)?;
+        connection.report_wait()?;
+        drop(store);
+        let (next_time, has_failed_write) = (now.max(process.replay_end_time), machine.has_failed_write());
+        Ok((process, connection, NodeReport { next_time, has_failed_write, ..NodeReport::default() }))
     }
 
     fn is_obsolete_timer(&self, event: &PendingEvent) -> bool {
         let Some(&Input::Timer(timer)) = get_completion(event) else { return false };
-        self.machine.process.as_ref().is_some_and(|node| node.is_timer_obsolete(timer))
+        self.state.machine.process.as_ref().is_some_and(|node| node.is_timer_obsolete(timer))
     }
 }
 

@@ -4,11 +4,12 @@
 
 use super::connection::SwitchConnection;
 use crate::NodeError;
-use crate::process::Process;
+use crate::process::{Incarnation, Process};
 use crate::prover::{Prover, select_thread_count};
 use anyhow::Context;
 use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, NO_INPUT, PendingEvent, ScheduledEvent, Storage};
 use slotsim_results::Measurement;
+use slotsim_state::Saveable;
 use slotsim_store::Store;
 use slotsim_switch::Route;
 use slotsim_types::{
@@ -22,15 +23,31 @@ use std::{mem, thread};
 /// A node that waits for its prover shows the switch this often that it is not stuck.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
+#[derive(Saveable)]
+pub struct EngineState {
+    /// By time, order and sequence number. Only events whose sequence does not matter share a time and an order.
+    events: BTreeMap<(Nanos, u64, u64), PendingEvent>,
+    event_count: u64,
+    /// The latest time of the node. The times of its log never decrease, because readers stop at the first later entry.
+    log_time: Nanos,
+    /// The bytes and the messages that were sent in the slot of `log_time`, and that the log lacks.
+    sent_counts: (u64, u64),
+}
+
+impl EngineState {
+    pub fn new(start_time: Nanos) -> EngineState {
+        EngineState { events: BTreeMap::new(), event_count: 0, log_time: start_time, sent_counts: (0, 0) }
+    }
+}
+
 pub struct LiveEngine<'a> {
     pub process: &'a mut Process,
     pub connection: &'a mut SwitchConnection,
     pub store: Store,
-    stored_state: StoredState,
+    /// What the opening of the store found, until the node starts.
+    pub stored_state: Option<StoredState>,
     pub calendar: FaultCalendar,
-    /// By time, order and sequence number. Only events whose sequence does not matter share a time and an order.
-    events: BTreeMap<(Nanos, u64, u64), PendingEvent>,
-    event_count: u64,
+    state: EngineState,
     current_event: PendingEvent,
     current_order: u64,
     outputs: Vec<Output>,
@@ -40,39 +57,54 @@ pub struct LiveEngine<'a> {
     /// The slot of the latest proof, and the CPU time of its proofs that have finished before the model needs them.
     proof_slot: Slot,
     finished_proofs: Vec<(BlockRef, Nanos)>,
-    /// The latest time of the node. The times of its log never decrease, because readers stop at the first later entry.
-    log_time: Nanos,
-    /// The bytes and the messages that were sent in the slot of `log_time`, and that the log lacks.
-    sent_counts: (u64, u64),
 }
 
 impl<'a> LiveEngine<'a> {
+    /// The machine has applied every fault action up to and including `applied_time`.
     pub fn new(
         process: &'a mut Process,
         connection: &'a mut SwitchConnection,
-        (store, stored_state): (Store, StoredState),
-        start_time: Nanos,
+        store: Store,
+        state: EngineState,
+        applied_time: Nanos,
     ) -> LiveEngine<'a> {
         let (config, get_core_count) = (&process.config, || thread::available_parallelism().map_or(1, usize::from));
         let prover_thread_count = select_thread_count(config.is_builder(process.id), config.transport, get_core_count);
         LiveEngine {
-            calendar: FaultCalendar::new(process.environment.get_schedule(), start_time),
+            calendar: FaultCalendar::new(process.environment.get_schedule(), applied_time),
             prover: Prover::new(prover_thread_count, process.notifier.clone()),
             process,
             connection,
             store,
-            stored_state,
-            events: BTreeMap::new(),
-            event_count: 0,
+            stored_state: None,
+            state,
             current_event: PendingEvent { input: NO_INPUT, kind: EventKind::Fault },
             current_order: 0,
             outputs: Vec::new(),
             outbox: Vec::new(),
             proof_slot: Slot::GENESIS,
             finished_proofs: Vec::new(),
-            log_time: start_time,
-            sent_counts: (0, 0),
         }
+    }
+
+    /// Returns what a checkpoint needs. Between grants the other fields are empty, or follow from the machine and the faults.
+    pub fn split_state(&mut self) -> (&mut Process, &mut Store, &EngineState) {
+        let LiveEngine {
+            process,
+            store,
+            state,
+            connection: _,
+            stored_state: _,
+            calendar: _,
+            current_event: _,
+            current_order: _,
+            outputs: _,
+            outbox: _,
+            prover: _,
+            proof_slot: _,
+            finished_proofs: _,
+        } = self;
+        (process, store, state)
     }
 
     pub fn queue_event(&mut self, ScheduledEvent { time, order, kind, .. }: ScheduledEvent) {
@@ -81,31 +113,31 @@ impl<'a> LiveEngine<'a> {
 
     /// Iterates over the events with their times, earliest first.
     pub fn iter_events(&self) -> impl Iterator<Item = (Nanos, &PendingEvent)> {
-        self.events.iter().map(|(key, event)| (key.0, event))
+        self.state.events.iter().map(|(key, event)| (key.0, event))
     }
 
     /// Makes the earliest event the current one, and returns its time and its order.
     pub fn pop_event(&mut self) -> Option<(Nanos, u64)> {
-        let ((time, order, _), event) = self.events.pop_first()?;
+        let ((time, order, _), event) = self.state.events.pop_first()?;
         (self.current_event, self.current_order) = (event, order);
         Some((time, order))
     }
 
     pub fn get_log_time(&self) -> Nanos {
-        self.log_time
+        self.state.log_time
     }
 
     pub fn advance_log_time(&mut self, time: Nanos) {
         self.log_traffic_before(time);
-        self.log_time = self.log_time.max(time);
+        self.state.log_time = self.state.log_time.max(time);
     }
 
     /// Logs what the node has sent, unless that was in the slot of `time` or later.
     pub fn log_traffic_before(&mut self, time: Nanos) {
         let config = &self.process.config;
-        if self.sent_counts != (0, 0) && config.get_slot_at(time) > config.get_slot_at(self.log_time) {
-            let (byte_count, message_count) = mem::take(&mut self.sent_counts);
-            self.process.log_measurement(self.log_time, Measurement::Traffic { byte_count, message_count });
+        if self.state.sent_counts != (0, 0) && config.get_slot_at(time) > config.get_slot_at(self.state.log_time) {
+            let (byte_count, message_count) = mem::take(&mut self.state.sent_counts);
+            self.process.log_measurement(self.state.log_time, Measurement::Traffic { byte_count, message_count });
         }
     }
 }
@@ -135,7 +167,7 @@ impl Storage for LiveEngine<'_> {
             self.store.append(write)?;
             if let Some(payload) = payload {
                 self.process
-                    .log_measurement(self.log_time, Measurement::ShardWritten { node: self.process.id, payload });
+                    .log_measurement(self.state.log_time, Measurement::ShardWritten { node: self.process.id, payload });
             }
         }
         self.connection.report_wait()?;
@@ -159,11 +191,23 @@ impl Storage for LiveEngine<'_> {
     }
 
     fn load_state(&mut self, (): &()) -> StoredState {
-        mem::take(&mut self.stored_state)
+        self.stored_state.take().unwrap_or_else(|| {
+            self.process.incarnation = Incarnation::new(&self.process.config, self.state.log_time);
+            self.store.get_recovered().into_stored_state(&*self.process.backend)
+        })
     }
 
-    fn apply_damage(&mut self, (): &mut (), _node: NodeId, _damage: DiskDamage) {
-        unreachable!("the process ends with its node, and the agent damages the store before the next one starts")
+    fn discard_unsynced_writes(&mut self) -> Result<(), NodeError> {
+        // A replay also repeats stops that precede the published state.
+        if self.state.log_time >= self.process.published_time {
+            self.process.api.withdraw_status();
+        }
+        Ok(self.store.discard_staged_commits()?)
+    }
+
+    /// Only a replay calls it. Otherwise the process ends with its node, and the agent damages the store.
+    fn apply_damage(&mut self, (): &mut (), _node: NodeId, damage: DiskDamage) -> Result<(), NodeError> {
+        Ok(self.store.apply_damage(self.state.log_time, damage)?)
     }
 }
 
@@ -181,8 +225,13 @@ impl Engine for LiveEngine<'_> {
     }
 
     fn schedule_event(&mut self, time: Nanos, order: u64, kind: EventKind) -> &mut Input {
-        self.event_count += 1;
-        &mut self.events.entry((time, order, self.event_count)).or_insert(PendingEvent { input: NO_INPUT, kind }).input
+        self.state.event_count += 1;
+        &mut self
+            .state
+            .events
+            .entry((time, order, self.state.event_count))
+            .or_insert(PendingEvent { input: NO_INPUT, kind })
+            .input
     }
 
     /// The recipient derives the event's kind from the message.
@@ -232,16 +281,16 @@ impl Engine for LiveEngine<'_> {
 
     fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
         self.advance_log_time(time);
-        // The agent logs a crash, once it has killed the process.
+        // Outside a replay the agent logs a crash, once it has killed the process.
         let is_crash = matches!(measurement, Measurement::NodeDown(node) if self.calendar.get_schedule().find_crash_mode(node, time).is_some());
-        if !is_crash {
+        if !is_crash || self.process.is_replaying() {
             self.process.log_measurement(time, measurement);
         }
     }
 
     fn record_sent_message(&mut self, _node: NodeId, time: Nanos, wire_size: usize) {
         self.advance_log_time(time);
-        self.sent_counts = (self.sent_counts.0 + wire_size as u64, self.sent_counts.1 + 1);
+        self.state.sent_counts = (self.state.sent_counts.0 + wire_size as u64, self.state.sent_counts.1 + 1);
         let counters = self.process.api.get_counters();
         counters.sent_bytes.inc_by(wire_size as u64);
         counters.sent_messages.inc_by(1);

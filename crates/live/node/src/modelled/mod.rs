@@ -3,84 +3,111 @@
 mod connection;
 mod driver;
 mod engine;
+mod replay;
 
-use self::connection::SwitchConnection;
+use self::connection::{Frame, SwitchConnection};
 use self::driver::ModelDriver;
-use crate::event_loop::EventLoop;
 use crate::process::Process;
+use crate::recovery::requests::{Replay, Request, StateOutline};
 use crate::{Command, NodeError, sys};
-use anyhow::{Context, Result, bail};
-use slotsim_store::Store;
-use slotsim_switch::{NodeReport, ToNode};
-use slotsim_types::{Config, StoredState};
+use anyhow::{Context, Result, anyhow};
+use slotsim_store::{Recovered, Store};
+use slotsim_switch::NodeReport;
 use std::os::fd::AsFd;
-use std::{io, iter};
+use std::{io, iter, mem};
 
-pub struct ModelledLoop {
-    connection: SwitchConnection,
+/// The replay that has ended a phase of the process, with the store if that is open; `None` at the end of standard input.
+type NextReplay = Option<(Box<Replay>, Option<Store>)>;
+
+/// Runs the node until standard input ends. Without `opened_store`, it must begin with a replay.
+pub fn run_node(process: &mut Process, opened_store: Option<(Store, Recovered)>) -> Result<(), NodeError> {
+    sys::use_batch_scheduling();
+    let socket = io::stdin().as_fd().try_clone_to_owned().context("cannot open standard input")?;
+    let connection = &mut SwitchConnection::new(socket, &process.config);
+    let mut next_replay = run_from_store(process, connection, opened_store)?;
+    while let Some((replay, store)) = next_replay {
+        next_replay = handle_frames(ModelDriver::start_replay(process, connection, store, *replay)?, None)?;
+    }
+    Ok(())
 }
 
-impl ModelledLoop {
-    pub fn open(config: &Config) -> Result<ModelledLoop> {
-        sys::use_batch_scheduling();
-        let socket = io::stdin().as_fd().try_clone_to_owned().context("cannot open standard input")?;
-        Ok(ModelledLoop { connection: SwitchConnection::new(socket, config) })
-    }
-
-    /// Answers each grant with `report` until the agent kills the process.
-    fn wait_for_kill(&mut self, report: NodeReport) -> Result<()> {
-        while let Some((header, _)) = self.connection.read_frame()? {
-            if let ToNode::Grant(_) = header {
-                self.connection.send_report(report, iter::empty())?;
+fn run_from_store(
+    process: &mut Process,
+    connection: &mut SwitchConnection,
+    mut opened_store: Option<(Store, Recovered)>,
+) -> Result<NextReplay, NodeError> {
+    let mut started_store = None;
+    while let Some(frame) = connection.read_frame()? {
+        match frame {
+            Frame::Command(Command::Start { is_restart, .. }) => {
+                let (store, recovered) = opened_store.take().context("received an unexpected Start command")?;
+                let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
+                started_store = Some((store, stored_state));
             }
+            Frame::Command(command) => process.apply_command(command)?,
+            Frame::Grant(grant, _) => {
+                let store = started_store.context("received a grant before the Start command")?;
+                return handle_frames(ModelDriver::start(process, connection, store, grant.start_time)?, Some(frame));
+            }
+            Frame::Request(Request::StartReplay(replay)) => {
+                return Ok(Some((replay, opened_store.map(|it| it.0).or(started_store.map(|it| it.0)))));
+            }
+            Frame::Request(request) => connection.refuse_request(&request, "it has not started")?,
         }
-        Ok(())
     }
+    Ok(None)
 }
 
-impl EventLoop for ModelledLoop {
-    fn read_command(&mut self) -> Result<Option<Command>> {
-        match self.connection.read_frame()? {
-            Some((ToNode::Command(json), _)) => parse_command(&json).map(Some),
-            Some((ToNode::Grant(_), _)) => bail!("received a grant before the Start command"),
-            None => Ok(None),
-        }
-    }
-
-    fn run_node(
-        &mut self,
-        process: &mut Process,
-        store: Store,
-        stored_state: Option<Box<StoredState>>,
-    ) -> Result<(), NodeError> {
-        let (mut frame, start_time) = loop {
-            match self.connection.read_frame()? {
-                Some((ToNode::Command(json), _)) => process.apply_command(parse_command(&json)?)?,
-                frame @ Some((ToNode::Grant(grant), _)) => break (frame, grant.start_time),
-                None => return Ok(()),
-            }
-        };
-        let mut driver = ModelDriver::start(process, &mut self.connection, (store, stored_state), start_time)?;
-        while let Some((header, packets)) = frame {
-            match header {
-                ToNode::Command(json) => driver.apply_command(parse_command(&json)?)?,
-                ToNode::Grant(grant) => {
-                    driver.run_until(grant.horizon, &packets)?;
-                    if driver.is_stopped() {
-                        let report = driver.send_final_report()?;
-                        return Ok(self.wait_for_kill(report)?);
+fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<Frame>) -> Result<NextReplay, NodeError> {
+    let mut saved_values = Vec::new();
+    while let Some(frame) = first_frame.take().map_or_else(|| driver.read_frame(), |frame| Ok(Some(frame)))? {
+        match frame {
+            Frame::Command(command) => driver.apply_command(command)?,
+            Frame::Grant(grant, packets) => {
+                driver.run_until(grant.horizon, &packets)?;
+                if driver.is_stopped() {
+                    let (process, connection, report) = driver.send_final_report()?;
+                    if report.has_failed_write {
+                        return Err(NodeError::Disk(anyhow!("a `disk-full` fault has failed a write")));
                     }
-                    driver.send_report()?;
+                    return Ok(wait_for_kill(process, connection, report)?);
                 }
+                driver.send_report()?;
             }
-            drop(packets);
-            driver.engine.connection.wait_for_frame(&driver.engine.process.notifier, || driver.answer_lookups())?;
-            frame = driver.engine.connection.read_frame()?;
+            Frame::Request(Request::SaveState { time }) => {
+                let state = driver.save_state(time)?;
+                driver.engine.connection.send_response(state.as_ref().map(StateOutline::new).map_err(String::clone))?;
+                saved_values = state.unwrap_or_default().shared_values;
+            }
+            Frame::Request(Request::TakeValues { indices }) => {
+                let values = mem::take(&mut saved_values);
+                let selected_values = indices.into_iter().map_while(|index| values.get(index).cloned());
+                driver.engine.connection.send_values(selected_values.collect())?;
+            }
+            Frame::Request(Request::StartReplay(replay)) => return Ok(Some((replay, Some(driver.engine.store)))),
+            Frame::Request(Request::FinishReplay) => {
+                let response = driver.finish_replay()?;
+                if driver.is_stopped() {
+                    let (process, connection, report) = driver.close_store()?;
+                    connection.send_response(response)?;
+                    return Ok(wait_for_kill(process, connection, report)?);
+                }
+                driver.engine.connection.send_response(response)?;
+            }
         }
-        Ok(())
     }
+    Ok(None)
 }
 
-fn parse_command(json: &[u8]) -> Result<Command> {
-    serde_json::from_slice(json).context("cannot parse a command of the agent")
+/// Answers each grant with `report` until the agent kills the process.
+fn wait_for_kill(process: &mut Process, connection: &mut SwitchConnection, report: NodeReport) -> Result<NextReplay> {
+    while let Some(frame) = connection.read_frame()? {
+        match frame {
+            Frame::Command(command) => process.apply_command(command)?,
+            Frame::Grant(..) => connection.send_report(report, iter::empty())?,
+            Frame::Request(Request::StartReplay(replay)) => return Ok(Some((replay, None))),
+            Frame::Request(request) => connection.refuse_request(&request, "a fault has stopped it")?,
+        }
+    }
+    Ok(None)
 }

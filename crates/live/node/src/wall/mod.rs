@@ -16,16 +16,15 @@ use self::control::ControlPipe;
 use self::disk_threads::DiskThread;
 use self::driver::Driver;
 use self::transport::{Received, Transport};
-use crate::event_loop::{EventLoop, MAX_BATCH_DURATION};
-use crate::process::Process;
+use crate::process::{MAX_BATCH_DURATION, Process};
 use crate::sys::{self, WakeTimer};
 use crate::{Command, NodeAddress, NodeError, TransportKey, clock};
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_store::Store;
-use slotsim_types::{Config, Nanos, NodeId, StoredState};
+use slotsim_store::{Recovered, Store};
+use slotsim_types::{Config, Nanos, NodeId};
 use std::os::fd::AsFd;
 use std::{io, sync::mpsc, thread::sleep, time::Duration};
 
@@ -45,17 +44,20 @@ pub struct WallLoop {
     received: Vec<Received>,
 }
 
-impl EventLoop for WallLoop {
-    fn read_command(&mut self) -> Result<Option<Command>> {
-        self.control.read_command()
-    }
-
-    fn run_node(
-        &mut self,
-        process: &mut Process,
-        store: Store,
-        stored_state: Option<Box<StoredState>>,
-    ) -> Result<(), NodeError> {
+impl WallLoop {
+    /// Waits for [`Command::Start`], and then gives the node its inputs in timestamp order until standard input ends.
+    pub fn run_node(&mut self, process: &mut Process, (store, recovered): (Store, Recovered)) -> Result<(), NodeError> {
+        let is_restart = loop {
+            match self.control.read_command()? {
+                Some(Command::Start { genesis_monotonic_time, is_restart }) => {
+                    clock::set_genesis(genesis_monotonic_time);
+                    break is_restart;
+                }
+                Some(command) => process.apply_command(command)?,
+                None => return Ok(()),
+            }
+        };
+        let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
         let driver = &mut Driver::new(process, store);
         let (sender, results) = mpsc::channel();
         let threads: [(_, fn()); 3] = [("flusher", || ()), ("reader", || ()), ("background", sys::use_idle_scheduling)];
@@ -102,9 +104,7 @@ impl EventLoop for WallLoop {
             driver.run_maintenance()?;
         }
     }
-}
 
-impl WallLoop {
     pub fn bind(config: &Config, node: NodeId, addresses: &[NodeAddress], key: TransportKey) -> Result<WallLoop> {
         Ok(WallLoop {
             transport: Transport::bind(config, node, addresses.iter().map(|address| address.peer).collect(), key)

@@ -40,7 +40,7 @@ impl<E: Engine> Step<'_, E> {
             }
             NodeAction::Restart(disk_mode) => {
                 machine.is_crashed = false;
-                self.damage_disk(disk_mode);
+                self.damage_disk(disk_mode)?;
             }
             NodeAction::Pause => machine.is_paused = true,
             NodeAction::Resume => self.resume_node()?,
@@ -89,7 +89,8 @@ impl<E: Engine> Step<'_, E> {
         *machine.cold = ColdState::new(machine.cold.clock_skew);
         self.engine.record_measurement(time, Measurement::NodeDown(machine.id));
         let writes = machine.disk.journal.take_flushing_writes().filter(|_| completes_flushes);
-        self.engine.sync_writes(&mut machine.disk.contents, writes)
+        self.engine.sync_writes(&mut machine.disk.contents, writes)?;
+        self.engine.discard_unsynced_writes()
     }
 
     /// Ends a pause. The node receives the held messages only now, so they are late for a deadline during the pause.
@@ -106,11 +107,12 @@ impl<E: Engine> Step<'_, E> {
         Ok(())
     }
 
-    fn damage_disk(&mut self, disk_mode: DiskMode) {
+    fn damage_disk(&mut self, disk_mode: DiskMode) -> Result<(), E::Error> {
         let machine = &mut *self.machine;
         if let Some(damage) = DiskDamage::draw(&self.model.config, machine.id, self.now, disk_mode) {
-            self.engine.apply_damage(&mut machine.disk.contents, machine.id, damage);
+            self.engine.apply_damage(&mut machine.disk.contents, machine.id, damage)?;
             self.engine.record_measurement(self.now, Measurement::DiskLost(machine.id));
         }
+        Ok(())
     }
 }

@@ -46,6 +46,7 @@ fn create_arguments(directory: &Path, id: u32) -> NodeArguments {
     let (genesis_cache, clock_table, audited_slot_file, api_address) = Default::default();
     NodeArguments {
         generation: None,
+        is_replay: false,
         input_log: None,
         id,
         genesis,

@@ -1,0 +1,82 @@
+//! Reads and replaces the entries from some time on. The cost depends on their segments, and not on the log's length.
+
+use super::codec::EntryCodec;
+use super::{EventLogError, EventLogReader, EventLogWriter, FrameDecoder, LogEntry, create_empty_frame};
+use slotsim_store::read_range;
+use slotsim_types::Nanos;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+
+const SEARCH_BLOCK_BYTES: u64 = 64 << 10;
+
+impl EventLogReader {
+    /// Returns a reader at the last segment whose first entry is before `time`, or else at the start of the log.
+    pub fn open_near(path: impl Into<PathBuf>, time: Nanos) -> EventLogReader {
+        let reader = EventLogReader::new(path);
+        // The first read reports the error again.
+        reader.find_segment_before(time).ok().flatten().unwrap_or(reader)
+    }
+
+    fn find_segment_before(&self, time: Nanos) -> io::Result<Option<EventLogReader>> {
+        // It verifies the file's header.
+        self.clone().read_entries(0).map_err(io::Error::other)?;
+        let (file, marker) = (File::open(&self.path)?, create_empty_frame(1));
+        let length = file.metadata()?.len();
+        for block_offset in (0..length.div_ceil(SEARCH_BLOCK_BYTES)).rev().map(|index| index * SEARCH_BLOCK_BYTES) {
+            let mut block = vec![0; (length - block_offset).min(SEARCH_BLOCK_BYTES + marker.len() as u64 - 1) as usize];
+            read_range(&file, &mut block, block_offset)?;
+            for index in memchr::memmem::rfind_iter(&block, &marker) {
+                let (offset, decoder) = (block_offset + index as u64, FrameDecoder::Version2(EntryCodec::default()));
+                let reader = EventLogReader { offset, decoder, ..self.clone() };
+                if reader.clone().read_entries(1).is_ok_and(|entries| entries.first().is_some_and(|it| it.time < time))
+                {
+                    return Ok(Some(reader));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// The entries of a log from the first one whose time is not before a given time.
+pub(crate) struct LogSuffix {
+    pub entries: Vec<LogEntry>,
+    /// The damage at which `entries` ends, if that is not the end of the log.
+    pub damage: Option<EventLogError>,
+    path: PathBuf,
+    /// The start of the frame that has the first of `entries`, and the earlier entries of that frame.
+    frame_offset: u64,
+    earlier_entries: Vec<LogEntry>,
+}
+
+impl LogSuffix {
+    pub fn read_file(path: &Path, time: Nanos) -> Result<LogSuffix, EventLogError> {
+        let mut reader = EventLogReader::open_near(path, time);
+        let (mut entries, mut frame_offset) = (Vec::<LogEntry>::new(), reader.offset);
+        let damage = loop {
+            match reader.read_entries(1) {
+                Ok(frame) if frame.is_empty() => break None,
+                Ok(frame) if entries.is_empty() && frame.iter().all(|it| it.time < time) => {
+                    frame_offset = reader.offset
+                }
+                Ok(frame) => entries.extend(frame),
+                Err(error @ EventLogError::Io { .. }) => return Err(error),
+                Err(damage) => break Some(damage),
+            }
+        };
+        let earlier_count = entries.iter().take_while(|entry| entry.time < time).count();
+        let earlier_entries = entries.drain(..earlier_count).collect();
+        Ok(LogSuffix { entries, damage, path: path.into(), frame_offset, earlier_entries })
+    }
+
+    /// Replaces the suffix, and any damage after it, with `entries`. No other writer may be used afterwards.
+    pub fn replace_entries(&self, entries: &[LogEntry]) -> Result<EventLogWriter, EventLogError> {
+        let file = File::options().create(true).write(true).truncate(false).open(&self.path);
+        file.and_then(|file| file.set_len(self.frame_offset))
+            .map_err(|source| EventLogError::Io { path: self.path.clone(), source })?;
+        let mut writer = EventLogWriter::open(&self.path)?;
+        self.earlier_entries.iter().chain(entries).for_each(|entry| writer.append_entry(entry));
+        writer.write_frames().map(|()| writer)
+    }
+}

@@ -1,0 +1,131 @@
+//! Saves a running node, and replays from a saved one.
+
+use super::connection::SwitchConnection;
+use super::driver::{DriverState, ModelDriver};
+use super::engine::{EngineState, LiveEngine};
+use crate::NodeError;
+use crate::process::Process;
+use crate::recovery::part::{ReplayOutcome, SavedFiles};
+use crate::recovery::requests::{Replay, Response};
+use crate::replayed_log::ReplayedLog;
+use slotsim_machine::{Engine, Machine};
+use slotsim_state::{LoadResult, SavedState, Saver};
+use slotsim_store::Store;
+use slotsim_types::{Nanos, Status};
+
+impl<'a> ModelDriver<'a> {
+    /// Returns the state of a [`crate::NodePart`].
+    pub fn save_state(&mut self, time: Nanos) -> Result<Response<SavedState>, NodeError> {
+        if self.engine.process.is_replaying() || !self.is_at_barrier(time) {
+            return Ok(Err(format!("it is not at a barrier at {time} ns")));
+        }
+        let ModelDriver { state, engine, model: _, has_unpublished_state: _ } = self;
+        let (process, store, engine_state) = engine.split_state();
+        process.log.start_segment()?;
+        let files = match SavedFiles::new(store.save_checkpoint(time)?, &process.arguments.event_log, time) {
+            Ok(files) => files,
+            Err(error) => return Ok(Err(error.to_string())),
+        };
+        let mut saver = Saver::default();
+        saver.save_value(&(files, ReplayOutcome::Running));
+        saver.save_value(&process.incarnation);
+        saver.save_value(state);
+        saver.save_value(engine_state);
+        Ok(Ok(saver.into()))
+    }
+
+    /// Returns whether the node has handled every event before `time`, and no other.
+    fn is_at_barrier(&self, time: Nanos) -> bool {
+        self.state.horizon < time && time <= self.get_next_time()
+    }
+
+    /// Loads the checkpoint of `replay`, and answers that request.
+    pub fn start_replay(
+        process: &'a mut Process,
+        connection: &'a mut SwitchConnection,
+        open_store: Option<Store>,
+        Replay { start_time, end_time, part, is_store_lost, generation }: Replay,
+    ) -> Result<ModelDriver<'a>, NodeError> {
+        let schedule = process.environment.get_schedule();
+        let is_crashed = schedule.find_crash_mode(process.id, end_time - 1).is_some();
+        if is_crashed {
+            process.api.withdraw_status();
+        }
+        process.api.set_paused(!is_crashed && schedule.has_pause(process.id, end_time - 1));
+        (process.replay_end_time, process.published_status) = (end_time, Status::default());
+
+        let loaded = part.map(|part| load_state(process, &part.state, start_time));
+        let (files, states) = loaded.transpose().map_err(NodeError::InvalidCheckpoint)?.unzip();
+        let (checkpoint, early_entries) = files.map(|files| (files.store, files.early_entries)).unzip();
+        let log =
+            process.replayed_log.insert(ReplayedLog::open(&process.arguments.event_log, start_time, !is_store_lost)?);
+        early_entries.into_iter().flatten().for_each(|entry| log.append_entry(entry));
+        process.arguments.generation = Some(generation);
+        let (arguments, config, checkpoint) = (&process.arguments, process.config.clone(), checkpoint.as_ref());
+        let store = match open_store {
+            Some(mut store) => store.rewind(checkpoint).map(|()| store)?,
+            None => {
+                let external_paths = arguments.get_external_store_paths();
+                Store::open_for_replay(&arguments.data_directory, config, process.id, external_paths, checkpoint)?
+            }
+        };
+
+        let driver = match states {
+            Some((state, engine_state)) => {
+                let mut engine = LiveEngine::new(process, connection, store, engine_state, start_time - 1);
+                engine.load_fault_actions(engine.process.config.get_slot_start(state.first_unloaded_slot));
+                state.machine.iter_unfinished_proofs().try_for_each(|(block, time)| engine.start_proof(block, time))?;
+                ModelDriver::new(state, engine)
+            }
+            None => ModelDriver::start(process, connection, (store, None), start_time)?,
+        };
+        driver.engine.connection.send_response(Ok(()))?;
+        Ok(driver)
+    }
+
+    /// Verifies that the replay has repeated everything in the store and the event log, and then replaces their contents.
+    pub fn finish_replay(&mut self) -> Result<Response<ReplayOutcome>, NodeError> {
+        if !self.is_at_barrier(self.engine.process.replay_end_time) {
+            return Ok(Err("it is not at the end of a replay".into()));
+        }
+        let LiveEngine { process, store, connection, .. } = &mut self.engine;
+        if let Some(log) = process.replayed_log.take() {
+            log.check_completeness()?;
+            connection.report_wait()?;
+            store.finish_replay(process.arguments.generation)?;
+            process.log = log.write_file()?;
+        }
+        self.has_unpublished_state = true;
+        let machine = &self.state.machine;
+        Ok(Ok(match machine.process {
+            Some(_) => ReplayOutcome::Running,
+            None if machine.has_failed_write() => ReplayOutcome::FailedWrite,
+            None => ReplayOutcome::Crashed,
+        }))
+    }
+}
+
+fn load_state(
+    process: &mut Process,
+    saved: &SavedState,
+    time: Nanos,
+) -> LoadResult<(SavedFiles, (DriverState, EngineState))> {
+    let (environment, config) = (&process.environment, &process.config);
+    let inputs = environment.create_load_environment();
+    let mut loader = saved.create_loader(&inputs);
+    let (files, outcome): (SavedFiles, ReplayOutcome) = loader.load_value()?;
+    if outcome != ReplayOutcome::Running {
+        let mut machine = Machine::new(process.id, environment.get_clock_skew(), ());
+        machine.hold_down(
+            &environment.get_model(),
+            &environment.get_schedule(),
+            time - 1,
+            outcome == ReplayOutcome::FailedWrite,
+        );
+        return Ok((files, (DriverState::new(config, machine, time), EngineState::new(time))));
+    }
+    process.incarnation = loader.load_value()?;
+    let (mut state, engine_state): (DriverState, EngineState) = loader.load_value()?;
+    state.machine.update_trace_offset();
+    Ok((files, (state, engine_state)))
+}
