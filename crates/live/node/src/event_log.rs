@@ -17,7 +17,7 @@ pub(crate) use suffix::LogSuffix;
 use borsh::{BorshDeserialize, BorshSerialize};
 use codec::EntryCodec;
 use integer_encoding::{VarInt, VarIntReader, VarIntWriter};
-use slotsim_files::sync_or_rewrite;
+use slotsim_files::{retry_while_full, sync_or_rewrite};
 use slotsim_results::Measurement;
 use slotsim_state::Saveable;
 use slotsim_store::{SectorReader, read_range, write_range};
@@ -25,7 +25,7 @@ use slotsim_types::{Event, Nanos};
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -296,13 +296,8 @@ impl EventLogWriter {
             } else {
                 1
             });
-        let (file, offset) = OpenOptions::new()
-            .create(true)
-            .read(true)
-            .write(true)
-            .truncate(false)
-            .open(path)
-            .and_then(|mut file| {
+        let start_segment = || {
+            OpenOptions::new().create(true).read(true).write(true).truncate(false).open(path).and_then(|mut file| {
                 let length = if is_corrupt { file.metadata()?.len() } else { reader.offset };
                 // An append or a truncation within a bad sector fails, so writing the last byte again replaces that first.
                 let mut last_byte = vec![0; usize::from(length > 0)];
@@ -314,7 +309,9 @@ impl EventLogWriter {
                 let offset = file.seek(SeekFrom::End(0))? + empty_frame.len() as u64;
                 file.write_all(&empty_frame).map(|()| (file, offset))
             })
-            .map_err(|source| EventLogError::Io { path: path.into(), source })?;
+        };
+        let (file, offset) =
+            retry_while_full(start_segment).map_err(|source| EventLogError::Io { path: path.into(), source })?;
         Ok(EventLogWriter {
             path: path.into(),
             file: Arc::new(file),
@@ -375,7 +372,8 @@ impl EventLogWriter {
         if !self.frames.is_empty() && self.file.metadata().is_ok_and(|metadata| metadata.len() < self.offset) {
             return Err(EventLogError::Missing { path: self.path.clone() });
         }
-        let mut result = self.file.write_all(&self.frames).map(|()| self.offset += self.frames.len() as u64);
+        let mut result = retry_while_full(|| self.file.write_all_at(&self.frames, self.offset))
+            .map(|()| self.offset += self.frames.len() as u64);
         if std::mem::take(&mut self.is_sync_requested) {
             result = result.and_then(|()| sync_or_rewrite(&self.file, &self.path));
         }

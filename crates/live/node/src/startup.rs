@@ -25,6 +25,9 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         )),
         None => Clock::Wall,
     };
+    if let Clock::Protocol(_) = clock {
+        slotsim_files::enable_full_disk_wait();
+    }
     sys::retain_freed_memory();
     sys::watch_resumption();
     let genesis = match &arguments.genesis_cache {
