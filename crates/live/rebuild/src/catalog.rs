@@ -4,16 +4,31 @@ use crate::entry_file::{EntryFile, Location};
 use anyhow::Result;
 use bytes::Bytes;
 use slotsim_state::{ChunkedVec, Environment, Saveable, SavedState};
-use slotsim_store::{ArchiveExtent, CHAIN_FILE_SLOTS, CommittedBlock};
+use slotsim_store::{ArchiveExtent, CommittedBlock};
 use slotsim_types::{Bitmap, BlockRef, Config, NodeId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Copy, Saveable)]
 pub struct Entry {
     pub location: Location,
     is_parent_proven: bool,
+}
+
+#[derive(Clone, Copy, Saveable)]
+struct Variant {
+    fingerprint: u64,
+    /// `None` in an empty slot.
+    entry: Option<Entry>,
+}
+
+impl Variant {
+    fn get_hash(&self) -> Option<u64> {
+        self.entry.map(|entry| entry.location.hash)
+    }
 }
 
 #[derive(Default, Saveable)]
@@ -49,8 +64,8 @@ impl NodeArchive {
 /// A catalog without the bytes of its entries.
 #[derive(Default, Saveable)]
 pub struct CatalogIndex {
-    /// By slot, the distinct entries that nodes have committed. `None` is an empty slot.
-    variants: ChunkedVec<Vec<Option<Entry>>>,
+    /// By slot, the distinct entries that nodes have committed.
+    variants: ChunkedVec<Vec<Variant>>,
     pub nodes: BTreeMap<NodeId, NodeArchive>,
 }
 
@@ -59,53 +74,49 @@ impl CatalogIndex {
         self.nodes.get(&node).map_or(Slot::GENESIS, |archive| archive.tip_slot)
     }
 
-    /// Iterates over the blocks of `node` from `first_slot` to `last_slot`.
-    pub fn iter_entries(
-        &self,
-        node: NodeId,
-        first_slot: Slot,
-        last_slot: Slot,
-    ) -> impl DoubleEndedIterator<Item = (Slot, Entry)> {
+    /// Iterates over the blocks of `node` from `first_slot` on.
+    pub fn iter_entries(&self, node: NodeId, first_slot: Slot) -> impl Iterator<Item = (Slot, Entry)> {
         let archive = self.nodes.get(&node);
-        (first_slot.0.max(1)..=last_slot.min(self.get_tip_slot(node)).0)
-            .map(Slot)
-            .filter_map(move |slot| Some((slot, self.variants[slot.0 as usize][archive?.get_variant_index(slot)]?)))
+        (first_slot.0.max(1)..=archive.map_or(0, |archive| archive.tip_slot.0)).map(Slot).filter_map(move |slot| {
+            Some((slot, self.variants[slot.0 as usize][archive?.get_variant_index(slot)].entry?))
+        })
     }
 
     /// Returns the block of `slot` if `node` holds a shard of its payload.
     pub fn find_held_entry(&self, config: &Config, node: NodeId, slot: Slot) -> Option<Entry> {
         let archive =
             self.nodes.get(&node).filter(|it| config.is_validator(node) && !it.missing_slots.contains(&slot))?;
-        let mut entries = self.iter_entries(node, slot, archive.tip_slot);
+        let mut entries = self.iter_entries(node, slot);
         let ((block_slot, entry), (_, child)) = (entries.next()?, entries.next()?);
         let is_in_custody = slot >= config.get_custody_start(archive.tip_slot, archive.snapshot_slot);
         (block_slot == slot && child.is_parent_proven && is_in_custody).then_some(entry)
-    }
-
-    /// Returns the index of the variant of `slot` with `hash`. If there is none, it adds the result of `create_entry`.
-    fn intern_variant<E>(
-        &mut self,
-        slot: Slot,
-        hash: Option<u64>,
-        create_entry: impl FnOnce() -> Result<Option<Entry>, E>,
-    ) -> Result<usize, E> {
-        let slot_index = slot.0 as usize;
-        self.variants.extend((self.variants.len()..=slot_index).map(|_| Vec::with_capacity(1)));
-        if let Some(index) = self.variants[slot_index].iter().position(|it| it.map(|it| it.location.hash) == hash) {
-            return Ok(index);
-        }
-        let variants = self.variants.get_mut(slot_index).expect("`variants` was extended to `slot`");
-        variants.push(create_entry()?);
-        Ok(variants.len() - 1)
     }
 }
 
 pub struct Catalog {
     pub index: CatalogIndex,
     pub file: EntryFile,
+    /// Nodes read it without a query. It has the latest variant of each slot.
+    pub fingerprints: File,
 }
 
 impl Catalog {
+    fn find_variant(&self, slot: Slot, fingerprint: u64, hash: Option<u64>) -> Option<usize> {
+        let variants = self.index.variants.get(slot.0 as usize)?;
+        variants.iter().position(|variant| (variant.fingerprint, variant.get_hash()) == (fingerprint, hash))
+    }
+
+    /// Returns the index of `variant`.
+    fn add_variant(&mut self, slot: Slot, variant: Variant) -> usize {
+        // If the write fails, nodes query the entry.
+        _ = self.fingerprints.write_all_at(&variant.fingerprint.to_le_bytes(), slot.0 * size_of::<u64>() as u64);
+        let (slots, slot_index) = (&mut self.index.variants, slot.0 as usize);
+        slots.extend((slots.len()..=slot_index).map(|_| Vec::with_capacity(1)));
+        let variants = slots.get_mut(slot_index).expect("`slots` was extended to `slot`");
+        variants.push(variant);
+        variants.len() - 1
+    }
+
     /// Appends `committed` to the chain of `node`. Returns false unless it is a child of the tip.
     pub fn append_block(&mut self, node: NodeId, committed: &CommittedBlock) -> bool {
         let (block, bytes) = (&committed.block, borsh::to_vec(committed).expect("writing to a Vec cannot fail"));
@@ -113,10 +124,11 @@ impl Catalog {
             return false;
         }
         for slot in (block.get_parent().slot.0 + 1..=block.slot.0).map(Slot) {
-            let (hash, is_parent_proven) =
-                ((slot == block.slot).then(|| xxh3_64(&bytes)), block.parent_proof.is_some());
-            let Ok(index) = self.index.intern_variant::<std::convert::Infallible>(slot, hash, || {
-                Ok(hash.map(|_| Entry { location: self.file.append_entry(&bytes), is_parent_proven }))
+            let (fingerprint, hash) = (committed.get_fingerprint(slot), (slot == block.slot).then(|| xxh3_64(&bytes)));
+            let index = self.find_variant(slot, fingerprint, hash).unwrap_or_else(|| {
+                let is_parent_proven = block.parent_proof.is_some();
+                let entry = hash.map(|_| Entry { location: self.file.append_entry(&bytes), is_parent_proven });
+                self.add_variant(slot, Variant { fingerprint, entry })
             });
             self.index.nodes.entry(node).or_default().push_variant_index(index);
         }
@@ -129,16 +141,13 @@ impl Catalog {
 
     /// Returns the encodings of at most `limit` blocks of `node` from `first_slot` on.
     pub fn read_encoded_blocks(&mut self, node: NodeId, first_slot: Slot, limit: usize) -> io::Result<Vec<Vec<u8>>> {
-        let entries = self.index.iter_entries(node, first_slot, self.index.get_tip_slot(node));
+        let entries = self.index.iter_entries(node, first_slot);
         entries.take(limit).map(|(_, entry)| self.file.read_entry(entry.location)).collect()
     }
 
-    /// Returns the last block in each `chain` file of `node`.
-    pub fn list_anchors(&mut self, node: NodeId) -> io::Result<Vec<BlockRef>> {
-        let first_slots = (0..=self.index.get_tip_slot(node).0).step_by(CHAIN_FILE_SLOTS as usize).map(Slot);
-        let find_last = |slot| self.index.iter_entries(node, slot, slot + (CHAIN_FILE_SLOTS - 1)).next_back();
-        let entries = Vec::from_iter(first_slots.filter_map(find_last));
-        entries.into_iter().map(|(_, entry)| Ok(self.read_block(entry)?.block.get_ref())).collect()
+    pub fn read_tip(&mut self, node: NodeId) -> io::Result<Option<BlockRef>> {
+        let tip = self.index.iter_entries(node, self.index.get_tip_slot(node)).next();
+        tip.map(|(_, entry)| Ok(self.read_block(entry)?.block.get_ref())).transpose()
     }
 
     /// Adds the archives of `source`. `read_entry` reads from its file the entries that this catalog lacks.
@@ -150,14 +159,14 @@ impl Catalog {
         let mut archives =
             Vec::from_iter(source.nodes.into_iter().map(|(node, old)| (node, old, NodeArchive::default())));
         for (slot, variants) in (0..).map(Slot).zip(source.variants.iter()).skip(1) {
-            let mut copy_entry = |entry: Entry| {
-                io::Result::Ok(Entry { location: self.file.append_entry(&read_entry(entry.location)?), ..entry })
-            };
-            let indices = variants.iter().map(|variant| {
-                let hash = variant.map(|entry| entry.location.hash);
-                self.index.intern_variant(slot, hash, || variant.map(&mut copy_entry).transpose())
-            });
-            let indices = indices.collect::<io::Result<Vec<_>>>()?;
+            let mut indices = Vec::new();
+            for mut variant in variants.iter().copied() {
+                let index = self.find_variant(slot, variant.fingerprint, variant.get_hash());
+                if let (None, Some(entry)) = (index, &mut variant.entry) {
+                    entry.location = self.file.append_entry(&read_entry(entry.location)?);
+                }
+                indices.push(index.unwrap_or_else(|| self.add_variant(slot, variant)));
+            }
             for (_, old, new) in archives.iter_mut().filter(|(_, old, _)| slot <= old.tip_slot) {
                 new.push_variant_index(indices[old.get_variant_index(slot)]);
             }

@@ -1,12 +1,16 @@
 //! The connection of a node or of the audit to the rebuilder of its host.
 
-use crate::messages::{DIRECTORY_NAME, QUERY_SOCKET_NAME, Query, REPORT_SOCKET_NAME, SHARD_TIMEOUT};
+use crate::messages::{
+    DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, Query, REPORT_SOCKET_NAME, SHARD_TIMEOUT,
+};
 use borsh::BorshDeserialize;
 use slotsim_files::SocketDirectory;
 use slotsim_store::{ArchiveBackup, ArchiveExtent, ArchiveReport, BackupLink, CommittedBlock};
 use slotsim_types::{Bitmap, BlockRef, Fragment, NodeId, PayloadId, Slot};
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
@@ -15,6 +19,7 @@ use std::sync::Arc;
 pub struct RebuildClient {
     directory: SocketDirectory,
     reports: UnixDatagram,
+    fingerprints: File,
 }
 
 impl RebuildClient {
@@ -23,7 +28,8 @@ impl RebuildClient {
         let (directory, reports) =
             (SocketDirectory::open(&run_directory.join(DIRECTORY_NAME))?, UnixDatagram::unbound()?);
         reports.connect(directory.get_socket_path(REPORT_SOCKET_NAME))?;
-        Ok(RebuildClient { directory, reports })
+        let fingerprints = File::open(run_directory.join(DIRECTORY_NAME).join(FINGERPRINT_FILE_NAME))?;
+        Ok(RebuildClient { directory, reports, fingerprints })
     }
 
     /// Returns the backup of the store of `node`.
@@ -67,8 +73,14 @@ impl ArchiveBackup for NodeBackup {
         self.client.send_query(&Query::SetExtent(self.node, extent))
     }
 
-    fn fetch_anchors(&self) -> io::Result<Vec<BlockRef>> {
-        self.client.send_query(&Query::Anchors(self.node))
+    fn fetch_tip(&self) -> io::Result<Option<BlockRef>> {
+        self.client.send_query(&Query::Tip(self.node))
+    }
+
+    fn read_fingerprint(&self, slot: Slot) -> Option<u64> {
+        let mut bytes = [0; size_of::<u64>()];
+        self.client.fingerprints.read_exact_at(&mut bytes, slot.0 * size_of::<u64>() as u64).ok()?;
+        Some(u64::from_le_bytes(bytes))
     }
 
     fn fetch_blocks(&self, first_slot: Slot) -> io::Result<Vec<CommittedBlock>> {

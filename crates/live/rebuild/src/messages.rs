@@ -11,6 +11,8 @@ pub const DIRECTORY_NAME: &str = "rebuild";
 pub const REPORT_SOCKET_NAME: &str = "reports.sock";
 /// A connection carries one [`Query`], and one `Result<Vec<u8>, String>` back. It sees every earlier report.
 pub const QUERY_SOCKET_NAME: &str = "queries.sock";
+/// Holds a little-endian `u64` for each slot.
+pub const FINGERPRINT_FILE_NAME: &str = "fingerprints";
 /// After this time a node stops waiting for a shard, shows that it is not stuck, and asks again.
 pub const SHARD_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -18,8 +20,8 @@ pub const SHARD_TIMEOUT: Duration = Duration::from_millis(200);
 pub enum Query {
     /// Returns `()`.
     SetExtent(NodeId, ArchiveExtent),
-    /// Returns a `Vec<BlockRef>`.
-    Anchors(NodeId),
+    /// Returns an `Option<BlockRef>`.
+    Tip(NodeId),
     /// Returns a `Vec<Vec<u8>>` of encoded `CommittedBlock`s from this slot on.
     Blocks(NodeId, Slot),
     /// Returns an `Option<Option<Fragment>>`, which is `None` if the shard cannot be decoded yet.

@@ -5,7 +5,7 @@ use crate::decoder::Decoder;
 use crate::entry_file::EntryFile;
 use crate::host_files::HostFiles;
 use crate::hosts::Hosts;
-use crate::messages::{DIRECTORY_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
+use crate::messages::{DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
 use crate::service::{receive_reports, serve_queries};
 use crate::shared::{Backlog, Shared, State};
 use crate::writer::run_writer;
@@ -33,9 +33,8 @@ pub struct Rebuilder {
 }
 
 /// The name differs in each `epoch`, because a checkpoint's encoder remembers the hashes of a file by its name.
-fn create_catalog(run_directory: &Path, epoch: u64) -> io::Result<Catalog> {
-    let file = EntryFile::open(run_directory, format!("{DIRECTORY_NAME}/entries-{epoch}.bin"))?;
-    Ok(Catalog { index: CatalogIndex::default(), file })
+fn create_entry_file(run_directory: &Path, epoch: u64) -> io::Result<EntryFile> {
+    EntryFile::open(run_directory, format!("{DIRECTORY_NAME}/entries-{epoch}.bin"))
 }
 
 impl Rebuilder {
@@ -45,11 +44,13 @@ impl Rebuilder {
         let listener = UnixListener::bind(directory.get_socket_path(QUERY_SOCKET_NAME))?;
         let reports = UnixDatagram::bind(directory.get_socket_path(REPORT_SOCKET_NAME))?;
         reports.set_nonblocking(true)?;
+        let fingerprints = fs::File::create(run_directory.join(DIRECTORY_NAME).join(FINGERPRINT_FILE_NAME))?;
+        let file = create_entry_file(run_directory, 0)?;
         let shared = Arc::new(Shared {
             files,
             demand: Default::default(),
             reports,
-            state: State::new(create_catalog(run_directory, 0)?).into(),
+            state: State::new(Catalog { index: CatalogIndex::default(), file, fingerprints }).into(),
             backlog_condition: Default::default(),
             write_lock: Default::default(),
         });
@@ -99,7 +100,8 @@ impl Rebuilder {
         state.decoder =
             Some(Decoder { config: self.shared.files.config.clone(), backend: self.backend.clone(), hosts });
         if state.catalog.file.is_damaged {
-            state.catalog = create_catalog(&self.run_directory, state.epoch)?;
+            state.catalog.file = create_entry_file(&self.run_directory, state.epoch)?;
+            state.catalog.index = CatalogIndex::default();
         }
         state.detached_nodes = nodes.iter().copied().collect();
         state.catalog.index.nodes = nodes.iter().map(|&node| (node, Default::default())).collect();

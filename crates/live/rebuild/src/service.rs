@@ -45,7 +45,7 @@ fn serve_connection(shared: &Shared, mut stream: UnixStream) -> io::Result<()> {
 fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
     Ok(match query {
         Query::SetExtent(node, extent) => set_extent(shared, node, extent).map(|()| Ok(Vec::new()))?,
-        Query::Anchors(node) => borsh::to_vec(&shared.lock_state().catalog.list_anchors(node)?),
+        Query::Tip(node) => borsh::to_vec(&shared.lock_state().catalog.read_tip(node)?),
         Query::Blocks(node, first_slot) => {
             borsh::to_vec(&shared.lock_state().catalog.read_encoded_blocks(node, first_slot, MAX_BLOCK_COUNT)?)
         }

@@ -132,8 +132,7 @@ impl Step<'_> {
             let (mut state, mut blocks, mut slot) = (self.lock_state()?, Vec::new(), Slot(slots.start));
             let State { catalog, detached_nodes, .. } = &mut *state;
             while slot.0 < slots.end && !detached_nodes.contains(&node) {
-                let tip_slot = catalog.index.get_tip_slot(node);
-                let Some((block_slot, entry)) = catalog.index.iter_entries(node, slot, tip_slot).next() else { break };
+                let Some((block_slot, entry)) = catalog.index.iter_entries(node, slot).next() else { break };
                 blocks.push(match decoded_blocks.entry(entry.location.hash) {
                     hash_map::Entry::Occupied(occupied) => CommittedBlock::clone(occupied.get()),
                     hash_map::Entry::Vacant(vacant) => vacant.insert(catalog.read_block(entry)?).clone(),

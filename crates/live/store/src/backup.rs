@@ -39,8 +39,11 @@ pub trait ArchiveBackup: Send + Sync + fmt::Debug {
 
     fn set_extent(&self, extent: ArchiveExtent) -> io::Result<()>;
 
-    /// Returns the last block in each `chain` file.
-    fn fetch_anchors(&self) -> io::Result<Vec<BlockRef>>;
+    fn fetch_tip(&self) -> io::Result<Option<BlockRef>>;
+
+    /// Returns the [fingerprint](CommittedBlock::get_fingerprint) of `slot` on the chain of the host's nodes. An entry with
+    /// another one may be of another timeline of the run.
+    fn read_fingerprint(&self, slot: Slot) -> Option<u64>;
 
     /// Returns some consecutive blocks, starting with the first one at or above `first_slot`; none above the tip.
     fn fetch_blocks(&self, first_slot: Slot) -> io::Result<Vec<CommittedBlock>>;
@@ -50,45 +53,33 @@ pub trait ArchiveBackup: Send + Sync + fmt::Debug {
     fn fetch_shard(&self, payload: PayloadId) -> io::Result<Option<Fragment>>;
 }
 
-/// A backup, with the last block of each `chain` file. Each block covers its ancestors, so a file that has this *anchor*
-/// is of this timeline.
+/// A backup, with the last block that it has.
 #[derive(Debug)]
 pub struct BackupLink {
     pub(crate) backup: Arc<dyn ArchiveBackup>,
-    anchors: Mutex<Vec<BlockRef>>,
+    tip: Mutex<Option<BlockRef>>,
 }
 
 impl BackupLink {
     pub fn connect(backup: Arc<dyn ArchiveBackup>) -> io::Result<Arc<BackupLink>> {
-        Ok(Arc::new(BackupLink { anchors: backup.fetch_anchors()?.into(), backup }))
+        Ok(Arc::new(BackupLink { tip: backup.fetch_tip()?.into(), backup }))
     }
 
     pub(crate) fn set_extent(&self, extent: ArchiveExtent) -> io::Result<()> {
         self.backup.set_extent(extent)?;
-        *self.anchors.lock() = self.backup.fetch_anchors()?;
+        *self.tip.lock() = self.backup.fetch_tip()?;
         Ok(())
     }
 
     pub(crate) fn send_report(&self, report: &ArchiveReport) -> io::Result<()> {
         self.backup.send_report(report)?;
         if let ArchiveReport::Block(committed) = report {
-            let (mut anchors, anchor) = (self.anchors.lock(), committed.block.get_ref());
-            anchors.pop_if(|last| is_same_file(last.slot, anchor.slot));
-            anchors.push(anchor);
+            *self.tip.lock() = Some(committed.block.get_ref());
         }
         Ok(())
     }
 
-    /// Returns the highest slot that the backup has.
-    pub(crate) fn get_tip_slot(&self) -> Slot {
-        self.anchors.lock().last().map_or(Slot::GENESIS, |anchor| anchor.slot)
+    pub(crate) fn get_tip(&self) -> Option<BlockRef> {
+        *self.tip.lock()
     }
-
-    pub(crate) fn find_anchor(&self, slot: Slot) -> Option<BlockRef> {
-        self.anchors.lock().iter().copied().rfind(|anchor| is_same_file(anchor.slot, slot))
-    }
-}
-
-pub(crate) fn is_same_file(slot: Slot, other_slot: Slot) -> bool {
-    slot.0 / CHAIN_FILE_SLOTS == other_slot.0 / CHAIN_FILE_SLOTS
 }

@@ -1,7 +1,7 @@
 //! The committed blocks and their certificates, by slot.
 
 use crate::{
-    backup::{ArchiveReport, is_same_file},
+    backup::ArchiveReport,
     compact_block::{BlockCodec, CommittedBlock, CompactBlock},
     error::{IoContext, Result},
     layout::Layout,
@@ -9,7 +9,7 @@ use crate::{
     table_kind::TableKind,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{ChainSegment, Slot};
+use slotsim_types::{BlockRef, ChainSegment, Slot};
 use std::sync::Arc;
 
 /// Every slot from 1 to the tip has an entry, so an absent one is a hole.
@@ -20,6 +20,19 @@ pub(crate) enum ChainEntry {
 }
 
 impl ChainEntry {
+    fn get_fingerprint(&self, slot: Slot) -> u64 {
+        match self {
+            ChainEntry::Block(committed) => committed.get_fingerprint(slot),
+            ChainEntry::Empty { next_block_slot } => next_block_slot.0,
+        }
+    }
+
+    /// Returns whether this entry, which is above `tip`, cannot be on its chain.
+    fn conflicts_with_tip(&self, tip: BlockRef) -> bool {
+        let ChainEntry::Block(committed) = self else { return false };
+        committed.block.get_parent().slot <= tip.slot && committed.block.get_parent() != tip
+    }
+
     fn into_block(self) -> Option<CommittedBlock> {
         match self {
             ChainEntry::Block(committed) => Some(committed),
@@ -42,8 +55,6 @@ pub(crate) struct ChainTable {
     pub table: Table,
     layout: Arc<Layout>,
     codec: Arc<BlockCodec>,
-    /// The slot of the anchor that was verified last, and whether its file has it.
-    verified_anchor: Option<(Slot, bool)>,
     /// The blocks that the backup supplied last.
     fetched_blocks: Vec<CommittedBlock>,
     /// The entry that was read last, which is the parent of the next one in a sequential read.
@@ -58,7 +69,6 @@ impl ChainTable {
             table: Table::new(layout, TableKind::Chain),
             layout: layout.clone(),
             codec: layout.block_codec.clone(),
-            verified_anchor: None,
             fetched_blocks: Vec::new(),
             latest_read: None,
             latest_inserted: None,
@@ -67,28 +77,21 @@ impl ChainTable {
 
     /// Returns the entry of `slot` from its file, or else from the backup.
     pub fn get_entry(&mut self, slot: Slot) -> Result<Option<ChainEntry>> {
-        let layout = self.layout.clone();
-        let Some(link) = layout.get_backup().filter(|link| (1..=link.get_tip_slot().0).contains(&slot.0)) else {
-            return self.read_entry(slot);
-        };
-        self.verified_anchor.take_if(|(anchor_slot, _)| !is_same_file(*anchor_slot, slot));
-        if let Some(anchor) = link.find_anchor(slot).filter(|_| self.verified_anchor.is_none()) {
-            let is_found = self.read_block(anchor.slot)?.is_some_and(|committed| committed.block.get_ref() == anchor);
-            self.verified_anchor = Some((anchor.slot, is_found));
+        let (layout, entry) = (self.layout.clone(), self.read_entry(slot)?);
+        let Some((link, Some(tip))) = layout.get_backup().map(|link| (link, link.get_tip())) else { return Ok(entry) };
+        if slot == Slot::GENESIS || slot > tip.slot {
+            return Ok(entry.filter(|entry| !entry.conflicts_with_tip(tip)));
         }
-        let suspect_slot = match self.verified_anchor {
-            Some((anchor_slot, false)) => anchor_slot,
-            _ => match self.read_entry(slot)? {
-                None => slot,
-                entry => return Ok(entry),
-            },
-        };
+        if entry.as_ref().is_some_and(|entry| Some(entry.get_fingerprint(slot)) == link.backup.read_fingerprint(slot)) {
+            return Ok(entry);
+        }
         if self.find_fetched_entry(slot).is_none() {
-            layout.send_reports([ArchiveReport::Suspect(suspect_slot)])?;
+            layout.send_reports([ArchiveReport::Suspect(slot)])?;
             let result = link.backup.fetch_blocks(slot);
             self.fetched_blocks = result.add_context("rebuild the chain of", &layout.directory)?;
         }
-        Ok(self.find_fetched_entry(slot))
+        // A replay may just have rewound the backup.
+        Ok(self.find_fetched_entry(slot).or(entry))
     }
 
     fn find_fetched_entry(&self, slot: Slot) -> Option<ChainEntry> {

@@ -17,6 +17,11 @@ pub struct CommittedBlock {
 }
 
 impl CommittedBlock {
+    /// Identifies the chain entry of `slot`, which is this block's or an empty one just before it.
+    pub fn get_fingerprint(&self, slot: Slot) -> u64 {
+        if slot == self.block.slot { self.block.get_id().get_prefix() } else { self.block.slot.0 }
+    }
+
     /// Iterates over the blocks of a commit.
     pub fn iter_segment(segment: &ChainSegment) -> impl Iterator<Item = CommittedBlock> {
         segment.blocks.iter().enumerate().map(|(index, block)| {

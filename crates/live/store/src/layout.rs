@@ -167,7 +167,10 @@ impl Layout {
 
     /// Returns the shard of `payload` if the node holds it according to the backup.
     pub fn fetch_shard(&self, payload: PayloadId) -> Result<Option<Fragment>> {
-        let Some(link) = self.get_backup().filter(|link| payload.slot < link.get_tip_slot()) else { return Ok(None) };
+        let Some(link) = self.get_backup().filter(|link| link.get_tip().is_some_and(|tip| payload.slot < tip.slot))
+        else {
+            return Ok(None);
+        };
         link.backup.fetch_shard(payload).add_context("rebuild a shard of", &self.directory)
     }
 
