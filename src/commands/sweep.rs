@@ -227,6 +227,9 @@ impl Runner for EngineRunner<'_> {
     fn handle_result(&self, run: Run, result: Result<Option<Summary>>) {
         let text = match result {
             Ok(Some(summary)) if !summary.complete && self.interrupt.load(Ordering::Relaxed) => return,
+            Ok(Some(summary @ Summary { disturbed_from_slot: Some(slot), .. })) if summary.get_exit_status() != 1 => {
+                format!("disturbed from slot {slot}, also when it was repeated")
+            }
             Ok(Some(summary)) => format!("promises {}", describe_exit_status(summary.get_exit_status())),
             Ok(None) => "left to another process".into(),
             Err(error) => format!("error: {error:#}"),

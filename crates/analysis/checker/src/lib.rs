@@ -40,6 +40,6 @@ pub use recovery::{RECOVERY_SLOTS, RecoveryTimes};
 pub use run_history::RunHistory;
 pub use slot_set::SlotSet;
 pub use timeline::{Timeline, node::NodeState};
-pub use validity::{OutcomeVerdict, VIEW_MERGE};
+pub use validity::OutcomeVerdict;
 pub use verdict::{Finding, PromiseResult, PromiseStatus, Promises};
 pub use violation::ViolationKind;

@@ -13,13 +13,13 @@ use slotsim_types::{
 use std::collections::BTreeMap;
 
 /// The only voting rule that promises never to drop a proof which Q non-faulty validators had on time.
-pub const VIEW_MERGE: &str = "view-merge";
+const VIEW_MERGE: &str = "view-merge";
 
 /// Whether the outcome of a saved slot matches the validators' views.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OutcomeVerdict {
     pub is_late_proof_accepted: bool,
-    /// Q non-faulty validators had the proof of a no-op on time. That is a violation only under [`VIEW_MERGE`].
+    /// Q non-faulty validators had the proof of a no-op on time. That is a violation only under `view-merge`.
     pub is_timely_proof_dropped: bool,
     /// The `timely` views of a proven block that a crash left unreported, and that later observations show.
     pub restored_view_count: usize,

@@ -54,11 +54,6 @@ impl Activities {
                     activity.max_clock_offsets.clone_from(offsets);
                 }
             }
-            Entry::FullyPausedNodes(nodes) => {
-                if let Some(activity) = self.get_activity(next_slot) {
-                    activity.fully_paused_nodes.clone_from(nodes);
-                }
-            }
             _ => {}
         }
     }

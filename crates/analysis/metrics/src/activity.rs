@@ -16,24 +16,18 @@ pub(crate) struct SlotActivity {
     pub fault_label: String,
     /// `None` in a recording before version 4, whose blocks had their base value.
     pub economics: Option<SlotEconomics>,
-    /// Of the unplanned failures that mark the slot.
+    /// Of the unplanned failures whose outage includes the slot.
     pub failure_kinds: BTreeSet<FailureKind>,
     /// The candidates for proposer that were down or recovering. The saved chain decides which one was the proposer.
     pub absent_candidates: Vec<NodeId>,
     /// The candidates that were down when the previous slot began, and so sent no heartbeat (S3).
     pub silent_candidates: Vec<NodeId>,
     pub paused_candidates: Vec<NodeId>,
-    /// A fault paused them during the whole slot, so they had no events.
-    pub fully_paused_nodes: Bitmap,
-    /// Delayed nodes that an unplanned failure stopped before they had saved the slot.
-    pub lost_save_nodes: Bitmap,
     pub down_validator_count: u32,
     /// Validators that were down, paused or recovering.
     pub absent_validators: Bitmap,
     /// Those of them that were only paused.
     pub paused_validators: Bitmap,
-    /// Those of them that were only recovering from an unplanned failure. An undisturbed run may have their arrivals.
-    pub restarted_validators: Bitmap,
     /// When a candidate for proposer had evidence of a view of the parent, and a bid for the outcome for which a view
     /// stands. Both are in order of time.
     pub evidence_times: Vec<(View, Nanos)>,
@@ -145,12 +139,6 @@ impl SlotActivity {
             block.payload_on_time_count = block.payload_on_time_count.max(viewer_count);
             block.early_view_count = self.counters[CounterKind::EarlyViews as usize] as usize;
         }
-    }
-
-    /// Returns whether the slot has a signed block, and `validator` has reported no arrival of a proof.
-    pub fn is_proof_arrival_pending(&self, validator: NodeId) -> bool {
-        let mut proofs = self.arrivals.iter().filter(|(key, _)| key.0 == SampleKind::ProofArrival);
-        self.iter_signed_blocks().next().is_some() && !proofs.any(|(_, group)| group.validators.contains(validator))
     }
 
     pub fn get_samples(&self, kind: SampleKind) -> &Histogram {

@@ -7,9 +7,7 @@ use crate::{
     delays::Deliveries,
     explanation::explain_outcome,
     failure_log::FailureLog,
-    marks::state::{Marker, Marks},
     pending_rows::PendingRows,
-    reason::Reason,
     row::SlotRow,
     slot_data::SlotData,
     stalls::Stalls,
@@ -17,9 +15,7 @@ use crate::{
     summary::{Findings, Progress, Summary, get_automatic_speedup},
 };
 use slotsim_checker::{Checker, OutcomeVerdict, RunHistory};
-use slotsim_recording::{
-    ArrivalKey, Arrivals, EngineReport, Entry, FailureKind, SampleKind, SlotBatch, to_milliseconds,
-};
+use slotsim_recording::{ArrivalKey, Arrivals, EngineReport, Entry, SampleKind, SlotBatch, to_milliseconds};
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
 use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot};
@@ -33,7 +29,6 @@ pub struct Analysis {
     attacks: AttackTally,
     stalls: Stalls,
     failure_log: FailureLog,
-    marks: Marks,
     statistics: Statistics,
     pending_rows: PendingRows,
     /// Final rows that the caller has not taken yet.
@@ -48,7 +43,6 @@ impl Analysis {
             attacks: AttackTally::default(),
             stalls: Stalls::default(),
             failure_log: FailureLog::default(),
-            marks: Marks::default(),
             statistics: Statistics::new(&config, slot_count),
             pending_rows: PendingRows::default(),
             rows: Vec::new(),
@@ -61,12 +55,11 @@ impl Analysis {
             Entry::Batch(batch) => return self.apply_batch(batch),
             Entry::Arrivals(arrivals) => self.next_arrivals = arrivals.clone(),
             Entry::AttackTargets(targets) => self.attacks.add_targets(targets),
-            Entry::WallClock => self.failure_log.is_wall_clock = true,
             _ => {}
         }
         self.checker.apply_entry(entry);
         self.activities.apply_entry(entry, self.checker.run.timeline.next_batch_slot);
-        self.marks.prepare_batch(entry);
+        self.failure_log.apply_entry(&self.checker.run.config, entry);
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -103,12 +96,7 @@ impl Analysis {
 
     /// Returns whether the next batch needs an [`Entry::Failures`] even if it has no report.
     pub fn needs_crashed_nodes(&self) -> bool {
-        self.marks.has_open_failure() || !self.checker.run.timeline.unobserved.is_empty()
-    }
-
-    /// Returns whether the next batch needs its [`Entry::QuorumSides`] even without an [`Entry::Failures`].
-    pub fn needs_quorum_sides(&self) -> bool {
-        self.marks.has_ended_failure()
+        self.failure_log.has_open_failure() || !self.checker.run.timeline.unobserved.is_empty()
     }
 
     /// Returns the validators that have received the item of `key`, unless its row is final.
@@ -132,7 +120,7 @@ impl Analysis {
 
     /// Runs the checks that concern the end of the run, and makes the remaining rows final.
     pub fn finish(&mut self, report: EngineReport, format_version: u32) -> Summary {
-        for (slot, verdict) in self.checker.finish(&report, &self.marks.list_pending_nodes()) {
+        for (slot, verdict) in self.checker.finish(&report, &self.failure_log.list_pending_nodes()) {
             self.add_row(slot, verdict);
         }
         if report.is_complete {
@@ -188,11 +176,6 @@ impl Analysis {
     fn apply_batch(&mut self, batch: &SlotBatch) {
         let (reporters, arrivals) = (batch.group_reporters(), std::mem::take(&mut self.next_arrivals));
         self.checker.begin_batch(batch, &reporters);
-        let mut marker = self.get_marker();
-        marker.record_states_before_failures();
-        // A restart discards the fsyncs of earlier batches, and can also discard those of this one.
-        marker.record_discarded_fsyncs(batch);
-        let delayed_nodes = marker.list_delayed_failing_nodes();
         self.record_absences_at_start(batch.slot);
 
         let previous_saved_slot = self.checker.run.chain.saved_slot;
@@ -203,18 +186,17 @@ impl Analysis {
             self.activities.slots.entry(slot).or_default().saved_in_slot = Some(batch.slot);
         }
         let paused =
-            self.checker.run.timeline.conditions.paused.iter().chain(self.marks.iter_stopped_nodes()).collect();
+            self.checker.run.timeline.conditions.paused.iter().chain(self.failure_log.iter_stopped_nodes()).collect();
         self.record_absences_at_end(batch.slot, &paused);
         self.stalls.update_stalls(&self.checker.run, &self.activities, batch, &reporters, &paused);
         self.pending_rows.add_late_saves(batch);
         self.statistics.add_batch(batch, &arrivals, &self.checker.run.chain);
 
-        let mut marker = self.get_marker();
-        marker.record_discarded_fsyncs(batch);
-        marker.update_failures(batch);
-        marker.update_pause_start_slots();
-        marker.record_lost_saves(delayed_nodes);
-        marker.record_restarted_validators();
+        for (slot, kind) in self.failure_log.update_outages(&mut self.checker.run) {
+            let activity = self.activities.slots.entry(slot).or_default();
+            activity.failure_kinds.insert(kind);
+            self.statistics.mark_slot(slot.0, activity.iter_histograms());
+        }
 
         for (slot, verdict) in self.checker.finalize_slots() {
             self.add_row(slot, verdict);
@@ -223,10 +205,9 @@ impl Analysis {
     }
 
     fn record_absences_at_start(&mut self, slot: Slot) {
-        let marker = self.get_marker();
-        let absent_candidates =
-            list_candidates(marker.run, slot, |node| marker.is_node_down(node) || marker.is_node_recovering(node));
-        let silent_candidates = list_candidates(marker.run, slot + 1, |node| marker.is_node_down(node));
+        let (run, nodes) = (&self.checker.run, &self.checker.run.timeline.nodes);
+        let absent_candidates = list_candidates(run, slot, |node| nodes[node.as_usize()].is_absent(slot));
+        let silent_candidates = list_candidates(run, slot + 1, |node| nodes[node.as_usize()].is_down);
         if let Some(activity) = self.activities.get_activity(slot) {
             activity.absent_candidates = absent_candidates;
         }
@@ -236,16 +217,12 @@ impl Analysis {
     }
 
     fn record_absences_at_end(&mut self, slot: Slot, paused: &Bitmap) {
-        let marker = self.get_marker();
-        let down_validator_count = marker.run.timeline.count_validators(|node, _| marker.is_node_down(node)) as u32;
-        let paused_validators = marker.run.timeline.conditions.paused.iter().filter(|&node| {
-            marker.run.config.is_validator(node) && !marker.is_node_down(node) && !marker.is_node_recovering(node)
-        });
-        let paused_validators = paused_validators.collect();
-        let down_candidates = list_candidates(marker.run, slot, |node| marker.is_node_down(node));
         let (run, Some(activity)) = (&self.checker.run, self.activities.get_activity(slot)) else { return };
-        (activity.down_validator_count, activity.paused_validators) = (down_validator_count, paused_validators);
-        activity.absent_candidates.extend(down_candidates);
+        let get_state = |node: NodeId| &run.timeline.nodes[node.as_usize()];
+        activity.down_validator_count = run.timeline.count_validators(|_, state| state.is_down) as u32;
+        let is_only_paused = |&node: &NodeId| run.config.is_validator(node) && !get_state(node).is_absent(slot);
+        activity.paused_validators = run.timeline.conditions.paused.iter().filter(is_only_paused).collect();
+        activity.absent_candidates.extend(list_candidates(run, slot, |node| get_state(node).is_down));
         activity.paused_candidates = list_candidates(run, slot, |node| paused.contains(node));
         activity.absent_validators =
             run.timeline.list_validators(|node, state| state.is_absent(slot) || paused.contains(node));
@@ -261,13 +238,6 @@ impl Analysis {
         let (record, terms) = (saved.map(|saved| saved.record.clone()), saved.and_then(|saved| saved.block));
         let (record, inactive_block) = (record.as_ref(), BlockActivity::default());
         let block_id = record.and_then(|record| record.block_id);
-        let builder = record.and_then(|record| record.builder).map(|index| run.config.get_builder_id(index));
-        let unobserved_nodes = self.get_marker().list_nodes_with_missing_events(slot, &activity, builder);
-        // `select_arrivals` copies arrivals into the samples, and a mark must subtract each only once.
-        let markable_histograms = (activity.failure_kinds.is_empty() && !unobserved_nodes.is_empty())
-            .then(|| Vec::from_iter(activity.iter_histograms().map(|(index, histogram)| (index, histogram.clone()))));
-
-        let run = &self.checker.run;
         let other_arrivals = activity.select_arrivals(record);
         activity.include_reported_payloads(&run.config, block_id);
         // The slot's label names the faults of any one of its proposed builders.
@@ -278,20 +248,8 @@ impl Analysis {
         let data = SlotData { run, slot, record, terms, activity: &activity, block };
         let (explanation, deliveries) =
             (explain_outcome(&data, verdict, &self.activities), Deliveries::new(&data, &self.attacks));
-        let (mut row, missing_receivers) =
-            (SlotRow::new(&data, &explanation, &deliveries), deliveries.missing_receivers);
+        let (row, missing_receivers) = (SlotRow::new(&data, &explanation, &deliveries), deliveries.missing_receivers);
 
-        // Further events cannot refute a quorum of timely views or an unsaved slot. They can change any other reason, and
-        // the result of any attack.
-        let depends_on_all_events =
-            !matches!(row.reason, Reason::Timely | Reason::Unsaved) || self.attacks.has_target(slot);
-        if depends_on_all_events && let Some(histograms) = &markable_histograms {
-            self.get_marker().add_missing_events_mark(slot, &unobserved_nodes);
-            if !self.is_wall_clock() {
-                row.unplanned_failure = FailureKind::Resume.to_string();
-                self.statistics.mark_slot(slot.0, histograms.iter().map(|(index, histogram)| (*index, histogram)));
-            }
-        }
         if row.is_marked() {
             self.attacks.discard_targets(slot);
         } else {
@@ -316,11 +274,6 @@ impl Analysis {
             self.statistics.add_released_row(&row, missing_save_count);
             self.rows.push(row);
         }
-    }
-
-    fn get_marker(&mut self) -> Marker<'_> {
-        let Analysis { marks, checker, activities, statistics, pending_rows, failure_log, .. } = self;
-        Marker { marks, run: &mut checker.run, activities, statistics, pending_rows, log: failure_log }
     }
 }
 

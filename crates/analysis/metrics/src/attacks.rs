@@ -77,10 +77,6 @@ impl AttackTally {
         }
     }
 
-    pub fn has_target(&self, slot: Slot) -> bool {
-        self.pending_targets.contains_key(&slot)
-    }
-
     /// Returns whether a fault schedules a late release of the item of `block` whose arrivals are of `kind`.
     pub fn has_late_release(&self, block: BlockRef, kind: SampleKind) -> bool {
         let mut targets = self.pending_targets.get(&block.slot).into_iter().flatten();

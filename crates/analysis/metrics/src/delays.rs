@@ -11,7 +11,7 @@ pub(crate) const PAYLOAD_FAULTS: [&str; 1] = ["withhold-payload"];
 pub(crate) const PROOF_FAULTS: [&str; 2] = ["withhold-proof", "split-view"];
 /// The faults under which a builder can report a publication although nothing valid leaves it.
 const UNSENT_PAYLOAD_FAULTS: [&str; 1] = ["vanish"];
-pub(crate) const UNSENT_PROOF_FAULTS: [&str; 4] = ["vanish", "invalid-proof", "replay-proof", "bad-encoding"];
+const UNSENT_PROOF_FAULTS: [&str; 4] = ["vanish", "invalid-proof", "replay-proof", "bad-encoding"];
 
 /// The validators that rank last in a row, by the kind of arrival.
 pub(crate) type MissingReceivers = BTreeMap<SampleKind, Bitmap>;
@@ -80,14 +80,13 @@ impl<'a> Deliveries<'a> {
         let early_limit =
             compute_delay_ms(self.payload_start, early_deadline, host_delay).filter(|&delay| self.exceeds_bound(delay));
         let delay = self.get_arrival_delay_ms(kind, missing_count, self.payload_start, report_end, host_delay);
-        delay.into_iter().chain(early_limit).reduce(f64::max).filter(|_| !self.is_p99_lost_in_restart(kind))
+        delay.into_iter().chain(early_limit).reduce(f64::max)
     }
 
     pub fn get_proof_delay_ms(&self) -> Option<f64> {
         let (kind, report_end) = (SampleKind::ProofArrival, self.data.run.config.timing.slot_duration);
         let host_delay = self.data.activity.host_delay.and_then(|delay| delay.proof_p99);
-        let delay = self.get_arrival_delay_ms(kind, self.count_missing(kind), self.proof_start, report_end, host_delay);
-        delay.filter(|_| !self.is_p99_lost_in_restart(kind))
+        self.get_arrival_delay_ms(kind, self.count_missing(kind), self.proof_start, report_end, host_delay)
     }
 
     pub fn get_vote_delay_ms(&self) -> Option<f64> {
@@ -125,14 +124,6 @@ impl<'a> Deliveries<'a> {
         })
     }
 
-    /// A recovering validator reports no view even if the items are on time, so its missing arrival gives no lower limit.
-    fn is_p99_lost_in_restart(&self, kind: SampleKind) -> bool {
-        let restarted = &self.data.activity.restarted_validators;
-        !restarted.is_empty()
-            && self.get_delay_end(kind, self.count_missing(kind), 99).is_none()
-            && self.get_delay_end(kind, self.count_missing_outside(kind, restarted), 99).is_some()
-    }
-
     fn get_delay_end(&self, kind: SampleKind, missing_count: u64, percent: u64) -> Option<Nanos> {
         let count = self.data.activity.get_samples(kind).get_count() + missing_count;
         get_ranked_time(&self.data, kind, get_percentile_rank(count, percent))
@@ -160,8 +151,7 @@ fn get_ranked_time(data: &SlotData, kind: SampleKind, rank: u64) -> Option<Nanos
     data.activity.find_true_time(kind, rank, BinScale::new(data.run.config.timing.slot_duration))
 }
 
-/// Returns the honest validators that ran or were paused throughout `slot` and reported no arrival of `kind`. In an unmarked slot, these
-/// include its `restarted_validators`.
+/// Returns the honest validators that ran or were paused throughout `slot` and reported no arrival of `kind`.
 fn list_missing_receivers(data: &SlotData, kind: SampleKind) -> Bitmap {
     let SlotData { run, slot, activity, .. } = *data;
     let mut receivers = Bitmap::default();
@@ -179,8 +169,7 @@ fn list_missing_receivers(data: &SlotData, kind: SampleKind) -> Bitmap {
     activity.blocks.iter().for_each(|block| deciders.union_with(&block.list_deciders()));
     run.timeline.list_validators(|node, state| {
         !receivers.contains(node)
-            && (!activity.absent_validators.contains(node) || activity.paused_validators.contains(node)
-                || activity.failure_kinds.is_empty() && activity.restarted_validators.contains(node))
+            && (!activity.absent_validators.contains(node) || activity.paused_validators.contains(node))
             && !state.was_byzantine_since(slot)
             && !state.was_unobserved_since(slot)
             // A validator reports nothing if its clock is in another slot, or the proposer stopped before sending the block.

@@ -12,7 +12,6 @@ mod column;
 mod delays;
 mod explanation;
 mod failure_log;
-mod marks;
 mod pending_rows;
 mod reason;
 mod row;

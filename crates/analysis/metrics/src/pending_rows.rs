@@ -8,7 +8,7 @@ use crate::{
 use slotsim_checker::RunHistory;
 use slotsim_recording::{BinScale, Histogram, SampleKind, SlotBatch};
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Slot};
+use slotsim_types::Slot;
 use std::collections::BTreeMap;
 
 /// Beyond this many, the oldest row is written without the percentiles that depend on the missing saves.
@@ -18,8 +18,6 @@ struct PendingRow {
     row: SlotRow,
     save_times: Histogram,
     wall_save_times: Histogram,
-    /// See [`SlotActivity::lost_save_nodes`].
-    lost_save_nodes: Bitmap,
 }
 
 impl PendingRow {
@@ -32,14 +30,6 @@ impl PendingRow {
         nodes.count() as u64
     }
 
-    /// Counts the lost saves of an unmarked row. A node that was only presumed down can still report its save.
-    fn count_lost_saves(&self, run: &RunHistory) -> u64 {
-        let slot = Slot(self.row.slot);
-        let states = self.lost_save_nodes.iter().map(|node| &run.timeline.nodes[node.as_usize()]);
-        let states = states.filter(|state| state.is_down && state.saved_slot < slot || state.restart_slot > Some(slot));
-        if self.row.is_marked() || self.row.block_id.is_none() { 0 } else { states.count() as u64 }
-    }
-
     fn complete_row(&self, run: &RunHistory, missing_count: u64) -> SlotRow {
         // Any saves of such a slot belong to a chain that conflicts with the committed one.
         if self.row.outcome == RowOutcome::Unsaved {
@@ -48,7 +38,7 @@ impl PendingRow {
         self.row.with_save_times(&SaveSamples {
             times: &self.save_times,
             wall_times: &self.wall_save_times,
-            missing_count: missing_count + self.count_lost_saves(run),
+            missing_count,
             scale: BinScale::new(run.config.timing.slot_duration),
         })
     }
@@ -61,8 +51,7 @@ impl PendingRows {
     pub fn add_row(&mut self, row: SlotRow, activity: &SlotActivity) {
         let [save_times, wall_save_times] =
             [SampleKind::Saved, SampleKind::WallSaved].map(|kind| activity.samples[kind as usize].clone());
-        let lost_save_nodes = activity.lost_save_nodes.clone();
-        self.0.insert(Slot(row.slot), PendingRow { row, save_times, wall_save_times, lost_save_nodes });
+        self.0.insert(Slot(row.slot), PendingRow { row, save_times, wall_save_times });
     }
 
     pub fn add_late_saves(&mut self, batch: &SlotBatch) {
@@ -75,10 +64,6 @@ impl PendingRows {
         }
     }
 
-    pub fn iter_lost_save_nodes(&mut self) -> impl Iterator<Item = (&Slot, &mut Bitmap)> {
-        self.0.iter_mut().map(|(slot, pending)| (slot, &mut pending.lost_save_nodes))
-    }
-
     /// Removes the first row, unless it still waits, and returns it with the number of saves that rank last in it.
     /// Once the run `has_ended`, none waits.
     pub fn take_next_row(&mut self, run: &RunHistory, has_ended: bool) -> Option<(SlotRow, u64)> {
@@ -87,7 +72,7 @@ impl PendingRows {
             return None;
         }
         let (_, pending) = self.0.pop_first()?;
-        Some((pending.complete_row(run, missing_count), missing_count + pending.count_lost_saves(run)))
+        Some((pending.complete_row(run, missing_count), missing_count))
     }
 
     /// Returns the waiting rows with the saves so far.

@@ -74,7 +74,7 @@ pub struct Summary {
     pub clock: Option<String>,
     #[serde(default)]
     pub wall_time_to_save_ms: Option<SaveTimePercentiles>,
-    /// The first slot of an unplanned failure that the protocol could observe, which is any but a stall.
+    /// The first slot of an unplanned failure that could not be replayed.
     #[serde(default)]
     pub disturbed_from_slot: Option<u64>,
     /// The first 1,000 of each kind.
@@ -88,7 +88,7 @@ pub struct Summary {
     pub histograms: Histograms,
 }
 
-/// Exit status of a run that did not finish, lacks data or has invalid timing.
+/// Exit status of a run that did not finish, lacks data, was disturbed or has invalid timing.
 pub const EXIT_INCOMPLETE: u8 = 3;
 
 /// Returns the speedup of a run before format version 5, which always followed the slot length.
@@ -107,13 +107,17 @@ impl Summary {
         }
     }
 
-    /// Returns 1 if a promise is violated; otherwise 3 if the run or a check is incomplete or the timing is invalid;
-    /// otherwise 0.
+    /// Returns 1 if a promise is violated; otherwise 3 if the run or a check is incomplete, the run is disturbed or the
+    /// timing is invalid; otherwise 0.
     pub fn get_exit_status(&self) -> u8 {
         let has_status = |status| self.promises.iter().any(|(_, promise)| promise.status == status);
         if has_status(PromiseStatus::Violated) {
             1
-        } else if has_status(PromiseStatus::Incomplete) || !self.complete || !self.timing_valid {
+        } else if has_status(PromiseStatus::Incomplete)
+            || !self.complete
+            || !self.timing_valid
+            || self.disturbed_from_slot.is_some()
+        {
             EXIT_INCOMPLETE
         } else {
             0

@@ -184,7 +184,12 @@ impl Summary {
             0 => format!("all five promises hold as far as tested; not exercised: {}", unexercised.join(", ")),
             1 => "A PROMISE IS VIOLATED".into(),
             _ if self.complete && self.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Holds) => {
-                format!("TIMING INVALID: {}", self.describe_timing_distortion())
+                match self.disturbed_from_slot.filter(|_| self.clock.as_deref() != Some("wall")) {
+                    Some(slot) => format!(
+                        "DISTURBED: all five promises hold, but an unplanned failure has changed the run from slot {slot}"
+                    ),
+                    None => format!("TIMING INVALID: {}", self.describe_timing_distortion()),
+                }
             }
             _ => "INCOMPLETE: no violation in the recorded data".into(),
         }

@@ -5,6 +5,7 @@ use crate::{
     attacks::AttackTarget,
     batch::{BatchFailures, FastClocks, SlotBatch, SlotConditions},
     economics::SlotEconomics,
+    input::FailureKind,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
@@ -37,7 +38,7 @@ pub enum Entry {
     State(StateAudit),
     /// It precedes the batch that it describes.
     Arrivals(Arrivals),
-    /// It precedes each batch that has a failure, and each in which an earlier failure may mark slots.
+    /// It precedes each batch that has a failure, and each in which an outage may continue.
     Failures(BatchFailures),
     /// It precedes each batch of an engine whose disks are ahead of the checker.
     ShardWrites(ShardWrites),
@@ -47,8 +48,7 @@ pub enum Entry {
     Economics(SlotEconomics),
     /// The `fault` column of the blocks that [`crate::SlotFaults::label`] of their slot may not describe. It precedes a batch.
     BlockFaults(Vec<(BlockRef, String)>),
-    /// The sets of at least Q validators that no partition separated at some time of a batch. It precedes each batch with a
-    /// partition during or after an unplanned failure. Earlier recordings have it only after a `Failures`.
+    /// Recording version 5 has it. It is ignored.
     QuorumSides(Vec<Bitmap>),
     /// Recording version 5 has it in place of `TrueTimes`.
     OffsetArrivals(OffsetArrivals),
@@ -63,7 +63,7 @@ pub enum Entry {
     /// For payloads of the next entry, the nodes whose disks its audit did not reach. For any other payload, the disk of every
     /// unobserved validator counts as unread.
     UnreadDisks(BTreeMap<Slot, Bitmap>),
-    /// The nodes that a fault pauses during all of the next batch, unless there are none.
+    /// Recording version 5 has it. It is ignored.
     FullyPausedNodes(Bitmap),
     /// It replaces `MaxClockOffsets` if it is shorter.
     SparseMaxClockOffsets(Vec<(NodeId, Nanos)>),
@@ -73,6 +73,26 @@ pub enum Entry {
     WallClock,
     /// It precedes the batch that it describes.
     TrueTimes(TrueTimes),
+    /// A hash of the events of the next batch, with which a live run compares its replays.
+    EventDigest {
+        slot: Slot,
+        digest: u64,
+    },
+    /// The failures that the generations up to `generation_number` have replayed since the previous such entry.
+    Replays {
+        generation_number: u64,
+        failures: Vec<ReplayedFailure>,
+    },
+}
+
+/// An unplanned failure that has cost only wall time.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ReplayedFailure {
+    pub time: Nanos,
+    pub kind: FailureKind,
+    pub host: Option<u32>,
+    pub nodes: Bitmap,
+    pub wall_time_lost: Nanos,
 }
 
 impl Entry {

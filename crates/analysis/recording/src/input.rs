@@ -42,7 +42,7 @@ pub enum Measurement {
     WallTimeToSave { slot: Slot, duration: Nanos },
     /// The node's host has recently failed to answer the coordinator, so other hosts may not have reached it either.
     NodeUnreachable(NodeId),
-    /// A failure that no fault asked for. The engine records one for each affected node, beside `NodeDown`, `DiskLost` and
+    /// A failure that no fault asked for and that was not replayed. The engine records one for each affected node, beside `NodeDown`, `DiskLost` and
     /// `NodeUnobserved`, or one without a node if it affects none in particular.
     UnplannedFailure { kind: FailureKind, node: Option<NodeId>, host: Option<u32>, wall_time_lost: Nanos },
     /// The validator's store accepted its shard of `payload`. An engine whose disks are ahead of the checker records each.
@@ -119,11 +119,11 @@ pub enum FailureKind {
     NodeExit,
     /// A node did not answer for the failover timeout, and was restarted.
     NodeTimeout,
-    /// A host's nodes restarted from their disks.
+    /// A host's agent restarted with its disks.
     HostRestart,
-    /// A host's nodes restarted with empty disks.
+    /// The disks of a host's nodes were lost.
     HostLost,
-    /// The run was resumed, and its nodes restarted from their disks.
+    /// The run was resumed.
     Resume,
     /// A node's process was stopped. Like the next two, it occurs only on the wall clock, and is recorded in each slot
     /// while it lasts.
@@ -131,6 +131,8 @@ pub enum FailureKind {
     HostUnreachable,
     /// A host dropped a message.
     MessageLoss,
+    /// A replay gave other events than the checker had already taken.
+    ReplayMismatch,
 }
 
 impl FailureKind {
@@ -141,7 +143,13 @@ impl FailureKind {
 
     /// Returns whether the processes of its nodes end, and lose the messages that wait for them.
     pub fn is_restart(self) -> bool {
-        !self.is_repeated() && self != FailureKind::Stall
+        use FailureKind::*;
+        matches!(self, NodeExit | NodeTimeout | HostRestart | HostLost | Resume)
+    }
+
+    /// Returns whether the failure changes the run unless it is replayed.
+    pub fn is_disturbing(self) -> bool {
+        self.is_restart() || self.is_repeated() || self == FailureKind::ReplayMismatch
     }
 }
 

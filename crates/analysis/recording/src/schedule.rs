@@ -63,8 +63,6 @@ pub struct ScheduleReader {
     pub clocks: ClockHistory,
     /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
     pause_ends: BTreeMap<NodeId, Nanos>,
-    /// When that pause began, with the pauses that directly preceded it.
-    pause_starts: BTreeMap<NodeId, Nanos>,
     crashed_nodes: BTreeSet<NodeId>,
     full_disk_nodes: BTreeSet<NodeId>,
     slow_fsyncs: BTreeMap<NodeId, SlowFsyncs>,
@@ -81,7 +79,6 @@ impl ScheduleReader {
             node_actions: NodeActionCursor::new(faults.load().clone()),
             clocks: ClockHistory::new(scenario.clone()),
             pause_ends: BTreeMap::new(),
-            pause_starts: BTreeMap::new(),
             crashed_nodes: BTreeSet::new(),
             full_disk_nodes: BTreeSet::new(),
             slow_fsyncs: BTreeMap::new(),
@@ -119,12 +116,7 @@ impl ScheduleReader {
                         faults.clock_offset.insert(timed.node);
                     }
                 }
-                NodeAction::Pause => {
-                    let previous_end = self.pause_ends.insert(timed.node, Nanos::MAX);
-                    if previous_end.is_none_or(|end| end < timed.time) {
-                        self.pause_starts.insert(timed.node, timed.time);
-                    }
-                }
+                NodeAction::Pause => _ = self.pause_ends.insert(timed.node, Nanos::MAX),
                 NodeAction::Resume | NodeAction::Crash => {
                     self.pause_ends.entry(timed.node).and_modify(|end| *end = timed.time.min(*end));
                     self.crashed_nodes.extend((timed.action == NodeAction::Crash).then_some(timed.node));
@@ -183,14 +175,6 @@ impl ScheduleReader {
         self.crashed_nodes.union(&self.full_disk_nodes).copied().collect()
     }
 
-    /// Returns the nodes that were paused during all of `slot`, that of the latest call of `describe_faults`.
-    pub fn list_fully_paused_nodes(&self, slot: Slot) -> Bitmap {
-        let [start, end] = [slot, slot + 1].map(|slot| self.config.get_slot_start(slot));
-        let pauses =
-            self.pause_starts.iter().filter(|&(&node, &time)| time <= start && self.was_paused_since(node, end - 1));
-        pauses.map(|(&node, _)| node).collect()
-    }
-
     /// Returns the nodes by the last slot in which a flush that is requested by the end of `slot` can end, if a `slow-disk` in
     /// `slot` makes that a later slot. `slot` is that of the latest call of `describe_faults`.
     pub fn list_fsync_end_slots(&mut self, slot: Slot) -> BTreeMap<Slot, Bitmap> {
@@ -215,32 +199,6 @@ impl ScheduleReader {
             }
         }
         end_slots
-    }
-
-    /// Returns each set of at least Q validators that no partition separates at some time of `slot`; `None` if the slot has no
-    /// partition. Votes can cross a one-way partition, so the sets are listed both with and without those.
-    pub fn list_quorum_sides(&self, slot: Slot) -> Option<Vec<Bitmap>> {
-        let (schedule, mut quorum_sides, mut has_partition) = (self.faults.load(), Vec::new(), false);
-        for time in schedule.iter_change_times(self.config.get_slot_start(slot)..self.config.get_slot_start(slot + 1)) {
-            let mut rules = schedule.list_network_rules(time..time + 1);
-            rules.retain(|rule| rule.effect == NetworkEffect::Partition);
-            has_partition |= !rules.is_empty();
-            quorum_sides.extend(self.find_quorum_side(&rules));
-            rules.retain(|rule| !rule.one_way);
-            quorum_sides.extend(self.find_quorum_side(&rules));
-        }
-        quorum_sides.dedup();
-        has_partition.then_some(quorum_sides)
-    }
-
-    /// Returns the Q or more validators that are in one group of each of `rules`.
-    fn find_quorum_side(&self, rules: &[NetworkRule]) -> Option<Bitmap> {
-        let mut sides: BTreeMap<Vec<u8>, Bitmap> = BTreeMap::new();
-        for validator in self.config.iter_validators() {
-            let groups = rules.iter().map(|rule| Some(rule.node_groups.as_ref()?[validator.as_usize()]));
-            sides.entry(groups.collect::<Option<_>>()?).or_default().insert(validator);
-        }
-        sides.into_values().find(|side| side.len() >= self.config.get_quorum())
     }
 
     fn was_paused_since(&self, node: NodeId, time: Nanos) -> bool {

@@ -18,13 +18,6 @@ use slotsim_metrics::{SlotRow, Summary};
 use slotsim_recording::{Entry, SealedFile};
 use std::{fs::File, path::PathBuf};
 
-/// What opening does with `slots.csv`.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum ExistingRows {
-    Keep,
-    Discard,
-}
-
 pub(crate) struct RunFiles {
     pub directory: RunDirectory,
     csv_path: PathBuf,
@@ -35,13 +28,14 @@ pub(crate) struct RunFiles {
 }
 
 impl RunFiles {
-    /// Marks the run as incomplete, removes the results of an earlier attempt and opens `slots.csv`.
+    /// Marks the run as incomplete, removes the results of an earlier attempt and opens `slots.csv`. That file keeps
+    /// `table_length` bytes, or else starts again.
     pub fn open(
         directory: &RunDirectory,
         mut recording: RecordingWriter,
         nodes: NodeTable,
         is_traced: bool,
-        rows: ExistingRows,
+        table_length: Option<u64>,
     ) -> Result<RunFiles> {
         if !directory.read_manifest()?.is_from_build(get_build_id()?) {
             // The manifest gains this build. No file matches this seal, so a kill before the next one leaves the manifest
@@ -50,8 +44,7 @@ impl RunFiles {
             recording.sync()?;
         }
         // A resumed run must not append to bytes that only the page cache has.
-        let names =
-            [RECORDING_FILE, TRACE_FILE].into_iter().chain((rows == ExistingRows::Keep).then_some(SLOTS_CSV_FILE));
+        let names = [RECORDING_FILE, TRACE_FILE].into_iter().chain(table_length.is_some().then_some(SLOTS_CSV_FILE));
         for path in names.map(|name| directory.get_path().join(name)) {
             if path.exists() {
                 slotsim_files::rewrite_pages(&path, 0..u64::MAX).with_path(&path)?;
@@ -63,10 +56,10 @@ impl RunFiles {
         recording.sync()?;
         RunFiles::remove_final_files(directory)?;
         let csv_path = directory.get_path().join(SLOTS_CSV_FILE);
-        let is_kept = rows == ExistingRows::Keep;
-        let file = File::options().write(true).create(true).append(is_kept).truncate(!is_kept).open(&csv_path);
-        let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(file.with_path(&csv_path)?);
-        if !is_kept {
+        let file = File::options().create(true).append(true).open(&csv_path).with_path(&csv_path)?;
+        file.set_len(table_length.unwrap_or(0)).with_path(&csv_path)?;
+        let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(file);
+        if table_length.is_none() {
             csv.write_record(SlotRow::COLUMNS.iter().map(|&(name, _)| name)).with_path(&csv_path)?;
         }
         let trace = is_traced.then(|| TraceWriter::open(&directory.get_path().join(TRACE_FILE))).transpose()?;

@@ -111,6 +111,14 @@ impl NodeTable {
         }
     }
 
+    /// Starts the arrival times and the traffic again, after a batch that was added without them.
+    pub fn discard_measurements(&mut self) {
+        if self.first_measured_slot.take().is_some() {
+            self.arrival_times.fill(Default::default());
+            self.rows.iter_mut().for_each(|row| (row.sent_bytes, row.sent_messages) = (0, 0));
+        }
+    }
+
     pub fn add_batch(&mut self, batch: &SlotBatch) {
         let final_slot = self.options.scenario.get_final_slot();
         let is_counted = !self.is_after_final_slot(batch.slot);

@@ -2,21 +2,24 @@
 
 mod audits;
 mod batches;
+mod replays;
+mod resume;
 mod state;
 
 use crate::{
     directory::{CHECKPOINT_FILE, FORMAT_VERSION, RECORDING_FILE, RunDirectory, SCENARIO_FILE},
-    error::{Error, Result, WithPath},
-    files::{ExistingRows, RunFiles},
+    error::{Result, WithPath},
+    files::RunFiles,
     node_table::NodeTable,
     options::RecorderOptions,
     recheck::seal::create_seal,
-    recording_file::{Header, RecordingReader, RecordingWriter},
+    recording_file::{Header, RecordingWriter},
 };
 use slotsim_checker::{Audit, Auditor, CustodyAuditor};
 use slotsim_metrics::{Analysis, Findings, Progress, SlotRow, Summary};
 use slotsim_recording::{EngineReport, Entry, EventCollector, ScheduleReader};
 use slotsim_scenario::ScenarioWorkload;
+use slotsim_state::ChunkedVec;
 use slotsim_types::{Nanos, Slot};
 use std::time::{Duration, Instant};
 
@@ -41,12 +44,17 @@ pub struct Recorder {
     checkpoint_time: Instant,
     checkpoint_slot: Slot,
     is_wall_clock: bool,
+    /// Indexed by slot.
+    event_digests: ChunkedVec<Option<u64>>,
+    generation_number: u64,
 }
 
 struct UnopenedFiles {
     directory: RunDirectory,
     /// The length of the recording without the end of the earlier attempt.
     recording_length: u64,
+    /// The length of `slots.csv` at the checkpoint from which the run is resumed.
+    table_length: Option<u64>,
     nodes: NodeTable,
 }
 
@@ -65,6 +73,8 @@ impl Recorder {
             checkpoint_time: Instant::now(),
             checkpoint_slot: Slot::GENESIS,
             is_wall_clock: false,
+            event_digests: ChunkedVec::default(),
+            generation_number: 0,
             options,
         }
     }
@@ -78,58 +88,16 @@ impl Recorder {
         let header = Header { config: (*options.config).clone(), slot_count: options.slot_count };
         let mut recording = RecordingWriter::create(&directory.get_path().join(RECORDING_FILE), &header)?;
         recording.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE])?))?;
-        let files = Some(RunFiles::open(
-            directory,
-            recording,
-            NodeTable::new(&options),
-            options.trace.is_some(),
-            ExistingRows::Discard,
-        )?);
+        let files =
+            Some(RunFiles::open(directory, recording, NodeTable::new(&options), options.trace.is_some(), None)?);
         Ok(Recorder { files, ..Recorder::new_in_memory(options) })
-    }
-
-    /// Continues an interrupted run from its recording. The engine must then supply the inputs from
-    /// [`Recorder::get_watermark`] on, and no earlier ones. No file changes before [`Recorder::advance`] or [`Recorder::finish`].
-    pub fn resume(directory: &RunDirectory, options: RecorderOptions) -> Result<Recorder> {
-        let path = directory.get_path().join(RECORDING_FILE);
-        let (mut reader, header) = RecordingReader::open(&path)?;
-        if header.config != *options.config || header.slot_count != options.slot_count {
-            return Err(Error::ConfigMismatch(path));
-        }
-        let mut recorder = Recorder::new_in_memory(options);
-        let (mut length, mut nodes) = (reader.offset, NodeTable::new(&recorder.options));
-        while let Some(entry) =
-            reader.read_entry()?.filter(|entry| !matches!(entry, Entry::Holdings(_) | Entry::End(_)))
-        {
-            recorder.analysis.apply_entry(&entry);
-            if let Entry::Batch(batch) = &entry {
-                nodes.add_batch(batch);
-            }
-            length = reader.offset;
-        }
-        if reader.offset == length {
-            reader.check_torn_tail()?;
-        }
-        // The state of a checkpoint that cannot be read is computed again.
-        if let Ok(Some(checkpoint)) = directory.read_audited_state() {
-            recorder.auditor.restore_checkpoint(&recorder.analysis.checker, checkpoint);
-        }
-        recorder.custody_auditor = CustodyAuditor::resume(&recorder.analysis.checker);
-        recorder.pending = EventCollector::new(
-            recorder.options.config.clone(),
-            None,
-            recorder.analysis.checker.run.timeline.next_batch_slot,
-        );
-        let unopened_files = Some(UnopenedFiles { directory: directory.clone(), recording_length: length, nodes });
-        Ok(Recorder { unopened_files, ..recorder })
     }
 
     /// Removes the results of a resumed run's earlier attempt, and continues its recording.
     fn open_files(&mut self) -> Result<()> {
-        if let Some(UnopenedFiles { directory, recording_length, nodes }) = self.unopened_files.take() {
+        if let Some(UnopenedFiles { directory, recording_length, table_length, nodes }) = self.unopened_files.take() {
             let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;
-            let mut files =
-                RunFiles::open(&directory, recording, nodes, self.options.trace.is_some(), ExistingRows::Discard)?;
+            let mut files = RunFiles::open(&directory, recording, nodes, self.options.trace.is_some(), table_length)?;
             files.trace.iter_mut().try_for_each(|trace| trace.truncate_events(self.get_watermark()))?;
             self.files.insert(files).write_rows(self.analysis.rows.drain(..))?;
         }
@@ -262,6 +230,7 @@ impl Recorder {
     }
 
     fn add_entry(&mut self, entry: Entry) -> Result<()> {
+        self.apply_replay_entry(&entry);
         self.analysis.apply_entry(&entry);
         if let (Entry::Batch(batch), Some(files)) = (&entry, &mut self.files) {
             files.nodes.add_batch(batch);

@@ -272,5 +272,5 @@ fn lost_datagram_is_logged_and_marks_its_slot() {
     let [failure] = &summary.unplanned_failures[..] else { panic!("{summary}") };
     assert_eq!((failure.kind, failure.slot, &failure.nodes[..]), (FailureKind::MessageLoss, slot.0, &[0][..]));
     // The earlier slots are marked because they are unsaved.
-    assert_eq!(summary.slots.marked_slots.ranges, [(1, slot.0)]);
+    assert_eq!(summary.slots.marked_slots.ranges, [(slot.0, slot.0)]);
 }

@@ -2,7 +2,7 @@
 
 use crate::{ArrayLayout, Manifest, Run, grid::FORMAT_VERSION};
 use anyhow::{Context, Result, bail, ensure};
-use slotsim_results::{Error, RunDirectory, RunState, Summary, replace_file};
+use slotsim_results::{Error, LIVE_ENGINE_NAME, RunDirectory, RunState, Summary, replace_file};
 use std::{
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
@@ -89,7 +89,7 @@ impl SweepDirectory {
         Ok(replace_file(&self.path.join(ARRAY_FILE), &serde_json::to_vec_pretty(&layout)?)?)
     }
 
-    /// Returns `None` unless `run` has finished, and no other build than the sweep's has resumed it.
+    /// Returns `None` unless `run` has finished, need not be repeated, and no other build than the sweep's has resumed it.
     pub(crate) fn open_finished_run(&self, run: Run) -> Result<Option<RunDirectory>> {
         let path = self.get_run_path(run);
         let Some(directory) = ignore_removal(RunDirectory::open(&path))? else { return Ok(None) };
@@ -103,7 +103,12 @@ impl SweepDirectory {
             "{} holds a run with another scenario, seed or engine than this sweep's; move it elsewhere",
             path.display()
         );
-        Ok((is_complete && is_own_build).then_some(directory))
+        if !is_complete || !is_own_build {
+            return Ok(None);
+        }
+        let is_final = manifest.engine != LIVE_ENGINE_NAME
+            || ignore_removal(directory.read_summary())?.is_some_and(|summary| !must_repeat_run(&summary));
+        Ok(is_final.then_some(directory))
     }
 
     fn has_scenario_of(&self, directory: &RunDirectory, run: Run) -> Result<bool, Error> {
@@ -159,6 +164,11 @@ impl SweepDirectory {
         let file = fs::create_dir_all(&locks_path).and_then(|()| File::create(locks_path.join(name)));
         file.with_context(|| format!("cannot create a file in {}", locks_path.display()))
     }
+}
+
+/// Returns whether an unplanned failure has changed the results. A violation is kept, because a repetition may not show it.
+pub(crate) fn must_repeat_run(summary: &Summary) -> bool {
+    summary.disturbed_from_slot.is_some() && summary.get_exit_status() != EXIT_VIOLATED
 }
 
 /// Turns the error for an absent file of a run into `None`: another process may remove an unfinished run at any time.

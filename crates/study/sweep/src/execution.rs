@@ -1,5 +1,6 @@
 //! Runs the unfinished runs of a sweep on a pool of threads.
 
+use crate::directory::must_repeat_run;
 use crate::{Grid, Run, SweepDirectory};
 use anyhow::{Context, Result};
 use slotsim_results::{Error, MANIFEST_FILE, RunDirectory, Summary, lock_directory};
@@ -9,6 +10,9 @@ use std::{
     sync::atomic::{AtomicBool, AtomicUsize, Ordering},
     thread,
 };
+
+/// A run that is still disturbed after this many repetitions stays unfinished.
+const MAX_REPETITION_COUNT: usize = 2;
 
 /// The engine of a sweep, and the receiver of its progress.
 pub trait Runner: Sync {
@@ -35,7 +39,15 @@ pub fn execute_runs(
                 while !interrupt.load(Ordering::Relaxed)
                     && let Some(&run) = runs.get(next_index.fetch_add(1, Ordering::Relaxed))
                 {
-                    runner.handle_result(run, execute_run(grid, directory, run, runner));
+                    let mut result = execute_run(grid, directory, run, runner);
+                    for _ in 0..MAX_REPETITION_COUNT {
+                        if matches!(&result, Ok(Some(summary)) if must_repeat_run(summary))
+                            && !interrupt.load(Ordering::Relaxed)
+                        {
+                            result = execute_run(grid, directory, run, runner);
+                        }
+                    }
+                    runner.handle_result(run, result);
                 }
             });
         }
@@ -47,8 +59,7 @@ fn execute_run(grid: &Grid, directory: &SweepDirectory, run: Run, runner: &impl 
     if directory.open_finished_run(run)?.is_some() {
         return Ok(None);
     }
-    // An unfinished run starts again. Resuming a virtual run replays it anyway, and resuming a live run would add a
-    // crash of every node to one point of the grid.
+    // An unfinished or disturbed run starts again.
     let path = directory.get_run_path(run);
     if path.exists() {
         let run_lock = match lock_directory(&path) {

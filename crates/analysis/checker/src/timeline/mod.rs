@@ -168,8 +168,8 @@ impl Timeline {
         restart_slots
     }
 
-    /// Cuts off the nodes that failed during the current batch. A second call changes nothing.
-    pub fn apply_unplanned_failures(&mut self) {
+    /// Cuts off the nodes that failed during the current batch.
+    pub(crate) fn apply_unplanned_failures(&mut self) {
         for node in self.next.failed_nodes.drain(..) {
             self.nodes[node.as_usize()].cut_off_slot = Some(self.current_slot);
         }

@@ -17,8 +17,6 @@ pub(crate) struct NodeRole {
 pub struct NodeState {
     /// The node's next record must be for the following slot.
     pub saved_slot: Slot,
-    /// The last slot that it had reported before its latest start.
-    saved_slot_before_start: Slot,
     /// The slot of the validator's latest vote since its start.
     voted_slot: Option<Slot>,
     /// V5: the slots that the vote certificate of its latest vote decides, until it shows another flush.
@@ -27,8 +25,6 @@ pub struct NodeState {
     pub(super) is_unobserved: bool,
     /// The last slot in which it became unobserved while it was running.
     pub log_loss_slot: Option<Slot>,
-    /// If it became unobserved while it was down, the first slot since then in which no fault held it down.
-    unobserved_start_slot: Option<Slot>,
     /// The last slot in which it was observed again.
     reobserved_slot: Option<Slot>,
     /// A validator between its restart and the end of R2.
@@ -96,7 +92,6 @@ impl NodeState {
             Action::Unobserved => {
                 if !self.is_unobserved {
                     self.log_loss_slot = (!self.is_down).then_some(current_slot);
-                    self.unobserved_start_slot = None;
                 }
                 (self.is_down, self.is_unobserved) = (true, true);
             }
@@ -141,7 +136,7 @@ impl NodeState {
             self.record_disk_loss(current_slot);
         }
         // A higher slot is no gap: a crash can fall between a record's flush and its report.
-        self.saved_slot_before_start = std::mem::replace(&mut self.saved_slot, saved_slot);
+        self.saved_slot = saved_slot;
         (self.unflushed_slots, self.voted_slot, self.is_disk_replaced) = Default::default();
         let kept_shard_slot = std::mem::take(&mut self.kept_shard_slot);
         if std::mem::take(&mut self.has_pending_disk_loss) {
@@ -191,35 +186,6 @@ impl NodeState {
 
     pub fn is_recovering_in(&self, slot: Slot) -> bool {
         self.is_recovering || slot < self.first_signing_slot
-    }
-
-    /// Returns whether it counts as down only because its event log has ended, with no failure reported since then.
-    pub fn is_presumed_down(&self) -> bool {
-        self.is_unobserved && self.cut_off_slot < self.log_loss_slot
-    }
-
-    /// Notes that no fault holds the node down in `slot`, so it may be running although it is unobserved.
-    pub fn record_possible_start(&mut self, slot: Slot) {
-        if self.is_unobserved && self.is_down {
-            self.unobserved_start_slot.get_or_insert(slot);
-        }
-    }
-
-    /// Returns the first slot in which it may have run during its latest time without an event log.
-    pub fn get_first_unobserved_slot(&self) -> Option<Slot> {
-        self.log_loss_slot.or(self.unobserved_start_slot)
-    }
-
-    /// Returns the slots up to `current_slot` to which the node adds no time to save, because it is down or has restarted in
-    /// `current_slot`.
-    pub fn get_unmeasured_slots(&self, current_slot: Slot) -> Range<Slot> {
-        if self.restart_slot == Some(current_slot) {
-            self.saved_slot_before_start + 1..current_slot + u64::from(self.is_down)
-        } else if self.is_down {
-            self.saved_slot + 1..current_slot + 1
-        } else {
-            Range::default()
-        }
     }
 
     pub fn was_down_since(&self, slot: Slot) -> bool {

@@ -4,10 +4,9 @@ use super::Recorder;
 use crate::error::Result;
 use slotsim_checker::{Audit, DiskTime, find_early_repairs};
 use slotsim_recording::{
-    BatchFailures, Entry, FailureReport, ShardWrites, SlotBatch, SlotConditions, list_attack_targets,
-    list_slot_economics,
+    BatchFailures, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets, list_slot_economics,
 };
-use slotsim_types::{FrozenView, NodeId, Slot};
+use slotsim_types::{FrozenView, NodeId};
 
 impl Recorder {
     pub(super) fn check_next_batch(&mut self, audit: &mut dyn Audit) -> Result<()> {
@@ -51,7 +50,9 @@ impl Recorder {
         self.add_entry(Entry::TrueTimes(samples.into_true_times(&self.options.config, &self.schedule.clocks)))?;
         self.record_clock_offsets(&batch, has_clock_offsets)?;
         self.add_entry(Entry::Arrivals(arrivals))?;
-        self.record_failures(batch.slot, reports)?;
+        if !reports.is_empty() || self.analysis.needs_crashed_nodes() {
+            self.add_entry(Entry::Failures(BatchFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
+        }
         let saved_slot = self.analysis.checker.run.chain.saved_slot;
         self.add_audit_entry(Entry::Batch(Box::new(batch)), audit)?;
         self.audit_chain(audit)?;
@@ -81,10 +82,6 @@ impl Recorder {
         if !fsync_end_slots.is_empty() {
             self.add_entry(Entry::FsyncEndSlots(fsync_end_slots))?;
         }
-        let paused_nodes = self.schedule.list_fully_paused_nodes(batch.slot);
-        if !paused_nodes.is_empty() {
-            self.add_entry(Entry::FullyPausedNodes(paused_nodes))?;
-        }
         Ok(())
     }
 
@@ -101,19 +98,6 @@ impl Recorder {
                 let dense = Entry::MaxClockOffsets(offsets);
                 self.add_entry(std::cmp::min_by_key(sparse, dense, |entry| borsh::object_length(entry).ok()))?;
             }
-        }
-        Ok(())
-    }
-
-    fn record_failures(&mut self, slot: Slot, reports: Vec<(FailureReport, Slot)>) -> Result<()> {
-        let has_failures = !reports.is_empty() || self.analysis.needs_crashed_nodes();
-        if has_failures {
-            self.add_entry(Entry::Failures(BatchFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
-        }
-        if (has_failures || self.analysis.needs_quorum_sides())
-            && let Some(sides) = self.schedule.list_quorum_sides(slot)
-        {
-            self.add_entry(Entry::QuorumSides(sides))?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use super::Recorder;
 use crate::{
     directory::{MANIFEST_FILE, RECORDING_FILE, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, TRACE_FILE},
     error::{Result, WithPath},
-    files::{ExistingRows, RunFiles},
+    files::RunFiles,
     node_table::NodeTable,
     options::RecorderOptions,
     recheck::seal::create_seal,
@@ -31,6 +31,8 @@ impl Recorder {
             files,
             checkpoint_slot,
             is_wall_clock,
+            event_digests,
+            generation_number,
             options: _,
             workload: _,
             unopened_files: _,
@@ -38,7 +40,8 @@ impl Recorder {
         } = self;
         let nodes = files.as_ref().map(|files| saver.create_section(&files.nodes));
         saver.create_section_with(|saver| {
-            saver.save_value(&(nodes, *checkpoint_slot, *is_wall_clock));
+            saver.save_value(&(nodes, *checkpoint_slot, *is_wall_clock, *generation_number));
+            saver.save_value(event_digests);
             saver.save_value(pending);
             saver.save_value(analysis);
             saver.save_value(auditor);
@@ -55,11 +58,13 @@ impl Recorder {
             environment.with_value(slot_count).with_value(faults).with_value(trace).with_value(self.options.clone());
         let nodes: Option<Section>;
         (
-            (nodes, self.checkpoint_slot, self.is_wall_clock),
+            (nodes, self.checkpoint_slot, self.is_wall_clock, self.generation_number),
+            self.event_digests,
             (self.pending, self.analysis, self.auditor, self.custody_auditor, self.schedule),
         ) = saved.create_loader(&environment).load_section(section)?;
-        if let Some(files) = &mut self.files {
-            files.nodes = saved
+        let unopened_table = self.unopened_files.as_mut().map(|files| &mut files.nodes);
+        if let Some(table) = self.files.as_mut().map(|files| &mut files.nodes).or(unopened_table) {
+            *table = saved
                 .create_loader(&environment)
                 .load_section(&nodes.ok_or(LoadError::new_malformed::<NodeTable>())?)?;
         }
@@ -85,7 +90,7 @@ impl Recorder {
             let file = File::options().write(true).open(&path).with_path(&path)?;
             file.set_len(find_length(lengths, name)).and_then(|()| file.sync_data()).with_path(&path)?;
         }
-        Recorder::append_to_files(directory, options, find_length(lengths, RECORDING_FILE))
+        Recorder::append_to_files(directory, options, lengths, find_length(lengths, RECORDING_FILE))
     }
 
     /// Like [`Recorder::reopen`], but first copies those parts of the files from `source` to the new `directory`.
@@ -115,17 +120,22 @@ impl Recorder {
                 &directory.get_path().join(name),
             )?;
         }
-        Recorder::append_to_files(directory, options, path.metadata().with_path(&path)?.len())
+        Recorder::append_to_files(directory, options, lengths, path.metadata().with_path(&path)?.len())
     }
 
-    fn append_to_files(directory: &RunDirectory, options: RecorderOptions, recording_length: u64) -> Result<Recorder> {
+    fn append_to_files(
+        directory: &RunDirectory,
+        options: RecorderOptions,
+        lengths: &[(String, u64)],
+        recording_length: u64,
+    ) -> Result<Recorder> {
         let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;
         let files = RunFiles::open(
             directory,
             recording,
             NodeTable::new(&options),
             options.trace.is_some(),
-            ExistingRows::Keep,
+            Some(find_length(lengths, SLOTS_CSV_FILE)),
         )?;
         Ok(Recorder { files: Some(files), ..Recorder::new_in_memory(options) })
     }
@@ -135,7 +145,7 @@ fn iter_text_files(options: &RecorderOptions) -> impl Iterator<Item = &'static s
     [SLOTS_CSV_FILE].into_iter().chain(options.trace.is_some().then_some(TRACE_FILE))
 }
 
-fn find_length(lengths: &[(String, u64)], name: &str) -> u64 {
+pub(super) fn find_length(lengths: &[(String, u64)], name: &str) -> u64 {
     lengths.iter().find(|(other, _)| other == name).map_or(0, |&(_, length)| length)
 }
 

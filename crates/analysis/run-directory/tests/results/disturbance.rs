@@ -18,7 +18,7 @@ fn create_recorder(run: &Run, is_wall_clock: bool) -> Recorder {
 
 #[test]
 fn restart_invalidates_the_timing_on_the_wall_clock_and_marks_slots_on_other_clocks() {
-    for (is_wall_clock, marked_count, exit_status) in [(true, 0, 3), (false, 4, 0)] {
+    for (is_wall_clock, marked_count, exit_status) in [(true, 0, 3), (false, 2, 3)] {
         let mut run = Run::new(&"p".repeat(400));
         run.restart_node(3, 6, 6, 4, false);
         run.add_measurement(get_time(6, 0), 3, create_failure(FailureKind::NodeExit));
@@ -35,6 +35,19 @@ fn stall_disturbs_no_run() {
     run.add_measurement(get_time(2, 0), 3, create_failure(FailureKind::Stall));
     let (summary, _) = run.complete(create_recorder(&run, true), 1);
     assert_eq!((summary.disturbed_from_slot, summary.get_exit_status()), (None, 0));
+}
+
+#[test]
+fn replayed_failure_is_listed_and_changes_nothing_else() {
+    let mut run = Run::new("pppp");
+    let (mut recorder, kind, nodes) = (create_recorder(&run, false), FailureKind::HostLost, create_bitmap([3, 4]));
+    let failure = ReplayedFailure { time: get_time(2, 5), kind, host: Some(1), nodes, wall_time_lost: 2 * SECOND };
+    recorder.add_replays(2, vec![failure]).unwrap();
+    let ((summary, rows), (expected_summary, expected_rows)) = (run.complete(recorder, 1), Run::new("pppp").check());
+    let (nodes, marked_slots) = (vec![3, 4], SlotSet::default());
+    let unplanned_failures =
+        vec![UnplannedFailure { kind, slot: 2, nodes, host: Some(1), marked_slots, wall_seconds_lost: 2.0 }];
+    assert_eq!((summary, rows), (Summary { unplanned_failures, ..expected_summary }, expected_rows));
 }
 
 #[test]

@@ -13,12 +13,11 @@ fn failure_lists_an_earlier_slot_that_a_late_report_marks() {
     let mut recorder = Recorder::new_in_memory(run.options.clone());
     run.feed(&mut recorder, 1, 7);
 
-    // Slot 5 was unsaved at the time of the second report.
     let mut collectors = [recorder.create_collector()];
-    collectors[0].record_measurement(get_time(6, 100), failure);
+    collectors[0].record_measurement(get_time(5, 100), failure);
     recorder.advance(&mut collectors, get_time(7, 0), &mut run.disks).unwrap();
     let (summary, _) = run.complete(recorder, 1);
-    assert_eq!(summary.slots.marked_slots.ranges, [(5, 8)]);
+    assert_eq!(summary.slots.marked_slots.ranges, [(5, 7)]);
     let listed_slots = Vec::from_iter(summary.unplanned_failures.into_iter().map(|failure| failure.marked_slots));
     assert_eq!(listed_slots, [summary.slots.marked_slots]);
 }

@@ -4,7 +4,6 @@ mod chain_sources;
 mod custody;
 mod damaged_files;
 mod disturbance;
-mod divergence;
 mod failures;
 mod files;
 mod late_audits;

@@ -1,0 +1,83 @@
+//! Continues an interrupted live run after the last entry of its recording, so that no finding is lost.
+
+use super::{Recorder, UnopenedFiles, state::find_length};
+use crate::{
+    directory::{RECORDING_FILE, RunDirectory, SLOTS_CSV_FILE},
+    error::{Error, Result, WithPath},
+    node_table::NodeTable,
+    options::RecorderOptions,
+    recording_file::RecordingReader,
+};
+use slotsim_checker::CustodyAuditor;
+use slotsim_recording::{Entry, EventCollector};
+use slotsim_state::{SavedState, Section};
+
+impl Recorder {
+    /// Continues an interrupted run from its recording. The engine must then supply the inputs from
+    /// [`Recorder::get_watermark`] on, and no earlier ones. No file changes before the next entry is recorded.
+    pub fn resume(directory: &RunDirectory, options: RecorderOptions) -> Result<Recorder> {
+        let (recorder, reader) = Recorder::open_recording(directory, options)?;
+        recorder.apply_recording(directory, reader)
+    }
+
+    /// Like [`Recorder::resume`], but reads only the entries after a checkpoint, at which the files had `lengths`.
+    pub fn resume_from_state(
+        directory: &RunDirectory,
+        options: RecorderOptions,
+        (saved, section): (&SavedState, &Section),
+        lengths: &[(String, u64)],
+    ) -> Result<Recorder> {
+        let (mut recorder, mut reader) = Recorder::open_recording(directory, options)?;
+        recorder.restore_state(saved, section).with_path(directory.get_path())?;
+        recorder.get_unopened_files().table_length = Some(find_length(lengths, SLOTS_CSV_FILE));
+        reader.seek(find_length(lengths, RECORDING_FILE))?;
+        recorder.apply_recording(directory, reader)
+    }
+
+    fn open_recording(directory: &RunDirectory, options: RecorderOptions) -> Result<(Recorder, RecordingReader)> {
+        let path = directory.get_path().join(RECORDING_FILE);
+        let (reader, header) = RecordingReader::open(&path)?;
+        if header.config != *options.config || header.slot_count != options.slot_count {
+            return Err(Error::ConfigMismatch(path));
+        }
+        let (directory, nodes) = (directory.clone(), NodeTable::new(&options));
+        let unopened_files = Some(UnopenedFiles { directory, recording_length: 0, table_length: None, nodes });
+        Ok((Recorder { unopened_files, ..Recorder::new_in_memory(options) }, reader))
+    }
+
+    fn get_unopened_files(&mut self) -> &mut UnopenedFiles {
+        self.unopened_files.as_mut().expect("no entry has been recorded since `open_recording`")
+    }
+
+    fn apply_recording(mut self, directory: &RunDirectory, mut reader: RecordingReader) -> Result<Recorder> {
+        let mut length = reader.offset;
+        while let Some(entry) =
+            reader.read_entry()?.filter(|entry| !matches!(entry, Entry::Holdings(_) | Entry::End(_)))
+        {
+            self.apply_replay_entry(&entry);
+            self.analysis.apply_entry(&entry);
+            if let Entry::Batch(batch) = &entry {
+                let nodes = &mut self.get_unopened_files().nodes;
+                nodes.add_batch(batch);
+                nodes.discard_measurements();
+            }
+            length = reader.offset;
+        }
+        if reader.offset == length {
+            reader.check_torn_tail()?;
+        }
+        self.get_unopened_files().recording_length = length;
+        // The state of a checkpoint that cannot be read is computed again.
+        if let Ok(Some(checkpoint)) = directory.read_audited_state()
+            && checkpoint.0 > self.auditor.audited_slot
+        {
+            self.auditor.restore_checkpoint(&self.analysis.checker, checkpoint);
+        }
+        let open_slot = self.analysis.checker.run.timeline.next_batch_slot;
+        if open_slot > self.pending.get_first_open_slot() {
+            self.custody_auditor = CustodyAuditor::resume(&self.analysis.checker);
+            self.pending = EventCollector::new(self.options.config.clone(), None, open_slot);
+        }
+        Ok(self)
+    }
+}
