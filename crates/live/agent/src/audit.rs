@@ -6,12 +6,13 @@ use std::collections::{BTreeSet, HashMap};
 use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use backon::{BlockingRetryable, ConstantBuilder};
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_control::layout::{Durability, Layout, iter_nodes, read_number, write_number};
 use slotsim_rebuild::{RebuildClient, is_unrebuilt};
@@ -67,6 +68,9 @@ pub trait Stores: Send + Sync {
         Bitmap::default()
     }
 
+    /// Undoes the effect of earlier reads on `check_access` and `take_unread_nodes`, because the caller repeats them.
+    fn forget_failed_reads(&self) {}
+
     /// Declares that no further slot will record the loss of a host, so that a read of a newly lost one is abandoned.
     fn start_final_audit(&self) {}
 
@@ -88,7 +92,7 @@ pub struct LocalStores {
     retention_slot_count: Option<u64>,
     is_parallel: AtomicBool,
     /// The error of the first read that was abandoned.
-    failure: OnceLock<String>,
+    failure: Mutex<Option<String>>,
 }
 
 impl LocalStores {
@@ -109,7 +113,7 @@ impl LocalStores {
             audited_slot_paths: iter_nodes(config).map(|node| get_layout(node).get_audited_slot_path()).collect(),
             retention_slot_count: config.custody_retention_slots,
             is_parallel: AtomicBool::new(true),
-            failure: OnceLock::new(),
+            failure: Mutex::default(),
         }
     }
 
@@ -127,7 +131,7 @@ impl LocalStores {
             audited_slot_paths: self.audited_slot_paths.clone(),
             retention_slot_count: self.retention_slot_count,
             is_parallel: self.is_parallel.load(Ordering::Relaxed).into(),
-            failure: OnceLock::new(),
+            failure: Mutex::default(),
         }
     }
 
@@ -145,8 +149,8 @@ impl LocalStores {
         read: impl Fn(&Reader) -> Result<Option<T>, E>,
     ) -> Option<T> {
         let reader = self.readers.get(node.as_usize())?;
-        let result = (|| read(reader)).retry(READ_RETRIES).when(|_| self.failure.get().is_none()).call();
-        result.inspect_err(|error| _ = self.failure.set(error.to_string())).ok()?
+        let result = (|| read(reader)).retry(READ_RETRIES).when(|_| self.failure.lock().is_none()).call();
+        result.inspect_err(|error| _ = self.failure.lock().get_or_insert(error.to_string())).ok()?
     }
 
     /// Returns `None` if the files of `node` are the only source, as on the wall clock or after the run.
@@ -266,13 +270,17 @@ impl Stores for LocalStores {
         paths.filter_map(read_slot).max().unwrap_or_default()
     }
 
+    fn forget_failed_reads(&self) {
+        *self.failure.lock() = None;
+    }
+
     fn set_parallel(&self, is_parallel: bool) {
         self.is_parallel.store(is_parallel, Ordering::Relaxed);
     }
 
     fn check_access(&self) -> io::Result<()> {
         self.audited_slot_paths.iter().filter_map(|path| path.parent()).try_for_each(check_directory)?;
-        self.failure.get().map_or(Ok(()), |failure| Err(io::Error::other(failure.clone())))
+        self.failure.lock().as_ref().map_or(Ok(()), |failure| Err(io::Error::other(failure.clone())))
     }
 }
 

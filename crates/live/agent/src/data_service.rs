@@ -163,7 +163,9 @@ impl DataService {
             *self.events_requested_at.lock() = Instant::now();
             if self.is_admitted() {
                 self.wait_for_slot_end(from.time, checker_limit);
-                return self.read_events(from);
+                if self.report.lock().state.replay_time.is_none() {
+                    return self.read_events(from);
+                }
             }
         }
         let report = Json(self.report.lock().clone());
@@ -226,7 +228,7 @@ impl DataService {
             plan.list_host_nodes(&self.config, self.host_index).into_iter().filter(|node| !known_nodes.contains(node));
         // The report is read first, so that a batch of a stopped host never misses a later entry.
         let report = Json(self.report.lock().clone());
-        let mut tail = LogTail::open(&self.layout, &self.config, new_nodes, cursor.time)?;
+        let mut tail = LogTail::open(&self.layout, &self.config, new_nodes, cursor.time, plan.get_replay_start())?;
         let time = plan.get_time();
         let now = time.map_or(Nanos::MIN, |time| match &plan.clock_table {
             // The clock has stopped with the nodes, whose logs are complete.

@@ -34,6 +34,8 @@ impl NodeLog {
         let (mut start_time, mut is_unobserved) = (None, watermark >= config.get_slot_start(Slot(1)));
         let result = self.consume_until(watermark, |entry| match entry.item {
             LogItem::Event(Event::Started { .. }) => (start_time, is_unobserved) = (Some(entry.time), false),
+            // The log of a node that a replay has moved begins at the checkpoint.
+            LogItem::Event(_) => is_unobserved = false,
             LogItem::Measurement(Measurement::NodeUnobserved(_)) => is_unobserved = true,
             _ => {}
         });
@@ -104,16 +106,35 @@ pub trait EventSource {
     fn has_entries_until(&mut self, time: Nanos) -> bool;
 
     /// Records every entry before `watermark`. Returns whether any log holds a later entry.
-    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool>;
+    fn feed_until(&mut self, watermark: Nanos, sink: &mut EventSink) -> Result<bool>;
+
+    /// Discards what was read ahead, and continues at `start_time`. A replay has replaced the ends of the logs.
+    fn reopen_logs(&mut self, start_time: Nanos) -> Result<()>;
 }
 
-pub fn record_entry(collector: &mut EventCollector, node: NodeId, LogEntry { time, item }: LogEntry) {
-    match item {
-        LogItem::Event(event) => collector.record_event(node, time, &event),
-        LogItem::Measurement(Measurement::Traffic { byte_count, message_count }) => {
-            collector.record_traffic(node, time, byte_count, message_count)
+pub struct EventSink {
+    pub collector: EventCollector,
+    /// Covers the events, which the inputs decide, in any order. Measurements may depend on the host.
+    pub digest: u64,
+}
+
+impl EventSink {
+    pub fn new(collector: EventCollector) -> EventSink {
+        EventSink { collector, digest: 0 }
+    }
+
+    pub fn record_entry(&mut self, node: NodeId, LogEntry { time, item }: LogEntry) {
+        match item {
+            LogItem::Event(event) => {
+                let digest = Digest::compute("slotsim/event", &(node, time, &event));
+                self.digest = self.digest.wrapping_add(digest.get_prefix());
+                self.collector.record_event(node, time, &event)
+            }
+            LogItem::Measurement(Measurement::Traffic { byte_count, message_count }) => {
+                self.collector.record_traffic(node, time, byte_count, message_count)
+            }
+            LogItem::Measurement(measurement) => self.collector.record_measurement(time, measurement),
         }
-        LogItem::Measurement(measurement) => collector.record_measurement(time, measurement),
     }
 }
 
@@ -123,21 +144,30 @@ pub struct LogTail {
 }
 
 impl LogTail {
-    /// Opens the logs and skips the entries before `watermark`, which the checker already has.
+    /// Opens the logs and skips the entries before `watermark`, which the checker already has. The logs lack no entry
+    /// from `replay_start` on.
     pub fn open(
         layout: &Layout,
         config: &Config,
         nodes: impl Iterator<Item = NodeId>,
         watermark: Nanos,
+        replay_start: Option<Nanos>,
     ) -> Result<LogTail> {
         check_directory(layout.get_root())?;
-        let create_log = |node| {
-            let reader = EventLogReader::new(layout.get_node_arguments(config, node).event_log);
-            NodeLog { node, reader, pending: VecDeque::new(), end_time: 0, is_down: false }
+        let open_log = |node| -> Result<NodeLog> {
+            let path = layout.get_node_arguments(config, node).event_log;
+            let is_complete = replay_start.is_some_and(|time| time <= watermark);
+            let reader =
+                if is_complete { EventLogReader::open_near(path, watermark)? } else { EventLogReader::new(path) };
+            let mut log = NodeLog { node, reader, pending: VecDeque::new(), end_time: 0, is_down: false };
+            if is_complete {
+                log.consume_until(watermark, drop)?;
+            } else {
+                log.skip_until(watermark, config)?;
+            }
+            Ok(log)
         };
-        let mut logs: Vec<NodeLog> = nodes.map(create_log).collect();
-        logs.par_iter_mut().try_for_each(|log| log.skip_until(watermark, config))?;
-        Ok(LogTail { logs })
+        Ok(LogTail { logs: Vec::from_iter(nodes).into_par_iter().map(open_log).collect::<Result<_>>()? })
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -200,7 +230,7 @@ mod tests {
         entries.iter().for_each(|entry| log.append_entry(entry));
         log.write_frames().unwrap();
         let (mut tail, mut consumed) =
-            (LogTail::open(&layout, &config, [NODE].into_iter(), WATERMARK).unwrap(), Vec::new());
+            (LogTail::open(&layout, &config, [NODE].into_iter(), WATERMARK, None).unwrap(), Vec::new());
         tail.consume_until(Nanos::MAX, |_, entry| consumed.push(entry)).unwrap();
         consumed
     }
@@ -233,7 +263,7 @@ mod tests {
             };
             append_entry(create_start(10));
             append_entry(if is_down { create_entry(20, Measurement::NodeDown) } else { create_start(20) });
-            let mut tail = LogTail::open(&layout, &config, [NODE].into_iter(), 0).unwrap();
+            let mut tail = LogTail::open(&layout, &config, [NODE].into_iter(), 0, None).unwrap();
             tail.consume_until(30, |_, _| {}).unwrap();
             std::fs::remove_file(&path).unwrap();
             assert_eq!(tail.consume_until(40, |_, _| {}).is_ok(), is_down);

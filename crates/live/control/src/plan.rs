@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use slotsim_clock::{ClockMode, ClockTable, get_monotonic_time};
 use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
-use slotsim_supervisor::{GenerationId, Lineage, ProcessId, Settings};
+use slotsim_supervisor::{GenerationId, Lineage, ProcessId, Replay, Settings};
 use slotsim_types::{Config, Nanos, NodeId, Slot};
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, write_checked_json};
@@ -186,6 +186,16 @@ impl Plan {
     /// Returns whether a generation with this process has started.
     pub fn is_admitted(&self) -> bool {
         self.log.is_some()
+    }
+
+    /// Returns the replay with which the current generation has started.
+    pub fn get_replay(&self) -> Option<&Replay> {
+        self.log.as_ref()?.lineage.generations.last()?.1.get_replay()
+    }
+
+    /// Returns the time of the checkpoint of that replay.
+    pub fn get_replay_start(&self) -> Option<Nanos> {
+        Some(self.get_replay()?.checkpoint.id.time)
     }
 
     /// Returns whether a host with this plan takes instructions from `coordinator_id`. Until its admission it obeys any.

@@ -30,6 +30,8 @@ pub struct CheckLoop<'a> {
     pub plan: Arc<Plan>,
     pub recovery: &'a Recovery,
     pub cluster_client: Option<Arc<ClusterClient>>,
+    /// An earlier coordinator was lost during the final check, so only the replay remains.
+    pub is_last_slot_checked: bool,
     pub interrupt: &'a AtomicBool,
     /// The time at which every host had stopped; `Nanos::MAX` while any runs.
     pub stop_time: &'a AtomicI64,
@@ -59,9 +61,10 @@ impl CheckLoop<'_> {
             let (slot_end, stop_time) = (config.get_slot_start(slot + 1), self.stop_time.load(Ordering::Relaxed));
             let limit = config.get_slot_start(slot + MAX_UNCHECKED_SLOTS);
             let limit = check.find_exact_end(plan.clock).map_or(limit, |time| time.clamp(slot_end, limit));
-            if let Some(table) = plan.clock_table.as_ref().filter(|table| table.get_checker_limit() != limit) {
-                table.set_checker_limit(limit);
-                cluster_client.iter().for_each(|cluster_client| cluster_client.set_checker_limit(limit));
+            check.gate.set_checker_limit(limit);
+            let is_replaying = !check.follow_replays()?;
+            if !is_replaying && self.is_last_slot_checked {
+                return Ok(true);
             }
             let has_entries = match &plan.clock_table {
                 Some(table) if cluster_client.is_none() => table.get_watermark() >= slot_end,
@@ -72,7 +75,7 @@ impl CheckLoop<'_> {
             };
             // The checker needs every fault command of the slot.
             let lacks_inputs = plan.clock_table.is_some() && self.recovery.get_status().bound < slot_end - 1;
-            let has_entries = has_entries && !lacks_inputs;
+            let has_entries = has_entries && !lacks_inputs && !is_replaying;
             let is_clock_stopped = stop_time < Nanos::MAX && cluster_client.is_none() && plan.clock != ClockMode::Wall;
             if stop_time < slot_end || (is_clock_stopped && !has_entries) {
                 break;
@@ -85,7 +88,9 @@ impl CheckLoop<'_> {
                 continue;
             }
             self.measurements.try_iter().for_each(|(time, measurement)| check.record_measurement(time, measurement));
-            check.check_open_slot()?;
+            if !check.check_open_slot()? {
+                continue;
+            }
             let (results, findings) = (check.get_progress(), Box::new(check.get_findings()));
             let are_restarts_checked = slot_end >= min_end_time || stop_time < Nanos::MAX;
             let is_settled = (results.is_settled && are_restarts_checked)

@@ -1,24 +1,26 @@
 //! Runs the checker over the nodes' event logs and stores, one slot at a time.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::Result;
 use slotsim_agent::audit::{LocalStores, StoreAudit, Stores};
-use slotsim_agent::tail::{EventSource, LogTail, record_entry};
 use slotsim_backend::RealBackend;
 use slotsim_clock::ClockMode;
-use slotsim_control::layout::{Layout, iter_nodes};
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::plan::Plan;
 use slotsim_node::Genesis;
 use slotsim_results::{
-    DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, FailureKind, Findings, Measurement, Progress, Recorder,
+    DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, Findings, Measurement, Progress, Recorder,
     RecorderOptions, RunDirectory, Summary, is_disrupted,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, Nanos, Slot};
 
+use crate::event_feed::EventFeed;
 use crate::probe::RetrievalProbe;
-use crate::remote::{ClusterClient, RemoteEvents};
+use crate::remote::ClusterClient;
+use crate::replay::{CheckpointKeeper, GatedStores, ReplayGate, fetch_checkpoint, remove_checkpoints, resume_recorder};
 use crate::shared_plan::SharedPlan;
 
 /// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
@@ -44,28 +46,6 @@ pub fn create_recorder_options(
     })
 }
 
-/// The event logs on this machine. They are opened only once the agent has repaired the ends that a power loss has torn.
-struct LocalEvents {
-    layout: Layout,
-    config: Arc<Config>,
-    watermark: Nanos,
-    tail: Option<LogTail>,
-}
-
-impl EventSource for LocalEvents {
-    fn has_entries_until(&mut self, _time: Nanos) -> bool {
-        true
-    }
-
-    fn feed_until(&mut self, end_time: Nanos, collector: &mut EventCollector) -> Result<bool> {
-        let tail = match &mut self.tail {
-            Some(tail) => tail,
-            tail => tail.insert(LogTail::open(&self.layout, &self.config, iter_nodes(&self.config), self.watermark)?),
-        };
-        tail.consume_until(end_time, |node, entry| record_entry(collector, node, entry))
-    }
-}
-
 pub struct StreamingCheck {
     config: Arc<Config>,
     backend: Arc<dyn Backend>,
@@ -73,8 +53,11 @@ pub struct StreamingCheck {
     directory: RunDirectory,
     options: RecorderOptions,
     recorder: Recorder,
+    /// Has what the coordinator measures.
     collector: EventCollector,
-    tail: Box<dyn EventSource + Send>,
+    events: EventFeed,
+    pub gate: Arc<ReplayGate>,
+    pub checkpoints: Arc<CheckpointKeeper>,
     audit: StoreAudit,
     probe: Option<RetrievalProbe>,
 }
@@ -84,24 +67,23 @@ impl StreamingCheck {
     pub fn open(
         directory: &RunDirectory,
         recorder: Recorder,
+        plan: &Arc<SharedPlan>,
         cluster_client: Option<&Arc<ClusterClient>>,
+        interrupt: Arc<AtomicBool>,
     ) -> Result<StreamingCheck> {
-        let (layout, options) = (Layout::new(directory.get_path())?, recorder.get_options().clone());
+        let options = recorder.get_options().clone();
         let RecorderOptions { config, backend, faults, .. } = options.clone();
-        let watermark = recorder.get_watermark();
-        let (tail, stores): (Box<dyn EventSource + Send>, Arc<dyn Stores>) = match cluster_client {
-            Some(cluster_client) => (
-                Box::new(RemoteEvents::start(cluster_client.clone(), &layout, &config, watermark)?),
-                cluster_client.clone(),
-            ),
-            None => (
-                Box::new(LocalEvents { layout: layout.clone(), config: config.clone(), watermark, tail: None }),
-                Arc::new(LocalStores::open(&config, |_| &layout)),
-            ),
+        let stores: Arc<dyn Stores> = match cluster_client {
+            Some(cluster_client) => cluster_client.clone(),
+            None => Arc::new(LocalStores::open(&config, |_| &plan.layout)),
         };
+        let gate = ReplayGate::new(plan.clone(), cluster_client.cloned(), interrupt);
+        let checkpoints = Arc::<CheckpointKeeper>::default();
         Ok(StreamingCheck {
-            tail,
-            audit: StoreAudit::new(&config, stores),
+            events: EventFeed::open(&recorder, plan.clone(), gate.clone(), cluster_client)?,
+            audit: StoreAudit::new(&config, Arc::new(GatedStores::new(stores, gate.clone(), checkpoints.clone()))),
+            gate,
+            checkpoints,
             collector: recorder.create_collector(),
             probe: None,
             config,
@@ -111,6 +93,26 @@ impl StreamingCheck {
             options,
             recorder,
         })
+    }
+
+    /// Call once the generation of `plan` has started. A run directory that is older than the checkpoint of its replay gets
+    /// the results from the hosts of `cluster`, because the event logs of a lost host begin there.
+    pub fn start_checkpoints(&mut self, plan: &Plan, cluster: Option<&ClusterSettings>) -> Result<()> {
+        let replay =
+            plan.get_replay().filter(|replay| replay.checkpoint.id.time > self.recorder.get_watermark().max(0));
+        if let Some((cluster, replay)) = cluster.zip(replay)
+            // The hosts may have the results of another coordinator, which lack that violation.
+            && !self.get_progress().has_violation
+            && fetch_checkpoint(&self.directory, &self.options, cluster, replay)?
+        {
+            self.recorder = resume_recorder(&self.directory, self.options.clone())?;
+        }
+        self.checkpoints.start_writer(&self.directory, &self.recorder, cluster.cloned())
+    }
+
+    /// Returns false while a replay keeps the check from continuing.
+    pub fn follow_replays(&mut self) -> Result<bool> {
+        self.events.follow_replays(&mut self.recorder)
     }
 
     /// Returns the first slot that is not checked.
@@ -136,7 +138,7 @@ impl StreamingCheck {
         self.audit.stores.set_parallel(false);
         let mut audit = self.audit.clone();
         audit.step_count = Arc::default();
-        self.probe = Some(RetrievalProbe::start(genesis, plan, self.backend.clone(), audit));
+        self.probe = Some(RetrievalProbe::start(genesis, plan, self.backend.clone(), audit, self.gate.clone()));
     }
 
     /// Discards the retrievals in progress, which the shutdown of the nodes would make fail.
@@ -146,29 +148,33 @@ impl StreamingCheck {
     }
 
     pub fn has_entries_until(&mut self, time: Nanos) -> bool {
-        self.tail.has_entries_until(time)
+        self.events.has_entries_until(time)
     }
 
-    /// Checks the open slot, which must have ended.
-    pub fn check_open_slot(&mut self) -> Result<()> {
+    /// Checks the open slot, which must have ended. Returns false if a replay has begun instead.
+    pub fn check_open_slot(&mut self) -> Result<bool> {
         let slot = self.get_open_slot();
         let slot_end = self.config.get_slot_start(slot + 1);
-        self.tail.feed_until(slot_end, &mut self.collector)?;
+        if self.events.collect_until(slot_end)?.is_none() {
+            return Ok(false);
+        }
+        self.recorder.add_event_digest(self.events.take_digest())?;
         self.audit.count_step();
         self.sample_retrievals(slot);
         self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
-        self.recorder.advance([&mut self.collector], slot_end, &mut self.audit)?;
-        Ok(self.recorder.sync_recording()?)
+        self.recorder.advance([&mut self.collector, self.events.get_collector()], slot_end, &mut self.audit)?;
+        self.recorder.sync_recording()?;
+        self.checkpoints.save_due_checkpoint(&self.recorder).map(|()| true)
     }
 
     /// Records the retrievals that ended by the end of `slot`, and requests the next ones.
     fn sample_retrievals(&mut self, slot: Slot) {
         let Some(probe) = &mut self.probe else { return };
-        for (time, result) in probe.take_results(self.config.get_slot_start(slot + 1)) {
+        let progress = self.recorder.get_progress();
+        for (time, result) in probe.take_results(self.config.get_slot_start(slot + 1), progress.saved_slot) {
             self.collector.record_measurement(time, result);
         }
         // The check of a slot takes place during the next one.
-        let progress = self.recorder.get_progress();
         let request_count = match progress.has_down_node || is_disrupted(&self.faults.load(), slot + 1) {
             true => DISRUPTED_RETRIEVAL_COUNT,
             false => slot.0.is_multiple_of(PROBE_INTERVAL_SLOTS).into(),
@@ -190,7 +196,7 @@ impl StreamingCheck {
 
     /// Reads the logs of stopped nodes to their end. The slot of the last entry stays open.
     pub fn drain_logs(&mut self) -> Result<()> {
-        while self.tail.feed_until(self.config.get_slot_start(self.get_open_slot() + 1), &mut self.collector)? {
+        while self.events.collect_until(self.config.get_slot_start(self.get_open_slot() + 1))? == Some(true) {
             self.check_open_slot()?;
         }
         Ok(())
@@ -199,8 +205,7 @@ impl StreamingCheck {
     /// Records what the coordinator has measured at `time`, or in the open slot if that is later. A failure that
     /// disturbs the run keeps its time, which `disturbed_from_slot` needs.
     pub fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
-        let is_disturbance =
-            matches!(measurement, Measurement::UnplannedFailure { kind, .. } if kind != FailureKind::Stall);
+        let is_disturbance = matches!(measurement, Measurement::UnplannedFailure { kind, .. } if kind.is_disturbing());
         let time = if is_disturbance { time } else { time.max(self.recorder.get_watermark()) };
         self.collector.record_measurement(time, measurement);
     }
@@ -208,18 +213,24 @@ impl StreamingCheck {
     pub fn finish(mut self, mut report: EngineReport) -> Result<Summary> {
         if report.is_complete {
             self.audit.stores.start_final_audit();
+        } else {
+            self.checkpoints.save_local_checkpoint(&self.recorder)?;
         }
-        match self.recorder.finish([&mut self.collector], &mut self.audit, report.clone()) {
+        self.checkpoints.stop_writer();
+        match self.recorder.finish([&mut self.collector, self.events.get_collector()], &mut self.audit, report.clone())
+        {
             Err(error) if self.audit.stores.check_access().is_err() => {
                 report.failures.push(error.to_string());
                 finish_recording(&self.directory, self.options, &mut self.audit, report)
             }
+            Ok(summary) if report.is_complete => remove_checkpoints(&self.directory).map(|()| summary),
             result => Ok(result?),
         }
     }
 
     /// Writes incomplete results after a check that was abandoned in the middle of a slot.
     pub fn finish_abandoned(mut self, report: EngineReport) -> Result<Summary> {
+        self.checkpoints.stop_writer();
         self.recorder.sync_recording()?;
         drop(self.recorder);
         finish_recording(&self.directory, self.options, &mut self.audit, report)
@@ -233,7 +244,7 @@ fn finish_recording(
     audit: &mut StoreAudit,
     report: EngineReport,
 ) -> Result<Summary> {
-    Ok(Recorder::resume(directory, options)?.finish([], audit, EngineReport { is_complete: false, ..report })?)
+    Ok(resume_recorder(directory, options)?.finish([], audit, EngineReport { is_complete: false, ..report })?)
 }
 
 #[cfg(test)]
@@ -245,9 +256,7 @@ mod tests {
     use slotsim_types::NodeId;
 
     use super::*;
-    use slotsim_control::bundle::ClusterSettings;
-
-    use slotsim_control::plan::Plan;
+    use slotsim_control::layout::Layout;
     use slotsim_control::setup::{create_genesis, parse_scenario};
 
     #[test]
@@ -261,12 +270,12 @@ mod tests {
             let key = ServiceKey::generate().unwrap();
             let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address] };
             let plan = SharedPlan::new(Layout::default(), Plan::default());
-            let client = ClusterClient::new(cluster, plan, &genesis.config, Arc::default()).unwrap();
+            let client = ClusterClient::new(cluster, plan.clone(), &genesis.config, Arc::default()).unwrap();
             client.close_connections();
             let options =
                 create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
             let recorder = Recorder::create(&directory, options).unwrap();
-            let mut check = StreamingCheck::open(&directory, recorder, Some(&client)).unwrap();
+            let mut check = StreamingCheck::open(&directory, recorder, &plan, Some(&client), Arc::default()).unwrap();
             check.record_measurement(0, Measurement::NodeDown(NodeId(0)));
             assert!(client.read_chain(NodeId(0), Slot::GENESIS, 1).is_none());
 

@@ -125,7 +125,8 @@ impl OpenRun<'_> {
         let create_client =
             |cluster| ClusterClient::new(cluster, plan.clone(), &genesis.config, options.interrupt.clone());
         let cluster_client = cluster.map(create_client).transpose()?;
-        let check = StreamingCheck::open(directory, recorder, cluster_client.as_ref())?;
+        let check =
+            StreamingCheck::open(directory, recorder, &plan, cluster_client.as_ref(), options.interrupt.clone())?;
         let is_start_manual = cluster_client.is_some() && launcher.is_none() && !self.has_running_hosts;
         plan.update(|_| ())?;
         Coordinator {
@@ -171,7 +172,8 @@ impl Coordinator<'_> {
             }
             self.check_unstamped_hosts(&lost_hosts).map_err(StartError::from)?;
             let (run, shared) = ((&self.genesis.config, &self.scenario), (&shared_plan, &self.faults));
-            let guard = Recovery::start(run, shared, cluster_client.clone(), lost_hosts, is_start_manual)?;
+            let replays = (self.check.gate.clone(), self.check.checkpoints.clone());
+            let guard = Recovery::start(run, shared, replays, cluster_client.clone(), lost_hosts, is_start_manual)?;
             self.run_hosts(&recovery.insert(guard).0, &mut hosts)
         });
         let take_stop_cause = || recovery.as_ref().map_or(Ok(None), |guard| guard.0.take_stop_cause());
@@ -183,7 +185,9 @@ impl Coordinator<'_> {
         }
         let is_abandoned = result.as_ref().is_err_and(|error| !error.is::<StartError>())
             && (hosts.stop_cause.is_some() || self.is_interrupted())
-            && (cluster_client.is_some() || hosts.has_stop_timed_out);
+            && (cluster_client.is_some()
+                || hosts.has_stop_timed_out
+                || self.check.gate.get_open_generation().is_none());
         if let Some(error) = result.as_ref().err().filter(|_| is_abandoned) {
             (self.options.on_notification)(Notification::Warning(error.root_cause().to_string()));
         }
@@ -226,6 +230,10 @@ impl Coordinator<'_> {
     fn run_hosts(&mut self, recovery: &Arc<Recovery>, hosts: &mut ObservedHosts) -> Result<bool> {
         let shared_plan = self.plan.clone();
         let is_admitted = self.wait_for_start(hosts, Some(recovery), |plan, _, _| plan.is_admitted())?;
+        if is_admitted && shared_plan.get_copy().clock != ClockMode::Wall {
+            let cluster = self.cluster_client.as_ref().map(|client| &client.cluster);
+            self.check.start_checkpoints(&shared_plan.get_copy(), cluster)?;
+        }
         let (config, input_log) = (self.genesis.config.clone(), recovery.clone());
         let commit_input = move |min_time, input| input_log.commit_input(min_time, &input);
         let shared = (shared_plan.clone(), self.faults.clone());
@@ -243,12 +251,13 @@ impl Coordinator<'_> {
         let is_last_slot_checked = (plan.is_stop_requested && !plan.is_interrupted)
             || self.check.has_reached_exact_end(plan.clock)
             || config.get_slot_start(self.check.get_open_slot()) >= plan.get_end_time(config, &self.scenario);
-        let has_ended = has_started && (is_last_slot_checked || self.follow_slots(recovery, hosts)?);
+        let has_ended = has_started && self.follow_slots(recovery, hosts, is_last_slot_checked)?;
         self.check.stop_following();
         (self.options.on_notification)(Notification::Stopping);
         shared_plan.update(|plan| (plan.is_stop_requested, plan.is_interrupted) = (true, !has_ended))?;
         self.wait_for_stop(hosts, shared_plan.get_copy().host_timeout)?;
-        if (has_ended || (has_started && self.cluster_client.is_none()))
+        // On the protocol clock, `resume` replays the rest of the slot in which the nodes have stopped.
+        if (has_ended || (has_started && self.cluster_client.is_none() && plan.clock == ClockMode::Wall))
             && !self.check.has_reached_exact_end(plan.clock)
         {
             self.check.drain_logs()?;
@@ -262,8 +271,13 @@ impl Coordinator<'_> {
 
     /// Supervises the hosts while another thread checks the slots. Returns true once the run has ended, and false if it
     /// was interrupted.
-    fn follow_slots(&mut self, recovery: &Recovery, hosts: &mut ObservedHosts) -> Result<bool> {
-        let shared_plan = &self.plan;
+    fn follow_slots(
+        &mut self,
+        recovery: &Recovery,
+        hosts: &mut ObservedHosts,
+        is_last_slot_checked: bool,
+    ) -> Result<bool> {
+        let (shared_plan, gate) = (&self.plan, self.check.gate.clone());
         let (config, plan, interrupt) = (&self.genesis.config, shared_plan.get_copy(), &**self.options.interrupt);
         let (step_count, exit_timeout) = (self.check.get_step_count(), plan.host_timeout + FAILED_STOP_TIMEOUT);
         let exit_timer = start_exit_timer(self.layout.get_root(), plan.host_timeout);
@@ -297,6 +311,7 @@ impl Coordinator<'_> {
             plan,
             recovery,
             cluster_client,
+            is_last_slot_checked,
             interrupt,
             stop_time,
             measurements,
@@ -304,7 +319,7 @@ impl Coordinator<'_> {
         };
         let stop_check_loop = || {
             stop_time.store(Nanos::MIN, Ordering::Relaxed);
-            self.cluster_client.iter().for_each(|cluster_client| cluster_client.abandon_waits());
+            gate.abandon_waits();
         };
         thread::scope(|scope| {
             let thread = scope.spawn(|| {

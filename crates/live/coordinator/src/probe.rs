@@ -10,8 +10,10 @@ use slotsim_agent::audit::StoreAudit;
 use slotsim_control::plan::Plan;
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, Measurement, RetrievalResult};
+use slotsim_supervisor::GenerationId;
 use slotsim_types::{Backend, MILLISECOND, Nanos, NodeId, PayloadId, Slot, derive_index};
 
+use crate::replay::ReplayGate;
 use crate::shared_plan::SharedPlan;
 
 /// A retrieval times out after both of these on the run's clock, which is longer than the API's own timeout.
@@ -41,8 +43,17 @@ pub struct RetrievalProbe {
     clients: Vec<SyncSender<(Slot, u64)>>,
     plan: Arc<SharedPlan>,
     request_count: u64,
-    receiver: Receiver<Vec<(Nanos, Measurement)>>,
-    results: Vec<(Nanos, Measurement)>,
+    gate: Arc<ReplayGate>,
+    receiver: Receiver<Attempt>,
+    attempts: Vec<Attempt>,
+}
+
+/// One request to one node.
+struct Attempt {
+    /// The result of [`ReplayGate::get_open_generation`] before the request.
+    generation: GenerationId,
+    /// The retrieval, followed by the shards at its failure. All have the time of its end.
+    measurements: Vec<(Nanos, Measurement)>,
 }
 
 impl RetrievalProbe {
@@ -51,6 +62,7 @@ impl RetrievalProbe {
         plan: Arc<SharedPlan>,
         backend: Arc<dyn Backend>,
         audit: StoreAudit,
+        gate: Arc<ReplayGate>,
     ) -> RetrievalProbe {
         let (result_sender, receiver) = mpsc::channel();
         let slot_duration = Duration::from_nanos(genesis.config.timing.slot_duration as u64);
@@ -60,10 +72,17 @@ impl RetrievalProbe {
             let ((sender, requests), result_sender) = (mpsc::sync_channel(0), result_sender.clone());
             let (genesis, backend, audit, agent) = (genesis.clone(), backend.clone(), audit.clone(), agent.clone());
             let mut client = Client { genesis, plan: plan.clone(), backend, audit, agent, timeout };
+            let gate = gate.clone();
             std::thread::spawn(move || {
                 requests.iter().try_for_each(|(saved_slot, number)| {
-                    let attempts = (0..ATTEMPT_COUNT).map(|attempt| [number, attempt]);
-                    send_results(attempts.filter_map(|it| client.retrieve_payload(saved_slot, it)), &result_sender)
+                    let attempts = (0..ATTEMPT_COUNT).filter_map(|attempt| {
+                        let generation = gate.wait_until_open()?;
+                        Some(Attempt {
+                            generation,
+                            measurements: client.retrieve_payload(saved_slot, [number, attempt])?,
+                        })
+                    });
+                    send_results(attempts, &result_sender)
                 })
             });
             sender
@@ -73,7 +92,8 @@ impl RetrievalProbe {
             plan,
             request_count: 0,
             receiver,
-            results: Vec::new(),
+            gate,
+            attempts: Vec::new(),
         }
     }
 
@@ -88,10 +108,24 @@ impl RetrievalProbe {
         _ = self.clients.iter().any(|client| client.try_send((saved_slot, self.request_count)).is_ok());
     }
 
-    /// Returns the measurements of the retrievals that ended before `time`, each with that end.
-    pub fn take_results(&mut self, time: Nanos) -> Vec<(Nanos, Measurement)> {
-        self.results.extend(self.receiver.try_iter().flatten());
-        self.results.extract_if(.., |(ended_at, _)| *ended_at < time).collect()
+    /// Returns the measurements of the retrievals that ended before `time`, each with that end. One that has
+    /// failed around an unplanned failure is requested again instead, because the replay has undone that failure.
+    pub fn take_results(&mut self, time: Nanos, saved_slot: Slot) -> Vec<(Nanos, Measurement)> {
+        self.attempts.extend(self.receiver.try_iter());
+        let (mut results, current_generation) = (Vec::new(), self.gate.get_open_generation());
+        let attempts = Vec::from_iter(self.attempts.extract_if(.., |attempt| attempt.measurements[0].0 < time));
+        for Attempt { generation, measurements } in attempts {
+            let has_payload = matches!(
+                measurements[0].1,
+                Measurement::Retrieval { result: RetrievalResult::Correct | RetrievalResult::Wrong, .. }
+            );
+            if has_payload || Some(generation) == current_generation {
+                results.extend(measurements);
+            } else {
+                self.request_retrieval(saved_slot);
+            }
+        }
+        results
     }
 }
 
@@ -100,16 +134,13 @@ fn create_agent() -> ureq::Agent {
 }
 
 /// Sends the measurements of each of `attempts`, up to the first that is not refused.
-fn send_results(
-    attempts: impl Iterator<Item = Vec<(Nanos, Measurement)>>,
-    sender: &Sender<Vec<(Nanos, Measurement)>>,
-) -> Result<(), SendError<Vec<(Nanos, Measurement)>>> {
-    for measurements in attempts {
+fn send_results(attempts: impl Iterator<Item = Attempt>, sender: &Sender<Attempt>) -> Result<(), SendError<Attempt>> {
+    for attempt in attempts {
         let is_refused = matches!(
-            measurements[0].1,
+            attempt.measurements[0].1,
             Measurement::Retrieval { result: RetrievalResult::Refused | RetrievalResult::Unreachable, .. }
         );
-        sender.send(measurements)?;
+        sender.send(attempt)?;
         if !is_refused {
             break;
         }
@@ -538,11 +569,15 @@ mod tests {
         use RetrievalResult::*;
         let codes = ["overloaded", "not_ready", "disk_error", "payload_unavailable", "overloaded"];
         let (sender, receiver) = mpsc::channel();
-        send_results(codes.into_iter().filter_map(request_from_remote_node), &sender).unwrap();
-        let results = receiver.try_iter().flatten().filter_map(|(_, measurement)| match measurement {
-            Measurement::Retrieval { result, .. } => Some(result),
-            _ => None,
-        });
+        let create_attempt = |measurements| Attempt { generation: GenerationId::default(), measurements };
+        send_results(codes.into_iter().filter_map(request_from_remote_node).map(create_attempt), &sender).unwrap();
+        let results =
+            receiver.try_iter().flat_map(|attempt| attempt.measurements).filter_map(
+                |(_, measurement)| match measurement {
+                    Measurement::Retrieval { result, .. } => Some(result),
+                    _ => None,
+                },
+            );
         assert_eq!(Vec::from_iter(results), [Refused, Refused, Failed]);
     }
 }

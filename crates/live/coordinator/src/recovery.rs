@@ -18,12 +18,15 @@ use slotsim_input_log::LoggedInput;
 use slotsim_rebuild::{check_shard_counts, list_unexpired_slots};
 use slotsim_replication::{SupervisorHandle, Transport};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_supervisor::{Cause, CoordinatorSettings, HostIndex, Input, Lineage, LossCause, Output};
+use slotsim_supervisor::{
+    Cause, CoordinatorSettings, HostIndex, Input, Lineage, LossCause, Output, RestartCause, StartMode,
+};
 use slotsim_types::{Bitmap, Config, Nanos};
 
 use crate::fault_model::list_scheduled_faulty_validators;
 use crate::fault_socket::UnknownOutcome;
 use crate::remote::ClusterClient;
+use crate::replay::{CheckpointKeeper, ReplayGate};
 use crate::shared_plan::SharedPlan;
 
 /// A host may not have applied the disk faults of this many slots before a generation.
@@ -53,6 +56,8 @@ pub struct Recovery {
     faults: SharedFaultSchedule,
     /// `None` on one machine.
     cluster_client: Option<Arc<ClusterClient>>,
+    gate: Arc<ReplayGate>,
+    checkpoints: Arc<CheckpointKeeper>,
 }
 
 /// Dropping it stops the supervisor.
@@ -69,6 +74,7 @@ impl Recovery {
     pub fn start(
         (config, scenario): (&Arc<Config>, &Scenario),
         (shared_plan, faults): (&Arc<SharedPlan>, &SharedFaultSchedule),
+        (gate, checkpoints): (Arc<ReplayGate>, Arc<CheckpointKeeper>),
         cluster_client: Option<Arc<ClusterClient>>,
         declared_lost_hosts: BTreeSet<HostIndex>,
         is_start_manual: bool,
@@ -100,14 +106,22 @@ impl Recovery {
             transport,
         )?;
         let (config, plan, faults) = (config.clone(), shared_plan.clone(), faults.clone());
-        let recovery =
-            Arc::new(Recovery { supervisor, status: Mutex::default(), config, plan, faults, cluster_client });
+        let recovery = Arc::new(Recovery {
+            supervisor,
+            status: Mutex::default(),
+            config,
+            plan,
+            faults,
+            cluster_client,
+            gate,
+            checkpoints,
+        });
         let guard = RecoveryGuard(recovery.clone());
         thread::spawn(move || {
             if let Err(error) = recovery.follow_outputs(follower, outputs) {
                 recovery.get_status().failure = Some(error);
                 // No host is admitted from now on, so the check must wait for none.
-                recovery.cluster_client.iter().for_each(|client| client.abandon_waits());
+                recovery.gate.abandon_waits();
             }
         });
         Ok(guard)
@@ -166,6 +180,18 @@ impl Recovery {
             match output {
                 Output::RaiseBound(bound) => self.get_status().bound = bound,
                 Output::Start(lineage) => self.record_start(&lineage),
+                Output::TakeCheckpoint(plan) => self.checkpoints.request_checkpoint(plan, self.supervisor.clone()),
+                Output::CheckpointComplete(checkpoint) => self.checkpoints.record_completion(checkpoint.id),
+                Output::VerifyCheckpoint { generation, .. } => {
+                    self.gate.close_before(generation);
+                    // The coordinator has no service from which a host could fetch a part.
+                    let (intact_parts, mismatched_nodes) = Default::default();
+                    self.supervisor.send_input(Input::CheckpointVerified {
+                        generation,
+                        intact_parts,
+                        mismatched_nodes,
+                    });
+                }
                 Output::Wait(cause) => self.get_status().wait_cause = Some(cause),
                 Output::Stop(cause) => return Err(cause.into()),
                 Output::ListFaultyValidators { generation, time, pending_inputs } => {
@@ -224,6 +250,13 @@ impl Recovery {
         (status.wait_cause, status.has_pending_losses) = (None, false);
         let Some((_, restart)) = lineage.generations.last() else { return };
         status.bound = status.bound.max(restart.time - 1);
+        match &restart.mode {
+            StartMode::Replay(_) => self.gate.set_replay_end(restart.time),
+            StartMode::Restart(cause) if restart.time > 0 && *cause != RestartCause::NoReplay => status
+                .warnings
+                .push(format!("every node restarts from its disk, which disturbs the run, because {cause}")),
+            StartMode::Restart(_) => {}
+        }
         for index in BTreeSet::from_iter(restart.moves.iter().map(|node_move| node_move.from_host)) {
             status.warnings.push(format!("{} is lost; its nodes start on the other hosts", plan.get_host_name(index)));
         }

@@ -322,6 +322,11 @@ impl Stores for ClusterClient {
             .unwrap_or_default()
     }
 
+    fn forget_failed_reads(&self) {
+        self.unread_hosts.lock().clear();
+        self.has_abandoned_read.store(false, Ordering::Relaxed);
+    }
+
     fn start_final_audit(&self) {
         self.is_final_audit.store(true, Ordering::Relaxed);
     }

@@ -8,14 +8,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use slotsim_agent::messages::{EventBatch, EventCursor, HostStatus, Json, Request};
-use slotsim_agent::tail::{EventSource, record_entry};
+use slotsim_agent::tail::{EventSink, EventSource};
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_clock::ClockMode;
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_node::{LogEntry, LogItem};
-use slotsim_results::{EventCollector, Measurement};
+use slotsim_results::Measurement;
+use slotsim_supervisor::ProcessId;
 use slotsim_types::{Config, Nanos, NodeId, SECOND};
 
 use super::cluster_client::ClusterClient;
@@ -36,6 +37,10 @@ struct HostBuffer {
     has_later_entries: bool,
     is_loss_recorded: bool,
     event_gaps: EventGaps,
+    /// That of the next request.
+    cursor: EventCursor,
+    /// The process that has sent the entries.
+    process_id: Option<ProcessId>,
 }
 
 impl HostBuffer {
@@ -138,46 +143,46 @@ impl RemoteEvents {
         config: &Config,
         watermark: Nanos,
     ) -> Result<RemoteEvents> {
-        let cursor = EventCursor { reader_id: generate_random_bytes()?, batch_index: 0, time: watermark };
-        let plan = cluster_client.get_plan();
-        let stored_gaps = EventGapFile::read_file(layout, watermark).hosts;
-        let start_host = |host_index: usize| {
-            // The checker still needs to learn of the end of a host that was lost at or after the watermark.
-            let is_loss_unchecked = plan
-                .membership
-                .lost_hosts
-                .get(&host_index)
-                .is_some_and(|time| time.is_none_or(|time| time >= watermark));
-            let moves = plan.membership.moves.iter().filter(|it| it.from_host == host_index && is_loss_unchecked);
-            let nodes = plan.list_host_nodes(config, host_index).into_iter().chain(moves.map(|it| it.node));
-            let queues = nodes.map(|node| (node, VecDeque::new()));
-            let event_gaps = stored_gaps.get(host_index).cloned().unwrap_or_default();
-            let cursor = EventCursor { time: event_gaps.get_event_end(watermark), ..cursor };
-            let buffer = Arc::new(Mutex::new(HostBuffer {
-                queues: queues.collect(),
-                end_time: cursor.time,
-                needed_time: watermark,
-                has_later_entries: true,
-                is_loss_recorded: false,
-                event_gaps,
-            }));
-            let (cluster_client, shared_buffer) = (cluster_client.clone(), buffer.clone());
-            thread::spawn(move || gather_events(&cluster_client, host_index, &shared_buffer, cursor));
-            buffer
-        };
-        let buffers = (0..cluster_client.get_host_count()).map(start_host).collect();
+        let buffers = create_buffers(&cluster_client.get_plan(), layout, config, watermark)?;
+        let buffers = Vec::from_iter(buffers.into_iter().map(|buffer| Arc::new(Mutex::new(buffer))));
+        for (host_index, buffer) in buffers.iter().cloned().enumerate() {
+            let cluster_client = cluster_client.clone();
+            thread::spawn(move || gather_events(&cluster_client, host_index, &buffer));
+        }
         Ok(RemoteEvents { layout: layout.clone(), cluster_client, buffers, config: config.clone() })
     }
 }
 
-fn gather_events(
-    cluster_client: &ClusterClient,
-    host_index: usize,
-    buffer: &Mutex<HostBuffer>,
-    mut cursor: EventCursor,
-) {
+/// Returns an empty buffer for the entries of each host from `watermark` on.
+fn create_buffers(plan: &Plan, layout: &Layout, config: &Config, watermark: Nanos) -> Result<Vec<HostBuffer>> {
+    let (reader_id, stored_gaps) = (generate_random_bytes()?, EventGapFile::read_file(layout, watermark).hosts);
+    let create_buffer = |host_index: usize| {
+        // The checker still needs to learn of the end of a host that was lost at or after the watermark, unless the other
+        // hosts have replayed its events.
+        let is_loss_unchecked =
+            plan.membership.lost_hosts.get(&host_index).is_some_and(|time| time.is_none_or(|time| time >= watermark))
+                && plan.get_replay_start().is_none_or(|time| time > watermark.max(0));
+        let moves = plan.membership.moves.iter().filter(|it| it.from_host == host_index && is_loss_unchecked);
+        let nodes = plan.list_host_nodes(config, host_index).into_iter().chain(moves.map(|it| it.node));
+        let event_gaps = stored_gaps.get(host_index).cloned().unwrap_or_default();
+        let cursor = EventCursor { reader_id, batch_index: 0, time: event_gaps.get_event_end(watermark) };
+        HostBuffer {
+            queues: nodes.map(|node| (node, VecDeque::new())).collect(),
+            end_time: cursor.time,
+            needed_time: watermark,
+            has_later_entries: true,
+            is_loss_recorded: false,
+            event_gaps,
+            cursor,
+            process_id: None,
+        }
+    };
+    Ok((0..plan.get_host_count()).map(create_buffer).collect())
+}
+
+fn gather_events(cluster_client: &ClusterClient, host_index: usize, buffer: &Mutex<HostBuffer>) {
     let mut client = Client::new(cluster_client.cluster.host_addresses[host_index], cluster_client.cluster.key);
-    let (mut process_id, max_entry_count) = (None, MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count());
+    let max_entry_count = MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count();
 
     while !cluster_client.is_closed() && !cluster_client.is_excluded(host_index) {
         let is_full = |buffer: &HostBuffer| {
@@ -190,6 +195,7 @@ fn gather_events(
             false => Ok(Some(())),
         };
         let (checker_limit, plan) = (cluster_client.get_checker_limit(), cluster_client.get_plan());
+        let cursor = buffer.lock().cursor;
         let request = Request::Events { coordinator_id: plan.coordinator_id, from: cursor, checker_limit };
         let request_batch = |()| client.send_request::<EventBatch>(&request);
         let (mut is_behind, requested_at) = (false, Instant::now());
@@ -203,7 +209,12 @@ fn gather_events(
                 plan.clock_table.iter().zip(batch.time).for_each(|(table, time)| table.raise_time(time));
                 let batch_process_id = batch.report.0.state.process_id;
                 let mut buffer = buffer.lock();
-                if process_id.replace(batch_process_id).is_some_and(|id| id != batch_process_id) && cursor.time >= 0 {
+                if buffer.cursor != cursor {
+                    continue;
+                }
+                if buffer.process_id.replace(batch_process_id).is_some_and(|id| id != batch_process_id)
+                    && cursor.time >= 0
+                {
                     buffer.add_measurement(Measurement::NodeUnobserved);
                 }
                 for (node, entry) in batch.entries {
@@ -215,13 +226,13 @@ fn gather_events(
                 is_behind =
                     batch.end_time > cursor.time.max(0) + if plan.clock_table.is_some() { 0 } else { 2 * SECOND };
                 is_behind &= batch.report.0.state.phase != HostPhase::Stopped || batch.has_later_entries;
-                cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
+                buffer.cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
                 let mut contact = cluster_client.get_contact(host_index);
                 contact.report = batch.report.0;
                 contact.record_answer(now);
             }
         }
-        let is_held = plan.clock_table.is_some() && cursor.time >= checker_limit;
+        let is_held = plan.clock_table.is_some() && buffer.lock().cursor.time >= checker_limit;
         if is_held || !is_behind {
             cluster_client.wait_for_other_limit(checker_limit, requested_at + POLL_INTERVAL);
         }
@@ -239,7 +250,7 @@ impl EventSource for RemoteEvents {
         is_complete
     }
 
-    fn feed_until(&mut self, watermark: Nanos, collector: &mut EventCollector) -> Result<bool> {
+    fn feed_until(&mut self, watermark: Nanos, sink: &mut EventSink) -> Result<bool> {
         while !self.has_entries_until(watermark)
             && !self.cluster_client.is_closed()
             && !self.cluster_client.is_abandoned()
@@ -259,7 +270,7 @@ impl EventSource for RemoteEvents {
 
             for (&node, queue) in &mut buffer.queues {
                 while let Some(entry) = queue.pop_front_if(|entry| entry.time < watermark) {
-                    record_entry(collector, node, entry);
+                    sink.record_entry(node, entry);
                 }
                 has_later_entries |= !queue.is_empty();
             }
@@ -272,7 +283,7 @@ impl EventSource for RemoteEvents {
             if is_lost {
                 let plan = self.cluster_client.get_plan();
                 for measurement in buffer.take_loss_measurements(&plan, index, watermark, &self.config) {
-                    collector.record_measurement(watermark - 1, measurement);
+                    sink.collector.record_measurement(watermark - 1, measurement);
                 }
             }
         }
@@ -280,6 +291,12 @@ impl EventSource for RemoteEvents {
         let hosts = self.buffers.iter().map(|buffer| buffer.lock().event_gaps.clone()).collect();
         EventGapFile { hosts }.write_file(&self.layout)?;
         Ok(has_later_entries)
+    }
+
+    fn reopen_logs(&mut self, start_time: Nanos) -> Result<()> {
+        let new_buffers = create_buffers(&self.cluster_client.get_plan(), &self.layout, &self.config, start_time)?;
+        self.buffers.iter().zip(new_buffers).for_each(|(buffer, new_buffer)| *buffer.lock() = new_buffer);
+        Ok(())
     }
 }
 
@@ -298,6 +315,8 @@ mod tests {
             has_later_entries: true,
             is_loss_recorded: false,
             event_gaps: EventGaps::default(),
+            cursor: EventCursor { reader_id: [0; 8], batch_index: 0, time: 0 },
+            process_id: None,
         }
     }
 

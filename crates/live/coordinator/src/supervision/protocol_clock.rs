@@ -37,11 +37,11 @@ pub struct StallMonitor {
     moved_at: Instant,
     /// Increases while the checker works.
     checker_step_count: Arc<AtomicU64>,
-    /// Follows the clock, the checker and the provers. A wait for something that is merely slow has no timeout.
-    progress_timer: ChangeTimer<(Nanos, u64, u64)>,
+    /// Follows the clock, a replay, the checker and the provers. A wait for something that is merely slow has no timeout.
+    progress_timer: ChangeTimer<(Nanos, Option<Nanos>, u64, u64)>,
     stall: Option<Stall>,
-    /// The generation and the number of node exits when the clock last moved.
-    restart_counts: (u64, usize),
+    /// The generation and the number of node exits when the clock last moved; `None` if it has waited for a replay since.
+    restart_counts: Option<(u64, usize)>,
 }
 
 impl Monitor for StallMonitor {
@@ -65,7 +65,7 @@ impl StallMonitor {
             checker_step_count,
             progress_timer: ChangeTimer::default(),
             stall: None,
-            restart_counts: (0, 0),
+            restart_counts: Some((0, 0)),
         }
     }
 
@@ -82,7 +82,7 @@ impl StallMonitor {
         let restart_counts = (plan.generation.number, states.iter().map(|state| state.unexpected_exits.len()).sum());
         // A wait that ended with a restart is recorded as that failure.
         if let Some(stall) =
-            self.stall.take_if(|stall| stall.time != time).filter(|_| self.restart_counts == restart_counts)
+            self.stall.take_if(|stall| stall.time != time).filter(|_| self.restart_counts == Some(restart_counts))
         {
             let (host, wall_time_lost) =
                 (stall.host.map(|index| index as u32), stall.wall_duration.as_nanos() as Nanos);
@@ -90,12 +90,15 @@ impl StallMonitor {
                 Measurement::UnplannedFailure { kind: FailureKind::Stall, node: None, host, wall_time_lost };
             reactions.push(Reaction::Record(stall.time, measurement));
         }
+        let replay_time = plan.iter_members().filter_map(|index| states[index].replay_time).min();
         if duration.is_zero() {
-            (self.restart_counts, self.moved_at) = (restart_counts, Instant::now());
+            (self.restart_counts, self.moved_at) = (Some(restart_counts), Instant::now());
         }
+        self.restart_counts.take_if(|_| replay_time.is_some());
         let checker_step_count = self.checker_step_count.load(Ordering::Relaxed);
         let wait = (duration >= MIN_STALL_DURATION).then(|| self.find_wait_cause(states, plan, time));
-        let progress = (time, checker_step_count, states.iter().map(|state| state.blocked_answer_count).sum());
+        let progress =
+            (time, replay_time, checker_step_count, states.iter().map(|state| state.blocked_answer_count).sum());
         let idle_duration = self.progress_timer.measure_age(progress, now);
         let Some((host, cause)) = wait else { return reactions };
         let has_timed_out = idle_duration >= plan.host_timeout;
@@ -126,6 +129,8 @@ impl StallMonitor {
             (Some(hosts[0]), Some(format!("{}, and for {} more hosts", named.join(", for "), others.len())))
         } else if let Some(&host) = hosts.first() {
             (Some(host), Some(causes.join(", and for ")))
+        } else if plan.iter_members().any(|index| states[index].replay_time.is_some()) {
+            (None, Some("the replay from the last checkpoint".into()))
         } else {
             let is_at_limit = plan.clock_table.as_ref().is_some_and(|table| time >= table.get_checker_limit());
             (None, is_at_limit.then(|| "the checker".into()))

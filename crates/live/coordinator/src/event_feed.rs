@@ -1,0 +1,156 @@
+//! Gives the checker each of the nodes' events exactly once, also across replays.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use slotsim_agent::tail::{EventSink, EventSource, LogTail};
+use slotsim_control::host_state::HostState;
+use slotsim_control::layout::iter_nodes;
+use slotsim_results::{EventCollector, FailureKind, Measurement, Recorder};
+use slotsim_supervisor::GenerationId;
+use slotsim_types::{Config, Nanos, Slot};
+
+use crate::remote::{ClusterClient, RemoteEvents};
+use crate::replay::{ReplayGate, list_replayed_failures};
+use crate::shared_plan::SharedPlan;
+
+/// The event logs on this machine. They are opened only once the agent has repaired the ends that a power loss has torn.
+struct LocalEvents {
+    plan: Arc<SharedPlan>,
+    config: Arc<Config>,
+    start_time: Nanos,
+    tail: Option<LogTail>,
+}
+
+impl EventSource for LocalEvents {
+    fn has_entries_until(&mut self, _time: Nanos) -> bool {
+        true
+    }
+
+    fn feed_until(&mut self, end_time: Nanos, sink: &mut EventSink) -> Result<bool> {
+        let LocalEvents { plan, config, start_time, tail } = self;
+        let tail = match tail {
+            Some(tail) => tail,
+            None => {
+                let replay_start = plan.get_copy().get_replay_start();
+                tail.insert(LogTail::open(&plan.layout, config, iter_nodes(config), *start_time, replay_start)?)
+            }
+        };
+        tail.consume_until(end_time, |node, entry| sink.record_entry(node, entry))
+    }
+
+    fn reopen_logs(&mut self, start_time: Nanos) -> Result<()> {
+        (self.start_time, self.tail) = (start_time, None);
+        Ok(())
+    }
+}
+
+pub struct EventFeed {
+    source: Box<dyn EventSource + Send>,
+    sink: EventSink,
+    plan: Arc<SharedPlan>,
+    gate: Arc<ReplayGate>,
+    /// The result of [`ReplayGate::get_open_generation`] under which `source` was opened.
+    generation: GenerationId,
+    /// The latest reading of the clock outside a replay, and when it was first seen.
+    clock_reading: (Nanos, Instant),
+}
+
+impl EventFeed {
+    /// Continues from the watermark of `recorder`. Without a `cluster_client` the event logs are on this machine.
+    pub fn open(
+        recorder: &Recorder,
+        plan: Arc<SharedPlan>,
+        gate: Arc<ReplayGate>,
+        cluster_client: Option<&Arc<ClusterClient>>,
+    ) -> Result<EventFeed> {
+        let (config, start_time) = (recorder.get_options().config.clone(), recorder.get_watermark());
+        let source: Box<dyn EventSource + Send> = match cluster_client {
+            Some(client) => Box::new(RemoteEvents::start(client.clone(), &plan.layout, &config, start_time)?),
+            None => Box::new(LocalEvents { plan: plan.clone(), config, start_time, tail: None }),
+        };
+        let host_index = plan.get_copy().iter_remaining_hosts().next().unwrap_or(0);
+        let time = HostState::read(&plan.layout, host_index).unwrap_or_default().time.max(start_time);
+        let age = Duration::from_nanos(HostState::measure_age(&plan.layout, host_index) as u64);
+        let clock_reading = (time, Instant::now().checked_sub(age).unwrap_or_else(Instant::now));
+        let (sink, generation) = (EventSink::new(recorder.create_collector()), GenerationId::default());
+        Ok(EventFeed { source, sink, plan, gate, generation, clock_reading })
+    }
+
+    pub fn get_collector(&mut self) -> &mut EventCollector {
+        &mut self.sink.collector
+    }
+
+    pub fn has_entries_until(&mut self, time: Nanos) -> bool {
+        self.source.has_entries_until(time)
+    }
+
+    /// Returns whether no replay has begun since the logs were opened.
+    pub fn is_current(&self) -> bool {
+        self.gate.get_open_generation() == Some(self.generation)
+    }
+
+    /// Collects the entries before `end_time`. Returns whether a log has later ones, or `None` if a replay has begun, after
+    /// which [`EventFeed::follow_replays`] discards the collected entries.
+    pub fn collect_until(&mut self, end_time: Nanos) -> Result<Option<bool>> {
+        let result = self.source.feed_until(end_time, &mut self.sink);
+        if self.is_current() { result.map(Some) } else { Ok(None) }
+    }
+
+    /// Returns the digest of the events since the previous call.
+    pub fn take_digest(&mut self) -> u64 {
+        std::mem::take(&mut self.sink.digest)
+    }
+
+    /// Returns false during a replay. After one, it verifies the replay, lists its failures and continues at the watermark.
+    pub fn follow_replays(&mut self, recorder: &mut Recorder) -> Result<bool> {
+        let time = self.plan.get_copy().get_time();
+        let Some(generation) = self.gate.get_open_generation() else { return Ok(false) };
+        if generation == self.generation {
+            if let Some(time) = time.filter(|&time| time != self.clock_reading.0) {
+                self.clock_reading = (time, Instant::now());
+            }
+            return Ok(true);
+        }
+        let (plan, (time, seen_at)) = (self.plan.get_copy(), self.clock_reading);
+        let outage = (time.max(recorder.get_watermark()), seen_at.elapsed().as_nanos() as Nanos);
+        self.generation = generation;
+        let mismatch = self.find_mismatch(recorder, plan.get_replay_start());
+        if !self.is_current() {
+            return Ok(false);
+        }
+        self.sink = EventSink::new(recorder.create_collector());
+        if let Some(slot) = mismatch? {
+            let (kind, time) = (FailureKind::ReplayMismatch, recorder.get_options().config.get_slot_start(slot));
+            let failure = Measurement::UnplannedFailure { kind, node: None, host: None, wall_time_lost: 0 };
+            self.sink.collector.record_measurement(time, failure);
+        }
+        if let Some(log) = &plan.log {
+            let failures =
+                list_replayed_failures(&log.lineage, recorder.get_generation_number(), outage, !plan.hosts.is_empty());
+            recorder.add_replays(plan.generation.number, failures)?;
+            recorder.sync_recording()?;
+        }
+        self.clock_reading.1 = Instant::now();
+        Ok(true)
+    }
+
+    /// Reads the logs again from `replay_start` to the watermark, and returns the first slot whose events have changed.
+    fn find_mismatch(&mut self, recorder: &Recorder, replay_start: Option<Nanos>) -> Result<Option<Slot>> {
+        let (config, mut mismatch) = (&recorder.get_options().config, None);
+        let open_slot = config.get_slot_at(recorder.get_watermark());
+        let first_slot = replay_start.map_or(open_slot, |time| open_slot.min(config.get_slot_at(time) + 1));
+        self.source.reopen_logs(recorder.get_watermark().min(config.get_slot_start(first_slot)))?;
+        for slot in (first_slot.0..open_slot.0).map(Slot) {
+            self.sink = EventSink::new(recorder.create_collector());
+            if self.collect_until(config.get_slot_start(slot + 1))?.is_none() {
+                break;
+            }
+            if recorder.get_event_digest(slot).is_some_and(|digest| digest != self.sink.digest) {
+                mismatch.get_or_insert(slot);
+            }
+        }
+        Ok(mismatch)
+    }
+}

@@ -1,0 +1,83 @@
+//! Reads the nodes' stores only outside replays.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use slotsim_agent::audit::{ShardSearch, Stores};
+use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, Slot};
+
+use super::checkpoints::CheckpointKeeper;
+use super::gate::ReplayGate;
+
+pub struct GatedStores {
+    stores: Arc<dyn Stores>,
+    gate: Arc<ReplayGate>,
+    checkpoints: Arc<CheckpointKeeper>,
+    /// Why the result of a read says nothing about the stores.
+    failure: OnceLock<String>,
+}
+
+impl GatedStores {
+    pub fn new(stores: Arc<dyn Stores>, gate: Arc<ReplayGate>, checkpoints: Arc<CheckpointKeeper>) -> GatedStores {
+        GatedStores { stores, gate, checkpoints, failure: OnceLock::new() }
+    }
+
+    /// Repeats `read` until no replay has overlapped it.
+    fn read_stores<T: Default>(&self, read: impl Fn(&dyn Stores) -> T) -> T {
+        while let Some(generation) = self.gate.wait_until_open() {
+            let (result, access) = (read(&*self.stores), self.stores.check_access());
+            if self.gate.get_open_generation() == Some(generation) {
+                _ = access.map_err(|error| self.failure.set(error.to_string()));
+                return result;
+            }
+            self.stores.forget_failed_reads();
+        }
+        _ = self.failure.set("the audit was waiting for a replay".into());
+        T::default()
+    }
+}
+
+impl Stores for GatedStores {
+    fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
+        self.read_stores(|stores| stores.read_chain(node, after_slot, limit))
+    }
+
+    fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
+        self.read_stores(|stores| stores.filter_holders(validators, payload, search))
+    }
+
+    fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {
+        self.read_stores(|stores| stores.read_shards(validators, payload))
+    }
+
+    fn list_snapshots(&self, validators: &Bitmap) -> Vec<PayloadId> {
+        self.read_stores(|stores| stores.list_snapshots(validators))
+    }
+
+    fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {
+        self.stores.release_shards(self.checkpoints.limit_released_slot(audited_slot))
+    }
+
+    fn get_released_slot(&self) -> Slot {
+        self.read_stores(|stores| stores.get_released_slot())
+    }
+
+    fn take_unread_nodes(&self) -> Bitmap {
+        self.stores.take_unread_nodes()
+    }
+
+    fn start_final_audit(&self) {
+        self.stores.start_final_audit();
+    }
+
+    fn set_parallel(&self, is_parallel: bool) {
+        self.stores.set_parallel(is_parallel);
+    }
+
+    fn check_access(&self) -> io::Result<()> {
+        match self.failure.get() {
+            Some(failure) => Err(io::Error::other(failure.clone())),
+            None => Ok(()),
+        }
+    }
+}
