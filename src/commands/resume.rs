@@ -24,6 +24,10 @@ pub struct Arguments {
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
+    arguments.live.take_over(&arguments.directory, || resume_directory(&arguments))
+}
+
+fn resume_directory(arguments: &Arguments) -> Result<ExitCode> {
     let read_timer = arguments.live.start_read_timer(&arguments.directory);
     let directory = RunDirectory::open(&arguments.directory)?;
     let _lock = lock_directory(directory.get_path())?;
@@ -34,14 +38,15 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     }
     let thread_count = arguments.threads.map(usize::from);
     let result = match Engine::read_from(&directory)? {
-        Engine::Live => arguments.live.execute(&directory, read_timer),
+        Engine::Live => arguments.live.clone().execute(&directory, read_timer),
         Engine::Virtual => {
             drop(read_timer);
-            arguments.live.refuse_live_options()?;
+            arguments.live.clone().refuse_live_options()?;
             resume_virtual(&directory, thread_count)
         }
     };
     match result {
+        Err(error) if arguments.live.must_stand_by(&error) => Err(error),
         // A refusal changes no file, the report included.
         Err(error) if is_start_error(&error) => print_result(&directory, Err(error)),
         result => finish_run(&directory, result),

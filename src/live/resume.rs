@@ -1,23 +1,31 @@
 //! `slotsim resume` for a live run.
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use slotsim_live::{DeploymentChanges, ExitTimer};
+use slotsim_live::{BundledRun, DeploymentChanges, ExitTimer};
 use slotsim_results::{RunDirectory, Summary};
 
 use super::display::drive_live;
 use super::run::LimitArguments;
+use crate::engine::register_interrupt;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct ResumeArguments {
+    /// Rebuilds a lost directory of a run on several machines in DIR, from the hosts that this copy of its bundle.json names
+    #[arg(long, value_name = "FILE")]
+    bundle: Option<PathBuf>,
+    /// First waits until the hosts have had no coordinator for --failover-timeout
+    #[arg(long, requires = "bundle")]
+    standby: bool,
     #[command(flatten)]
     limits: LimitArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Several machines that have all stopped [default: as before]")]
 struct ClusterArguments {
     /// The machines, as many as before. Each needs the data of the host at its index
@@ -42,6 +50,30 @@ struct ClusterArguments {
 }
 
 impl ResumeArguments {
+    /// Calls `resume` once `path` is a run directory that this process may continue. A standby that is replaced waits again.
+    pub fn take_over(&self, path: &Path, resume: impl Fn() -> Result<ExitCode>) -> Result<ExitCode> {
+        let Some(bundle_path) = &self.bundle else { return resume() };
+        let run = BundledRun::open(bundle_path, path)?;
+        loop {
+            if self.standby {
+                eprintln!("standing by until the hosts lose their coordinator");
+                if !run.wait_for_takeover(&self.clone().into_changes(), &*register_interrupt()?)? {
+                    eprintln!("No host answers any more, so there is no run to take over.");
+                    return Ok(ExitCode::SUCCESS);
+                }
+            }
+            run.create_directory(path)?;
+            match resume() {
+                Err(error) if self.must_stand_by(&error) => eprintln!("warning: {error:#}"),
+                result => return result,
+            }
+        }
+    }
+
+    pub fn must_stand_by(&self, error: &anyhow::Error) -> bool {
+        self.standby && slotsim_live::is_replaced(error)
+    }
+
     pub fn refuse_live_options(self) -> Result<()> {
         ensure!(!self.into_changes().has_host_options(), "the options for several hosts need a live run");
         Ok(())
@@ -58,7 +90,8 @@ impl ResumeArguments {
     fn into_changes(self) -> DeploymentChanges {
         let ClusterArguments { hosts, launcher, no_launcher, first_port, host_directory, lost_hosts } = self.cluster;
         let launcher = (no_launcher || launcher.is_some()).then_some(launcher);
-        let LimitArguments { allow_overload: is_overload_allowed, failover_timeout, host_timeout } = self.limits;
+        let LimitArguments { allow_overload: is_overload_allowed, failover_timeout, host_timeout, checkpoint_interval } =
+            self.limits;
         DeploymentChanges {
             hosts,
             first_port,
@@ -68,6 +101,7 @@ impl ResumeArguments {
             is_overload_allowed,
             host_timeout,
             failover_timeout,
+            checkpoint_interval,
         }
     }
 }

@@ -25,7 +25,7 @@ pub struct RunArguments {
     cluster: ClusterArguments,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct LimitArguments {
     /// Runs on the wall clock even if the preflight estimates more cores than the host has. Timing is then likely to be invalid
     #[arg(long)]
@@ -36,6 +36,9 @@ pub struct LimitArguments {
     /// How long a live run waits for a node, host or disk before it stops, to be resumed later [default: 2min; `resume` keeps the value of the run]
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
     pub host_timeout: Option<Duration>,
+    /// The wall time between two checkpoints of a live run, which bounds the replay after a failure [default: 20s; `resume` keeps the value of the run]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub checkpoint_interval: Option<Duration>,
 }
 
 fn parse_timeout(text: &str) -> Result<Duration> {
@@ -91,6 +94,7 @@ impl RunArguments {
             host_directory,
             host_timeout: limits.host_timeout,
             failover_timeout: limits.failover_timeout,
+            checkpoint_interval: limits.checkpoint_interval,
             is_overload_allowed: limits.allow_overload,
         };
         let prepared = PreparedRun::new(scenario.clone(), deployment, output.unwrap_or(Path::new("runs")))?;

@@ -20,7 +20,7 @@ pub enum Command {}
 #[derive(clap::Args)]
 pub struct RunArguments {}
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct ResumeArguments {}
 
 pub struct ExitTimer;
@@ -56,6 +56,14 @@ impl RunArguments {
 }
 
 impl ResumeArguments {
+    pub fn take_over(&self, _: &Path, resume: impl Fn() -> Result<ExitCode>) -> Result<ExitCode> {
+        resume()
+    }
+
+    pub fn must_stand_by(&self, _: &anyhow::Error) -> bool {
+        false
+    }
+
     pub fn refuse_live_options(self) -> Result<()> {
         Ok(())
     }

@@ -84,11 +84,6 @@ impl RunDirectory {
     /// Creates `output`, which must be absent or empty, or else `runs/<scenario>-<number>`. Writes the scenario and a
     /// manifest in the state `incomplete`.
     pub fn create(output: Option<&Path>, scenario_name: &str, engine: &str, scenario_text: &str) -> Result<Self> {
-        let path = create_output_directory(output, scenario_name)?;
-        // Exclusive creation fails for the second of two runs that were given the same directory at once.
-        let scenario_path = path.join(SCENARIO_FILE);
-        let mut file = fs::File::create_new(&scenario_path).with_path(&scenario_path)?;
-        file.write_all(scenario_text.as_bytes()).and_then(|()| file.sync_all()).with_path(&scenario_path)?;
         let manifest = Manifest {
             format_version: FORMAT_VERSION,
             program_version: PROGRAM_VERSION.into(),
@@ -103,9 +98,19 @@ impl RunDirectory {
             },
             state: RunState::Incomplete,
         };
+        RunDirectory::create_with_manifest(output, &manifest, scenario_text)
+    }
+
+    /// Like [`RunDirectory::create`], for a run that was started with `manifest`.
+    pub fn create_with_manifest(output: Option<&Path>, manifest: &Manifest, scenario_text: &str) -> Result<Self> {
+        let path = create_output_directory(output, &manifest.scenario)?;
+        // Exclusive creation fails for the second of two runs that were given the same directory at once.
+        let scenario_path = path.join(SCENARIO_FILE);
+        let mut file = fs::File::create_new(&scenario_path).with_path(&scenario_path)?;
+        file.write_all(scenario_text.as_bytes()).and_then(|()| file.sync_all()).with_path(&scenario_path)?;
         slotsim_files::sync_parent_directory(&path).with_path(&path)?;
         let directory = RunDirectory { path };
-        directory.write_json(MANIFEST_FILE, &manifest)?;
+        directory.write_json(MANIFEST_FILE, manifest)?;
         Ok(directory)
     }
 

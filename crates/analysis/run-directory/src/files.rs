@@ -14,6 +14,7 @@ use crate::{
     trace::TraceWriter,
 };
 use slotsim_checker::AuditCheckpoint;
+use slotsim_files::RetryingWriter;
 use slotsim_metrics::{SlotRow, Summary};
 use slotsim_recording::{Entry, SealedFile};
 use std::{fs::File, path::PathBuf};
@@ -21,7 +22,7 @@ use std::{fs::File, path::PathBuf};
 pub(crate) struct RunFiles {
     pub directory: RunDirectory,
     csv_path: PathBuf,
-    csv: csv::Writer<File>,
+    csv: csv::Writer<RetryingWriter<File>>,
     pub recording: RecordingWriter,
     pub trace: Option<TraceWriter>,
     pub nodes: NodeTable,
@@ -58,7 +59,7 @@ impl RunFiles {
         let csv_path = directory.get_path().join(SLOTS_CSV_FILE);
         let file = File::options().create(true).append(true).open(&csv_path).with_path(&csv_path)?;
         file.set_len(table_length.unwrap_or(0)).with_path(&csv_path)?;
-        let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(file);
+        let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(RetryingWriter(file));
         if table_length.is_none() {
             csv.write_record(SlotRow::COLUMNS.iter().map(|&(name, _)| name)).with_path(&csv_path)?;
         }
@@ -99,7 +100,7 @@ impl RunFiles {
     /// Writes the remaining files. The manifest comes last, so that `complete` implies that all are durable.
     pub fn finish(mut self, summary: &Summary, node_hosts: &[String], has_ended: bool) -> Result<()> {
         self.recording.sync()?;
-        slotsim_files::sync_or_rewrite(self.csv.get_ref(), &self.csv_path).with_path(&self.csv_path)?;
+        slotsim_files::sync_or_rewrite(&self.csv.get_ref().0, &self.csv_path).with_path(&self.csv_path)?;
         let parquet_path = self.directory.get_path().join(SLOTS_PARQUET_FILE);
         convert_csv_to_parquet(&self.csv_path, &parquet_path, SlotRow::COLUMNS)?;
         File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)?;

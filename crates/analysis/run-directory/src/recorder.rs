@@ -136,6 +136,11 @@ impl Recorder {
         self.files.as_mut().map_or(Ok(()), RunFiles::sync_recording)
     }
 
+    /// Every proven payload up to this slot has been audited.
+    pub fn get_audited_slot(&self) -> Slot {
+        self.auditor.audited_slot
+    }
+
     pub fn get_progress(&self) -> Progress {
         self.analysis.get_progress()
     }

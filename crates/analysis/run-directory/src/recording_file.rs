@@ -2,6 +2,7 @@
 
 use crate::error::{Error, Result, WithPath};
 use serde::{Deserialize, Serialize};
+use slotsim_files::RetryingWriter;
 use slotsim_recording::Entry;
 use slotsim_types::Config;
 use std::{
@@ -24,7 +25,7 @@ pub(crate) struct Header {
 
 pub(crate) struct RecordingWriter {
     path: PathBuf,
-    file: BufWriter<File>,
+    file: BufWriter<RetryingWriter<File>>,
     encoder: snap::raw::Encoder,
 }
 
@@ -41,7 +42,11 @@ impl RecordingWriter {
         let mut file = File::options().write(true).create(true).truncate(false).open(path).with_path(path)?;
         file.write_all(&[&MAGIC[..], &RECORDING_VERSION.to_le_bytes()].concat()).with_path(path)?;
         file.set_len(length).and_then(|()| file.seek(SeekFrom::End(0))).with_path(path)?;
-        Ok(Self { path: path.to_owned(), file: BufWriter::new(file), encoder: snap::raw::Encoder::new() })
+        Ok(Self {
+            path: path.to_owned(),
+            file: BufWriter::new(RetryingWriter(file)),
+            encoder: snap::raw::Encoder::new(),
+        })
     }
 
     pub fn append(&mut self, entry: &Entry) -> Result<()> {
@@ -54,7 +59,7 @@ impl RecordingWriter {
 
     pub fn sync(&mut self) -> Result<()> {
         self.flush()?;
-        self.file.get_ref().sync_all().with_path(&self.path)
+        self.file.get_ref().0.sync_all().with_path(&self.path)
     }
 
     fn write_item(&mut self, bytes: &[u8]) -> Result<()> {

@@ -11,6 +11,7 @@ use parquet::{
     },
     schema::types::Type,
 };
+use slotsim_files::{RetryingWriter, retry_while_full};
 use slotsim_metrics::ColumnType;
 use std::{borrow::Cow, fs::File, path::Path, sync::Arc};
 
@@ -40,7 +41,10 @@ pub fn convert_csv_to_parquet(csv_path: &Path, parquet_path: &Path, columns: &[(
     }
 }
 
-fn create_writer(path: &Path, columns: &[(&str, ColumnType)]) -> Result<SerializedFileWriter<File>, BoxedError> {
+fn create_writer(
+    path: &Path,
+    columns: &[(&str, ColumnType)],
+) -> Result<SerializedFileWriter<RetryingWriter<File>>, BoxedError> {
     let fields = columns.iter().map(|&(name, column_type)| {
         let (physical_type, logical_type) = match column_type {
             ColumnType::Integer => (PhysicalType::INT64, None),
@@ -53,11 +57,15 @@ fn create_writer(path: &Path, columns: &[(&str, ColumnType)]) -> Result<Serializ
     });
     let schema = Type::group_type_builder("table").with_fields(fields.collect::<Result<_, _>>()?).build()?;
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
-    Ok(SerializedFileWriter::new(File::create(path)?, Arc::new(schema), Arc::new(properties))?)
+    Ok(SerializedFileWriter::new(
+        RetryingWriter(retry_while_full(|| File::create(path))?),
+        Arc::new(schema),
+        Arc::new(properties),
+    )?)
 }
 
 fn write_row_group(
-    writer: &mut SerializedFileWriter<File>,
+    writer: &mut SerializedFileWriter<RetryingWriter<File>>,
     rows: &[StringRecord],
     columns: &[(&str, ColumnType)],
 ) -> Result<(), BoxedError> {

@@ -2,6 +2,7 @@
 
 use crate::error::{Result, WithPath};
 use serde_json::{Value, json};
+use slotsim_files::RetryingWriter;
 use slotsim_recording::to_milliseconds;
 use slotsim_types::{BlockRef, Event, MessageSummary, Nanos, NodeId, Statement, StatementKind};
 use std::{
@@ -15,7 +16,7 @@ pub const MAX_TRACE_BYTES: u64 = 256_000_000;
 
 pub(crate) struct TraceWriter {
     path: PathBuf,
-    file: BufWriter<File>,
+    file: BufWriter<RetryingWriter<File>>,
     remaining_bytes: u64,
 }
 
@@ -24,7 +25,7 @@ impl TraceWriter {
     pub fn open(path: &Path) -> Result<TraceWriter> {
         let file = File::options().create(true).append(true).open(path).with_path(path)?;
         let remaining_bytes = MAX_TRACE_BYTES.saturating_sub(file.metadata().with_path(path)?.len());
-        Ok(TraceWriter { path: path.to_owned(), file: BufWriter::new(file), remaining_bytes })
+        Ok(TraceWriter { path: path.to_owned(), file: BufWriter::new(RetryingWriter(file)), remaining_bytes })
     }
 
     /// Removes an incomplete line, and the events from `watermark` on, which a resumed run supplies again.
@@ -44,7 +45,7 @@ impl TraceWriter {
             bytes.clear();
         }
         self.remaining_bytes = MAX_TRACE_BYTES.saturating_sub(length);
-        self.file.get_ref().set_len(length).with_path(&self.path)
+        self.file.get_ref().0.set_len(length).with_path(&self.path)
     }
 
     /// Writes the events of one slot in order of time, then node.

@@ -6,8 +6,9 @@ use std::io;
 use anyhow::Result;
 use borsh::BorshDeserialize;
 use slotsim_channel::Client;
-use slotsim_checkpoint::{EncodedPart, Hash, Identity, PartId, PartSource, PartStore, PartTarget, copy_part};
+use slotsim_checkpoint::{EncodedPart, Hash, Identity, Owner, PartId, PartSource, PartStore, PartTarget, copy_part};
 use slotsim_results::get_build_id;
+use slotsim_supervisor::{CheckpointId, Party};
 use slotsim_types::{Config, Digest};
 
 use crate::messages::{PartRequest, Request};
@@ -15,6 +16,14 @@ use crate::messages::{PartRequest, Request};
 /// Returns what ties a part to this build and run.
 pub fn compute_identity(config: &Config) -> Result<Identity> {
     Ok(Digest::compute("slotsim/live/checkpoint", &(get_build_id()?, config.chain_id)).0)
+}
+
+pub fn create_part_id(checkpoint: CheckpointId, owner: Party) -> PartId {
+    let owner = match owner {
+        Party::Host(index) => Owner::Host(index),
+        Party::Coordinator => Owner::Coordinator,
+    };
+    PartId { generation: (checkpoint.generation.number, checkpoint.generation.id), time: checkpoint.time, owner }
 }
 
 /// Returns once `part` is durable on the host of `client`.

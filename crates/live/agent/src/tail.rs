@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use slotsim_control::layout::Layout;
 use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::{EventCollector, Measurement};
-use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
+use slotsim_types::{Config, Digest, Event, Nanos, NodeId, Slot};
 
 use crate::audit::{READ_RETRIES, check_directory};
 
@@ -158,7 +158,7 @@ impl LogTail {
             let path = layout.get_node_arguments(config, node).event_log;
             let is_complete = replay_start.is_some_and(|time| time <= watermark);
             let reader =
-                if is_complete { EventLogReader::open_near(path, watermark)? } else { EventLogReader::new(path) };
+                if is_complete { EventLogReader::open_near(path, watermark) } else { EventLogReader::new(path) };
             let mut log = NodeLog { node, reader, pending: VecDeque::new(), end_time: 0, is_down: false };
             if is_complete {
                 log.consume_until(watermark, drop)?;

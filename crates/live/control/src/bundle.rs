@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use slotsim_channel::ServiceKey;
 use slotsim_node::{Genesis, NodeAddress, Secrets, parse_versioned, read_secret_file, write_secret_file};
+use slotsim_results::Manifest;
 
 use crate::layout::Layout;
 use crate::plan::Plan;
@@ -65,6 +66,9 @@ pub struct Bundle {
     pub genesis: Genesis,
     /// Indexed by node id.
     pub secrets: Vec<Secrets>,
+    /// For `resume --bundle`. `None` in a file before format version 3.
+    #[serde(default)]
+    pub manifest: Option<Manifest>,
 }
 
 impl Bundle {

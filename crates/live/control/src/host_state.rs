@@ -80,6 +80,8 @@ pub struct HostState {
     pub wait_cause: Option<String>,
     /// Increases while a node waits for its prover, and with each flush.
     pub blocked_answer_count: u64,
+    /// How far the replay of `generation` has come; `None` once it has ended, or without one.
+    pub replay_time: Option<Nanos>,
     /// Why the run must stop.
     pub stop_cause: Option<String>,
     /// The hosts from which this one hears nothing.
@@ -113,6 +115,16 @@ impl HostState {
     /// Forgets what held only while the host's process ran.
     pub fn into_totals(self) -> HostState {
         let (generation, phase, process_id, wait_cause, stop_cause, silent_peers, stopped_nodes) = Default::default();
-        HostState { generation, phase, process_id, wait_cause, stop_cause, silent_peers, stopped_nodes, ..self }
+        HostState {
+            generation,
+            phase,
+            process_id,
+            wait_cause,
+            stop_cause,
+            silent_peers,
+            stopped_nodes,
+            replay_time: None,
+            ..self
+        }
     }
 }

@@ -46,6 +46,9 @@ pub struct Plan {
     pub host_timeout: Duration,
     #[serde(default)]
     pub failover_timeout: Duration,
+    /// `None` selects the default.
+    #[serde(default)]
+    pub checkpoint_interval: Option<Duration>,
     pub is_overload_allowed: bool,
     /// On one machine: the keys and the evidence may be incomplete, and no node has been started.
     #[serde(default)]

@@ -12,6 +12,7 @@ use nix::unistd::Pid;
 use procfs::process::Process;
 use procfs::{CurrentSI, KernelStats};
 use serde::{Deserialize, Serialize};
+use slotsim_files::{RetryingWriter, retry_while_full};
 
 pub const FILE_NAME: &str = "resources.csv";
 
@@ -119,8 +120,9 @@ impl ResourceSample {
     }
 
     pub fn append_to(&self, path: &Path) -> Result<()> {
-        let file = OpenOptions::new().create(true).append(true).open(path)?;
-        let mut writer = csv::WriterBuilder::new().has_headers(file.metadata()?.len() == 0).from_writer(file);
+        let file = retry_while_full(|| OpenOptions::new().create(true).append(true).open(path))?;
+        let mut writer =
+            csv::WriterBuilder::new().has_headers(file.metadata()?.len() == 0).from_writer(RetryingWriter(file));
         writer.serialize(self)?;
         Ok(writer.flush()?)
     }

@@ -113,6 +113,7 @@ impl OpenRun<'_> {
         if plan.clock == ClockMode::Wall {
             recorder.enable_wall_clock_rules();
         } else {
+            slotsim_files::enable_full_disk_wait();
             let table = Arc::new(ClockTable::create().context("cannot create the clock")?);
             plan.clock_table_path = cluster.is_none().then(|| table.get_path());
             plan.clock_table = Some(table);

@@ -27,6 +27,7 @@ mod run;
 mod shared_plan;
 mod start_files;
 mod supervision;
+mod takeover;
 mod unstamped_run;
 
 use std::sync::Arc;
@@ -53,6 +54,7 @@ pub use crate::recheck::check;
 pub use crate::resume::resume;
 pub use crate::run::PreparedRun;
 pub use crate::supervision::ExitTimer;
+pub use crate::takeover::{BundledRun, is_replaced};
 
 /// Returns the clock of the run in `directory`; `None` unless a live run has written its plan there.
 pub fn read_clock_mode(directory: &RunDirectory) -> Result<Option<ClockMode>> {

@@ -73,6 +73,8 @@ pub struct Deployment {
     pub host_timeout: Option<Duration>,
     /// How long a node or host may not answer before it is replaced. The default is [`DEFAULT_FAILOVER_TIMEOUT`].
     pub failover_timeout: Option<Duration>,
+    /// The wall time between two checkpoints. `None` selects the supervisor's default.
+    pub checkpoint_interval: Option<Duration>,
     /// Whether to run on the wall clock with fewer cores than the preflight's estimate.
     pub is_overload_allowed: bool,
 }
@@ -85,6 +87,7 @@ impl Deployment {
             host_weights: self.host_weights.clone(),
             host_timeout: self.host_timeout.unwrap_or(DEFAULT_HOST_TIMEOUT),
             failover_timeout: self.failover_timeout.unwrap_or(DEFAULT_FAILOVER_TIMEOUT),
+            checkpoint_interval: self.checkpoint_interval,
             is_overload_allowed: self.is_overload_allowed,
             ..Plan::default()
         }
@@ -104,6 +107,7 @@ pub struct DeploymentChanges {
     pub is_overload_allowed: bool,
     pub host_timeout: Option<Duration>,
     pub failover_timeout: Option<Duration>,
+    pub checkpoint_interval: Option<Duration>,
 }
 
 impl DeploymentChanges {
@@ -114,6 +118,7 @@ impl DeploymentChanges {
         };
         plan.host_timeout = select_timeout(self.host_timeout, plan.host_timeout, DEFAULT_HOST_TIMEOUT);
         plan.failover_timeout = select_timeout(self.failover_timeout, plan.failover_timeout, DEFAULT_FAILOVER_TIMEOUT);
+        plan.checkpoint_interval = self.checkpoint_interval.or(plan.checkpoint_interval);
         plan.is_overload_allowed |= self.is_overload_allowed;
     }
 
@@ -124,8 +129,14 @@ impl DeploymentChanges {
 
     /// Returns whether any change concerns the hosts of a live run.
     pub fn has_host_options(&self) -> bool {
-        let DeploymentChanges { is_overload_allowed, host_timeout, failover_timeout, .. } = *self;
+        let DeploymentChanges { is_overload_allowed, host_timeout, failover_timeout, checkpoint_interval, .. } = *self;
         *self
-            != DeploymentChanges { is_overload_allowed, host_timeout, failover_timeout, ..DeploymentChanges::default() }
+            != DeploymentChanges {
+                is_overload_allowed,
+                host_timeout,
+                failover_timeout,
+                checkpoint_interval,
+                ..DeploymentChanges::default()
+            }
     }
 }

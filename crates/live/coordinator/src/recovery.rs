@@ -11,15 +11,18 @@ use parking_lot::{Mutex, MutexGuard};
 use slotsim_agent::lease::LEASE_EXPIRY_DELAY;
 use slotsim_agent::rebuild_hosts::{RunHosts, open_host_files};
 use slotsim_agent::requests::create_transport;
+use slotsim_clock::ClockMode;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::log_follower::LogFollower;
 use slotsim_control::plan::AppliedLog;
 use slotsim_input_log::LoggedInput;
 use slotsim_rebuild::{check_shard_counts, list_unexpired_slots};
 use slotsim_replication::{SupervisorHandle, Transport};
+use slotsim_results::get_build_id;
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::{
-    Cause, CoordinatorSettings, HostIndex, Input, Lineage, LossCause, Output, RestartCause, StartMode,
+    Cause, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, Input, Lineage, LossCause, Output,
+    ReplaySettings, RestartCause, StartMode,
 };
 use slotsim_types::{Bitmap, Config, Nanos};
 
@@ -31,6 +34,8 @@ use crate::shared_plan::SharedPlan;
 
 /// A host may not have applied the disk faults of this many slots before a generation.
 const MAX_UNAPPLIED_SLOT_COUNT: Nanos = 2;
+
+const CAN_HOSTS_REPLAY: bool = false;
 
 /// What the supervisor has last decided.
 #[derive(Default)]
@@ -69,6 +74,24 @@ impl Drop for RecoveryGuard {
     }
 }
 
+pub fn create_coordinator_settings(plan: &Plan) -> Result<CoordinatorSettings> {
+    let replay = ReplaySettings {
+        build: get_build_id()?.to_string(),
+        checkpoint_interval: plan.checkpoint_interval.unwrap_or(DEFAULT_CHECKPOINT_INTERVAL),
+        is_directory_shared: plan.hosts.is_empty(),
+    };
+    Ok(CoordinatorSettings {
+        failover_timeout: plan.failover_timeout,
+        host_timeout: plan.host_timeout,
+        is_start_manual: false,
+        lease_duration: LEASE_EXPIRY_DELAY,
+        declared_lost_hosts: BTreeSet::new(),
+        reached_time: (plan.checked_time > 0).then(|| plan.checked_time - 1),
+        replay: (CAN_HOSTS_REPLAY && plan.clock != ClockMode::Wall).then_some(replay),
+        is_standby: false,
+    })
+}
+
 impl Recovery {
     /// `faults` has the commands of `plan`, and gets every later one.
     pub fn start(
@@ -80,16 +103,8 @@ impl Recovery {
         is_start_manual: bool,
     ) -> Result<RecoveryGuard> {
         let (plan, layout) = (shared_plan.get_copy(), &shared_plan.layout);
-        let coordinator_settings = CoordinatorSettings {
-            failover_timeout: plan.failover_timeout,
-            host_timeout: plan.host_timeout,
-            is_start_manual,
-            lease_duration: LEASE_EXPIRY_DELAY,
-            declared_lost_hosts,
-            reached_time: (plan.checked_time > 0).then(|| plan.checked_time - 1),
-            replay: None,
-            is_standby: false,
-        };
+        let coordinator_settings =
+            CoordinatorSettings { is_start_manual, declared_lost_hosts, ..create_coordinator_settings(&plan)? };
         let transport = match &cluster_client {
             Some(client) => create_transport(client.cluster.clone()),
             None => Transport::Local(plan.get_supervisor_socket_name()),

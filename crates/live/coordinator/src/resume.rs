@@ -26,6 +26,7 @@ use crate::disk_timeouts::start_disk_probe;
 use crate::migration::{is_evidence_unwritten, restore_builder_states};
 use crate::options::{Deployment, DeploymentChanges, Notification, RunOptions, StartError};
 use crate::remote::{Launcher, are_hosts_silent, list_admitted_hosts, release_hosts};
+use crate::replay::resume_recorder;
 use crate::run::{PreparedRun, check_local_host};
 use crate::start_files::StartFiles;
 use crate::supervision::ExitTimer;
@@ -34,9 +35,8 @@ const HOST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Finishes an interrupted run.
 ///
-/// The interruption becomes a crash of every node: the slot clock continues with the slot after the last one that any
-/// node saw, and every node recovers (R1 to R3). Several hosts also run without a coordinator, and while they do this
-/// only continues the check. `read_timer` is the result of [`crate::start_read_timer`].
+/// The supervisor decides whether the nodes replay from a checkpoint or restart from their disks.
+/// `read_timer` is the result of [`crate::start_read_timer`].
 pub fn resume(
     directory: &RunDirectory,
     changes: DeploymentChanges,
@@ -122,6 +122,7 @@ fn prepare_unstarted_run(directory: &RunDirectory, plan: &Plan) -> Result<Prepar
         clock: plan.clock,
         host_timeout: Some(plan.host_timeout),
         failover_timeout: Some(plan.failover_timeout),
+        checkpoint_interval: plan.checkpoint_interval,
         is_overload_allowed: plan.is_overload_allowed,
         ..Deployment::default()
     };
@@ -207,6 +208,13 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         check_secrets(&self.genesis, self.plan.clock, &bundle.secrets, |_| self.layout.get_bundle_path())
             .map_err(StartError::from)?;
         self.relocate_hosts(bundle, changes).map_err(StartError::from)?;
+        if bundle.manifest.is_none() {
+            // `resume --bundle` needs the manifest, and what had happened before the replicated log began.
+            let plan = Plan { origin: Some(self.plan.get_origin()), ..self.plan.clone() };
+            let Plan { origin, membership, fault_commands, .. } = plan;
+            bundle.plan = Plan { origin, membership, fault_commands, ..bundle.plan.clone() };
+            bundle.manifest = Some(self.directory.read_manifest()?);
+        }
         bundle.write_file(&self.layout)?;
         self.write_genesis()?;
         reset_endpoints(&self.layout, &self.genesis, &self.plan.membership)?;
@@ -272,7 +280,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         if is_evidence_unwritten(self.directory)? {
             Recorder::create(self.directory, options.clone()).map_err(anyhow::Error::from)?;
         }
-        let recorder = Recorder::resume(self.directory, options).map_err(anyhow::Error::from)?;
+        let recorder = resume_recorder(self.directory, options)?;
         if !self.plan.hosts.is_empty() {
             let first_slot = self.genesis.config.get_slot_at(recorder.get_watermark().max(0));
             check_coordinator_disk(&self.scenario, first_slot, self.layout.get_root())?;

@@ -114,7 +114,8 @@ impl PreparedRun {
         let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
         write_node_files(&layout, &genesis, own_nodes)?;
         if let Some(cluster) = cluster.clone() {
-            Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets }.write_file(&layout)?;
+            let manifest = Some(directory.read_manifest()?);
+            Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets, manifest }.write_file(&layout)?;
             let launcher = launcher.as_ref().map(|launcher| launcher.command.clone());
             (options.on_notification)(Notification::StartingHosts { launcher });
         }

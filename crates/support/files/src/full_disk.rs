@@ -28,6 +28,19 @@ pub fn retry_while_full<T>(operation: impl FnMut() -> io::Result<T>) -> io::Resu
     retry_until_timeout(timeout, operation)
 }
 
+/// Applies [`retry_while_full`] to each write, which writes nothing if it fails.
+pub struct RetryingWriter<W>(pub W);
+
+impl<W: io::Write> io::Write for RetryingWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        retry_while_full(|| self.0.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        retry_while_full(|| self.0.flush())
+    }
+}
+
 fn retry_until_timeout<T>(timeout: Duration, mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let mut failure_time = None;
     loop {

@@ -7,7 +7,7 @@ mod full_disk;
 mod socket_directory;
 
 pub use checksum::{add_checksum, format_number, has_wrong_checksum, parse_number};
-pub use full_disk::{FULL_DISK_TIMEOUT, enable_full_disk_wait, is_disk_full, retry_while_full};
+pub use full_disk::{FULL_DISK_TIMEOUT, RetryingWriter, enable_full_disk_wait, is_disk_full, retry_while_full};
 use rustix::io::Errno;
 pub use socket_directory::SocketDirectory;
 use std::fs::{self, File};

@@ -68,7 +68,8 @@ fn marked_slots_are_in_no_rate_percentile_or_reason() {
     assert_eq!((slots.fault_free.slot_count, slots.fault_free.proven_count), (8, 7));
     assert_eq!((slots.noop_reasons.values().sum::<u64>(), slots.empty_reasons.len()), (1, 0));
     assert_eq!(slots.builders.iter().map(|builder| builder.noops).sum::<u64>(), 1);
-    assert_eq!(summary.time_to_save_ms.unwrap().count, 8 * 12);
+    // Validator 3 restarts before it has saved slot 5.
+    assert_eq!(summary.time_to_save_ms.unwrap().count, 8 * 12 - 1);
     assert_eq!(summary.histograms.block_arrival_ms.iter().map(|bin| bin.1).sum::<u64>(), 8 * 10);
     assert_eq!(summary.host_overloaded_slots.slot_count, 0);
     assert_eq!(*slots, SlotStatistics::from_rows(&Run::new("p").options.config, &rows));

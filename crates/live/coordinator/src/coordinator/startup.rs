@@ -82,7 +82,10 @@ impl Coordinator<'_> {
         let Some(client) = self.cluster_client.clone().filter(|_| self.plan.get_copy().generation.number == 0) else {
             return Ok(());
         };
-        let has_generation = |index| client.get_contact(index).report.state.generation.is_some();
+        let has_generation = |index| {
+            let report = &client.get_contact(index).report;
+            report.state.generation.is_some() || report.state.process_id != 0 && report.unstamped_data.is_none()
+        };
         self.wait_for_start(hosts, None, |plan, index, state| {
             state.process_id != 0 || lost_hosts.contains(&index) || plan.iter_remaining_hosts().any(has_generation)
         })?;

@@ -1,0 +1,101 @@
+//! `slotsim resume --bundle`: continues a run on several hosts whose run directory is lost.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use slotsim_agent::requests::create_transport;
+use slotsim_channel::generate_random_bytes;
+use slotsim_control::bundle::Bundle;
+use slotsim_control::layout::Layout;
+use slotsim_control::setup::parse_scenario;
+use slotsim_node::Genesis;
+use slotsim_replication::SupervisorHandle;
+use slotsim_results::{MANIFEST_FILE, Recorder, RunDirectory};
+use slotsim_supervisor::{Cause, CoordinatorSettings, Output};
+
+use crate::checking::create_recorder_options;
+use crate::options::DeploymentChanges;
+use crate::recovery::create_coordinator_settings;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A run of which this machine has only `bundle.json`.
+pub struct BundledRun(Bundle);
+
+impl BundledRun {
+    /// Fails unless `path` is absent, empty or a directory of the run of the bundle at `bundle_path`.
+    pub fn open(bundle_path: &Path, path: &Path) -> Result<BundledRun> {
+        let bundle = Bundle::read_file(bundle_path)?;
+        if path.join(MANIFEST_FILE).exists() {
+            let genesis = Genesis::read_file(&Layout::new(path)?.get_genesis_path());
+            ensure!(
+                genesis.is_ok_and(|genesis| genesis.config.chain_id == bundle.genesis.config.chain_id),
+                "{} is not a directory of the run in {}; name a new directory",
+                path.display(),
+                bundle_path.display()
+            );
+        } else {
+            ensure!(
+                !path.exists() || path.read_dir()?.next().is_none(),
+                slotsim_results::Error::OutputNotEmpty(path.into())
+            );
+            ensure!(
+                bundle.manifest.is_some(),
+                "{} is from a version whose hosts keep no copy of the run directory",
+                bundle_path.display()
+            );
+        }
+        Ok(BundledRun(bundle))
+    }
+
+    /// Makes `path` the run's directory as of its start, unless it is one already. [`crate::resume`] gets the rest from the hosts.
+    pub fn create_directory(&self, path: &Path) -> Result<()> {
+        let Bundle { genesis, plan, manifest, .. } = &self.0;
+        let Some(manifest) = manifest.as_ref().filter(|_| !path.join(MANIFEST_FILE).exists()) else { return Ok(()) };
+        let scenario = parse_scenario(&genesis.get_effective_scenario())?;
+        let options = create_recorder_options(&scenario, genesis, scenario.create_shared_fault_schedule())?;
+        let directory = RunDirectory::create_with_manifest(Some(path), manifest, &genesis.scenario)?;
+        let layout = Layout::new(path)?;
+        Recorder::create(&directory, options)?;
+        self.0.write_file(&layout)?;
+        plan.write(&layout)?;
+        // This file comes last, so that `open` refuses a directory whose creation was cut short.
+        genesis.write_file(&layout.get_genesis_path())
+    }
+
+    /// Returns true once the hosts have lost their coordinator, and false if they have all exited.
+    pub fn wait_for_takeover(&self, changes: &DeploymentChanges, interrupt: &AtomicBool) -> Result<bool> {
+        let (mut plan, log_directory) = (self.0.plan.clone(), tempfile::tempdir()?);
+        changes.update_plan(&mut plan);
+        let (supervisor, outputs) = SupervisorHandle::start_coordinator(
+            log_directory.path(),
+            plan.create_supervisor_settings(&self.0.genesis.config),
+            CoordinatorSettings { is_standby: true, ..create_coordinator_settings(&plan)? },
+            u64::from_le_bytes(generate_random_bytes()?).max(1),
+            create_transport(self.0.cluster.clone()),
+        )?;
+        let wait_for_decision = || {
+            while !interrupt.load(Ordering::Relaxed) {
+                match outputs.recv_timeout(POLL_INTERVAL) {
+                    Ok(Output::TakeOver) => return Ok(true),
+                    Ok(Output::Stop(Cause::SilentHosts(_))) => return Ok(false),
+                    Ok(Output::Stop(cause)) => return Err(cause.into()),
+                    Ok(_) | Err(RecvTimeoutError::Timeout) => {}
+                    Err(error) => return Err(error).context("the supervisor has stopped"),
+                }
+            }
+            bail!("interrupted before the takeover")
+        };
+        let result = wait_for_decision();
+        supervisor.stop();
+        result
+    }
+}
+
+/// Returns whether a coordinator has ended with `error` because another one has taken over its hosts.
+pub fn is_replaced(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Cause::Replaced))
+}
