@@ -239,11 +239,22 @@ impl Workspace {
         assert_promises_hold(&self.open_run(), output)
     }
 
-    /// The same for a run with an unplanned failure or a resume. Only the marked slots may invalidate its timing.
+    /// The same for a run whose unplanned failures were replayed. Its rows are those of a virtual run with its input log.
+    #[track_caller]
+    pub fn assert_run_is_undisturbed(&self, output: &Output) -> Vec<SlotRow> {
+        let (rows, summary) = (self.assert_promises_hold(output), self.open_run().read_summary().unwrap());
+        let path = tempfile::tempdir_in(self.0.path()).unwrap().keep();
+        assert_output(&self.execute(&format!("fork out --slot 1 --output {}", path.display())), 0, "");
+        let expected = RunDirectory::open(&path).unwrap().read_summary().unwrap();
+        assert_eq!(summary.model_digest, expected.model_digest, "the rows differ from {}: {summary}", path.display());
+        rows
+    }
+
+    /// The same for a run whose nodes have restarted from their disks. Only the marked slots may invalidate its timing.
     #[track_caller]
     pub fn assert_promises_hold_after_outage(&self, output: &Output) -> Vec<SlotRow> {
         assert_run_is_checked(&self.open_run(), output, |summary| {
-            summary.slots.marked_slots.slot_count > 0 && summary.host_overloaded_slots.slot_count == 0
+            summary.disturbed_from_slot.is_some() && summary.host_overloaded_slots.slot_count == 0
         })
     }
 }
@@ -264,8 +275,9 @@ pub fn assert_run_is_checked(
     assert!(summary.complete, "{text}");
     assert!(summary.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Holds), "{text}");
     let is_on_wall_clock = matches!(summary.clock.as_deref(), None | Some("wall"));
-    assert!(summary.timing_valid || is_on_wall_clock || may_be_invalid(&summary), "{text}");
-    assert_eq!(output.status.code(), Some(if summary.timing_valid { 0 } else { 3 }), "{text}");
+    let is_valid = summary.timing_valid && summary.disturbed_from_slot.is_none();
+    assert!(is_valid || is_on_wall_clock || may_be_invalid(&summary), "{text}");
+    assert_eq!(output.status.code(), Some(if is_valid { 0 } else { 3 }), "{text}");
     let rows = directory.read_rows().unwrap();
     assert!(rows.iter().map(|row| row.slot).eq(1..=summary.slot_count), "{text}");
     assert!(rows.iter().any(|row| row.outcome == RowOutcome::Proven), "{text}");

@@ -98,8 +98,11 @@ pub fn serve_fault_changes(
         while Arc::ptr_eq(&schedule, &faults.load()) && !shared_plan.get_copy().is_stop_requested {
             sleep(POLL_INTERVAL);
         }
-        schedule.apply_new_command(&command)?;
-        Ok(format!("accepted; the schedule changes during slot {}", config.get_slot_at(command.time)))
+        // A committed command is part of the run even if it is too late, and changes the draws of later ones.
+        Ok(match schedule.apply_new_command(&command) {
+            Ok(_) => format!("accepted; the schedule changes during slot {}", config.get_slot_at(command.time)),
+            Err(error) => format!("accepted into the input log, but it affects no slot: {error}"),
+        })
     })
 }
 

@@ -14,7 +14,7 @@ use slotsim_agent::requests::create_transport;
 use slotsim_clock::ClockMode;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::log_follower::LogFollower;
-use slotsim_control::plan::AppliedLog;
+use slotsim_control::plan::{AppliedLog, Plan};
 use slotsim_input_log::LoggedInput;
 use slotsim_rebuild::{check_shard_counts, list_unexpired_slots};
 use slotsim_replication::{SupervisorHandle, Transport};

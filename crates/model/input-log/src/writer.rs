@@ -53,7 +53,8 @@ impl InputLogWriter {
         if entries.is_empty() {
             return Ok(());
         }
-        self.offset = self.write_frame(entries).map_err(|cause| InputLogError::new(&self.path, cause))?;
+        self.offset = slotsim_files::retry_while_full(|| self.write_frame(entries))
+            .map_err(|cause| InputLogError::new(&self.path, cause))?;
         self.entry_count += entries.len() as u64;
         Ok(())
     }

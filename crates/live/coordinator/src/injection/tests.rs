@@ -67,6 +67,15 @@ fn fault_after_a_resume_waits_for_the_clock_and_follows_the_bound() {
 }
 
 #[test]
+fn command_that_the_log_takes_too_late_is_not_reported_as_refused() {
+    let plan = Plan { genesis_monotonic_time: Some(0), ..Plan::default() };
+    let server = FaultServer::start_with_bound(plan, 12 * SECOND);
+    let response = server.add_fault("withhold-proof", "slots=10");
+    assert!(response.starts_with("accepted into the input log, but it affects no slot"), "{response}");
+    assert_eq!(server.plan.get_copy().fault_commands.len(), 1);
+}
+
+#[test]
 fn every_accepted_plan_fits_a_request_to_a_host() {
     let server = FaultServer::start(Plan::default());
     let slots: Vec<_> = (100_000..).step_by(2).take(120_000).map(|slot: u64| slot.to_string()).collect();

@@ -80,8 +80,8 @@ mod tests {
             (2, Start { restarted_hosts: [0].into(), ..replay }),
         ];
         let generations = (1..).zip(starts).map(|(number, (coordinator, start))| {
-            let (id, (members, excluded_hosts)) = (GenerationId { number, id: 0 }, Default::default());
-            (Generation { id, coordinator, members, excluded_hosts }.into(), start.into())
+            let (id, (members, excluded_hosts, build)) = (GenerationId { number, id: 0 }, Default::default());
+            (Generation { id, coordinator, members, excluded_hosts, build }.into(), start.into())
         });
         let lineage = Lineage { generations: generations.collect(), node_hosts: vec![0, 0] };
         let expected = [

@@ -50,7 +50,7 @@ pub enum InjectionKind {
 /// The expected reaction to a failure.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reaction {
-    /// The clock waits, and no slot is marked.
+    /// The clock waits, and no process starts again.
     Wait,
     /// Nodes restart on their host.
     Restart,

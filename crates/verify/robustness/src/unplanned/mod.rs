@@ -16,7 +16,6 @@ use fastrand::Rng;
 use slotsim_history::{RecordOptions, read_history, record_history};
 use slotsim_results::SlotRow;
 use slotsim_scenario::Scenario;
-use slotsim_types::MILLISECOND;
 
 pub use self::cluster::Cluster;
 use self::injection::EarlierFailure;
@@ -24,7 +23,7 @@ pub use self::injection::{InjectionKind, Reaction};
 pub use self::processes::{is_running, send_signal, stall_syncs, stop_processes};
 pub use self::report::{Injection, TrialReport};
 
-/// The next failure waits for this many saved slots, so that each marked slot belongs to one injection.
+/// The next failure waits for this many saved slots, so that each listed failure belongs to one injection.
 const SETTLING_SLOTS: u64 = 10;
 /// The clients stop with the run, however long it takes.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -44,6 +43,9 @@ pub struct TrialOptions {
     /// As for `slotsim run`.
     #[arg(long, default_value = "2min", value_parser = humantime::parse_duration)]
     pub host_timeout: Duration,
+    /// As for `slotsim run`.
+    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    pub checkpoint_interval: Duration,
     /// The engine of the undisturbed run.
     #[arg(long, default_value = "virtual", value_parser = ["virtual", "live"])]
     pub reference_engine: String,
@@ -55,7 +57,6 @@ pub struct TrialOptions {
 pub struct Trial {
     pub cluster: Cluster,
     options: TrialOptions,
-    deadline_ms: f64,
     random: Rng,
     reference_rows: Vec<SlotRow>,
     injections: Vec<Injection>,
@@ -81,9 +82,9 @@ impl Trial {
         let mut reference = Cluster::start(slotsim_path, &directory.join("reference"), scenario, 1, engine_option)?;
         ensure!(reference.wait_for_exit()? == 0, "the undisturbed run failed:\n{}", reference.read_log());
 
-        let [failover_ms, host_ms] = [options.failover_timeout, options.host_timeout].map(|time| time.as_millis());
+        let [failover_ms, host_ms, checkpoint_ms] = [options.failover_timeout, options.host_timeout, options.checkpoint_interval].map(|time| time.as_millis());
         let run_options =
-            format!("--clock {} --failover-timeout {failover_ms}ms --host-timeout {host_ms}ms", options.clock);
+            format!("--clock {} --failover-timeout {failover_ms}ms --host-timeout {host_ms}ms --checkpoint-interval {checkpoint_ms}ms", options.clock);
         let cluster = Cluster::start(
             slotsim_path,
             &directory.join("disturbed"),
@@ -106,8 +107,6 @@ impl Trial {
         Ok(Trial {
             cluster,
             options,
-            deadline_ms: scenario.create_config(Default::default()).timing.observation_deadline as f64
-                / MILLISECOND as f64,
             random: Rng::with_seed(record_options.seed),
             reference_rows: reference.open_run()?.read_rows()?,
             injections: Vec::new(),
@@ -134,7 +133,6 @@ impl Trial {
                 earlier.apply_to_cluster(cluster, timeout, &mut random)?;
                 kind.apply_to_host(cluster, host, timeout, &mut random)
             })?;
-            self.injections.last_mut().expect("a failure was injected").has_earlier_restart = true;
         }
         Ok(())
     }
@@ -162,8 +160,6 @@ impl Trial {
                 slot,
                 reaction,
                 outage,
-                marked_slots: Vec::new(),
-                has_earlier_restart: false,
             })
         };
         self.injections.push(observe_failure().with_context(|| format!("{name} after slot {slot}"))?);
@@ -178,7 +174,7 @@ impl Trial {
         let (run, log) = (self.cluster.open_run()?, self.cluster.read_log());
         let (summary, rows) = (run.read_summary().with_context(|| log.clone())?, run.read_rows()?);
         let mut report = TrialReport::new(summary, log, self.injections, &read_history(&self.history_path)?)?;
-        report.check_rows(&rows, &self.reference_rows, self.deadline_ms, exit_status);
+        report.check_rows(&rows, &self.reference_rows, exit_status);
         Ok(report)
     }
 }
