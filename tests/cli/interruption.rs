@@ -41,13 +41,13 @@ fn resumes_after_sigkill_and_after_ctrl_c() {
     assert!(pids.iter().all(|&pid| get_process_state(pid).is_none()));
     assert!(!workspace.open_run().read_summary().unwrap().complete);
 
-    let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+    let rows = workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
     for (record, row) in served_records.as_array().unwrap().iter().zip(&rows) {
         assert_eq!(record["post_state"], serde_json::to_value(row.post_state).unwrap());
         assert_eq!(record["block_id"], serde_json::to_value(row.block_id).unwrap());
     }
     assert!(rows[24..].iter().any(|row| row.outcome == RowOutcome::Proven));
-    workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
+    workspace.assert_run_is_undisturbed(&workspace.execute("check out"));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! `fork`: a virtual run that equals another run before a slot.
 
 use crate::replay::{ROW_DELAY_SLOTS, have_equal_history, require_reproducible};
-use anyhow::Result;
-use slotsim_input_log::{InputLog, LoggedInput};
+use anyhow::{Result, bail};
+use slotsim_input_log::InputLog;
 use slotsim_results::{RunDirectory, SlotRow, Summary};
 use slotsim_scenario::{FileCache, Scenario};
 use slotsim_types::Slot;
@@ -18,6 +18,24 @@ pub struct Fork {
     fault_commands: InputLog,
 }
 
+/// Returns the commands of `log` that took effect in a run of `source`, before the end of `fork`. Fails if one does not fit `fork`.
+fn select_fault_commands(log: InputLog, source: &Scenario, fork: &Scenario) -> Result<InputLog> {
+    let [source_schedule, schedule] = [source, fork].map(Scenario::create_shared_fault_schedule);
+    let (config, mut entries) = (fork.create_config(Default::default()), Vec::new());
+    for entry in log.entries {
+        let Some(command) = entry.to_fault_command().filter(|it| source_schedule.apply_command(it).is_ok()) else {
+            continue;
+        };
+        let slot = config.get_slot_at(command.time);
+        match schedule.apply_command(&command) {
+            Ok(()) => entries.push(entry),
+            Err(_) if slot.0 > fork.get_slot_count() => {}
+            Err(error) => bail!("the `slotsim fault` command of slot {slot} does not fit the fork's settings: {error}"),
+        }
+    }
+    Ok(InputLog { entries })
+}
+
 impl Fork {
     /// `assignments` are `KEY=VALUE`, and their data files are read through `files`.
     pub fn new(
@@ -27,11 +45,12 @@ impl Fork {
         voting_rules: &[&str],
         files: &FileCache,
     ) -> Result<Fork> {
-        let scenario = slotsim_virtual::read_scenario(&source)?.fork_at(slot, assignments, voting_rules, files)?;
+        let source_scenario = slotsim_virtual::read_scenario(&source)?;
+        let scenario = source_scenario.fork_at(slot, assignments, voting_rules, files)?;
         require_reproducible(&source, slot)?;
         // Transfers change only the ids and roots of a live run.
-        let mut fault_commands = InputLog::read_directory(source.get_path())?;
-        fault_commands.entries.retain(|entry| matches!(entry.input, LoggedInput::Fault { .. }));
+        let fault_commands =
+            select_fault_commands(InputLog::read_directory(source.get_path())?, &source_scenario, &scenario)?;
         Ok(Fork { source, slot, has_changes: !assignments.is_empty(), scenario, fault_commands })
     }
 
@@ -65,5 +84,27 @@ impl Fork {
         let pair =
             pairs.find(|(original, row)| is_settled(original) && !have_equal_history(original, row, has_equal_ids));
         Ok(pair.map(|(original, _)| original.slot))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_input_log::{InputEntry, LoggedInput};
+    use slotsim_scenario::FaultChange;
+
+    #[test]
+    fn fork_of_another_length_has_the_commands_of_its_source_or_is_refused() {
+        let change = FaultChange::parse_add("withhold-proof", &["slots=8-26".into()]).unwrap();
+        let entry = InputEntry { time: 6 * slotsim_types::SECOND, input: LoggedInput::Fault { change, delay: 0 } };
+        for (slot_counts, expected_count) in
+            [([40, 30], Some(1)), ([40, 25], None), ([40, 4], Some(0)), ([25, 40], Some(0))]
+        {
+            let [source, fork] = slot_counts.map(|count| {
+                Scenario::parse("test", &format!("slots = {count}"), &Default::default(), &["view-merge"]).unwrap()
+            });
+            let log = select_fault_commands(InputLog { entries: vec![entry.clone()] }, &source, &fork);
+            assert_eq!(log.ok().map(|log| log.entries.len()), expected_count, "{slot_counts:?}");
+        }
     }
 }

@@ -82,9 +82,12 @@ impl Trial {
         let mut reference = Cluster::start(slotsim_path, &directory.join("reference"), scenario, 1, engine_option)?;
         ensure!(reference.wait_for_exit()? == 0, "the undisturbed run failed:\n{}", reference.read_log());
 
-        let [failover_ms, host_ms, checkpoint_ms] = [options.failover_timeout, options.host_timeout, options.checkpoint_interval].map(|time| time.as_millis());
-        let run_options =
-            format!("--clock {} --failover-timeout {failover_ms}ms --host-timeout {host_ms}ms --checkpoint-interval {checkpoint_ms}ms", options.clock);
+        let [failover_ms, host_ms, checkpoint_ms] =
+            [options.failover_timeout, options.host_timeout, options.checkpoint_interval].map(|time| time.as_millis());
+        let run_options = format!(
+            "--clock {} --failover-timeout {failover_ms}ms --host-timeout {host_ms}ms --checkpoint-interval {checkpoint_ms}ms",
+            options.clock
+        );
         let cluster = Cluster::start(
             slotsim_path,
             &directory.join("disturbed"),
@@ -155,12 +158,7 @@ impl Trial {
             cluster.wait_for_saved_slot(saved_slot + 1)?;
             let outage = start_time..Duration::from_micros(slotsim_history::get_time_us());
             cluster.wait_until_ready(saved_slot + SETTLING_SLOTS)?;
-            Ok(Injection {
-                name: name.into(),
-                slot,
-                reaction,
-                outage,
-            })
+            Ok(Injection { name: name.into(), slot, reaction, outage })
         };
         self.injections.push(observe_failure().with_context(|| format!("{name} after slot {slot}"))?);
         Ok(())

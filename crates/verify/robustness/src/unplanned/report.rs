@@ -68,7 +68,8 @@ impl TrialReport {
 
     pub(super) fn check_rows(&mut self, rows: &[SlotRow], reference: &[SlotRow], exit_status: i32) {
         self.violations.extend(compare_rows(rows, reference));
-        self.violations.extend(self.summary.disturbed_from_slot.map(|slot| format!("the run is disturbed from slot {slot}")));
+        self.violations
+            .extend(self.summary.disturbed_from_slot.map(|slot| format!("the run is disturbed from slot {slot}")));
         self.violations.extend((exit_status != 0).then(|| format!("the exit status is {exit_status}; expected 0")));
         self.violations.extend(list_unlisted_failures(&self.injections, &self.summary.unplanned_failures));
     }
@@ -136,7 +137,10 @@ fn list_unlisted_failures(injections: &[Injection], failures: &[UnplannedFailure
         let slots = injection.slot.saturating_sub(MAX_SLOT_ERROR)..end_slot.saturating_sub(MAX_SLOT_ERROR);
         failures.iter().any(|failure| failure.kind.is_restart() && slots.contains(&failure.slot))
     };
-    let unlisted = injections.iter().zip(end_slots).filter(|&(it, end_slot)| it.reaction != Reaction::Wait && !is_listed(it, end_slot));
+    let unlisted = injections
+        .iter()
+        .zip(end_slots)
+        .filter(|&(it, end_slot)| it.reaction != Reaction::Wait && !is_listed(it, end_slot));
     unlisted.map(|(it, _)| format!("`unplanned_failures` lacks {} after slot {}", it.name, it.slot)).collect()
 }
 
@@ -151,8 +155,14 @@ mod tests {
         let reference = [SlotRow { slot: 1, ..SlotRow::default() }];
         for (row, expected) in [
             (SlotRow { prover_cpu_ms: Some(1.0), ..reference[0].clone() }, &[][..]),
-            (SlotRow { proof_p99_ms: Some(1.5), ..reference[0].clone() }, &["`proof_p99_ms` of slot 1 is 1.5; expected null"]),
-            (SlotRow { unplanned_failure: "resume".into(), ..reference[0].clone() }, &[r#"`unplanned_failure` of slot 1 is "resume"; expected """#]),
+            (
+                SlotRow { proof_p99_ms: Some(1.5), ..reference[0].clone() },
+                &["`proof_p99_ms` of slot 1 is 1.5; expected null"],
+            ),
+            (
+                SlotRow { unplanned_failure: "resume".into(), ..reference[0].clone() },
+                &[r#"`unplanned_failure` of slot 1 is "resume"; expected """#],
+            ),
         ] {
             assert_eq!(compare_rows(&[row], &reference), expected);
         }
