@@ -157,7 +157,8 @@ impl LogTail {
         let open_log = |node| -> Result<NodeLog> {
             let path = layout.get_node_arguments(config, node).event_log;
             let is_complete = replay_start.is_some_and(|time| time <= watermark);
-            let reader = EventLogReader::new(path);
+            let reader =
+                if is_complete { EventLogReader::open_near(path, watermark) } else { EventLogReader::new(path) };
             let mut log = NodeLog { node, reader, pending: VecDeque::new(), end_time: 0, is_down: false };
             if is_complete {
                 log.consume_until(watermark, drop)?;

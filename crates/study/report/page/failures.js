@@ -22,6 +22,8 @@ function describeFailures({
   return [
     counts.length > 0 &&
       `Unplanned failures: ${counts.map(([kind, count]) => `${formatNumber(count)} ${kind}`).join(", ")}. ${marks}`,
+    Number.isInteger(summary?.disturbed_from_slot) &&
+      `From slot ${formatNumber(summary.disturbed_from_slot)} on, any row can differ from an undisturbed run.`,
     overloadedCount > 0 &&
       (marked_slots.slot_count > 0
         ? `The host's added delay distorted ${formatCount(overloadedCount, "other slot")}.`
@@ -41,7 +43,7 @@ function collectPendingMarks(failures, rowCount) {
 }
 
 function describeMarks(kinds) {
-  return kinds ? [`An unplanned failure may have changed this slot: ${kinds.replaceAll("+", ", ")}.`] : [];
+  return kinds ? [`This slot is in the outage of an unplanned failure: ${kinds.replaceAll("+", ", ")}.`] : [];
 }
 
 /** Returns the counts of the unmarked slots with each outcome, of those with an accepted late proof, and of all. */

@@ -13,6 +13,9 @@ function judgeRun({ state, summary, findings }) {
     return ["incomplete", "The result is incomplete. No violation was found in the recorded data."];
   }
   if (!summary.timing_valid) return ["incomplete", "No promise is violated, but the timing is invalid."];
+  if (Number.isInteger(summary.disturbed_from_slot)) {
+    return ["incomplete", "No promise is violated, but an unplanned failure has disturbed the run."];
+  }
   const unexercised = listPromises(({ is_exercised }) => !is_exercised);
   if (unexercised.length === 0) return ["holds", "All five promises hold."];
   return ["holds", `All five promises hold as far as tested. Not exercised: ${unexercised.join(", ")}.`];
