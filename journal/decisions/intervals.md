@@ -38,6 +38,19 @@ Student's margin by 1 + 1 / seeds gives 19.06, and fades as the mean becomes nor
 2, 3, 4 and 10 seeds, and the floor is 93.6% again for every series. The cost is up to a third more width with three seeds:
 2.99 points instead of 2.3 at a rate of 50%. The table above is without this factor.
 
+## Differences of profits
+
+One no-op costs a whole block value, so a few slots decide a difference of profits, and most seeds may have none. Student's margin is now combined in quadrature with
+that of 3.69 unobserved no-ops, the upper limit of a Poisson count of 0. Each has the root mean square of the run's block values.
+
+The coverages are from 2,000 resamples of 150 seeds, with 10 validators and 500 slots. Each cell is for 3, 10 and 30 seeds.
+
+| Difference between the arms | Student | With the unobserved no-ops | Growth of the mean width |
+|---|---|---|---|
+| 0.03% `withhold-proof` | 38, 77, 86% | 100, 100, 100% | 3.3, 2.3, 1.5 times |
+| 0.3% `withhold-proof` | 91, 93, 94% | 99.6, 96, 95% | 1.2, 1.1, 1.05 times |
+| 2% against 1% `omit-proof` | 95, 95, 95% | 100, 99, 97% | 1.3, 1.3, 1.1 times |
+
 ## What remains
 
 The interval is conservative for a scheduled fault, which it cannot tell from a random burst.

@@ -1,4 +1,4 @@
-# A sweep's intervals for high percentiles cover less than 95% (open)
+# A sweep's intervals for high percentiles cover less than 95%
 
 **Found by.** An independent comparison of the results with theory, by a model.
 

@@ -8,6 +8,9 @@ use serde::Serialize;
 /// A few bursts often underestimate the burst length. In a mean's interval Student's makes up for that; here this does.
 const UNOBSERVED_BURST_FACTOR: f64 = 2.0;
 
+/// The upper 97.5% limit of the mean of a Poisson count of 0.
+const UNOBSERVED_EVENT_COUNT: f64 = 3.69;
+
 /// The mean over seeds of a metric at one point minus that at its baseline.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Difference {
@@ -27,6 +30,14 @@ pub struct Difference {
 pub struct RatePair {
     pub added: RateSample,
     pub removed: RateSample,
+}
+
+/// The difference of a figure between a run and its baseline, which rare events can decide.
+#[derive(Clone, Copy, Debug)]
+pub struct AmountPair {
+    pub difference: f64,
+    /// What one such event adds to `difference`.
+    pub event_size: f64,
 }
 
 impl RatePair {
@@ -64,6 +75,21 @@ impl Difference {
             all_seeds_interval: estimate.interval,
             higher_count: differences.iter().filter(|&&value| value > 0.0).count(),
             lower_count: differences.iter().filter(|&&value| value < 0.0).count(),
+        })
+    }
+
+    /// `pairs` has one entry for each seed. Student's margin is combined with one for events that no seed has.
+    pub fn from_amounts(pairs: &[AmountPair]) -> Option<Difference> {
+        let difference = Difference::from_values(&Vec::from_iter(pairs.iter().map(|pair| pair.difference)))?;
+        let Estimate { mean, interval, run_count } = difference.estimate;
+        let event_size = pairs.iter().map(|pair| pair.event_size).sum::<f64>() / run_count as f64;
+        let event_margin = UNOBSERVED_EVENT_COUNT * event_size / run_count as f64;
+        let margin = interval.map_or(0.0, |(_, high)| high - mean).hypot(event_margin);
+        let interval = (run_count > 1 && margin > 0.0).then_some((mean - margin, mean + margin)).or(interval);
+        Some(Difference {
+            estimate: Estimate { mean, interval, run_count },
+            all_seeds_interval: interval,
+            ..difference
         })
     }
 

@@ -28,7 +28,7 @@ mod text;
 mod upgrade;
 
 pub use array::{ArrayLayout, ArrayTask};
-pub use difference::{Difference, RatePair};
+pub use difference::{AmountPair, Difference, RatePair};
 pub use dimension::{Dimension, list_fixed_assignments};
 pub use directory::{MANIFEST_FILE, SweepDirectory};
 pub use disk_usage::{check_disk_space, estimate_catch_up_bytes, format_bytes};

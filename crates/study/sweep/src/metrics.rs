@@ -1,10 +1,11 @@
 //! The figures that a sweep takes from each run. They leave out the slots that unplanned failures have marked.
 
-use crate::{Difference, Estimate, PercentileSample, RatePair, RateSample, estimate::UPPER_QUANTILE};
+use crate::{AmountPair, Difference, Estimate, PercentileSample, RatePair, RateSample, estimate::UPPER_QUANTILE};
 use anyhow::{Context, Result};
 use fixedbitset::FixedBitSet;
 use serde::Serialize;
 use slotsim_results::{Histograms, Reason, RowOutcome, SlotRow, SlotSet, Summary};
+use statrs::statistics::Statistics;
 use std::ops::RangeInclusive;
 
 /// A numeric column of `runs.csv`.
@@ -32,6 +33,8 @@ enum Source {
     Arrivals(GetArrivals, u64),
     /// A total, divided by the number of unmarked rows. An interrupted run has fewer rows than its `slot_count`.
     Total(fn(&Summary) -> f64, RangeInclusive<f64>),
+    /// Like `Total`, for an amount in gwei that one no-op changes by the value of a block.
+    Amount(fn(&Summary) -> f64),
 }
 
 /// One run's contribution to a metric.
@@ -40,6 +43,11 @@ pub enum Sample {
     Rate(RateSample),
     Percentile(PercentileSample),
     Figure(f64),
+    /// A figure, and the root mean square of the change that one no-op causes in it.
+    Amount {
+        value: f64,
+        event_size: f64,
+    },
     /// An unknown figure, whose value is infinity. A mean or difference that includes it is unknown.
     Censored {
         lower_limit: f64,
@@ -52,6 +60,12 @@ impl Sample {
             (Sample::Percentile(sample), Sample::Percentile(baseline)) => {
                 PairSample::Percentile(sample.subtract_baseline(baseline))
             }
+            (Sample::Amount { value, event_size }, Sample::Amount { value: baseline, event_size: baseline_size }) => {
+                PairSample::Amount(AmountPair {
+                    difference: value - baseline,
+                    event_size: event_size.max(baseline_size),
+                })
+            }
             _ => PairSample::Figure(self.get_value() - baseline.get_value()),
         }
     }
@@ -63,7 +77,9 @@ impl Sample {
     pub fn get_value(self) -> f64 {
         match self {
             Sample::Rate(rate) => rate.get_percent(),
-            Sample::Percentile(PercentileSample { value, .. }) | Sample::Figure(value) => value,
+            Sample::Percentile(PercentileSample { value, .. })
+            | Sample::Figure(value)
+            | Sample::Amount { value, .. } => value,
             Sample::Censored { .. } => f64::INFINITY,
         }
     }
@@ -80,6 +96,7 @@ pub(crate) struct Measurement {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum PairSample {
     Rate(RatePair),
+    Amount(AmountPair),
     Percentile(PercentileSample),
     Figure(f64),
 }
@@ -153,6 +170,14 @@ impl Metric {
                     };
                 Some(Measurement { sample, events: None })
             }
+            Source::Amount(compute_total) => {
+                let row_count = rows.iter().filter(|row| !row.is_marked()).count() as f64;
+                let block_values = rows.iter().filter_map(|row| row.block_value).map(|value| value as f64);
+                // `max` replaces the NaN of a run without blocks.
+                let event_size = (block_values.quadratic_mean() / row_count).max(0.0);
+                let value = compute_ratio(compute_total(summary), row_count)?;
+                Some(Measurement { sample: Sample::Amount { value, event_size }, events: None })
+            }
             Source::Total(compute_total, _) => {
                 let row_count = rows.iter().filter(|row| !row.is_marked()).count();
                 let value = compute_ratio(compute_total(summary), row_count as f64)?;
@@ -175,6 +200,7 @@ impl Metric {
         }
         let range = match &self.source {
             Source::Figure(_, range) | Source::Total(_, range) => Some(range.clone()),
+            Source::Amount(_) => Some(f64::NEG_INFINITY..=f64::INFINITY),
             Source::Arrivals(..) => Some(0.0..=f64::INFINITY),
             Source::Rows(_) | Source::Slots(_) => None,
         };
@@ -189,11 +215,12 @@ impl Metric {
 
 /// `samples` are of one metric, and so of one kind.
 pub(crate) fn estimate_difference(samples: &[PairSample]) -> Option<Difference> {
-    let (mut rates, mut percentiles, mut figures) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut rates, mut percentiles, mut amounts, mut figures) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for &sample in samples {
         match sample {
             PairSample::Rate(pair) => rates.push(pair),
             PairSample::Percentile(sample) => percentiles.push(sample),
+            PairSample::Amount(pair) => amounts.push(pair),
             PairSample::Figure(value) => figures.push(value),
         }
     }
@@ -201,7 +228,9 @@ pub(crate) fn estimate_difference(samples: &[PairSample]) -> Option<Difference> 
     if figures.is_empty() && !percentiles.is_empty() {
         return Difference::from_percentiles(&percentiles);
     }
-    Difference::from_rates(&rates).or_else(|| Difference::from_values(&figures))
+    Difference::from_rates(&rates)
+        .or_else(|| Difference::from_amounts(&amounts))
+        .or_else(|| Difference::from_values(&figures))
 }
 
 fn measure_rows(classify_row: fn(&SlotRow) -> Option<bool>, rows: &[SlotRow]) -> Option<Measurement> {
@@ -370,10 +399,7 @@ pub const METRICS: &[Metric] = &[
         name: "builder_profit_per_slot",
         title: "Builders' profit",
         unit: "gwei per slot",
-        source: Source::Total(
-            |run| run.slots.builders.iter().map(|builder| builder.profit as f64).sum(),
-            f64::NEG_INFINITY..=f64::INFINITY,
-        ),
+        source: Source::Amount(|run| run.slots.builders.iter().map(|builder| builder.profit as f64).sum()),
     },
     define_metric("cpu_seconds_per_slot", "Simulator CPU time", "s per slot", |run| Some(run.cpu_seconds_per_slot)),
 ];

@@ -2,16 +2,17 @@
 //! has their coverage.
 
 use crate::Estimate;
-use statrs::distribution::{ContinuousCDF, Normal};
 use std::ops::RangeInclusive;
 
 const REPLICATE_COUNT: usize = 9;
+/// The distance of the outermost ranks, in standard errors. It exceeds 1.96, because one lost slot delays several saves.
+const MAX_RANK_SCORE: f64 = 3.0;
 
 /// A run's percentile, or its difference between two runs.
 #[derive(Clone, Copy, Debug)]
 pub struct PercentileSample {
     pub value: f64,
-    /// The values at equally likely ranks that the percentile would have among other slots of the same network.
+    /// The values at evenly spaced ranks that the percentile could have among other slots of the same network.
     replicates: [f64; REPLICATE_COUNT],
 }
 
@@ -29,7 +30,7 @@ impl PercentileSample {
         // The times of one slot can all be late together, so only the slots count as independent.
         let standard_error = (share * (1.0 - share) / slot_count.max(1) as f64).sqrt();
         let replicates = std::array::from_fn(|index| {
-            let score = Normal::standard().inverse_cdf((index as f64 + 0.5) / REPLICATE_COUNT as f64);
+            let score = MAX_RANK_SCORE * (2.0 * index as f64 / (REPLICATE_COUNT - 1) as f64 - 1.0);
             let mut rank = (share + score * standard_error) * total_count;
             let bin = bins.iter().find(|bin| {
                 rank -= bin.1 as f64;
@@ -79,9 +80,11 @@ mod tests {
     use crate::estimate::UPPER_QUANTILE;
     use slotsim_types::derive_index;
 
-    /// Each of 500 slots takes 300 ms with a probability of 1%, and otherwise a time that the seed fixes.
-    fn draw_run(seed: u64) -> PercentileSample {
-        let slow_count = (0..500).filter(|&slot| derive_index(seed, "slow", &[slot], 100) == 0).count() as u64;
+    /// Each of 500 slots starts a burst of slots of 300 ms with a probability of `rate_per_mille`. The others take a time
+    /// that the seed fixes.
+    fn draw_run(seed: u64, rate_per_mille: usize, burst_length: u64) -> PercentileSample {
+        let burst_count = (0..500).filter(|&slot| derive_index(seed, "slow", &[slot], 1000) < rate_per_mille).count();
+        let slow_count = burst_length * burst_count as u64;
         let mut bins = vec![(50.0 + derive_index(seed, "time", &[], 100) as f64 / 10.0, 500 - slow_count)];
         bins.extend((slow_count > 0).then_some((300.0, slow_count)));
         PercentileSample::new(bins[usize::from(slow_count > 5)].0, &bins, 0, 99, 500)
@@ -89,12 +92,15 @@ mod tests {
 
     #[test]
     fn interval_covers_a_percentile_that_rare_slots_decide() {
-        let samples = Vec::from_iter((0..3000).map(draw_run));
-        let mean = samples.iter().map(|sample| sample.value).sum::<f64>() / 3000.0;
-        let estimates = samples.chunks(3).map(|runs| PercentileSample::estimate_mean(runs, 0.0..=1e9, UPPER_QUANTILE));
-        let intervals = estimates.map(|estimate| estimate.unwrap().interval.unwrap());
-        let covering_count = intervals.filter(|&(low, high)| (low..=high).contains(&mean)).count();
-        assert!(covering_count >= 950, "{covering_count} of 1000 intervals contain {mean}");
+        for (rate_per_mille, burst_length) in [(10, 1), (5, 1), (20, 1), (2, 2), (10, 2)] {
+            let samples = Vec::from_iter((0..3000).map(|seed| draw_run(seed, rate_per_mille, burst_length)));
+            let mean = samples.iter().map(|sample| sample.value).sum::<f64>() / 3000.0;
+            let estimates =
+                samples.chunks(3).map(|runs| PercentileSample::estimate_mean(runs, 0.0..=1e9, UPPER_QUANTILE));
+            let intervals = estimates.map(|estimate| estimate.unwrap().interval.unwrap());
+            let covering_count = intervals.filter(|&(low, high)| (low..=high).contains(&mean)).count();
+            assert!(covering_count >= 950, "{covering_count} of 1000 intervals contain {mean}");
+        }
     }
 
     #[test]

@@ -188,7 +188,7 @@ impl RunResult {
         match self.samples[metric_index]? {
             Sample::Percentile(sample) => Some(Sample::Percentile(sample.scale_times(self.speedup))),
             sample @ Sample::Censored { .. } => Some(sample),
-            Sample::Rate(_) | Sample::Figure(_) => None,
+            Sample::Rate(_) | Sample::Figure(_) | Sample::Amount { .. } => None,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use slotsim_sweep::{Difference, Estimate, RatePair, RateSample};
+use slotsim_sweep::{AmountPair, Difference, Estimate, RatePair, RateSample};
 
 const TRIAL_COUNT: usize = 1000;
 /// 95%, less two standard errors of a share of `TRIAL_COUNT` trials.
@@ -253,4 +253,23 @@ fn common_events_do_not_widen_a_difference() {
     assert_eq!((difference.estimate.mean, difference.higher_count, difference.lower_count), (1.0, 3, 0));
     assert_eq!(difference.count_significant_intervals(), 2);
     assert_eq!(Difference::from_values(&[-8.0, -10.0, -12.0]).unwrap().estimate.to_string(), "-10.00 [-14.97, -5.03]");
+}
+
+/// Each of 500 slots differs by an exponential amount with a mean of 1, whose root mean square is the square root of 2.
+#[test]
+fn covers_a_difference_of_amounts_that_rare_slots_decide() {
+    let mut random = StdRng::seed_from_u64(1);
+    for (rate, seed_count) in [(0.0002, 3), (0.0002, 10), (0.002, 3), (0.002, 10), (0.02, 3)] {
+        let mut draw_pair = |_| {
+            let amounts = (0..500).filter_map(|_| random.random_bool(rate).then(|| -random.random::<f64>().ln()));
+            AmountPair { difference: amounts.sum(), event_size: std::f64::consts::SQRT_2 }
+        };
+        let covering_trials = (0..TRIAL_COUNT).filter(|_| {
+            let pairs = Vec::from_iter((0..seed_count).map(&mut draw_pair));
+            let interval = Difference::from_amounts(&pairs).unwrap().all_seeds_interval;
+            interval.is_some_and(|(low, high)| (low..=high).contains(&(500.0 * rate)))
+        });
+        let coverage = covering_trials.count() as f64 / TRIAL_COUNT as f64;
+        assert!(coverage >= MIN_COVERAGE, "coverage {coverage} at rate {rate} with {seed_count} seeds");
+    }
 }
