@@ -160,10 +160,39 @@ fn withheld_payload_has_the_same_reason_under_sampling() {
 }
 
 #[test]
-#[should_panic(expected = "names a late message")]
 fn slot_that_slow_clocks_lose_names_no_late_message() {
     for row in run_scenario(&format_fault("clock-offset", "5-16", "validators = '45%'\namount = '-3s'")).1 {
         let names_late_message = matches!(row.loss_cause, Some(LossCause::NoBid | LossCause::BlockLate));
         assert!(!names_late_message, "loss_cause {:?} of slot {} names a late message", row.loss_cause, row.slot);
+    }
+}
+
+fn list_loss_causes(faults: &str) -> Vec<LossCause> {
+    let rows = run_in_memory(&create_scenario(1, 13, faults), RunOptions::default()).unwrap().rows;
+    let mut causes = Vec::from_iter(rows.iter().filter_map(|row| row.loss_cause));
+    causes.dedup();
+    causes
+}
+
+#[test]
+fn slots_that_only_clock_offsets_lose_name_the_clocks() {
+    for (nodes, amounts) in [
+        ("validators = '45%'", &["-3s", "-1s", "-400ms", "400ms", "3s"][..]),
+        ("validators = 'all'", &["-3s", "400ms", "3s"]),
+        ("builders = 'all'", &["-3s", "-1s", "3s"]),
+        ("validators = 'all'\nbuilders = 'all'", &["-3s", "3s"]),
+    ] {
+        for amount in amounts {
+            let fault = format_fault("clock-offset", "5-16", &format!("{nodes}\namount = '{amount}'"));
+            assert_eq!(list_loss_causes(&fault), [LossCause::ClocksDiffer], "{fault}");
+        }
+    }
+}
+
+#[test]
+fn harmless_clock_offset_is_not_the_cause_of_a_lost_slot() {
+    for offset in ["validators = '45%'\namount = '-100ms'", "validators = 'all'\nbuilders = 'all'\namount = '-1s'"] {
+        let faults = format_fault("clock-offset", "5-16", offset) + &format_fault("crash", "9-10", "builders = 'all'");
+        assert_eq!(list_loss_causes(&faults), [LossCause::NoBid], "{faults}");
     }
 }

@@ -1,6 +1,7 @@
 //! Sorts the contents of each batch into the slots whose rows are not final.
 
 use crate::activity::{BlockActivity, SlotActivity};
+use crate::clock_steps::ClockSteps;
 use slotsim_checker::Timeline;
 use slotsim_recording::{
     Action, ArrivalKey, Arrivals, Entry, Milestone, MilestoneKind, OffsetArrivals, SlotBatch, TrueTimes,
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 #[derive(Default, Saveable)]
 pub(crate) struct Activities {
     pub slots: BTreeMap<Slot, SlotActivity>,
+    pub clock_steps: ClockSteps,
     /// Every row up to this slot is final.
     final_slot: Slot,
     next_offset_arrivals: OffsetArrivals,
@@ -43,6 +45,7 @@ impl Activities {
                 }
             }
             Entry::OffsetArrivals(arrivals) => self.next_offset_arrivals = arrivals.clone(),
+            Entry::OffsetChanges(changes) => self.clock_steps.add_changes(changes),
             Entry::TrueTimes(times) => self.next_true_times = times.clone(),
             Entry::MaxClockOffsets(offsets) => {
                 if let Some(activity) = self.get_activity(next_slot) {

@@ -19,7 +19,7 @@ pub(crate) struct Explanation {
 
 /// `later_activities` are those of the following slots.
 pub(crate) fn explain_outcome(data: &SlotData, verdict: OutcomeVerdict, later_activities: &Activities) -> Explanation {
-    let SlotData { run, block, .. } = *data;
+    let SlotData { run, slot, activity, block, .. } = *data;
     // If a quorum reported `late` views, only the views that a crash left unreported can explain a proven block.
     let are_all_views_late = block.timely.is_empty() && block.receivers.len() >= run.quorum;
     let timely_count = if are_all_views_late { verdict.restored_view_count } else { block.timely.len() };
@@ -34,7 +34,16 @@ pub(crate) fn explain_outcome(data: &SlotData, verdict: OutcomeVerdict, later_ac
         RowOutcome::Empty => explain_empty_slot(data),
         RowOutcome::Unsaved => Reason::Unsaved,
     };
-    let loss_cause = (data.get_outcome() == RowOutcome::Empty).then(|| find_loss_cause(data));
+    let is_unsynchronized = || {
+        let (proposer, absent) = (activity.get_proposer(run, slot), &activity.absent_validators);
+        later_activities.clock_steps.is_slot_unsynchronized(&run.config, slot, proposer, absent)
+    };
+    let loss_cause = (data.get_outcome() == RowOutcome::Empty).then(|| match find_loss_cause(data) {
+        LossCause::NoBid | LossCause::BidsRefused | LossCause::BlockLate if is_unsynchronized() => {
+            LossCause::ClocksDiffer
+        }
+        cause => cause,
+    });
     Explanation { reason, loss_cause, timely_count }
 }
 

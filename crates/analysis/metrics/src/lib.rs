@@ -8,6 +8,7 @@ mod activities;
 mod activity;
 mod analysis;
 mod attacks;
+mod clock_steps;
 mod column;
 mod delays;
 mod explanation;

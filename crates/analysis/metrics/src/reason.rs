@@ -96,6 +96,7 @@ pub enum LossCause {
     CertificateLate,
     ProposerPaused,
     ValidatorsBehind,
+    ClocksDiffer,
 }
 
 impl std::fmt::Display for LossCause {

@@ -96,6 +96,9 @@ pub struct SlotConditions {
 /// For each slot after that of a batch, the validators whose clocks an injected offset made show it during that batch.
 pub type FastClocks = BTreeMap<Slot, Bitmap>;
 
+/// The true time from which nodes have an injected clock offset, that offset, and those nodes. It is in order of time.
+pub type OffsetChanges = Vec<(Nanos, Nanos, Bitmap)>;
+
 /// An event without its node and time.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Action {

@@ -3,7 +3,7 @@
 use crate::{
     arrivals::{Arrivals, OffsetArrivals, TrueTimes},
     attacks::AttackTarget,
-    batch::{BatchFailures, FastClocks, SlotBatch, SlotConditions},
+    batch::{BatchFailures, FastClocks, OffsetChanges, SlotBatch, SlotConditions},
     economics::SlotEconomics,
     input::FailureKind,
 };
@@ -83,6 +83,8 @@ pub enum Entry {
         generation_number: u64,
         failures: Vec<ReplayedFailure>,
     },
+    /// Those of the next batch, unless there are none.
+    OffsetChanges(OffsetChanges),
 }
 
 /// An unplanned failure that has cost only wall time.

@@ -1,7 +1,7 @@
 //! What the checker takes from the fault schedule: labels and the limits of the fault model, and never an outcome.
 
 use crate::{
-    batch::{SlotBatch, SlotConditions, SlotFaults},
+    batch::{OffsetChanges, SlotBatch, SlotConditions, SlotFaults},
     clocks::ClockHistory,
 };
 use slotsim_link::{NetworkEffect, NetworkRule};
@@ -61,6 +61,8 @@ pub struct ScheduleReader {
     described_schedule: Option<Arc<FaultSchedule>>,
     node_actions: NodeActionCursor,
     pub clocks: ClockHistory,
+    /// [`Self::describe_faults`] appends to it, and the caller empties it.
+    pub offset_changes: OffsetChanges,
     /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
     pause_ends: BTreeMap<NodeId, Nanos>,
     crashed_nodes: BTreeSet<NodeId>,
@@ -78,6 +80,7 @@ impl ScheduleReader {
             described_schedule: None,
             node_actions: NodeActionCursor::new(faults.load().clone()),
             clocks: ClockHistory::new(scenario.clone()),
+            offset_changes: Vec::new(),
             pause_ends: BTreeMap::new(),
             crashed_nodes: BTreeSet::new(),
             full_disk_nodes: BTreeSet::new(),
@@ -108,6 +111,12 @@ impl ScheduleReader {
             self.node_actions.replace_schedule(Arc::clone(&schedule));
         }
         for timed in self.node_actions.take_actions(config.get_slot_start(batch.slot + 1) - 1) {
+            if let NodeAction::SetClockOffset(offset) = timed.action {
+                match self.offset_changes.last_mut().filter(|change| (change.0, change.1) == (timed.time, offset)) {
+                    Some((.., nodes)) => _ = nodes.insert(timed.node),
+                    None => self.offset_changes.push((timed.time, offset, Bitmap::from_iter([timed.node]))),
+                }
+            }
             match timed.action {
                 NodeAction::SetClockOffset(offset) if config.is_validator(timed.node) => {
                     self.clocks.set_offset(timed.node, timed.time, offset);

@@ -220,6 +220,10 @@ impl Results<'_> {
                 }
                 LossCause::ParentShardLate => has_reason(Reason::ShardMissing),
                 LossCause::ParentProofLate => has_reason(Reason::ParentProofMissing),
+                LossCause::ClocksDiffer => {
+                    (row.reason == Reason::NoBlock || lacks_prevotes)
+                        && self.rows.iter().any(|other| other.slot <= row.slot && has_fault(other, "clock-offset"))
+                }
                 LossCause::PrevotesLate => row.reason == Reason::PrevotesLate,
                 LossCause::CertificateLate => row.reason == Reason::Orphaned,
             }

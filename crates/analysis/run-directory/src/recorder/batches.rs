@@ -78,6 +78,10 @@ impl Recorder {
         if conditions != SlotConditions::default() {
             self.add_entry(Entry::Conditions(Box::new(conditions)))?;
         }
+        let offset_changes = std::mem::take(&mut self.schedule.offset_changes);
+        if !offset_changes.is_empty() {
+            self.add_entry(Entry::OffsetChanges(offset_changes))?;
+        }
         let fsync_end_slots = self.schedule.list_fsync_end_slots(batch.slot);
         if !fsync_end_slots.is_empty() {
             self.add_entry(Entry::FsyncEndSlots(fsync_end_slots))?;

@@ -1,0 +1,82 @@
+//! Decides whether injected clock offsets explain a lost slot (`journal/bugs/figures/slow-clocks-get-false-loss-cause.md`).
+
+use slotsim_recording::OffsetChanges;
+use slotsim_state::Saveable;
+use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot};
+use std::collections::{BTreeMap, VecDeque};
+
+/// The latest steps of a clock that are kept.
+const MAX_STEP_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Saveable)]
+struct ClockStep {
+    /// In true time.
+    time: Nanos,
+    old_offset: Nanos,
+    new_offset: Nanos,
+}
+
+#[derive(Default, Saveable)]
+pub(crate) struct ClockSteps {
+    steps: BTreeMap<NodeId, VecDeque<ClockStep>>,
+}
+
+impl ClockSteps {
+    pub fn add_changes(&mut self, changes: &OffsetChanges) {
+        for &(time, new_offset, ref nodes) in changes {
+            for node in nodes.iter() {
+                let steps = self.steps.entry(node).or_default();
+                let old_offset = match steps.pop_back_if(|step| step.time == time) {
+                    Some(simultaneous_step) => simultaneous_step.old_offset,
+                    None => steps.back().map_or(0, |step| step.new_offset),
+                };
+                steps.push_back(ClockStep { time, old_offset, new_offset });
+                steps.drain(..steps.len().saturating_sub(MAX_STEP_COUNT));
+            }
+        }
+    }
+
+    /// Returns whether the clock of `proposer` showed `slot` at another time than those of every builder, or of so many
+    /// validators that the others, without the `absent` ones, are no quorum.
+    pub fn is_slot_unsynchronized(&self, config: &Config, slot: Slot, proposer: NodeId, absent: &Bitmap) -> bool {
+        if self.steps.is_empty() {
+            return false;
+        }
+        let Some(proposer_offset) = self.find_slot_offset(config, slot, proposer) else { return true };
+        let timing = &config.timing;
+        // A node ignores a message that is more than a slot ahead of its clock.
+        let is_synchronized = |node, min_lead: Nanos, max_lead: Nanos| {
+            let offset = self.find_slot_offset(config, slot, node);
+            offset.is_some_and(|offset| (min_lead + 1..max_lead).contains(&(offset - proposer_offset)))
+        };
+        let has_builder = config.iter_builders().any(|node| {
+            is_synchronized(
+                node,
+                -timing.bid_cutoff - timing.prevote_deadline,
+                timing.slot_duration - timing.bid_cutoff,
+            )
+        });
+        let (synchronized, unsynchronized): (Vec<_>, Vec<_>) = (config.iter_validators())
+            .filter(|&node| !absent.contains(node))
+            .partition(|&node| is_synchronized(node, -timing.slot_duration, timing.prevote_deadline));
+        !has_builder || (synchronized.len() < config.get_quorum() && !unsynchronized.is_empty())
+    }
+
+    /// Returns the offset with which the clock of `node` first showed `slot`. Returns `None` if a step of at least the
+    /// prevote deadline interrupted or skipped the time from the slot's bids to its prevotes.
+    fn find_slot_offset(&self, config: &Config, slot: Slot, node: NodeId) -> Option<Nanos> {
+        let (timing, slot_start) = (&config.timing, config.get_slot_start(slot));
+        let mut offset = 0;
+        for step in self.steps.get(&node).into_iter().flatten() {
+            if step.time + step.old_offset > slot_start + timing.prevote_deadline {
+                return Some(step.old_offset);
+            }
+            let has_reached_slot = step.time + step.old_offset.max(step.new_offset) > slot_start - timing.bid_cutoff;
+            if has_reached_slot && (step.new_offset - step.old_offset).abs() >= timing.prevote_deadline {
+                return None;
+            }
+            offset = step.new_offset;
+        }
+        Some(offset)
+    }
+}
