@@ -295,21 +295,20 @@ fn validator_stays_faulty_while_the_view_of_its_slow_clock_can_decide_a_block() 
 }
 
 #[test]
-#[should_panic(expected = "violates recovery")]
 fn sync_behind_a_deep_link_queue_is_no_violation() {
-    let check_recovery = |extra_slots: u64| {
+    let check_recovery = |downlink_kilobits: u64, extra_slots: u64| {
         let scenario = parse_scenario(&format!(
             "slots = 600\nextra_slots = {extra_slots}\nvalidators.count = 10\nbuilders.count = 2\npayload.size = '20kB'
             network.max_queue_delay = '120s'
             network.classes = [
                 {{ name = 'fast', share = '100%', uplink = '1Gbit/s', downlink = '1Gbit/s' }},
-                {{ name = 'slow', share = '0%', uplink = '100Mbit/s', downlink = '300kbit/s' }},
+                {{ name = 'slow', share = '0%', uplink = '100Mbit/s', downlink = '{downlink_kilobits}kbit/s' }},
             ]
             network.overrides = [{{ validators = '0-0', class = 'slow' }}]
             faults = [{{ kind = 'crash', validators = '0-0', slots = '5-600', disk = 'empty' }}]"
         ));
         run_in_memory(&scenario, RunOptions::default()).unwrap().summary.promises.recovery.status
     };
-    assert_eq!(check_recovery(300), PromiseStatus::Holds);
-    assert_ne!(check_recovery(8), PromiseStatus::Violated, "a sync that later ends violates recovery");
+    assert_eq!(check_recovery(300, 300), PromiseStatus::Holds);
+    assert_eq!([300, 100, 60].map(|rate| check_recovery(rate, 8)), [PromiseStatus::Holds; 3]);
 }

@@ -31,8 +31,8 @@ pub struct DecodedGenesis {
 struct Header {
     /// JSON, without the placements.
     config: String,
-    /// The region and the uplink rate of each node.
-    placements: Vec<(u16, u64)>,
+    /// The fields of each node's [`Placement`].
+    placements: Vec<(u16, u64, Option<u64>)>,
     validator_scenario: String,
     builder_scenario_length: usize,
     addresses: Vec<NodeAddress>,
@@ -62,7 +62,11 @@ impl DecodedGenesis {
     /// Creates or replaces the cache file at `path`.
     pub fn write_cache(&self, path: &Path) -> Result<()> {
         let mut config = Config::clone(&self.config);
-        let placements = config.placements.drain(..).map(|node| (node.region, node.uplink_bits_per_second)).collect();
+        let placements = config
+            .placements
+            .drain(..)
+            .map(|node| (node.region, node.uplink_bits_per_second, node.downlink_bits_per_second))
+            .collect();
         let mut bytes = borsh::to_vec(&Header {
             config: serde_json::to_string(&config)?,
             placements,
@@ -91,7 +95,11 @@ impl DecodedGenesis {
             Header::deserialize(&mut remainder)?;
         let offset = (bytes.len() - remainder.len()).next_multiple_of(KEY_TABLE_ALIGNMENT).min(bytes.len());
         let builder_scenario = bytes.split_off(bytes.len().saturating_sub(builder_scenario_length).max(offset));
-        let create_placement = |(region, uplink_bits_per_second)| Placement { region, uplink_bits_per_second };
+        let create_placement = |(region, uplink_bits_per_second, downlink_bits_per_second)| Placement {
+            region,
+            uplink_bits_per_second,
+            downlink_bits_per_second,
+        };
         let placements = placements.into_iter().map(create_placement).collect();
         let config = Arc::new(Config { placements, ..serde_json::from_str(&config)? });
         Ok(DecodedGenesis {
@@ -113,7 +121,7 @@ mod tests {
     #[test]
     fn cache_holds_the_genesis_and_a_truncated_one_is_refused() {
         let mut config = Config::new_uniform(10, 2);
-        config.placements[3] = Placement { region: 2, uplink_bits_per_second: 7 };
+        config.placements[3] = Placement { region: 2, uplink_bits_per_second: 7, downlink_bits_per_second: Some(5) };
         let KeySet { public_keys, secret_keys } = KeySet::derive(&config, 1);
         let get_address = |port| ([127, 0, 0, 1], port).into();
         let addresses = (0..12).map(|port| NodeAddress { peer: get_address(port), api: get_address(100 + port) });

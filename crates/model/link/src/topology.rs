@@ -122,7 +122,12 @@ impl Topology {
                     links.push(link);
                     links.len() - 1
                 });
-                (link_index as u32, Placement { region: region as u16, uplink_bits_per_second })
+                let downlink_bits_per_second =
+                    Some(scale_rate(class.downlink_bits_per_second)).filter(|&rate| rate < uplink_bits_per_second);
+                (
+                    link_index as u32,
+                    Placement { region: region as u16, uplink_bits_per_second, downlink_bits_per_second },
+                )
             })
             .unzip();
         let region_count = profile.regions.len();

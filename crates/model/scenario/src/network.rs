@@ -174,6 +174,7 @@ fn list_placements(assignments: &[NodeAssignment], profile: &Profile) -> Vec<Pla
     let get_placement = |assignment: &NodeAssignment| Placement {
         region: assignment.region as u16,
         uplink_bits_per_second: profile.classes[assignment.class].uplink_bits_per_second,
+        downlink_bits_per_second: None,
     };
     assignments.iter().map(get_placement).collect()
 }

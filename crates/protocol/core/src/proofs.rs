@@ -233,12 +233,12 @@ pub fn query_next_group(context: &mut Context, groups: &Groups, chain: &Chain, s
 }
 
 /// Under `whole` gossip the bids reach a proposer behind the answers, so those may take half of the time until A4's
-/// timeout for bids. A node knows only the rate of its uplink, which stands for that of its downlink.
+/// timeout for bids.
 fn get_urgent_query_count(config: &Config, node: NodeId) -> u32 {
     if config.gossip.mode != GossipMode::Whole || config.is_builder(node) {
         return URGENT_QUERY_COUNT;
     }
-    let copy_time = config.get_upload_time(node, config.proof_wire_bytes as usize).max(1);
+    let copy_time = config.get_download_time(node, config.proof_wire_bytes as usize).max(1);
     let [_, bid_timeout] = list_timeouts(config);
     let copy_count = (config.get_delay_bound() + bid_timeout) / 2 / copy_time;
     copy_count.clamp(VALIDATOR_QUERY_COUNT.into(), URGENT_QUERY_COUNT.into()) as u32

@@ -146,8 +146,8 @@ impl StateDownload {
 }
 
 /// Returns the timeout of a request before any backoff. It is checked once a slot, so on a fast link it is less than a
-/// slot. This node's uplink stands for its downlink.
+/// slot.
 fn get_initial_timeout(context: &Context) -> Nanos {
     let window_bytes = WINDOW_PAGE_COUNT * SNAPSHOT_PAGE_BYTES as usize;
-    context.config.timing.slot_duration * 3 / 4 + context.config.get_upload_time(context.node, window_bytes)
+    context.config.timing.slot_duration * 3 / 4 + context.config.get_download_time(context.node, window_bytes)
 }

@@ -189,12 +189,15 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-/// Where a node is, and how fast it can send.
+/// Where a node is, and how fast its link is.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placement {
     pub region: u16,
     /// After scaling by `time_scale`.
     pub uplink_bits_per_second: u64,
+    /// Present only if it is below the uplink's rate. Only the node itself reads it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub downlink_bits_per_second: Option<u64>,
 }
 
 impl Config {
@@ -293,8 +296,21 @@ impl Config {
 
     /// Returns the time for which `byte_count` bytes occupy the uplink of `node`.
     pub fn get_upload_time(&self, node: NodeId, byte_count: usize) -> Nanos {
-        let bits_per_second = self.placements[node.as_usize()].uplink_bits_per_second.max(1);
-        self.timing.round_to_tick((8.0 * byte_count as f64 * crate::SECOND as f64 / bits_per_second as f64) as Nanos)
+        self.get_transmission_time(self.placements[node.as_usize()].uplink_bits_per_second, byte_count)
+    }
+
+    /// Returns the time in which `node` receives `byte_count` bytes from a peer whose uplink is like its own.
+    pub fn get_download_time(&self, node: NodeId, byte_count: usize) -> Nanos {
+        let placement = &self.placements[node.as_usize()];
+        self.get_transmission_time(
+            placement.downlink_bits_per_second.unwrap_or(placement.uplink_bits_per_second),
+            byte_count,
+        )
+    }
+
+    fn get_transmission_time(&self, bits_per_second: u64, byte_count: usize) -> Nanos {
+        self.timing
+            .round_to_tick((8.0 * byte_count as f64 * crate::SECOND as f64 / bits_per_second.max(1) as f64) as Nanos)
     }
 
     /// Returns the time that `sender` needs, besides the latency, to deliver `copy_count` proofs; 0 if they are small.
@@ -324,7 +340,7 @@ impl Config {
     /// Returns the standard protocol parameters with every node in one region, for tests.
     pub fn new_uniform(validator_count: u32, builder_count: u32) -> Config {
         let slot_duration = 1200 * crate::MILLISECOND;
-        let placement = Placement { region: 0, uplink_bits_per_second: 10_000_000_000 };
+        let placement = Placement { region: 0, uplink_bits_per_second: 10_000_000_000, downlink_bits_per_second: None };
         Config {
             chain_id: Digest::compute("chain", &(validator_count, builder_count)),
             seed: 1,

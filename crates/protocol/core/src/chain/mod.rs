@@ -7,6 +7,7 @@ mod read_ahead;
 mod recovery_order;
 mod serve;
 mod sync;
+mod sync_window;
 mod tree;
 
 pub use tree::{BlockTree, Entry};

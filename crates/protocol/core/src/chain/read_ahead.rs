@@ -33,7 +33,9 @@ impl ReadAhead {
             return;
         }
         let get_uplink = |node: NodeId| config.placements[node.as_usize()].uplink_bits_per_second.max(1);
-        let request_count = (get_uplink(context.node) / get_uplink(sync_peer) / 2).min(MAX_REQUEST_COUNT);
+        let downlink = config.placements[context.node.as_usize()].downlink_bits_per_second;
+        let request_count =
+            (downlink.unwrap_or(get_uplink(context.node)) / get_uplink(sync_peer) / 2).min(MAX_REQUEST_COUNT);
         let mut after_slot = cursor + u64::from(2 * segment_length);
         for peer in target.signers.iter().filter(|&peer| peer != sync_peer).take(request_count as usize) {
             if after_slot >= target_block.slot {

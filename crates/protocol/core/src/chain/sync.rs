@@ -1,6 +1,6 @@
 //! Fetching of blocks that a certificate or an observation names, with their ancestors (O2, R3).
 
-use super::{Chain, read_ahead::ReadAhead, recovery_order::RecoveryOrder, serve};
+use super::{Chain, read_ahead::ReadAhead, recovery_order::RecoveryOrder, serve, sync_window::SyncWindow};
 use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, BlockRef, ChainSegment, Context, Message, Nanos, NodeId, Slot, Statement, StatementKind, Timer,
@@ -38,18 +38,18 @@ impl Target {
         signers.iter().nth(index).unwrap_or(self.peer)
     }
 
-    /// Returns the timeout of a request for `block_count` blocks. This node's uplink stands for its downlink.
+    /// Returns the timeout of a request for `block_count` blocks.
     fn get_timeout(&self, context: &Context, block_count: u64) -> Nanos {
         let config = context.config;
         let block_count = block_count.min(serve::get_read_limit(config, self.peer).into());
         let byte_count = (block_count * serve::estimate_block_bytes(config)) as usize;
         let transfer_time =
-            config.get_upload_time(self.peer, byte_count) + config.get_upload_time(context.node, byte_count);
+            config.get_upload_time(self.peer, byte_count) + config.get_download_time(context.node, byte_count);
         (config.timing.relay_timeout + transfer_time) * (1 + i64::from(self.failure_count.min(3)))
     }
 }
 
-/// Apart from `read_ahead`, at most one request is outstanding, possibly to several peers, and it is for the first target.
+/// Apart from `read_ahead`, the sync waits for one request, possibly to several peers, and it is for the first target.
 #[derive(Default, Saveable)]
 pub struct Synchronizer {
     targets: Vec<Target>,
@@ -59,6 +59,8 @@ pub struct Synchronizer {
     /// C6: the slot in which a long catch-up started, and the bytes that were missing then.
     catch_up_start: Option<(Slot, u64)>,
     read_ahead: ReadAhead,
+    /// Also holds the requests that have timed out. Only retries wait for it.
+    window: SyncWindow,
 }
 
 impl Synchronizer {
@@ -134,6 +136,7 @@ impl Chain {
         segment: &ChainSegment,
         received_at: Nanos,
     ) {
+        self.synchronizer.window.handle_response(context, from);
         let Some(target) = self.synchronizer.targets.first() else { return };
         let (is_expected, after_slot) = (target.peer == from, self.get_sync_cursor());
         if self.synchronizer.read_ahead.store_response(from, segment) {
@@ -177,6 +180,11 @@ impl Chain {
 
     fn retry_sync(&mut self, context: &mut Context) {
         let synchronizer = &mut self.synchronizer;
+        synchronizer.window.remove_expired(context);
+        if synchronizer.window.is_full() {
+            let retry_at = context.now + context.config.timing.relay_timeout;
+            return context.set_timer(retry_at, Timer::Sync(synchronizer.request_id));
+        }
         synchronizer.cursor = Slot::GENESIS;
         let target = &mut synchronizer.targets[0];
         target.failure_count += 1;
@@ -229,8 +237,16 @@ impl Chain {
             }
             let request =
                 Message::SyncRequest { after_slot: self.get_sync_cursor(), target: target.aggregate.statement.block };
-            for peer in self.list_sync_peers(context, target, is_delayed) {
-                context.send(peer, request.clone());
+            for (index, peer) in self.list_sync_peers(context, target, is_delayed).into_iter().enumerate() {
+                let window = &mut self.synchronizer.window;
+                if index == 0 || !window.is_full() {
+                    window.add_request(
+                        context,
+                        peer,
+                        block_count.min(serve::get_read_limit(context.config, peer).into()),
+                    );
+                    context.send(peer, request.clone());
+                }
             }
             let timeout = target.get_timeout(context, block_count);
             context.set_timer(context.now + timeout, Timer::Sync(self.synchronizer.request_id));

@@ -159,7 +159,11 @@ mod tests {
             config.gossip.stripe_count = 1 + draw_index("stripes", 0, MAX_STRIPE_COUNT as usize) as u32;
             for (index, placement) in config.placements.iter_mut().enumerate() {
                 let region = draw_index("region", index, 1 + seed as usize % 7) as u16;
-                *placement = Placement { region, uplink_bits_per_second: 1 << draw_index("uplink", index, 40) };
+                *placement = Placement {
+                    region,
+                    uplink_bits_per_second: 1 << draw_index("uplink", index, 40),
+                    downlink_bits_per_second: None,
+                };
             }
             for tree in Forest::new(&config).trees {
                 let mut reached = tree.get_children(PUBLISHER).to_vec();
