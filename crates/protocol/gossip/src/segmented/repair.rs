@@ -171,10 +171,44 @@ impl Repair {
         if unassigned_stripes != 0 || self.peers.iter().any(|peer| peer.timeout_count > 0) {
             self.send_queries(context, forest, assembly);
         }
+        self.request_stripes_of_silent_roots(context, forest, assembly, parent_stripes);
         self.round_count += 1;
 
         if self.has_offers() || !assembly.is_empty() || self.round_count < MAX_UNANSWERED_ROUND_COUNT {
             self.schedule_round(context, forest, assembly);
+        }
+    }
+
+    /// If the sole root of a stripe has failed, only the publisher can offer that stripe. A child of the root that has queried
+    /// the publisher therefore requests it at once, which saves two hops. It does so only if another relay has pushed a
+    /// whole stripe, which a slow network would have delayed as much.
+    fn request_stripes_of_silent_roots(
+        &mut self,
+        context: &mut Context,
+        forest: &Forest,
+        assembly: &Assembly,
+        parent_stripes: StripeMask,
+    ) {
+        let node = context.node;
+        let get_parent = |stripe: u32| forest.trees[stripe as usize].parents[node.as_usize()];
+        let relayed_stripes = self.stripes.select(|stripe| get_parent(stripe) != PUBLISHER);
+        if relayed_stripes & parent_stripes & self.stripes.get_complete(assembly) == 0
+            || self.peers.iter().all(|peer| peer.node != self.builder)
+        {
+            return;
+        }
+        for stripe in 0..self.stripes.count {
+            let download = &mut self.downloads[stripe as usize];
+            let recipients = forest.trees[stripe as usize].get_children(PUBLISHER);
+            let roots = recipients.iter().filter(|root| self.relays.contains(&root.0));
+            if roots.eq([&get_parent(stripe)])
+                && (download.push_started_at, download.request_count) == (None, 0)
+                && !self.stripes.is_complete(assembly, stripe)
+            {
+                (download.peer, download.last_active_at) = (Some(self.builder), context.now);
+                (download.request_count, download.is_replaceable) = (1, true);
+                self.send_request(context, assembly, self.builder, stripe);
+            }
         }
     }
 
