@@ -73,6 +73,7 @@ pub fn drive_virtual<T>(
     let result = run(slotsim_virtual::RunOptions {
         thread_count,
         on_progress: Some(on_progress),
+        on_long_pilot: Some(&mut |description| eprintln!("starting {description}")),
         interrupt,
         checkpoints: slotsim_virtual::CheckpointSchedule::Periodic,
         ..Default::default()

@@ -18,6 +18,8 @@ pub enum Error {
     File { path: PathBuf, source: std::io::Error },
     #[error("cannot set up the nodes: {0}")]
     Setup(String),
+    #[error("interrupted during the pilot runs that calibrate the bids")]
+    Interrupted,
     #[error("cannot resume {}: the run is already complete", .0.display())]
     AlreadyComplete(PathBuf),
     #[error(

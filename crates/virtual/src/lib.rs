@@ -21,6 +21,7 @@ mod fork;
 mod governor;
 mod input_log;
 mod parallel;
+mod pilots;
 mod placement;
 mod queue;
 mod replicas;
@@ -38,14 +39,15 @@ pub use checkpoint_timer::CheckpointSchedule;
 pub use error::{Error, Result};
 pub use fork::{fork, replay_with_trace};
 pub use input_log::apply_input_log;
+pub use pilots::calibrate_bids;
 pub use resume::{EarlierResults, ResumeOutcome, resume};
 pub use setup::NodeWrapper;
 pub use worker::Observer;
 
 use setup::Setup;
 use slotsim_input_log::InputLog;
-use slotsim_results::{CheckSources, Reason, Recorder, RowOutcome, RunDirectory, SlotRow, Summary};
-use slotsim_scenario::{Overrides, PilotOutcome, Scenario};
+use slotsim_results::{CheckSources, Recorder, RunDirectory, SlotRow, Summary};
+use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Backend, Slot, Status};
 use std::sync::{Arc, atomic::AtomicBool};
 
@@ -59,6 +61,8 @@ pub struct RunOptions<'a> {
     pub thread_count: Option<usize>,
     /// Called on the calling thread after every slot.
     pub on_progress: Option<&'a mut dyn FnMut(RunProgress)>,
+    /// Called with the description of each long pilot of [`calibrate_bids`], before it starts.
+    pub on_long_pilot: Option<&'a mut dyn FnMut(String)>,
     /// Once it is true, the run ends after the current slot and is marked incomplete.
     pub interrupt: Option<&'a AtomicBool>,
     /// Sees every report of every node, in each node's order. It makes the run use one thread.
@@ -81,43 +85,40 @@ pub struct RunProgress {
 pub struct RunOutcome {
     pub summary: Summary,
     pub rows: Vec<SlotRow>,
-    /// Each node's status when the run ended, indexed by node id; `None` if it was down or the run was interrupted.
-    pub statuses: Vec<Option<Status>>,
+    /// The nodes' statuses after each of the last slots, oldest first. They begin at the scenario's last slot or later.
+    /// Each entry is indexed by node id, and has `None` for a node that was down.
+    pub statuses: Vec<Vec<Option<Status>>>,
     /// The slot of the oldest client request that had neither an answer nor a timeout when the run ended.
     pub unanswered_request_slot: Option<Slot>,
 }
 
 /// Runs `scenario` and writes its results into `directory`, which was created with [`ENGINE_NAME`].
 pub fn run(scenario: &Scenario, directory: &RunDirectory, mut options: RunOptions) -> Result<Summary> {
-    let setup = create_setup(scenario, &mut options)?;
+    let setup = create_initial_setup(scenario, &mut options)?;
     let recorder = Recorder::create(directory, setup.create_recorder_options())?;
     Ok(simulation::simulate(&setup, recorder, Some(directory), None, options)?.summary)
 }
 
 /// Runs `scenario` without any files.
 pub fn run_in_memory(scenario: &Scenario, mut options: RunOptions) -> Result<RunOutcome> {
-    let setup = create_setup(scenario, &mut options)?;
+    let setup = create_initial_setup(scenario, &mut options)?;
     simulation::simulate(&setup, Recorder::new_in_memory(setup.create_recorder_options()), None, None, options)
 }
 
-/// Runs the pilots of [`Scenario::calibrate_bids`]. Every virtual run starts with it.
-pub fn calibrate_bids(scenario: &Scenario, thread_count: Option<usize>) -> Result<Scenario> {
-    scenario.calibrate_bids(|pilot| {
-        let get_outcome = |row: SlotRow| match row.outcome {
-            RowOutcome::Proven => PilotOutcome::Proven,
-            RowOutcome::Noop if matches!(row.reason, Reason::PayloadLate | Reason::PayloadMissing) => {
-                PilotOutcome::PayloadLate
-            }
-            RowOutcome::Noop => PilotOutcome::ProofLate,
-            RowOutcome::Empty | RowOutcome::Unsaved => PilotOutcome::Empty,
-        };
-        let options = RunOptions { thread_count, ..RunOptions::default() };
-        Ok(run_in_memory(pilot, options)?.rows.into_iter().map(get_outcome).collect())
-    })
+fn create_setup(scenario: &Scenario, options: &mut RunOptions) -> Result<Setup> {
+    Setup::new(&calibrate_bids(scenario, options)?, options.node_wrapper.take())
 }
 
-fn create_setup(scenario: &Scenario, options: &mut RunOptions) -> Result<Setup> {
-    Setup::new(&calibrate_bids(scenario, options.thread_count)?, options.node_wrapper.take())
+/// Like [`create_setup`], for a run from time 0. After an interrupt of the pilots, that run ends with slot 0 and has no
+/// rows. It writes no checkpoint, which would hold uncalibrated bids.
+fn create_initial_setup(scenario: &Scenario, options: &mut RunOptions) -> Result<Setup> {
+    match create_setup(scenario, options) {
+        Err(Error::Interrupted) => {
+            options.checkpoints = CheckpointSchedule::Never;
+            Setup::new(scenario, options.node_wrapper.take())
+        }
+        result => result,
+    }
 }
 
 /// Returns the backend that verifies the recording of the run in `directory`.

@@ -112,7 +112,7 @@ fn finish_run(mut supervisor: Supervisor) -> Result<RunOutcome> {
     let (summary, rows) = supervisor.recorder.finish_with_rows([], &mut supervisor.image, report)?;
     let workers = supervisor.image.workers.iter();
     let unanswered_request_slot = workers.filter_map(|worker| worker.unanswered_request_slot).min();
-    Ok(RunOutcome { summary, rows, statuses: supervisor.image.list_statuses(), unanswered_request_slot })
+    Ok(RunOutcome { summary, rows, statuses: supervisor.statuses, unanswered_request_slot })
 }
 
 fn get_core_count() -> usize {

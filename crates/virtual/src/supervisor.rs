@@ -6,12 +6,14 @@ use crate::{
 };
 use slotsim_results::{EventCollector, Recorder};
 use slotsim_state::Saveable;
-use slotsim_types::Slot;
+use slotsim_types::{Slot, Status};
 use std::{
     ops::ControlFlow,
     sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
+
+const MAX_STATUS_SLOT_COUNT: usize = 32;
 
 pub struct Supervisor<'a> {
     pub setup: &'a Setup,
@@ -22,6 +24,8 @@ pub struct Supervisor<'a> {
     pub checkpoint_timer: CheckpointTimer,
     pub on_progress: Option<&'a mut dyn FnMut(RunProgress)>,
     pub interrupt: Option<&'a AtomicBool>,
+    /// See [`crate::RunOutcome::statuses`].
+    pub statuses: Vec<Vec<Option<Status>>>,
     /// The usage when the workers were created, and the clocks at that time.
     start_usage: Usage,
     started_at: Instant,
@@ -51,6 +55,7 @@ impl<'a> Supervisor<'a> {
             checkpoint_timer,
             on_progress: None,
             interrupt: None,
+            statuses: Vec::new(),
             start_usage: Usage::default(),
             started_at: Instant::now(),
             start_cpu_time: read_cpu_time(placement),
@@ -70,6 +75,10 @@ impl<'a> Supervisor<'a> {
         self.next_slot = slot + 1;
         self.recorder.advance(collectors, self.setup.model.config.get_slot_start(self.next_slot), &mut self.image)?;
         self.image.deduplicate_chains();
+        if slot.0 >= self.setup.model.slot_count {
+            self.statuses.push(self.image.list_statuses());
+            self.statuses.drain(..self.statuses.len().saturating_sub(MAX_STATUS_SLOT_COUNT));
+        }
         if let Some(on_progress) = &mut self.on_progress {
             on_progress(RunProgress {
                 slot,

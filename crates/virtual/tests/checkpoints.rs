@@ -120,6 +120,28 @@ fn resume_continues_from_latest_checkpoint_at_another_thread_count() {
 }
 
 #[test]
+fn interrupt_during_a_pilot_stops_it_and_changes_no_result() {
+    let text = "slots = 12\nvalidators.count = 200\nbuilders.count = 3\npayload.size = '1kB'\nprover.cost = '890ms'";
+    let scenario = Scenario::parse("test", text, &Default::default(), &["view-merge"]).unwrap();
+    let resumed = TestRun::new(&scenario);
+    let interrupt_pilot = |start: &dyn Fn(RunOptions) -> slotsim_virtual::Result<Summary>| {
+        let interrupt = AtomicBool::new(false);
+        start(RunOptions {
+            on_long_pilot: Some(&mut |_| assert!(!interrupt.swap(true, Ordering::Relaxed))),
+            interrupt: Some(&interrupt),
+            checkpoints: CheckpointSchedule::Slots([Slot(1)].into()),
+            ..Default::default()
+        })
+    };
+    assert!(!interrupt_pilot(&|options| run(&scenario, &resumed.directory, options)).unwrap().complete);
+    assert_eq!(resumed.resume_until(11), 0);
+    let result = interrupt_pilot(&|options| Ok(resume(&resumed.directory, options)?.summary));
+    assert!(matches!(result, Err(slotsim_virtual::Error::Interrupted)), "{result:?}");
+    assert_eq!(resumed.resume_until(u64::MAX), 10);
+    resumed.assert_equal_results(&TestRun::run_until(&scenario, u64::MAX));
+}
+
+#[test]
 fn resume_skips_checkpoints_that_are_damaged_or_foreign_or_lack_their_files() {
     let scenario = create_scenario(3, 10, TRACE);
     let (expected, other) =

@@ -20,7 +20,7 @@ fn observe_first_validator(scenario: &Scenario) -> Vec<(Nanos, Event)> {
     let mut observer = |node, time, event: &Event| reports.extend((node == NodeId(0)).then(|| (time, event.clone())));
     let outcome = run_in_memory(scenario, RunOptions { observer: Some(&mut observer), ..Default::default() }).unwrap();
     assert_eq!(outcome.summary.get_exit_status(), 0, "{}", outcome.summary);
-    for status in outcome.statuses {
+    for status in outcome.statuses.last().unwrap() {
         let status = status.expect("every node is up");
         assert!(status.is_ready && status.saved_slot >= Slot(40) && status.missing_shard_count == 0, "{status:?}");
     }

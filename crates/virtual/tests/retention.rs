@@ -28,7 +28,7 @@ fn assert_chain_survives(faults: &[String]) {
     assert_eq!(summary.get_exit_status(), 0, "{faults:?}\n{summary}");
     assert_eq!(summary.promises.recovery.examined["recovered_states"], 1);
     assert!(rows[140..].iter().all(|row| row.outcome == RowOutcome::Proven), "{faults:?}\n{summary}");
-    assert!(statuses.iter().all(|status| status.is_some_and(|status| status.is_ready)), "{faults:?}");
+    assert!(statuses.last().unwrap().iter().all(|status| status.is_some_and(|status| status.is_ready)), "{faults:?}");
 }
 
 fn crash_builders(slots: &str, disk: &str) -> String {

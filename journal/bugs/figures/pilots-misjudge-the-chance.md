@@ -1,6 +1,6 @@
 # Late payloads and packet loss give builders a wrong chance
 
-**Status.** Both cases are fixed, and a third is open. An independent test of [the measured proving budget](bids-collapse-for-proven-blocks.md) by a model found both cases.
+**Status.** Fixed. An independent test of [the measured proving budget](bids-collapse-for-proven-blocks.md) by a model found both cases.
 
 Each row has 22 validators, `whole` gossip and three seeds. The winning bid for a certain block averages 92% of its value.
 
@@ -15,7 +15,7 @@ Only leaving those slots out made the small blocks right and the large ones cert
 
 **Second cause.** `measure_budget` runs no pilot if the formula makes every proof certain. That formula ignores packet loss. The first pilot now runs for every large proof.
 
-**Open.** With small, early proofs no pilot runs, so late payloads go unnoticed. Always running the first pilot would fix that, for 14 more slots in every run. We have not tried it.
+**Third cause.** With small, early proofs no pilot ran, so late payloads went unnoticed. Every run now has [a screening pilot](../../decisions/pilot-runs.md).
 
 **Tests.** `chances_match_outcomes_if_some_payloads_are_late` and `chances_match_outcomes_of_fast_provers_under_packet_loss` are unchanged, and must now pass.
-`chances_match_outcomes_of_fast_provers_if_some_payloads_are_late` is expected to fail.
+`chances_match_outcomes_of_fast_provers_if_some_payloads_are_late` and `chances_match_outcomes_if_late_payloads_are_rare` cover the third cause.

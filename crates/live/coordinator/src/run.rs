@@ -109,7 +109,14 @@ impl PreparedRun {
             None => Launcher::record(launcher.as_ref(), &layout)?,
         }
         let (mut genesis, secrets) = create_genesis(&scenario, addresses)?;
-        let scenario = slotsim_virtual::calibrate_bids(&scenario, None)?;
+        let scenario = slotsim_virtual::calibrate_bids(
+            &scenario,
+            &mut slotsim_virtual::RunOptions {
+                on_long_pilot: Some(&mut |description| (options.on_notification)(Notification::Waiting(description))),
+                interrupt: Some(options.interrupt),
+                ..Default::default()
+            },
+        )?;
         genesis.calibrated_scenario = Some(scenario.to_toml()).filter(|text| *text != genesis.scenario);
         let own_nodes = iter_nodes(&genesis.config).zip(&secrets).filter(|_| cluster.is_none());
         write_node_files(&layout, &genesis, own_nodes)?;

@@ -1,8 +1,8 @@
-//! Measures the proving budget in pilot runs, so that a builder's chance is the share of such blocks that are proven
-//! (`journal/bugs/figures/bids-collapse-for-proven-blocks.md`).
+//! Measures the proving budget and the late payloads in pilot runs, so that a builder's chance is the share of such blocks
+//! that are proven (`journal/decisions/pilot-runs.md`).
 
 use crate::periods::{append_period, list_periods};
-use crate::settings::{CostOverride, LatePayloadSettings, ProvingBudgetSettings};
+use crate::settings::{CostOverride, LatePayloadSettings, ProvingBudgetSettings, SizeOverride};
 use crate::{Scenario, Settings};
 use slotsim_types::{Digest, Slot};
 use slotsim_values::distribution::Distribution;
@@ -10,9 +10,45 @@ use slotsim_values::selection::IndexRanges;
 use slotsim_values::units::{Share, Size, SlotTime};
 use std::f64::consts::FRAC_PI_2;
 
-/// Each pilot run narrows the range of proving times for the next. The last leaves a standard error of about 7 points
-/// in a chance of 50%.
-const PILOT_SLOT_COUNTS: [u64; 3] = [12, 32, 128];
+/// The slots of the pilot that every run has. It tests whether the run's largest payload can be late.
+const SCREENING_SLOT_COUNT: PilotLength = PilotLength { min: 4, max: 8 };
+
+/// Each pilot run narrows the range of proving times for the next. At its maximum length, the last leaves a standard
+/// error of about 7 points in a chance of 50%.
+const BUDGET_SLOT_COUNTS: [PilotLength; 3] =
+    [PilotLength { min: 8, max: 12 }, PilotLength { min: 8, max: 32 }, PilotLength { min: 16, max: 128 }];
+
+/// The payloads from which the late sizes are estimated.
+const PAYLOAD_SAMPLE_COUNT: PilotLength = PilotLength { min: 8, max: 32 };
+/// A sampled payload follows its two predecessors in the run, because their backlog can delay it.
+const SLOTS_PER_PAYLOAD_SAMPLE: usize = 3;
+
+/// Above this many validators, the pilots get shorter in proportion, so that their cost does not grow.
+const FULL_LENGTH_VALIDATOR_COUNT: f64 = 1024.0;
+/// A run of this many slots has pilots of the maximum length, which add about a tenth to its cost.
+const FULL_LENGTH_SLOT_COUNT: f64 = 2000.0;
+
+#[derive(Clone, Copy)]
+struct PilotLength {
+    min: usize,
+    max: usize,
+}
+
+impl PilotLength {
+    fn resolve_count(self, settings: &Settings) -> usize {
+        let share = (FULL_LENGTH_VALIDATOR_COUNT / f64::from(settings.validators.count))
+            .max(settings.slots as f64 / FULL_LENGTH_SLOT_COUNT);
+        ((share * self.max as f64) as usize).clamp(self.min, self.max)
+    }
+}
+
+/// The block of one slot of a pilot run.
+#[derive(Clone, Copy)]
+struct PilotBlock {
+    payload_bytes: u32,
+    /// A share of the slot.
+    proving_time: f64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PilotOutcome {
@@ -52,60 +88,116 @@ fn resolve_variant(settings: Settings) -> Scenario {
     Scenario::resolve_settings(settings, &[&voting_rule], false).expect("a variant of valid settings is valid")
 }
 
-/// Returns `None` if the proofs of `scenario` are small and the estimated budget makes all certain. Times are shares of the slot.
+/// Returns `None` if the estimated budget makes all proofs of `scenario` certain, and no payload is late.
 fn measure_budget<E>(
     scenario: &Scenario,
     run_pilot: &mut impl FnMut(&Scenario) -> Result<Vec<PilotOutcome>, E>,
 ) -> Result<Option<ProvingBudgetSettings>, E> {
-    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
-    let (min_time, max_time) = workload.compute_proving_time_range(scenario.get_slot_count());
+    let (settings, workload) =
+        (scenario.get_settings(), scenario.create_workload(&scenario.create_shared_fault_schedule()));
+    let mut run_blocks = |blocks: &[PilotBlock]| run_pilot(&create_pilot(settings, blocks));
+    let sizes = Vec::from_iter((1..=settings.slots).map(|slot| workload.get_payload_bytes(Slot(slot))));
+    let (min_time, max_time) = workload.compute_proving_time_range(settings.slots);
     // The estimate ignores packet loss and most links, on which the time of a large proof depends.
-    if scenario.create_config(Digest::default()).has_small_proofs()
-        && workload.get_proving_budget().compute_proof_probability(max_time) == 1.0
-    {
+    let are_proofs_certain = scenario.create_config(Digest::default()).has_small_proofs()
+        && workload.get_proving_budget().compute_proof_probability(max_time) == 1.0;
+    let [min_time, max_time] = [min_time, max_time].map(|time| time / settings.timing.slot.0 as f64);
+
+    let largest_block = PilotBlock {
+        payload_bytes: sizes.iter().copied().max().unwrap_or(0),
+        proving_time: if are_proofs_certain { max_time } else { 0.0 },
+    };
+    let outcomes = run_blocks(&vec![largest_block; SCREENING_SLOT_COUNT.resolve_count(settings)])?;
+    let are_payloads_certain = outcomes.iter().all(|&outcome| outcome == PilotOutcome::Proven);
+    if are_proofs_certain && are_payloads_certain {
         return Ok(None);
     }
-    let timing = &scenario.get_settings().timing;
-    let slot_duration = timing.slot.0 as f64;
-    let deadline = timing.observation_deadline.to_duration(timing.slot.0).0 as f64 / slot_duration;
-    let (mut start, mut end, mut result) = (0.0, 1.0, None);
-    let mut blocks = Vec::new();
-    for slot_count in PILOT_SLOT_COUNTS {
+    let late_payloads =
+        if are_payloads_certain { None } else { measure_late_payloads(settings, &sizes, &mut run_blocks)? };
+    let (mean, deviation) = measure_threshold(settings, &sizes, (min_time, max_time), &mut run_blocks)?;
+    Ok(Some(ProvingBudgetSettings { mean: convert_share(mean), deviation: convert_share(deviation), late_payloads }))
+}
+
+/// Returns the result of [`estimate_threshold`] for a run with the payloads `sizes`, and proving times from `min_time` to
+/// `max_time`. Times are shares of the slot.
+fn measure_threshold<E>(
+    settings: &Settings,
+    sizes: &[u32],
+    (min_time, max_time): (f64, f64),
+    run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
+) -> Result<(f64, f64), E> {
+    let timing = &settings.timing;
+    let deadline = timing.observation_deadline.to_duration(timing.slot.0).0 as f64 / timing.slot.0 as f64;
+    let (mut start, mut end, mut mean, mut deviation) = (0.0, 1.0, 0.0, 0.0);
+    for slot_count in BUDGET_SLOT_COUNTS.map(|length| length.resolve_count(settings)) {
         let step = (end - start) / slot_count as f64;
-        let pilot = create_pilot(scenario.get_settings(), slot_count, start, step);
-        let (outcomes, workload) = (run_pilot(&pilot)?, pilot.create_workload(&pilot.create_shared_fault_schedule()));
-        let (mean, deviation) = estimate_threshold(&outcomes, start, step);
-        blocks.extend((1..).map(|slot| workload.get_payload_bytes(Slot(slot))).zip(outcomes));
-        let late_payloads = estimate_late_payloads(&blocks);
-        result = Some(ProvingBudgetSettings {
-            mean: convert_share(mean),
-            deviation: convert_share(deviation),
-            late_payloads,
-        });
+        let create_block =
+            |(index, &payload_bytes)| PilotBlock { payload_bytes, proving_time: start + (index as f64 + 0.5) * step };
+        let blocks = Vec::from_iter(sizes.iter().cycle().take(slot_count).enumerate().map(create_block));
+        (mean, deviation) = estimate_threshold(&run_blocks(&blocks)?, start, step);
         // A few trials can hide the deviation, which grows with the time of a proof's delivery.
         let margin = (2.5 * deviation).max((deadline - mean).abs() / 2.0) + 1.5 * step;
         (start, end) = ((mean - margin).max(0.0), (mean + margin).min(1.0));
-        let is_decided = max_time < (start - step) * slot_duration || min_time > (end + step) * slot_duration;
-        if is_decided && late_payloads.is_none() {
+        if max_time < start - step || min_time > end + step {
             break;
         }
     }
-    Ok(result)
+    Ok((mean, deviation))
+}
+
+/// Runs a sample of the payloads `sizes` with proofs that take no time.
+fn measure_late_payloads<E>(
+    settings: &Settings,
+    sizes: &[u32],
+    run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
+) -> Result<Option<LatePayloadSettings>, E> {
+    let indices = sample_by_size(sizes, PAYLOAD_SAMPLE_COUNT.resolve_count(settings));
+    let blocks = Vec::from_iter(indices.iter().flat_map(|&index| {
+        (0..SLOTS_PER_PAYLOAD_SAMPLE).rev().map(move |age| PilotBlock {
+            payload_bytes: index.checked_sub(age).map_or(0, |index| sizes[index]),
+            proving_time: 0.0,
+        })
+    }));
+    let outcomes =
+        run_blocks(&blocks)?.into_iter().skip(SLOTS_PER_PAYLOAD_SAMPLE - 1).step_by(SLOTS_PER_PAYLOAD_SAMPLE);
+    Ok(estimate_late_payloads(indices.iter().map(|&index| sizes[index]).zip(outcomes).collect()))
+}
+
+/// Returns `sample_count` indices of `sizes`, by increasing size. The probability of an index is proportional to its size,
+/// so that the sample contains large payloads even if they are rare.
+fn sample_by_size(sizes: &[u32], sample_count: usize) -> Vec<usize> {
+    let mut indices = Vec::from_iter(0..sizes.len());
+    indices.sort_by_key(|&index| sizes[index]);
+    let total_weight: u64 = sizes.iter().map(|&size| get_sampling_weight(size)).sum();
+    let (mut sample, mut cumulative_weight) = (Vec::new(), 0);
+    for index in indices {
+        cumulative_weight += get_sampling_weight(sizes[index]);
+        sample.resize(((cumulative_weight * sample_count as u64 + total_weight / 2) / total_weight) as usize, index);
+    }
+    sample
+}
+
+fn get_sampling_weight(payload_bytes: u32) -> u64 {
+    u64::from(payload_bytes) + 1
 }
 
 fn convert_share(share: f64) -> SlotTime {
     SlotTime::Share(Share((share.min(1.0) * Share::ONE.0 as f64) as u64))
 }
 
-/// Returns a run without faults in which the proving time of slot n is `start + (n - 0.5) * step`.
-fn create_pilot(settings: &Settings, slot_count: u64, start: f64, step: f64) -> Scenario {
-    let mut pilot = Settings { slots: slot_count, extra_slots: 2, faults: Vec::new(), trace: None, ..settings.clone() };
-    let create_override = |slot| CostOverride {
-        slots: IndexRanges::from_range(slot..=slot),
-        cost: Distribution::Fixed(convert_share(start + (slot as f64 - 0.5) * step)),
+/// Returns a run without faults that has one slot for each of `blocks`.
+fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
+    let slots = blocks.len() as u64;
+    let mut pilot = Settings { slots, extra_slots: 2, faults: Vec::new(), trace: None, ..settings.clone() };
+    let create_overrides = |(slot, block): (u64, &PilotBlock)| {
+        let slots = IndexRanges::from_range(slot..=slot);
+        (
+            SizeOverride { slots: slots.clone(), size: Distribution::Fixed(Size(block.payload_bytes.into())) },
+            CostOverride { slots, cost: Distribution::Fixed(convert_share(block.proving_time)) },
+        )
     };
-    pilot.prover.overrides = (1..=slot_count).map(create_override).collect();
-    (pilot.payload.overrides, pilot.builders.speeds, pilot.builders.strategies) = Default::default();
+    (pilot.payload.overrides, pilot.prover.overrides) = (1..).zip(blocks).map(create_overrides).unzip();
+    (pilot.builders.speeds, pilot.builders.strategies) = Default::default();
     pilot.economics.proving_budget =
         Some(ProvingBudgetSettings { mean: convert_share(1.0), deviation: convert_share(0.0), late_payloads: None });
     pilot.virtual_engine.real_backend = false;
@@ -128,12 +220,23 @@ fn estimate_threshold(outcomes: &[PilotOutcome], start: f64, step: f64) -> (f64,
     (start + proven_count as f64 * step, absolute_deviation * FRAC_PI_2.sqrt())
 }
 
-/// Returns the smallest late payload of `blocks`, and the share of the payloads from that size on that were late.
-fn estimate_late_payloads(blocks: &[(u32, PilotOutcome)]) -> Option<LatePayloadSettings> {
-    let iter_sizes = |expected| blocks.iter().filter(move |&&(_, outcome)| outcome == expected).map(|&(size, _)| size);
-    let min_size = iter_sizes(PilotOutcome::PayloadLate).min()?;
-    let [late_count, proven_count] = [PilotOutcome::PayloadLate, PilotOutcome::Proven]
-        .map(|outcome| iter_sizes(outcome).filter(|&size| size >= min_size).count() as u64);
-    let probability = Share(Share::ONE.0 * late_count / (late_count + proven_count));
-    Some(LatePayloadSettings { min_size: Size(min_size.into()), probability })
+/// Fits a step to the share of late payloads by least squares. `sample` has the sizes and outcomes of [`sample_by_size`].
+fn estimate_late_payloads(mut sample: Vec<(u32, PilotOutcome)>) -> Option<LatePayloadSettings> {
+    sample.retain(|(_, outcome)| matches!(outcome, PilotOutcome::Proven | PilotOutcome::PayloadLate));
+    let (mut late_weight, mut total_weight, mut max_score, mut best_step) = (0.0, 0.0, 0.0, None);
+    for group in sample.chunk_by(|left, right| left.0 == right.0).rev() {
+        let (size, weight) = (group[0].0, 1.0 / get_sampling_weight(group[0].0) as f64);
+        late_weight +=
+            weight * group.iter().filter(|(_, outcome)| *outcome == PilotOutcome::PayloadLate).count() as f64;
+        total_weight += weight * group.len() as f64;
+        let probability = late_weight / total_weight;
+        // The amount by which a step at `size` reduces the squared error.
+        let score = late_weight * probability;
+        if score > max_score {
+            max_score = score;
+            best_step =
+                Some(LatePayloadSettings { min_size: Size(size.into()), probability: Share::from_f64(probability) });
+        }
+    }
+    best_step
 }

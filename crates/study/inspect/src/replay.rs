@@ -76,9 +76,16 @@ pub fn replay_until(
             });
         }
     };
+    let on_long_pilot = &mut |description| {
+        stop_flag.store(is_interrupted(), Ordering::Relaxed);
+        if let Some(on_long_pilot) = &mut options.on_long_pilot {
+            on_long_pilot(description);
+        }
+    };
     let replay_options = RunOptions {
         thread_count: options.thread_count,
         on_progress: Some(on_progress),
+        on_long_pilot: Some(on_long_pilot),
         interrupt: Some(&stop_flag),
         ..Default::default()
     };

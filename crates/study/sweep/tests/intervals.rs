@@ -261,7 +261,7 @@ fn covers_a_difference_of_amounts_that_rare_slots_decide() {
     let mut random = StdRng::seed_from_u64(1);
     for (rate, seed_count) in [(0.0002, 3), (0.0002, 10), (0.002, 3), (0.002, 10), (0.02, 3)] {
         let mut draw_pair = |_| {
-            let amounts = (0..500).filter_map(|_| random.random_bool(rate).then(|| -random.random::<f64>().ln()));
+            let amounts = (0..500).map(|_| if random.random_bool(rate) { -random.random::<f64>().ln() } else { 0.0 });
             AmountPair { difference: amounts.sum(), event_size: std::f64::consts::SQRT_2 }
         };
         let covering_trials = (0..TRIAL_COUNT).filter(|_| {

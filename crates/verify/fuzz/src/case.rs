@@ -16,7 +16,7 @@ use slotsim_results::{SlotRow, Summary};
 pub fn check_case(text: &str) -> Result<Summary, Failure> {
     let (scenario, outcome) = run_scenario(text)?;
     check_results(text, &outcome.summary, &outcome.rows)?;
-    check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
+    check_statuses(&scenario, &outcome)?;
     check_last_retrievals(outcome.unanswered_request_slot, scenario.get_final_slot())?;
     check_completeness(&outcome.summary)?;
     check_weaker_rule(text)?;

@@ -15,6 +15,9 @@ const SAVE_DELAY_SLOTS: u64 = 1;
 /// The slots before the final one in which a retrieval may have started and still be unanswered.
 const MAX_UNANSWERED_SLOTS: u64 = 1;
 
+/// On a congested network, the most consecutive slots after which a node may have a backlog.
+const MAX_BACKLOG_SLOTS: usize = 2;
+
 /// Why a case failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -135,17 +138,33 @@ pub fn check_progress(requirement: &Requirement, rows: &[SlotRow], validator_cou
     }
 }
 
-pub fn check_statuses(statuses: &[Option<Status>], final_slot: u64) -> Result<(), Failure> {
-    let has_recovered = |status: &Status| {
-        status.is_ready
-            && status.saved_slot.0 + SAVE_DELAY_SLOTS >= final_slot
-            && status.missing_shard_count == 0
-            && status.buffered_item_count <= MAX_BUFFERED_ITEMS
+/// Requires every node to have saved the latest slot, and to end without a backlog. `network.packet_loss` continues in the
+/// extra slots. If it has kept most payloads outside the delay bound, new backlogs arise until the end, so the duration of
+/// each is limited instead (`journal/bugs/tests/final-status-under-packet-loss.md`).
+pub fn check_statuses(scenario: &Scenario, outcome: &RunOutcome) -> Result<(), Failure> {
+    let is_congested = scenario.get_settings().network.packet_loss.0 > 0
+        && outcome.summary.slots.delay_bound.payload.slots.slot_count > scenario.get_slot_count() / 2;
+    check_status_history(&outcome.statuses, scenario.get_final_slot().0, is_congested)
+}
+
+fn check_status_history(history: &[Vec<Option<Status>>], final_slot: u64, is_congested: bool) -> Result<(), Failure> {
+    let is_idle = |status: Status| {
+        status.is_ready && status.missing_shard_count == 0 && status.buffered_item_count <= MAX_BUFFERED_ITEMS
     };
-    match statuses.iter().position(|status| !status.as_ref().is_some_and(has_recovered)) {
-        Some(node) => Err(Failure::UnrecoveredNode { node, final_slot, status: statuses[node] }),
-        None => Ok(()),
+    let is_current = |status: Status| status.is_caught_up && status.saved_slot.0 + SAVE_DELAY_SLOTS >= final_slot;
+    let final_statuses = history.last().ok_or_else(|| Failure::Incomplete("the run has no statuses".into()))?;
+    for (node, &status) in final_statuses.iter().enumerate() {
+        let has_backlog = if is_congested {
+            let mut backlogs = history.split(|statuses| statuses[node].is_some_and(is_idle));
+            backlogs.any(|backlog| backlog.len() > MAX_BACKLOG_SLOTS)
+        } else {
+            !status.is_some_and(is_idle)
+        };
+        if has_backlog || !status.is_some_and(is_current) {
+            return Err(Failure::UnrecoveredNode { node, final_slot, status });
+        }
     }
+    Ok(())
 }
 
 /// A case ends before the timeout of its last retrievals, so the checker cannot see those fail.
@@ -174,6 +193,26 @@ pub fn check_completeness(summary: &Summary) -> Result<(), Failure> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn congestion_limits_each_backlog_instead_of_the_last_one() {
+        for (missing_shard_counts, expected) in [
+            ([0, 1, 1, 0], [true, true]),
+            ([0, 0, 0, 1], [false, true]),
+            ([0, 1, 1, 1], [false, false]),
+            ([1, 1, 1, 0], [true, false]),
+        ] {
+            let history = missing_shard_counts.map(|missing_shard_count| {
+                let (is_caught_up, is_ready, saved_slot) = (true, true, Slot(9));
+                vec![Some(Status { is_caught_up, is_ready, saved_slot, missing_shard_count, buffered_item_count: 0 })]
+            });
+            let list_verdicts = |final_slot| {
+                [false, true].map(|is_congested| check_status_history(&history, final_slot, is_congested).is_ok())
+            };
+            assert_eq!(list_verdicts(10), expected, "{missing_shard_counts:?}");
+            assert_eq!(list_verdicts(11), [false; 2]);
+        }
+    }
 
     #[test]
     fn retrieval_may_be_unanswered_only_in_the_last_two_slots() {

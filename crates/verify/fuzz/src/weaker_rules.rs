@@ -39,7 +39,7 @@ fn check_second_run(scenario: &Scenario, outcome: &RunOutcome, requirements: Vec
     if let Some(contradiction) = find_contradiction(&outcome.summary, &outcome.rows) {
         return Err(Failure::Contradiction(contradiction));
     }
-    check_statuses(&outcome.statuses, scenario.get_final_slot().0)?;
+    check_statuses(scenario, outcome)?;
     check_last_retrievals(outcome.unanswered_request_slot, scenario.get_final_slot())?;
     check_completeness(&outcome.summary)
 }

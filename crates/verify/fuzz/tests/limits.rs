@@ -22,7 +22,7 @@ fn run_case(case: &toml::Table) -> Vec<SlotRow> {
     }
     let last_row = rows.last().unwrap();
     assert_eq!([last_row.vote_count, last_row.timely_count], [summary.validator_count; 2]);
-    assert!(statuses.iter().all(|status| status.is_some_and(|status| status.is_ready)), "{statuses:?}");
+    assert!(statuses.last().unwrap().iter().all(|status| status.is_some_and(|status| status.is_ready)), "{statuses:?}");
     rows
 }
 

@@ -2,8 +2,9 @@
 
 use crate::scenarios::run_scenario;
 use slotsim_results::RowOutcome;
-use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{NodeId, Slot, Workload};
+use slotsim_scenario::{Overrides, PilotOutcome, Scenario};
+use slotsim_types::{MILLISECOND, NodeId, Slot, Workload};
+use std::convert::Infallible;
 
 /// Returns the chance that each block's builder assumed, and whether the block was proven, by increasing proving time.
 /// The chance is the bid divided by that of a naive builder, which is certain.
@@ -110,12 +111,53 @@ fn chances_match_outcomes_of_fast_provers_under_packet_loss() {
     );
 }
 
-/// See journal/bugs/figures/pilots-misjudge-the-chance.md.
 #[test]
-#[should_panic(expected = "chance 1 differs")]
 fn chances_match_outcomes_of_fast_provers_if_some_payloads_are_late() {
     assert_mean_chance_matches(
         "slots = 100\nnetwork = { gossip = 'whole', time_scale = 3 }\nprover.cost = '172ms'\npayload.max_size = '16MB'
          payload.size.mixture = [{ weight = 6, value = '100kB' }, { weight = 4, value = '16MB' }]",
     );
+}
+
+#[test]
+fn chances_match_outcomes_if_late_payloads_are_rare() {
+    let blocks = list_chances(
+        "slots = 400\nvalidators.count = 22\nbuilders.count = 3\nnetwork = { gossip = 'whole', time_scale = 2 }
+         prover.cost = '172ms'
+         payload = { max_size = '16MB', size = '100kB', overrides = [{ slots = '200,250,300,350', size = '16MB' }] }",
+    );
+    assert_eq!(blocks.iter().filter(|(_, is_proven)| !is_proven).count(), 4);
+    assert!(blocks.iter().all(|&(chance, is_proven)| (chance - f64::from(is_proven)).abs() < 0.2), "{blocks:?}");
+}
+
+/// Returns the slots of each pilot of a scenario in which a block is proven if its proof takes less than 800 ms.
+fn list_pilot_slot_counts(text: &str) -> Vec<u64> {
+    let rule_names = slotsim_core::voting::list_rule_names();
+    let (scenario, mut slot_counts) = (Scenario::parse("test", text, &Overrides::default(), &rule_names), Vec::new());
+    let Ok(_) = scenario.unwrap().calibrate_bids::<Infallible>(|pilot| {
+        let workload = pilot.create_workload(&pilot.create_shared_fault_schedule());
+        let builder = NodeId(pilot.get_settings().validators.count);
+        let get_outcome = |slot| match workload.get_bid_plan(Slot(slot), builder).proving_cost < 800 * MILLISECOND {
+            true => PilotOutcome::Proven,
+            false => PilotOutcome::ProofLate,
+        };
+        slot_counts.push(pilot.get_slot_count());
+        Ok((1..=pilot.get_slot_count()).map(get_outcome).collect())
+    });
+    slot_counts
+}
+
+#[test]
+fn pilots_of_a_short_run_shrink_as_the_validator_count_grows() {
+    for (validator_count, slot_count, cost, expected) in [
+        (1000, 100, "172ms", &[8][..]),
+        (30_000, 100, "172ms", &[4]),
+        (1000, 100, "800ms", &[8, 12, 32, 128]),
+        (4096, 100, "800ms", &[4, 8, 8, 32]),
+        (30_000, 100, "800ms", &[4, 8, 8, 16]),
+        (4096, 2000, "800ms", &[8, 12, 32, 128]),
+    ] {
+        let text = format!("validators.count = {validator_count}\nslots = {slot_count}\nprover.cost = '{cost}'");
+        assert_eq!(list_pilot_slot_counts(&text), expected, "{text}");
+    }
 }

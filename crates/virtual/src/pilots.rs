@@ -1,0 +1,38 @@
+//! Runs the pilots with which a scenario calibrates its bids.
+
+use crate::{Error, Result, RunOptions, run_in_memory};
+use slotsim_results::{Reason, RowOutcome, SlotRow};
+use slotsim_scenario::{PilotOutcome, Scenario};
+use std::sync::atomic::Ordering;
+
+/// The product of slots and validators from which a pilot takes about a second of CPU time.
+const MIN_ANNOUNCED_PILOT_SIZE: u64 = 25_000;
+
+/// Runs the pilots of [`Scenario::calibrate_bids`]. Every run of either engine starts with it.
+///
+/// Fails with [`Error::Interrupted`] one slot after `options.interrupt` is set.
+pub fn calibrate_bids(scenario: &Scenario, options: &mut RunOptions) -> Result<Scenario> {
+    let (thread_count, interrupt) = (options.thread_count, options.interrupt);
+    scenario.calibrate_bids(|pilot| {
+        let slot_count = pilot.get_slot_count();
+        if let Some(on_long_pilot) = &mut options.on_long_pilot
+            && slot_count * u64::from(pilot.get_settings().validators.count) >= MIN_ANNOUNCED_PILOT_SIZE
+        {
+            on_long_pilot(format!("a pilot run of {slot_count} slots, which calibrates the bids"));
+        }
+        let rows = run_in_memory(pilot, RunOptions { thread_count, interrupt, ..RunOptions::default() })?.rows;
+        match interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed)) {
+            true => Err(Error::Interrupted),
+            false => Ok(rows.iter().map(get_pilot_outcome).collect()),
+        }
+    })
+}
+
+fn get_pilot_outcome(row: &SlotRow) -> PilotOutcome {
+    match (row.outcome, row.reason) {
+        (RowOutcome::Proven, _) => PilotOutcome::Proven,
+        (RowOutcome::Noop, Reason::PayloadLate | Reason::PayloadMissing) => PilotOutcome::PayloadLate,
+        (RowOutcome::Noop, _) => PilotOutcome::ProofLate,
+        (RowOutcome::Empty | RowOutcome::Unsaved, _) => PilotOutcome::Empty,
+    }
+}

@@ -1,0 +1,33 @@
+# Pilot runs that calibrate the bids
+
+## The problem
+
+[Pilots](../bugs/figures/bids-collapse-for-proven-blocks.md) ran only if a proof could be late. With small and early proofs, builders bid as if certain for 16 MB
+payloads that were always late. The pilots also took about 5 s of CPU time at 1,000 validators and 23 s at 4,000, printed nothing, and delayed Ctrl-C.
+
+## Finding late payloads
+
+| Option | Result |
+|---|---|
+| Always run the first pilot of the proving budget | Not built. It dropped `payload.overrides`, and its 12 slots contain a size of 1% of the blocks in only 11% of the runs. |
+| A formula for the delivery time decides whether to measure | Not built. The formula for proofs has been wrong three times. |
+| **Screen with the run's largest payload, then run a sample of its payloads** | Chosen. If all 8 blocks of the screening are proven, the scenario is unchanged, so `standard` keeps its results. |
+
+The sample draws payloads in proportion to their size, so that rare large ones are in it, and the estimate weights them back. Each follows its two predecessors in the run.
+The earlier estimate began at the smallest late payload. One small payload behind a large one would have lowered the chance of every block, so the step is now a least-squares fit.
+
+A largest payload that is late in a quarter of its slots passes the screening in one run of ten. Its chance is then 100% instead of 75%.
+
+## Bounding the cost
+
+| Option | Result |
+|---|---|
+| Run the pilots with at most 1,000 validators | Not built. The budget depends on the hops and the sizes of the groups, so this would bring back wrong bids. Selections by index and committee sizes would not resolve either. |
+| **Run fewer slots** | Chosen. Above 1,024 validators the lengths fall in proportion, to 4 slots for the screening and 32 for the budget. A run of 2,000 slots has the full lengths. |
+
+The cost is thus about constant from 1,000 to 4,000 validators. Beyond that it is bounded in slots, and not in seconds. The price is a less exact chance in short, large runs.
+
+## Interrupts
+
+An interrupt ends the current pilot after one slot. A new virtual run then ends after slot 0 without a checkpoint, which would hold uncalibrated bids for slot 1.
+A run from a checkpoint ends with an error before it changes a file.
