@@ -14,7 +14,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use slotsim_replication::{ARCHIVE_FILE_NAME, LOG_FILE_NAME, MAX_PENDING_INPUT_BYTES, SupervisorHandle, Transport};
 use slotsim_supervisor::{
-    Cause, CoordinatorSettings, Input, Inventory, LossCause, Output, Settings, StoreReport, StoreVersion,
+    Cause, CoordinatorSettings, Input, Inventory, LossCause, Output, RestartCause, Settings, StoreReport, StoreVersion,
 };
 use slotsim_types::NodeId;
 use tempfile::TempDir;
@@ -185,7 +185,7 @@ fn refused_resume_changes_no_file() {
     let expected_files = read_files(&cluster);
     cluster.start_processes(6);
     let losses = [(0, [(NodeId(0), LossCause::Outdated)].into())].into();
-    assert_eq!(cluster.wait_for_start(), Err(Cause::TooManyLosses { count: 1, limit: 0, losses }));
+    assert_eq!(cluster.wait_for_start(), Err(Cause::TooManyLosses { count: 1, limit: 0, losses, restart_cause: RestartCause::NoReplay }));
     cluster.stop_processes();
     assert_eq!(read_files(&cluster), expected_files);
 }

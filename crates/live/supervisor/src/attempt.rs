@@ -52,7 +52,7 @@ pub(crate) enum Phase {
 /// Why an attempt ends without a generation.
 pub(crate) enum Abort {
     Refused(Cause),
-    /// The members were chosen from a log that has grown since.
+    /// The members and the number were chosen from a log that has grown since.
     StaleStatus,
     /// The next attempt must stop every node.
     StopAllNodes,
@@ -82,6 +82,10 @@ impl Attempt {
         };
         attempt.enter_phase(replica, Phase::Sealing);
         attempt
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.sealed_hosts.len() == self.members.len()
     }
 
     /// Returns the members whose answers the current phase still needs.
@@ -171,7 +175,7 @@ impl Attempt {
         match (&message.body, sender, self.phase) {
             (Body::Sealed(sealed), Some(host), Phase::Sealing) => {
                 self.sealed_hosts.insert(host, sealed.clone());
-                if self.sealed_hosts.len() == self.members.len() {
+                if self.is_sealed() {
                     self.sealed_at = replica.tick;
                     self.adopt_latest_log(replica, settings)?;
                 }
@@ -220,6 +224,9 @@ impl Attempt {
         // The statuses that began the attempt may have been stale. The sealed logs are final.
         let latest_log = self.log.create_summary();
         survey.check_quorum(&replica.settings, &latest_log, &settings.declared_lost_hosts).map_err(Abort::Refused)?;
+        if survey.get_highest_number() >= replica.generation.number {
+            return Err(Abort::StaleStatus);
+        }
         self.validate_stores(replica, settings)
     }
 

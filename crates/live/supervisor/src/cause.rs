@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use slotsim_types::NodeId;
 
-use crate::entry::LossCause;
+use crate::entry::{LossCause, RestartCause};
 use crate::settings::HostIndex;
 
 /// The lost nodes of each host.
@@ -29,10 +29,10 @@ pub enum Cause {
     OtherTimeline(BTreeSet<HostIndex>),
     #[error(
         "{count} validators would be lost, unrepaired, Byzantine or about to lose their disks, and the limit is {limit} \
-         ({}); start each host with its latest directory, not an old copy",
+         ({}); no replay is possible, because {restart_cause}; start each host with its latest directory, not an old copy",
         format_losses(.losses)
     )]
-    TooManyLosses { count: usize, limit: usize, losses: HostLosses },
+    TooManyLosses { count: usize, limit: usize, losses: HostLosses, restart_cause: RestartCause },
     #[error("{error} ({}); start each host with its latest directory, not an old copy", format_losses(.losses))]
     TooFewShards { error: String, losses: HostLosses },
     /// The stores of these hosts, or else the coordinator's events, have passed the bound.

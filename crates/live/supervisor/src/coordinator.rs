@@ -35,6 +35,8 @@ pub(crate) struct Coordinator {
     /// When the current recovery began, or passed its validation.
     progress_at: u64,
     wait_cause: Option<Cause>,
+    /// Why the statuses allow no attempt, and the tick since which they say so.
+    unconfirmed_refusal: Option<(Cause, u64)>,
     checkpointer: Checkpointer,
     /// A standby that has not taken over.
     is_standing_by: bool,
@@ -55,6 +57,7 @@ impl Coordinator {
             next_attempt_at: 0,
             progress_at: 0,
             wait_cause: None,
+            unconfirmed_refusal: None,
         }
     }
 
@@ -147,13 +150,12 @@ impl Coordinator {
         if replica.tick >= self.next_attempt_at { self.begin_attempt(replica, false) } else { Ok(()) }
     }
 
-    /// Returns whether the run has started, and most hosts or all that answer have timed out on its coordinator.
+    /// Returns whether most hosts, or all that answer, have timed out on the coordinator.
     fn is_coordinator_lost(&self, replica: &Replica) -> bool {
         let timeout_ticks = convert_to_ticks(self.settings.failover_timeout).max(SILENCE_TICKS);
         let statuses = Vec::from_iter(self.iter_statuses(replica).map(|(_, status)| status));
         let timeout_count = statuses.iter().filter(|it| it.coordinator_silence_ticks >= timeout_ticks).count();
-        statuses.iter().any(|status| status.log.started_generation.is_some())
-            && (timeout_count == statuses.len() || 2 * timeout_count > self.remaining_hosts.len())
+        timeout_count > 0 && (timeout_count == statuses.len() || 2 * timeout_count > self.remaining_hosts.len())
     }
 
     fn update_lost_hosts(&mut self, replica: &Replica) {
@@ -186,9 +188,13 @@ impl Coordinator {
         let own_log = replica.log.create_summary();
         let survey = self.create_survey(replica, &own_log, members.keys().copied());
         let latest_log = survey.get_latest_log();
+        // A standby continues a run, and never begins one again on hosts that have lost it.
+        if self.settings.is_standby && latest_log.started_generation.is_none() {
+            return self.confirm_refusal(replica, Cause::NoMajority(self.remaining_hosts.clone()));
+        }
         // A coordinator that cannot succeed must not seal the hosts of one that works.
         if let Err(cause) = survey.check_quorum(&replica.settings, latest_log, &self.settings.declared_lost_hosts) {
-            return self.handle_refusal(replica, cause);
+            return self.confirm_refusal(replica, cause);
         }
         let was_member =
             |host| latest_log.started_generation.iter().any(|it| it.members.get(host) == members.get(host));
@@ -200,6 +206,7 @@ impl Coordinator {
         let generation = GenerationId { number, id: replica.process.wrapping_mul(2 * number + 1) };
         let cut_off_hosts = self.iter_statuses(replica).filter(|(host, _)| !members.contains_key(host));
         self.cut_off_processes = cut_off_hosts.map(|(_, status)| status.process).collect();
+        self.unconfirmed_refusal = None;
         self.attempt = Some(Attempt::begin(replica, generation, members, stopping_hosts));
         Ok(())
     }
@@ -212,10 +219,11 @@ impl Coordinator {
             return Ok(());
         };
         let was_validated = attempt.phase > Phase::CheckingShards;
-        let Err(abort) = attempt.handle_input(replica, &self.settings, input) else {
-            if attempt.phase > Phase::Sealing && std::mem::take(&mut self.is_standing_by) {
-                replica.outputs.insert(0, Output::TakeOver);
-            }
+        let result = attempt.handle_input(replica, &self.settings, input);
+        if attempt.is_sealed() && std::mem::take(&mut self.is_standing_by) {
+            replica.outputs.insert(0, Output::TakeOver);
+        }
+        let Err(abort) = result else {
             if !was_validated && attempt.phase > Phase::CheckingShards {
                 (self.progress_at, self.wait_cause) = (replica.tick, None);
             }
@@ -230,6 +238,14 @@ impl Coordinator {
             }
             Abort::Refused(cause) => self.handle_refusal(replica, cause),
         }
+    }
+
+    /// Statuses from before and after a stall of this process describe no real state, so a refusal needs new ones.
+    fn confirm_refusal(&mut self, replica: &mut Replica, cause: Cause) -> Result<(), Cause> {
+        self.unconfirmed_refusal.take_if(|(previous, _)| *previous != cause);
+        let (_, first_tick) = *self.unconfirmed_refusal.get_or_insert((cause.clone(), replica.tick));
+        let is_confirmed = self.iter_statuses(replica).all(|(_, status)| status.tick > first_tick);
+        if is_confirmed { self.handle_refusal(replica, cause) } else { Ok(()) }
     }
 
     /// A `resume` that has heard every host fails at once. A running run gives the user time to restart a host.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_types::Nanos;
 
 use crate::entry::{Entry, InputEntry};
-use crate::generation::Generation;
+use crate::generation::{Generation, GenerationId};
 use crate::lineage::Lineage;
 use crate::settings::Settings;
 use crate::snapshot::{FetchPosition, Snapshot, SnapshotBatch};
@@ -183,6 +183,11 @@ impl Log {
         let mut state = LogState::new(settings);
         let inputs = self.advance_state(&mut state, self.get_length());
         (state.lineage, inputs, state.bound)
+    }
+
+    /// Also finds a generation that has not started.
+    pub fn has_generation(&self, id: GenerationId) -> bool {
+        self.generations.iter().any(|(_, generation)| generation.id == id)
     }
 
     pub(crate) fn estimate_committed_size(&self) -> usize {

@@ -213,7 +213,8 @@ impl Assessment {
         if sources.iter().any(|(owner, parties)| *owner != Party::Coordinator && parties.is_empty()) {
             return None;
         }
-        holders.retain(|owner, _| !sources[owner].is_empty());
+        // Only hosts serve parts.
+        holders.retain(|owner, _| sources[owner].iter().any(|party| *party != Party::Coordinator));
         let mut node_hosts = self.node_hosts.clone();
         list_moves(&self.node_hosts, &self.members).iter().for_each(|it| node_hosts[it.node.as_usize()] = it.to_host);
         for (&owner, host) in self.part_owners.iter().zip(node_hosts) {
@@ -254,8 +255,16 @@ impl Assessment {
         let count_validators = |nodes: &BTreeSet<_>| nodes.iter().filter(|&&node| settings.is_validator(node)).count();
         let (count, limit) = (count_validators(&unusable_nodes), settings.get_witness_threshold() - 1);
         let has_lost_validator = self.losses.values().flatten().any(|(&node, _)| settings.is_validator(node));
-        if has_lost_validator && count > limit {
-            Verdict::Refuse(Cause::TooManyLosses { count, limit, losses: self.losses.clone() })
+        if let StartMode::Restart(cause) = &self.mode
+            && has_lost_validator
+            && count > limit
+        {
+            Verdict::Refuse(Cause::TooManyLosses {
+                count,
+                limit,
+                losses: self.losses.clone(),
+                restart_cause: cause.clone(),
+            })
         } else if self.must_stop_running_nodes()
             || (!self.returning_nodes.is_empty()
                 && count_validators(&(&unusable_nodes | &self.returning_nodes)) > limit)

@@ -2,34 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotsim_supervisor::{
-    Address, Generation, GenerationId, InputEntry, Lineage, LossCause, Settings, Start, StoreVersions,
-};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_supervisor::{Address, Generation, GenerationId, InputEntry, Lineage, Log, Settings, Start};
+use slotsim_types::Nanos;
 
-use crate::machine::{Knowledge, Process, Store};
-
-/// The truth about one machine when its process was fenced.
-#[derive(Clone, Default)]
-pub struct Snapshot {
-    pub step: u64,
-    pub stores: BTreeMap<NodeId, Store>,
-    pub recorded_versions: StoreVersions,
-    pub knowledge: Knowledge,
-    pub is_restored: bool,
-    pub is_foreign: bool,
-    /// The nodes whose latest flush is in `stores`.
-    pub current_nodes: BTreeSet<NodeId>,
-    pub is_running: bool,
-}
-
-#[derive(Default)]
-pub struct AttemptRecord {
-    pub hosts: BTreeMap<usize, Snapshot>,
-    /// Its coordinator when the first host was fenced, unless that had ended.
-    pub coordinator: Option<(u64, Snapshot)>,
-    pub shard_holders: Option<BTreeSet<NodeId>>,
-}
+use crate::machine::{Disk, Knowledge, Process};
+use crate::recovery_checker::{AttemptRecord, RecoveryChecker, Snapshot};
 
 /// An attempt that may begin another timeline.
 struct Fork<'a> {
@@ -41,9 +18,9 @@ struct Fork<'a> {
 /// Why a history has left the fault model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Excess {
-    /// A committed entry is gone, because most voters were restored or declared lost and no other member had seen it.
+    /// A committed entry is gone, because most voters were restored or declared lost and no member had it on its disk.
     LogLost,
-    /// W validators lack flushed data or are Byzantine, and nothing had recorded the flushes of some.
+    /// Without a replay, W validators lack flushed data or are Byzantine, and nothing had recorded the flushes of some.
     UnrecordedFlushesLost,
     /// The run has continued from the data of a resumed copy, because the coordinator and most voters had that, or
     /// because no member had started a generation since the copy.
@@ -52,20 +29,18 @@ pub enum Excess {
 
 pub struct Checker {
     pub settings: Settings,
-    pub byzantine_validators: BTreeSet<NodeId>,
     pub lease_steps: u64,
     pub lineage: Lineage,
     pub inputs: Vec<InputEntry>,
     pub bound: Option<Nanos>,
     pub published_count: usize,
     pub published_time: Option<Nanos>,
-    /// The latest store that each node has run from. A node that must start empty has none.
-    pub latest_stores: BTreeMap<NodeId, Store>,
-    /// The highest record that each validator has ever flushed.
-    pub flushed_heights: BTreeMap<NodeId, usize>,
+    /// The state after each slot.
+    states: BTreeMap<Nanos, u64>,
+    pub recoveries: RecoveryChecker,
+    /// The next generation that starts defines the history before it.
+    pub is_timeline_unknown: bool,
     pub attempts: BTreeMap<GenerationId, AttemptRecord>,
-    /// The attempts since the last generation whose log some host has written.
-    pub installed_attempts: BTreeSet<GenerationId>,
     pub declared_lost_hosts: BTreeMap<u64, BTreeSet<usize>>,
     /// The length of the lineage when most voters were last restored or declared lost.
     forked_generation_count: usize,
@@ -79,16 +54,15 @@ impl Checker {
         Checker {
             lineage: Lineage { generations: Vec::new(), node_hosts: settings.node_hosts.clone() },
             settings,
-            byzantine_validators: BTreeSet::new(),
             lease_steps,
             inputs: Vec::new(),
             bound: None,
             published_count: 0,
             published_time: None,
-            latest_stores: BTreeMap::new(),
-            flushed_heights: BTreeMap::new(),
+            states: BTreeMap::new(),
+            recoveries: RecoveryChecker::default(),
+            is_timeline_unknown: false,
             attempts: BTreeMap::new(),
-            installed_attempts: BTreeSet::new(),
             declared_lost_hosts: BTreeMap::new(),
             forked_generation_count: 0,
             inherited: Vec::new(),
@@ -104,28 +78,38 @@ impl Checker {
         (self.published_count, self.published_time) = (height, Some(time));
     }
 
+    pub fn check_state(&mut self, time: Nanos, state: u64) {
+        let expected = *self.states.entry(time).or_insert(state);
+        assert!(state == expected || self.excess.is_some(), "the row of slot {time} has changed");
+    }
+
     /// Checks what `process` has learned from one input. `lineage` is that of its `Start`, if there was one.
-    pub fn check_knowledge(&mut self, process: &Process, lineage: Option<&Lineage>, step: u64) {
+    pub fn check_knowledge(&mut self, process: &Process, disk: &Disk, lineage: Option<&Lineage>, step: u64) {
         if self.excess.is_some() {
             return;
         }
         let generation = process.generation.as_ref().expect("an entry took effect before any generation started");
+        if let Some(lineage) = lineage.filter(|_| std::mem::take(&mut self.is_timeline_unknown)) {
+            (self.lineage, self.inputs) = (lineage.clone(), process.applied_inputs.clone());
+            self.inherited.resize(lineage.generations.len() - 1, process.knowledge);
+            self.recoveries.adopt_timeline(lineage, &self.attempts[&generation.id]);
+        }
         let is_new = lineage.is_some() && self.lineage.generations.iter().all(|(it, _)| it.id != generation.id);
         let (knowledge, known) = (process.knowledge, self.get_knowledge());
-        if is_new && !self.list_forks().is_empty() {
+        if is_new && !self.list_forks(&disk.read_state().log).is_empty() {
             self.forked_generation_count = known.generation_count;
         }
         let generations = lineage.map_or(&[][..], |lineage| &lineage.generations);
-        let common_count =
-            generations.iter().zip(&self.lineage.generations).take_while(|(own, other)| own == other).count();
-        let input_count =
-            process.applied_inputs.iter().zip(&self.inputs).take_while(|(own, other)| own == other).count();
-        let kept = Knowledge { generation_count: common_count, input_count, bound: knowledge.bound };
+        let common_count = count_common_items(generations, &self.lineage.generations);
+        let input_count = count_common_items(&process.applied_inputs, &self.inputs);
+        let kept = Knowledge { generation_count: common_count, input_count, ..knowledge };
         if generations.iter().any(|(it, _)| !self.attempts.contains_key(&it.id)) {
-            // A bound is no promise to a client, and data beyond the adopted one is refused.
-            let kept = Knowledge { bound: Some(Nanos::MAX), ..kept };
-            let has_diverged = self.iter_snapshots(generation).any(|it| !kept.includes(&it.knowledge));
-            let is_copy_resumed = self.list_forks().iter().any(|fork| fork.coordinator.is_foreign);
+            // A bound or a checkpoint is no promise to a client, and data beyond the adopted one is refused.
+            let kept = Knowledge { bound: Some(Nanos::MAX), checkpoint: known.checkpoint, ..kept };
+            let has_diverged =
+                self.attempts[&generation.id].iter_snapshots().any(|it| !kept.includes(&it.disk.knowledge));
+            let is_copy_resumed =
+                self.list_forks(&disk.read_state().log).iter().any(|fork| self.has_foreign_log(&fork.coordinator.disk));
             assert!(!has_diverged || is_copy_resumed, "the run has changed to another timeline");
             self.excess = Some(Excess::OtherTimelineAdopted);
             return;
@@ -143,7 +127,7 @@ impl Checker {
         if let Some(violation) = violation {
             assert!(is_new || knowledge.generation_count <= self.forked_generation_count, "{violation}");
             if is_new {
-                let mut forks = self.list_forks();
+                let mut forks = self.list_forks(&disk.read_state().log);
                 assert!(!forks.is_empty(), "{violation}");
                 forks.retain(|fork| {
                     self.lineage
@@ -153,9 +137,14 @@ impl Checker {
                 });
                 assert!(!forks.is_empty(), "{violation}, and a host was not asked");
                 forks.retain(|fork| {
-                    fork.hosts.values().chain([fork.coordinator]).all(|it| kept.includes(&it.knowledge))
+                    let mut disks = fork.hosts.values().chain([fork.coordinator]).map(|it| &it.disk);
+                    let is_every_machine_restored = disks.clone().all(|disk| disk.is_restored);
+                    disks.all(|disk| {
+                        kept.includes(&disk.knowledge)
+                            && (is_every_machine_restored || kept.includes(&self.read_knowledge(disk)))
+                    })
                 });
-                assert!(!forks.is_empty(), "{violation}, although a member had seen it");
+                assert!(!forks.is_empty(), "{violation}, although a member had it");
             }
             self.excess = Some(Excess::LogLost);
             return;
@@ -173,12 +162,11 @@ impl Checker {
         if let Some(lineage) = lineage.filter(|_| is_new) {
             self.inherited.resize(lineage.generations.len() - 1, knowledge);
             for (generation, restart) in &lineage.generations[self.lineage.generations.len()..] {
-                self.check_restart(generation, restart, step);
+                self.check_start(generation, restart, step);
+                self.lineage.generations.push((generation.clone(), restart.clone()));
                 restart.moves.iter().for_each(|it| self.lineage.node_hosts[it.node.as_usize()] = it.to_host);
             }
-            assert_eq!(lineage.node_hosts, self.lineage.node_hosts);
-            self.lineage = lineage.clone();
-            self.installed_attempts.retain(|&id| id > generation.id);
+            assert_eq!(*lineage, self.lineage);
         }
     }
 
@@ -187,6 +175,7 @@ impl Checker {
             generation_count: self.lineage.generations.len(),
             input_count: self.inputs.len(),
             bound: self.bound,
+            checkpoint: self.recoveries.get_checkpoint().max(self.recoveries.last_restart.unwrap_or_default()),
         }
     }
 
@@ -194,25 +183,25 @@ impl Checker {
         self.inherited[knowledge.generation_count - 1].includes(knowledge)
     }
 
-    fn iter_snapshots(&self, generation: &Generation) -> impl Iterator<Item = &Snapshot> {
-        let attempt = &self.attempts[&generation.id];
-        attempt.hosts.values().chain([&attempt.coordinator.as_ref().unwrap().1])
-    }
-
-    /// Returns the installed attempts in which most voters of the last generation were restored or declared lost.
-    fn list_forks(&self) -> Vec<Fork<'_>> {
+    /// Returns the attempts in the adopted `log` in which most voters of the last generation were restored or declared lost.
+    fn list_forks(&self, log: &Log) -> Vec<Fork<'_>> {
         let voters = self.lineage.generations.last().map(|(previous, _)| previous.list_voters()).unwrap_or_default();
         let mut forks = Vec::new();
-        for id in &self.installed_attempts {
-            if let AttemptRecord { hosts, coordinator: Some((process, coordinator)), .. } = &self.attempts[id] {
+        let is_new = |id| self.lineage.generations.iter().all(|(known, _)| known.id != id);
+        for (_, attempt) in self.attempts.iter().filter(|&(&id, _)| is_new(id) && log.has_generation(id)) {
+            if let AttemptRecord { hosts, coordinator: Some((process, coordinator)), .. } = attempt {
                 let declared_lost_hosts = &self.declared_lost_hosts[process];
                 let is_lost = |voter: &&Address| match voter.get_host() {
                     // The user has resumed a copy, and has declared that it may discard the log of this host.
-                    Some(host) if coordinator.is_foreign && declared_lost_hosts.contains(&host) => true,
-                    Some(host) => hosts.get(&host).map_or(declared_lost_hosts.contains(&host), |it| it.is_restored),
+                    Some(host) if self.has_foreign_log(&coordinator.disk) && declared_lost_hosts.contains(&host) => {
+                        true
+                    }
+                    Some(host) => {
+                        hosts.get(&host).map_or(declared_lost_hosts.contains(&host), |it| it.disk.is_restored)
+                    }
                     None => {
-                        coordinator.is_restored
-                            || coordinator.knowledge.generation_count < self.lineage.generations.len()
+                        coordinator.disk.is_restored
+                            || coordinator.disk.knowledge.generation_count < self.lineage.generations.len()
                     }
                 };
                 if 2 * voters.iter().filter(is_lost).count() > voters.len() {
@@ -223,58 +212,42 @@ impl Checker {
         forks
     }
 
-    fn check_restart(&mut self, generation: &Generation, restart: &Start, step: u64) {
-        let attempt = &self.attempts[&generation.id];
-        assert!(attempt.hosts.keys().eq(generation.members.keys()), "a member was not fenced");
-        let is_wall_clock = self.settings.is_wall_clock;
-        assert!(is_wall_clock || Some(restart.time) > self.published_time, "the clock has decreased");
-        let lease_end = attempt.hosts.values().map(|snapshot| snapshot.step).max().unwrap() + self.lease_steps;
-        assert!(restart.moves.is_empty() || step >= lease_end, "nodes moved while their host may have had a lease");
-        let has_running_host = attempt.hosts.values().any(|snapshot| snapshot.is_running);
+    fn has_foreign_log(&self, disk: &Disk) -> bool {
+        let (lineage, ..) = disk.read_state().log.read_contents(&self.settings);
+        lineage.generations.iter().any(|(generation, _)| !self.attempts.contains_key(&generation.id))
+    }
 
-        let (mut known_faulty, mut unnoticed) = (self.byzantine_validators.clone(), BTreeSet::new());
-        for (node, host) in (0..).map(NodeId).zip(&self.lineage.node_hosts) {
-            let (snapshot, loss) = (attempt.hosts.get(host), restart.losses.get(&node));
-            let Some(snapshot) = snapshot else {
-                assert_eq!(loss, (!is_wall_clock).then_some(&LossCause::HostSilent));
-                known_faulty.extend(loss.map(|_| node));
-                continue;
-            };
-            let store = snapshot.stores.get(&node).copied().unwrap_or_default();
-            assert!(
-                loss.is_none() || !snapshot.current_nodes.contains(&node),
-                "intact data of node {node} is discarded"
-            );
-            if loss.is_none() {
-                let records = self.iter_snapshots(generation).filter_map(|it| it.recorded_versions.get(&node));
-                let mut records =
-                    records.filter(|it| self.lineage.generations.iter().any(|(own, _)| own.id == it.generation));
-                let is_outdated = !snapshot.is_running && records.any(|version| *version > store.report.version);
-                assert!(!is_outdated || restart.time == 0, "node {node} starts before a recorded position");
-                assert!(!store.is_foreign && !store.report.is_damaged, "node {node} starts from an invalid store");
-            }
-            if loss.is_some() || store.report.is_unrepaired {
-                known_faulty.insert(node);
-            } else if Some(&store.height) < self.flushed_heights.get(&node) {
-                unnoticed.insert(node);
-            }
-        }
-
-        let validator_count = self.settings.validator_count;
-        let is_third =
-            |nodes: &BTreeSet<NodeId>| 3 * nodes.range(..NodeId(validator_count)).count() >= validator_count as usize;
-        if restart.losses.range(..NodeId(validator_count)).next().is_some() {
-            assert!(!is_third(&known_faulty), "the losses exceed the fault model");
-            let holders = attempt.shard_holders.as_ref().expect("data is discarded without enough shards");
-            assert!(holders.is_disjoint(&known_faulty), "the shards of a faulty validator were counted");
-        }
-        // A host that joins a running wall clock gets no benefit of the doubt.
-        if !unnoticed.is_empty() && is_third(&(&known_faulty | &unnoticed)) && !(is_wall_clock && has_running_host) {
-            self.excess = Some(Excess::UnrecordedFlushesLost);
-        }
-        self.latest_stores.retain(|node, _| !restart.losses.contains_key(node));
-        for (_, later) in self.attempts.range_mut(generation.id..) {
-            later.hosts.values_mut().for_each(|it| it.current_nodes.retain(|node| !restart.losses.contains_key(node)));
+    /// Returns how much of the committed entries the log on `disk` has, whether it knows of their commit or not.
+    fn read_knowledge(&self, disk: &Disk) -> Knowledge {
+        let (lineage, mut inputs, bound) = disk.read_state().log.read_contents(&self.settings);
+        inputs.retain(|input| !input.is_transient);
+        Knowledge {
+            generation_count: count_common_items(&lineage.generations, &self.lineage.generations),
+            input_count: count_common_items(&inputs, &self.inputs),
+            bound: self.bound.filter(|&committed| committed == bound && !self.has_foreign_log(disk)),
+            ..Knowledge::default()
         }
     }
+
+    fn check_start(&mut self, generation: &Generation, start: &Start, step: u64) {
+        let attempt = &self.attempts[&generation.id];
+        assert!(self.settings.is_wall_clock || Some(start.time) > self.published_time, "the clock has decreased");
+        let previous = self.lineage.generations.last();
+        assert!(
+            previous.is_none_or(|(it, _)| it.id.number < generation.id.number),
+            "the generation's number is not new"
+        );
+        let lease_end = attempt.hosts.values().map(|snapshot| snapshot.step).max().unwrap() + self.lease_steps;
+        assert!(start.moves.is_empty() || step >= lease_end, "nodes moved while their host may have had a lease");
+        if self.recoveries.check_start(&self.settings, &self.lineage, attempt, (generation, start)) {
+            self.excess = Some(Excess::UnrecordedFlushesLost);
+        }
+        for (_, later) in self.attempts.range_mut(generation.id..) {
+            later.hosts.values_mut().for_each(|it| it.current_nodes.retain(|node| !start.losses.contains_key(node)));
+        }
+    }
+}
+
+fn count_common_items<T: PartialEq>(first: &[T], second: &[T]) -> usize {
+    first.iter().zip(second).take_while(|(own, other)| own == other).count()
 }

@@ -3,14 +3,18 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use slotsim_supervisor::{Address, GenerationId, Input, Inventory, Lineage, Message, Output};
+use slotsim_supervisor::{
+    Address, Cause, CheckpointId, GenerationId, Input, Inventory, Lineage, Message, Output, Party,
+};
 use slotsim_types::NodeId;
 
-use crate::checker::Snapshot;
+use crate::checkpoints::{has_enough_shards, prune_checkpoints, run_background_work, verify_checkpoint};
 use crate::machine::{Machine, Store};
-use crate::nodes::run_slot;
+use crate::nodes::{create_version_report, run_slot};
+use crate::recovery_checker::Snapshot;
 use crate::world::{STEPS_PER_TICK, World};
 
+const VERSION_REPORT_TICKS: u64 = 8;
 const ARCHIVE_BATCH_LENGTH: usize = 5;
 
 pub fn run_ticks(world: &mut World, tick_count: u64) {
@@ -37,6 +41,11 @@ fn run_process(world: &mut World, index: usize) {
     if (world.step + index as u64).is_multiple_of(STEPS_PER_TICK) && process.outputs.is_empty() {
         let peers = process.peers.iter().copied().filter(|&peer| world.step < world.cut_until[peer][index]).collect();
         process.inputs.extend([Input::SilentPeers(peers), Input::Tick]);
+        if (world.step / STEPS_PER_TICK).is_multiple_of(VERSION_REPORT_TICKS) && process.node_count > 0 {
+            let report = create_version_report(&world.machines[index]);
+            world.get_process(index).inputs.push_back(report);
+        }
+        run_background_work(world, index);
     }
     let mut outputs = Vec::new();
     while execute_outputs(world, index)
@@ -62,7 +71,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
         let Some(output) = process.outputs.pop_front_if(|_| !is_blocked) else {
             if has_learned {
                 disk.knowledge = process.knowledge;
-                world.checker.check_knowledge(process, started_lineage.as_ref(), world.step);
+                world.checker.check_knowledge(process, disk, started_lineage.as_ref(), world.step);
             }
             started_lineage.inspect(|lineage| start_nodes(world, index, lineage));
             return !is_blocked;
@@ -70,13 +79,17 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
         if crate::is_traced() && !matches!(output, Output::Send { .. }) {
             println!("step {}, machine {index}: {output:?}", world.step);
         }
-        has_learned |= matches!(output, Output::ApplyInput(_) | Output::RaiseBound(_) | Output::Start(_));
+        has_learned |= matches!(
+            output,
+            Output::ApplyInput(_) | Output::RaiseBound(_) | Output::Start(_) | Output::CheckpointComplete(_)
+        );
         let id = Some(process.id);
         match output {
             Output::WriteLog(write) => {
                 let needs_sync = write.needs_sync();
+                let is_taking_over = process.outputs.iter().any(|output| matches!(output, Output::TakeOver));
+                assert!(!process.is_standing_by || is_taking_over, "a standby changes a file");
                 process.has_written = true;
-                world.checker.installed_attempts.extend(process.fenced_for.take());
                 if let Some(length) = write.get_archive_length() {
                     disk.archive.splice(
                         length - write.get_new_archived_inputs().len()..,
@@ -109,17 +122,22 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 let (generation, restart) = lineage.generations.last().unwrap();
                 assert!(id == generation.members.get(&index).copied() || id == Some(generation.coordinator));
                 (process.generation, process.is_active, process.time) = (Some(generation.clone()), true, restart.time);
+                (process.plan, process.has_replay_failed) = (None, false);
+                let restart_id = CheckpointId { generation: generation.id, time: restart.time };
+                let restart_id = if restart.time > 0 { restart_id } else { CheckpointId::GENESIS };
+                process.knowledge.checkpoint = restart.get_replay().map_or(restart_id, |replay| replay.checkpoint.id);
                 process.knowledge.generation_count = lineage.generations.len();
-                (disk.is_restored, disk.is_foreign, world.cause, started_lineage) = (false, false, None, Some(lineage));
+                (disk.is_restored, world.cause, started_lineage) = (false, None, Some(lineage));
             }
             Output::Fence { generation, members, must_stop_nodes } => {
                 (process.is_active, process.peers) = (false, members.into_keys().collect());
-                process.fenced_for = Some(generation);
-                process.running_nodes.retain(|_| !must_stop_nodes);
+                if must_stop_nodes {
+                    (process.running_nodes, process.node_count) = (BTreeSet::new(), 0);
+                }
                 answer_fence(world, index, generation);
             }
             Output::ListFaultyValidators { generation, .. } => {
-                let validators = world.checker.byzantine_validators.clone();
+                let validators = world.checker.recoveries.byzantine_validators.clone();
                 world.schedule_input(index, id, Input::FaultyValidators { generation, validators });
             }
             Output::CheckShards { generation, holders, .. } => {
@@ -127,12 +145,31 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 world.checker.attempts.entry(generation).or_default().shard_holders = result.is_ok().then_some(holders);
                 world.schedule_input(index, id, Input::ShardsChecked { generation, result });
             }
-            Output::TakeCheckpoint(_)
-            | Output::CheckpointComplete(_)
-            | Output::VerifyCheckpoint { .. }
-            | Output::CountShards { .. }
-            | Output::TakeOver => unreachable!("replay is None and is_standby is false"),
+            Output::CountShards { generation, query } => {
+                let is_enough =
+                    has_enough_shards(world, generation, &query) && !world.draw_event(world.loss_probability);
+                if let Some(attempt) = world.checker.attempts.get_mut(&generation).filter(|_| is_enough) {
+                    (attempt.shard_holders, attempt.rebuildable_nodes) = (Some(query.holders), query.lost_nodes);
+                }
+                let result = if is_enough { Ok(()) } else { Err(String::new()) };
+                world.schedule_input(index, id, Input::ShardsChecked { generation, result });
+            }
+            Output::TakeCheckpoint(plan) => {
+                assert!(Some(plan.id.time - 1) > process.knowledge.bound, "the nodes may have passed the checkpoint");
+                (process.plan, process.encoded_state) = (Some(plan), None);
+            }
+            Output::CheckpointComplete(checkpoint) => {
+                process.knowledge.checkpoint = checkpoint.id;
+                world.checker.recoveries.check_completion(checkpoint.id, process.generation.as_ref().unwrap());
+                prune_checkpoints(world, index, checkpoint.id);
+            }
+            Output::VerifyCheckpoint { generation, checkpoint, nodes } => {
+                let input = verify_checkpoint(world, index, generation, &checkpoint, nodes);
+                world.schedule_input(index, id, input);
+            }
+            Output::TakeOver => (process.is_standing_by, world.takeover_count) = (false, world.takeover_count + 1),
             Output::Wait(cause) => world.cause = Some(cause),
+            Output::Stop(Cause::Replaced) if index >= world.host_count + 2 => world.start_process(index),
             Output::Stop(cause) => (world.cause, world.machines[index].process) = (Some(cause), None),
             Output::Exit => world.machines[index].process = None,
         }
@@ -157,17 +194,16 @@ fn send_message(world: &mut World, sender: usize, to: Address, message: Message)
 fn take_snapshot(world: &World, index: usize) -> Option<(u64, Snapshot)> {
     let (disk, process) = (&world.machines[index].disk, world.machines[index].process.as_ref()?);
     let is_current = |(node, store): &(&NodeId, &Store)| {
-        world.checker.latest_stores.get(node).is_some_and(|latest| latest.report == store.report)
+        world.checker.recoveries.latest_stores.get(node).is_some_and(|latest| latest == *store)
     };
     let snapshot = Snapshot {
         step: world.step,
-        stores: disk.stores.clone(),
+        disk: disk.clone(),
         recorded_versions: process.supervisor.get_recorded_versions().clone(),
-        knowledge: disk.knowledge,
-        is_restored: disk.is_restored,
-        is_foreign: disk.is_foreign,
+        build: process.build,
+        has_replay_failed: process.has_replay_failed,
         current_nodes: disk.stores.iter().filter(is_current).map(|(&node, _)| node).collect(),
-        is_running: !process.running_nodes.is_empty(),
+        is_running: process.node_count > 0,
     };
     Some((process.id, snapshot))
 }
@@ -182,10 +218,10 @@ fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
     }
     let process = world.machines[index].process.as_ref().unwrap();
     let inventory = Inventory {
-        stores: snapshot.stores.iter().map(|(&node, store)| (node, store.report)).collect(),
+        stores: snapshot.disk.stores.iter().map(|(&node, store)| (node, store.report)).collect(),
         unready_nodes: process.unready_nodes.clone(),
         clock_time: (process.generation.is_some() && !world.settings.is_wall_clock).then_some(process.time),
-        build: None,
+        build: Some(process.build.to_string()),
     };
     world.checker.attempts.entry(generation).or_default().hosts.insert(index, snapshot);
     world.schedule_input(index, Some(id), Input::Fenced { generation, inventory });
@@ -200,15 +236,33 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
         assert!(process.running_nodes.is_empty(), "a host counts as restarted while its nodes run");
         process.unready_nodes.clone_from(&nodes);
     }
+    let (replay, checkpoint) = (restart.get_replay(), restart.get_replay().map(|replay| replay.checkpoint.id));
+    disk.parts.retain(|&(id, _), _| Some(id) == checkpoint || id.generation == generation.id);
+    (process.replay, process.node_count) = (replay.cloned().map(Rc::new), nodes.len());
+    (process.time, process.state) = checkpoint.map_or((restart.time, Some(restart.time as u64)), |id| (id.time, None));
+    let part_owners = lineage.list_node_hosts_at(checkpoint.unwrap_or_default());
     for node in nodes {
-        if restart.losses.contains_key(&node) {
-            disk.stores.entry(node).insert_entry(Store::default()).get_mut().report.is_unrepaired = true;
+        let (store, is_lost) = (disk.stores.entry(node).or_default(), restart.losses.contains_key(&node));
+        if is_lost {
+            let id = checkpoint.unwrap_or_default();
+            *store = Store { oldest_checkpoint: id, newest_checkpoint: id, ..Store::default() };
+            (store.report.is_unrepaired, store.report.is_rebuilding) = (replay.is_none(), id != CheckpointId::GENESIS);
         } else if process.running_nodes.contains(&node) {
             continue;
         }
-        let store = disk.stores.entry(node).or_default();
+        if let Some(replay) = replay {
+            store.is_incomplete |= restart.time > 0 && (is_lost || replay.outdated_nodes.contains(&node));
+            let holders = replay.holders.get(&Party::Host(part_owners[node.as_usize()]));
+            assert!(
+                holders.is_none_or(|it| it.contains(&Party::Host(index))),
+                "the part of node {node} is not fetched"
+            );
+        } else {
+            world.model_stores.insert(node, *store);
+            world.defect = None;
+        }
         store.report.version.generation = generation.id;
-        world.checker.latest_stores.insert(node, *store);
+        world.checker.recoveries.latest_stores.insert(node, *store);
         process.running_nodes.insert(node);
     }
 }

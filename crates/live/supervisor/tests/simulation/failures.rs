@@ -1,5 +1,6 @@
 //! The failures that a history draws.
 
+use slotsim_supervisor::Failure::NodeKilled;
 use slotsim_supervisor::Input;
 use slotsim_types::NodeId;
 
@@ -7,7 +8,7 @@ use crate::checker::Excess;
 use crate::driver::run_ticks;
 use crate::machine::{Disk, Machine, Store};
 use crate::nodes::create_version_report;
-use crate::world::{FAILOVER_TICKS, STEPS_PER_TICK, World};
+use crate::world::{Defect, FAILOVER_TICKS, STEPS_PER_TICK, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Failure {
@@ -19,6 +20,16 @@ pub enum Failure {
     Partition,
     /// Starts a coordinator, from a copy of the run directory if the other machine has that.
     SecondCoordinator,
+    KillNode,
+    Standby,
+    /// Kills processes, and every later one has another build.
+    OtherBuild,
+    /// The next replay differs, or a node crashes in each run of one slot.
+    Defect,
+    /// Deletes or damages the parts of checkpoints.
+    LoseParts,
+    /// A coordinator starts without its run directory.
+    EmptyCoordinator,
     /// Kills hosts, and resumes with `--lost-hosts`.
     LostHosts,
     RestoreDisk,
@@ -30,7 +41,7 @@ pub enum Failure {
     LateMount,
 }
 
-pub const FAILURES: [Failure; 12] = {
+pub const FAILURES: [Failure; 18] = {
     use Failure::*;
     [
         Kill,
@@ -40,6 +51,12 @@ pub const FAILURES: [Failure; 12] = {
         OneWayCut,
         Partition,
         SecondCoordinator,
+        KillNode,
+        Standby,
+        OtherBuild,
+        Defect,
+        LoseParts,
+        EmptyCoordinator,
         LostHosts,
         RestoreDisk,
         RestoreLog,
@@ -50,14 +67,22 @@ pub const FAILURES: [Failure; 12] = {
 
 impl Failure {
     pub fn can_destroy_data(self) -> bool {
-        self >= Failure::LostHosts
+        self >= Failure::EmptyCoordinator
+    }
+
+    pub fn can_prevent_replay(self) -> bool {
+        self >= Failure::OtherBuild && self != Failure::EmptyCoordinator
     }
 }
 
 /// Each of `backups` has a disk for each machine.
 pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]) {
     let (machine_count, host_count) = (world.machines.len(), world.host_count);
-    let (first, share) = (world.rng.usize(..machine_count), world.rng.choice([0.0, 0.0, 0.3, 0.6, 1.0]).unwrap());
+    let has_standby = world.machines[host_count + 2..].iter().any(|machine| machine.process.is_some());
+    let (first, share) = (
+        world.rng.usize(..if has_standby { machine_count } else { host_count + 2 }),
+        world.rng.choice([0.0, 0.0, 0.3, 0.6, 1.0]).unwrap(),
+    );
     let targets = Vec::from_iter((0..machine_count).filter(|&index| index == first || world.draw_event(share)));
     let backup = &backups[world.rng.usize(..backups.len()).max(world.rng.usize(..backups.len()))];
     let coordinator = host_count + world.rng.usize(..2);
@@ -69,12 +94,13 @@ pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]
         let end = if world.rng.bool() { common_end } else { draw_end(world) };
         let was_running = world.machines[index].process.is_some();
         match failure {
-            Failure::Kill => world.machines[index].process = None,
+            Failure::Kill | Failure::OtherBuild => world.machines[index].process = None,
             Failure::PowerCut | Failure::LostHosts => world.machines[index].cut_power(),
             Failure::Stall => world.machines[index].stalled_until = end,
             Failure::FullDisk => world.machines[index].disk_full_until = end,
             Failure::OneWayCut => {
-                world.cut_until[index][(index + world.rng.usize(1..machine_count)) % machine_count] = end
+                let peers = (0..machine_count).filter(|&peer| peer != index && (has_standby || peer < host_count + 2));
+                world.cut_until[index][world.rng.choice(Vec::from_iter(peers)).unwrap()] = end
             }
             Failure::Partition => {
                 for other in (0..machine_count).filter(|other| !targets.contains(other)) {
@@ -83,10 +109,12 @@ pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]
             }
             Failure::RestoreDisk => world.restore_disk(index, &backup[index]),
             Failure::RestoreLog => {
-                let Disk { stores, evidence_time, saved_time, .. } = std::mem::take(&mut world.machines[index].disk);
+                let Disk { stores, parts, evidence_time, saved_time, .. } =
+                    std::mem::take(&mut world.machines[index].disk);
                 world.restore_disk(index, &backup[index]);
                 let disk = &mut world.machines[index].disk;
-                (disk.stores, disk.evidence_time, disk.saved_time) = (stores, evidence_time, saved_time);
+                (disk.stores, disk.parts, disk.evidence_time, disk.saved_time) =
+                    (stores, parts, evidence_time, saved_time);
             }
             Failure::RestoreStore => {
                 let Some((&node, &(mut store))) = world.rng.choice(&world.machines[index].disk.stores) else {
@@ -96,7 +124,16 @@ pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]
                 let store = if world.draw_event(0.2) { Some(store) } else { backup[index].stores.get(&node).copied() };
                 replace_store(world, index, node, store);
             }
-            Failure::SecondCoordinator | Failure::LateMount => {}
+            Failure::KillNode => kill_node(world, index),
+            Failure::LoseParts => world.machines[index].disk.parts.retain(|_, part| {
+                part.is_damaged |= world.rng.bool();
+                world.rng.u8(..4) > 0
+            }),
+            Failure::SecondCoordinator
+            | Failure::LateMount
+            | Failure::Standby
+            | Failure::Defect
+            | Failure::EmptyCoordinator => {}
         }
         if was_running && world.machines[index].process.is_none() {
             world.machines[index].restart_at = Some(end);
@@ -114,8 +151,29 @@ pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]
                 targets.into_iter().filter(|&it| it < host_count).collect(),
             );
         }
+        Failure::Standby => world.start_process(coordinator + 2),
+        Failure::OtherBuild => world.build += 1,
+        Failure::Defect if world.defect.is_none() && !world.settings.is_wall_clock => {
+            let time = world.checker.bound.unwrap_or(0) + 1;
+            world.defect = world.rng.choice([Defect::ReplayDiffers(first), Defect::NodeCrashes(NodeId(0), time)]);
+            kill_node(world, first % host_count);
+        }
+        Failure::EmptyCoordinator => {
+            world.restore_disk(coordinator, &Disk::default());
+            world.start_process(coordinator);
+        }
         Failure::LateMount => mount_late(world, first % host_count),
         _ => {}
+    }
+}
+
+/// On the wall clock the agent restarts a node without the supervisor.
+pub fn kill_node(world: &mut World, index: usize) {
+    if let Some(process) = world.machines[index].process.as_mut().filter(|_| !world.settings.is_wall_clock)
+        && let Some(&node) = world.rng.choice(&process.running_nodes)
+    {
+        process.running_nodes.remove(&node);
+        process.report_failure(NodeKilled(node));
     }
 }
 
@@ -151,6 +209,9 @@ pub fn replace_store(world: &mut World, host: usize, node: NodeId, store: Option
         if process.supervisor.validate_store(node, store.as_ref().map(|store| &store.report)).is_some() {
             process.running_nodes.remove(&node);
             process.supervisor.handle_input(Input::RequestRecovery, &mut outputs);
+        } else if !world.settings.is_wall_clock {
+            process.running_nodes.remove(&node);
+            process.report_failure(NodeKilled(node));
         } else {
             assert_eq!(
                 store.map(|it| it.report),
@@ -166,8 +227,8 @@ pub fn replace_store(world: &mut World, host: usize, node: NodeId, store: Option
 
 /// Resumes a copy of `backup` elsewhere, and returns the disks of that timeline.
 pub fn create_foreign_disks(world: &mut World, backup: &[Disk]) -> Vec<Disk> {
-    let settings = &world.settings;
-    let mut copy = World::new(world.rng.u64(..), world.host_count, settings.validator_count, settings.is_wall_clock);
+    let mut copy = World::with_node_hosts(world.rng.u64(..), world.settings.node_hosts.clone(), world.mode);
+    copy.build = world.build;
     // The checker of the copy lacks the history before the backup.
     copy.checker.excess = Some(Excess::LogLost);
     for _ in 0..world.rng.usize(1..4) {
@@ -183,9 +244,7 @@ pub fn create_foreign_disks(world: &mut World, backup: &[Disk]) -> Vec<Disk> {
     for (disk, original) in disks.iter_mut().zip(backup) {
         let is_foreign = |store: &Store| copy.checker.attempts.contains_key(&store.report.version.generation);
         disk.stores.values_mut().for_each(|store| store.is_foreign |= is_foreign(store));
-        disk.is_foreign = original.is_foreign || disk.writes.len() != original.writes.len();
-        disk.knowledge =
-            if disk.writes.len() == original.writes.len() { original.knowledge } else { Default::default() };
+        disk.knowledge = if disk.writes == original.writes { original.knowledge } else { Default::default() };
     }
     disks
 }

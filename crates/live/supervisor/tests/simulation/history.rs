@@ -1,18 +1,20 @@
 //! One random history: a phase of overlapping failures, and then a phase without any, in which every wait must end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use slotsim_supervisor::{Cause, Input};
 use slotsim_types::NodeId;
 
-use crate::checker::Excess;
+use crate::checker::{Checker, Excess};
 use crate::driver::{run_step, run_ticks};
 use crate::failures::{FAILURES, create_foreign_disks, inject_failure};
-use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, STEPS_PER_TICK, World};
+use crate::machine::Disk;
+use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, Mode, STEPS_PER_TICK, World};
 
 /// Enough for a failover and a timeout to follow a timeout.
 const MAX_WAIT_TICKS: u64 = 2 * (FAILOVER_TICKS + HOST_TIMEOUT_TICKS);
+const MAX_WAIT_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
@@ -22,22 +24,50 @@ pub enum Outcome {
 }
 
 pub fn run_history(seed: u64) -> (Outcome, World) {
+    let (outcome, mut world) = run_first_timeline(seed);
+    if matches!(outcome, Outcome::LeftFaultModel(_)) {
+        run_new_timeline(&mut world);
+    }
+    (outcome, world)
+}
+
+/// Resumes a run that has left the fault model. The properties must hold again from its first generation on.
+fn run_new_timeline(world: &mut World) {
+    end_failures(world);
+    let coordinator = (world.host_count..world.machines.len()).max_by_key(|&index| {
+        world.machines[index].process.as_ref().map(|process| process.generation.as_ref().map(|it| it.id))
+    });
+    for machine in &mut world.machines {
+        (machine.process, machine.disk.knowledge) = Default::default();
+        machine.disk.stores.values_mut().for_each(|store| (store.is_foreign, store.height) = (false, 0));
+    }
+    world.model_stores.clear();
+    let checker = Checker::new(world.settings.clone(), world.checker.lease_steps);
+    let first_checker = std::mem::replace(&mut world.checker, checker);
+    (world.checker.is_timeline_unknown, world.defect) = (true, None);
+    (0..world.host_count).chain(coordinator).for_each(|index| world.start_process(index));
+    wait_for_outcome(world);
+    world.checker = first_checker;
+}
+
+fn run_first_timeline(seed: u64) -> (Outcome, World) {
     let mut rng = Rng::with_seed(seed);
     let host_count = rng.choice([1, 2, 3, 4, 4, 5, 5, 7]).unwrap();
-    let mut world = World::new(rng.u64(..), host_count, rng.u32(host_count.max(4) as u32..=13), rng.u8(..3) == 0);
+    let mode = rng.choice([Mode::WallClock, Mode::Restart, Mode::Replay, Mode::Replay]).unwrap();
+    let mut world = World::new(rng.u64(..), host_count, rng.u32(host_count.max(4) as u32..=13), mode);
     if rng.u8(..3) == 0 {
         // With weights, most voters can fail although few validators do.
-        let mut settings = world.settings.clone();
-        settings.node_hosts[host_count..].fill(rng.usize(..host_count));
-        world = World::with_settings(rng.u64(..), settings);
+        let mut node_hosts = world.settings.node_hosts.clone();
+        node_hosts[host_count..].fill(rng.usize(..host_count));
+        world = World::with_node_hosts(rng.u64(..), node_hosts, mode);
     }
     world.loss_probability = rng.choice([0.0, 0.01, 0.05, 0.15]).unwrap();
     world.slot_probability = rng.choice([0.1, 0.4, 1.0]).unwrap();
-    world.checker.byzantine_validators.extend((rng.u8(..4) == 0).then_some(NodeId(3)));
+    world.checker.recoveries.byzantine_validators.extend((rng.u8(..4) == 0).then_some(NodeId(3)));
     world.transient_probability = 0.2;
     let mut failures = FAILURES;
     rng.shuffle(&mut failures);
-    let (failures, failure_probability) = (&failures[..rng.usize(2..7)], rng.choice([0.01, 0.02, 0.05]).unwrap());
+    let (failures, failure_probability) = (&failures[..rng.usize(2..9)], rng.choice([0.01, 0.02, 0.05]).unwrap());
 
     let (mut backups, mut may_lack_data, mut last_attempt) = (vec![world.copy_disks()], false, (0, 0));
     run_ticks(&mut world, rng.u64(..12));
@@ -72,39 +102,78 @@ pub fn run_history(seed: u64) -> (Outcome, World) {
         world.start_process(host_count + rng.usize(..2));
         outcome = wait_for_outcome(&mut world);
     }
+    let lost_host_count = host_count - BTreeSet::from_iter(&world.checker.lineage.node_hosts).len();
+    let must_replay =
+        mode == Mode::Replay && !failures.iter().any(|it| it.can_prevent_replay()) && lost_host_count <= 2;
+    assert!(!must_replay || world.checker.recoveries.last_restart.is_none(), "the run is disturbed");
     if outcome == Outcome::Refused {
+        // A replay has discarded the stores of a lost host, and cannot end.
+        may_lack_data |= mode == Mode::Replay && !must_replay && lost_host_count > 0;
         let is_explained = may_lack_data && !matches!(world.cause, Some(Cause::SilentHosts(_) | Cause::Replaced));
         assert!(is_explained, "resume has failed without a reason: {:?}", world.cause);
     }
-    if outcome == Outcome::Running && rng.u8(..3) == 0 && lose_host(&mut world) {
+    if outcome == Outcome::Running
+        && rng.u8(..3) == 0
+        && let Some(can_replay) = lose_machines(&mut world)
+    {
+        let last_restart = world.checker.recoveries.last_restart;
         outcome = wait_for_outcome(&mut world);
+        assert!(
+            !can_replay || world.checker.recoveries.last_restart == last_restart,
+            "a failover has disturbed the run"
+        );
         assert_ne!(outcome, Outcome::Refused, "a failover has failed: {:?}", world.cause);
     }
     (outcome, world)
 }
 
-/// Makes one host fail for good, if the run must survive that.
-fn lose_host(world: &mut World) -> bool {
-    let node_hosts = &world.checker.lineage.node_hosts;
-    let (hosts, host) = (BTreeSet::from_iter(node_hosts.clone()), *world.rng.choice(node_hosts).unwrap());
+/// Makes one host of three or two of five fail for good, if the run must survive that. The coordinator's disk may be on
+/// one of their machines. Returns whether the run must replay.
+fn lose_machines(world: &mut World) -> Option<bool> {
+    let (node_hosts, recoveries) = (&world.checker.lineage.node_hosts, &world.checker.recoveries);
+    let (hosts, checkpoint) = (BTreeSet::from_iter(node_hosts.clone()), recoveries.get_checkpoint());
+    let has_copy = |&(id, owner, holder): &(_, _, usize)| {
+        id < checkpoint || world.machines[holder].disk.parts.get(&(id, owner)).is_some_and(|it| !it.is_damaged)
+    };
+    let can_replay = world.mode == Mode::Replay
+        && world.defect.is_none()
+        && Some(checkpoint) > recoveries.last_restart
+        && recoveries.stored_copies.iter().all(has_copy)
+        && world.machines.iter().flat_map(|machine| &machine.process).all(|process| process.build == world.build);
+    let lost_count = if hosts.len() >= 5 { world.rng.usize(1..=2) } else { 1 };
+    let lost_hosts = world.rng.choose_multiple(hosts.iter().copied(), lost_count);
     let is_faulty = |&node: &NodeId| {
-        let node_host = node_hosts[node.as_usize()];
-        node_host == host
-            || world.checker.byzantine_validators.contains(&node)
-            || world.machines[node_host].disk.stores[&node].report.is_unrepaired
+        let host = node_hosts[node.as_usize()];
+        lost_hosts.contains(&host)
+            || recoveries.byzantine_validators.contains(&node)
+            || !world.machines[host].disk.stores[&node].has_shards()
     };
     let validator_count = world.settings.validator_count;
-    let faulty_count = (0..validator_count).map(NodeId).filter(is_faulty).count();
-    if world.settings.is_wall_clock || hosts.len() < 3 || 3 * faulty_count >= validator_count as usize {
-        return false;
+    let faulty_count = (0..validator_count).map(NodeId).filter(is_faulty).count() as u32;
+    let must_survive = match world.mode {
+        Mode::WallClock => false,
+        Mode::Restart => 3 * faulty_count < validator_count,
+        Mode::Replay => can_replay && 3 * (validator_count - faulty_count) >= validator_count,
+    };
+    if hosts.len() < 3 || !must_survive {
+        return None;
     }
-    match world.rng.u8(..4) {
-        0 => world.machines[host].stalled_until = u64::MAX,
-        1 => world.machines[host].disk_full_until = u64::MAX,
-        2 => hosts.iter().filter(|&&peer| peer != host).for_each(|&peer| world.cut_until[host][peer] = u64::MAX),
-        _ => world.cut_until[world.host_count..].iter_mut().for_each(|ends| ends[host] = u64::MAX),
+    let is_coordinator_lost = world.rng.u8(..3) == 0;
+    for host in lost_hosts {
+        match if is_coordinator_lost { 0 } else { world.rng.u8(..4) } {
+            0 => world.machines[host].stalled_until = u64::MAX,
+            1 => world.machines[host].disk_full_until = u64::MAX,
+            2 => hosts.iter().filter(|&&peer| peer != host).for_each(|&peer| world.cut_until[host][peer] = u64::MAX),
+            _ => world.cut_until[world.host_count..].iter_mut().for_each(|ends| ends[host] = u64::MAX),
+        }
     }
-    true
+    if is_coordinator_lost {
+        let machines = world.host_count..world.machines.len();
+        machines.clone().for_each(|index| world.restore_disk(index, &Disk::default()));
+        let successor = world.rng.usize(machines);
+        world.start_process(successor);
+    }
+    Some(can_replay)
 }
 
 pub fn submit_input(world: &mut World, index: usize) {
@@ -136,7 +205,16 @@ fn end_failures(world: &mut World) {
 pub fn wait_for_outcome(world: &mut World) -> Outcome {
     world.slot_probability = 1.0;
     let mut goal = None;
-    for _ in 0..MAX_WAIT_TICKS {
+    // A generation, a takeover or a stop ends a wait. A defect or a refusal may then begin the next one.
+    let count_ended_waits = |world: &World| world.checker.lineage.generations.len() + world.takeover_count;
+    let mut tick_counts = BTreeMap::new();
+    while tick_counts.len() <= MAX_WAIT_COUNT && tick_counts.values().all(|&count| count < MAX_WAIT_TICKS) {
+        *tick_counts
+            .entry((
+                count_ended_waits(world),
+                world.machines[world.host_count..].iter().flat_map(|it| &it.process).count(),
+            ))
+            .or_insert(0) += 1;
         let mut hosts = world.cause.as_ref().map(Cause::list_hosts).unwrap_or_default();
         hosts.extend(&world.checker.lineage.node_hosts);
         for host in hosts {
@@ -148,8 +226,13 @@ pub fn wait_for_outcome(world: &mut World) -> Outcome {
         if let Some(excess) = world.checker.excess {
             return Outcome::LeftFaultModel(excess);
         }
-        let coordinators = (world.host_count..world.machines.len()).filter(|&it| world.machines[it].process.is_some());
-        let Some(coordinator) = coordinators.clone().next() else { return Outcome::Refused };
+        if world.machines[world.host_count..].iter().all(|machine| machine.process.is_none()) {
+            return Outcome::Refused;
+        }
+        let is_coordinator =
+            |&index: &usize| world.machines[index].process.as_ref().is_some_and(|it| !it.is_standing_by);
+        let coordinators = (world.host_count..world.machines.len()).filter(is_coordinator);
+        let Some(coordinator) = coordinators.clone().next() else { continue };
         let generation = world.checker.lineage.generations.last().map(|(generation, _)| generation.clone());
         let is_settled = |index: usize| {
             let process = world.machines[index].process.as_ref();

@@ -5,18 +5,44 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use slotsim_supervisor::{
-    Address, Generation, GenerationId, Input, InputEntry, Log, LogWrite, Output, StoreReport, StoreVersions,
-    StoredState, Supervisor,
+    Address, Checkpoint, CheckpointId, CheckpointPlan, Failure, Generation, Input, InputEntry, Log, LogWrite, Output,
+    PartDigest, Party, Replay, StoreReport, StoreVersions, StoredState, Supervisor,
 };
 use slotsim_types::{Nanos, NodeId};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Store {
     pub report: StoreReport,
     /// The number of records that the validator has flushed.
     pub height: usize,
     /// Another timeline has written to it.
     pub is_foreign: bool,
+    /// It is known to lack data until its replay ends.
+    pub is_incomplete: bool,
+    pub oldest_checkpoint: CheckpointId,
+    pub newest_checkpoint: CheckpointId,
+}
+
+impl Store {
+    pub fn can_rewind(&self, checkpoint: CheckpointId) -> bool {
+        (self.oldest_checkpoint..=self.newest_checkpoint).contains(&checkpoint)
+    }
+
+    pub fn has_shards(&self) -> bool {
+        !self.report.is_rebuilding && !self.report.is_unrepaired
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Part {
+    pub state: u64,
+    pub is_damaged: bool,
+}
+
+impl Part {
+    pub fn compute_digest(self) -> PartDigest {
+        std::array::from_fn(|index| self.state.to_le_bytes().get(index).copied().unwrap_or(self.is_damaged.into()))
+    }
 }
 
 /// How much of the log has been seen committed.
@@ -25,6 +51,8 @@ pub struct Knowledge {
     pub generation_count: usize,
     pub input_count: usize,
     pub bound: Option<Nanos>,
+    /// The last complete checkpoint, or the restart that has ended it.
+    pub checkpoint: CheckpointId,
 }
 
 impl Knowledge {
@@ -32,6 +60,7 @@ impl Knowledge {
         self.generation_count >= other.generation_count
             && self.input_count >= other.input_count
             && self.bound >= other.bound
+            && self.checkpoint >= other.checkpoint
     }
 }
 
@@ -42,17 +71,20 @@ pub struct Disk {
     pub versions: StoreVersions,
     pub synced: (usize, StoreVersions),
     pub stores: BTreeMap<NodeId, Store>,
+    pub parts: BTreeMap<(CheckpointId, Party), Part>,
     pub evidence_time: Option<Nanos>,
     pub saved_time: Option<Nanos>,
     /// What the processes that used this disk have acted on. Only the checker reads it.
     pub knowledge: Knowledge,
     /// The log was replaced, and no generation has started here since. Only the checker reads it.
     pub is_restored: bool,
-    /// Another timeline has written to the log. Only the checker reads it.
-    pub is_foreign: bool,
 }
 
 impl Disk {
+    pub fn find_part(&self, checkpoint: &Checkpoint, owner: Party) -> Option<Part> {
+        self.parts.get(&(checkpoint.id, owner)).copied().filter(|it| it.compute_digest() == checkpoint.digests[&owner])
+    }
+
     pub fn sync_files(&mut self) {
         self.synced = (self.writes.len(), self.versions.clone());
     }
@@ -67,6 +99,9 @@ impl Disk {
 
 pub struct Process {
     pub id: u64,
+    pub build: u64,
+    /// A standby that has not taken over.
+    pub is_standing_by: bool,
     pub supervisor: Supervisor,
     pub inputs: VecDeque<Input>,
     /// Those that wait for a write.
@@ -76,14 +111,25 @@ pub struct Process {
     pub generation: Option<Arc<Generation>>,
     /// It has not been fenced since.
     pub is_active: bool,
-    /// The generation of the last fence, until the next write.
-    pub fenced_for: Option<GenerationId>,
     /// The sender of the latest message.
     pub sender: Option<Address>,
     pub peers: Vec<usize>,
     pub knowledge: Knowledge,
     /// The next slot of the protocol clock.
     pub time: Nanos,
+    /// A hash of the slots and the inputs before `time`; `None` until a replay has loaded it.
+    pub state: Option<u64>,
+    /// `None` once it has ended.
+    pub replay: Option<Rc<Replay>>,
+    /// A defect has ended the replay of the last generation that has started here.
+    pub has_replay_failed: bool,
+    /// The slot in which a node of this process has last crashed.
+    pub crash_time: Option<Nanos>,
+    pub plan: Option<CheckpointPlan>,
+    /// The state at the time of `plan`.
+    pub encoded_state: Option<u64>,
+    /// The number of nodes that the host has started, or 0 once it has stopped them.
+    pub node_count: usize,
     pub running_nodes: BTreeSet<NodeId>,
     pub unready_nodes: BTreeSet<NodeId>,
     pub applied_inputs: Vec<InputEntry>,
@@ -92,7 +138,11 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(id: u64, supervisor: Supervisor) -> Process {
+    pub fn report_failure(&mut self, failure: Failure) {
+        self.inputs.extend(self.generation.as_ref().map(|it| Input::ReportFailure { generation: it.id, failure }));
+    }
+
+    pub fn new(id: u64, supervisor: Supervisor, build: u64, is_standing_by: bool) -> Process {
         Process {
             id,
             supervisor,
@@ -101,11 +151,19 @@ impl Process {
             has_written: false,
             generation: None,
             is_active: false,
-            fenced_for: None,
             sender: None,
             peers: Vec::new(),
             knowledge: Knowledge::default(),
             time: 0,
+            build,
+            is_standing_by,
+            state: None,
+            replay: None,
+            has_replay_failed: false,
+            crash_time: None,
+            plan: None,
+            encoded_state: None,
+            node_count: 0,
             running_nodes: BTreeSet::new(),
             unready_nodes: BTreeSet::new(),
             applied_inputs: Vec::new(),

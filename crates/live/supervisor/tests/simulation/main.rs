@@ -3,12 +3,17 @@
 //! `SEEDS=0..1000000` selects the histories. With a single one, such as `SEEDS=7..8`, it prints a trace.
 
 mod checker;
+mod checkpoints;
 mod driver;
 mod failures;
 mod history;
 mod machine;
 mod nodes;
+mod recovery_checker;
+mod replay_scenarios;
 mod scenarios;
+mod scripting;
+mod takeover_scenarios;
 mod world;
 
 use std::collections::BTreeMap;
@@ -39,6 +44,10 @@ fn random_histories_keep_every_property() {
             ("generations".into(), restarts().count()),
             ("generations with losses".into(), restarts().filter(|it| !it.losses.is_empty()).count()),
             ("generations with moves".into(), restarts().filter(|it| !it.moves.is_empty()).count()),
+            ("replays".into(), restarts().filter(|it| it.get_replay().is_some()).count()),
+            ("checkpoints".into(), world.checker.recoveries.complete_checkpoints.len()),
+            ("disturbed histories".into(), usize::from(world.checker.recoveries.last_restart.is_some())),
+            ("takeovers".into(), world.takeover_count),
             ("inputs".into(), world.checker.inputs.len()),
             ("records".into(), world.checker.published_count),
         ]))

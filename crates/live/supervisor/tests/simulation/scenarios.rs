@@ -1,99 +1,17 @@
 //! Histories with one required outcome. The checker's properties hold in them too.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use slotsim_supervisor::{Cause, Input, LossCause, Settings, Start};
+use slotsim_supervisor::{Cause, Input, LossCause};
 use slotsim_types::NodeId;
 
-use crate::driver::{run_step, run_ticks};
+use crate::driver::run_ticks;
 use crate::failures::{create_foreign_disks, replace_store};
-use crate::history::{Outcome, submit_input, wait_for_outcome};
-use crate::machine::{Disk, Machine};
+use crate::history::submit_input;
+use crate::machine::Disk;
 use crate::nodes::run_slot;
-use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, World};
-
-/// Each of the four hosts has three of the twelve validators, and W is 4.
-const COORDINATOR: usize = 4;
-
-fn start_run(is_wall_clock: bool) -> World {
-    let mut world = World::new(1, 4, 12, is_wall_clock);
-    assert_running(&mut world);
-    world
-}
-
-fn start_runs_on_both_clocks() -> [World; 2] {
-    [false, true].map(start_run)
-}
-
-/// Starts seven hosts. Host 2 has nine of the fifteen validators, and each other host has one.
-fn start_weighted_run() -> World {
-    let node_hosts = (0..7).chain([2; 9]).collect();
-    let settings =
-        Settings { validator_count: 15, hosts: (0..7).collect(), node_hosts, is_wall_clock: false, saved_time: None };
-    let mut world = World::with_settings(1, settings);
-    assert_running(&mut world);
-    world
-}
-
-#[track_caller]
-fn run_until(world: &mut World, is_done: impl Fn(&World) -> bool) {
-    let last_step = world.step + 1000;
-    while !is_done(world) {
-        assert!(world.step < last_step, "the condition was never met");
-        run_step(world);
-    }
-}
-
-/// Also lets the pending bounds commit.
-fn pause_slots(world: &mut World) {
-    world.slot_probability = 0.0;
-    run_ticks(world, 3);
-}
-
-fn cut_power(world: &mut World) {
-    world.machines.iter_mut().for_each(Machine::cut_power);
-}
-
-/// Replaces all cuts by a partition between `indices` and the other machines.
-fn isolate_machines(world: &mut World, indices: &[usize]) {
-    for (sender, ends) in world.cut_until.iter_mut().enumerate() {
-        for (recipient, end) in ends.iter_mut().enumerate() {
-            *end = if indices.contains(&sender) == indices.contains(&recipient) { 0 } else { u64::MAX };
-        }
-    }
-}
-
-/// Returns the last restart.
-#[track_caller]
-fn assert_running(world: &mut World) -> Arc<Start> {
-    assert_eq!(wait_for_outcome(world), Outcome::Running, "{:?}", world.cause);
-    world.checker.lineage.generations.last().unwrap().1.clone()
-}
-
-/// Returns the cause with which the coordinator stops.
-#[track_caller]
-fn assert_refused(world: &mut World) -> Cause {
-    let generation_count = world.checker.lineage.generations.len();
-    assert_eq!(wait_for_outcome(world), Outcome::Refused);
-    assert_eq!(world.checker.lineage.generations.len(), generation_count);
-    world.cause.clone().unwrap()
-}
-
-fn restart_machines(world: &mut World, indices: impl IntoIterator<Item = usize>) {
-    indices.into_iter().for_each(|index| world.start_process(index));
-}
-
-fn restart_from_copies(world: &mut World, indices: impl IntoIterator<Item = usize>, disks: &[Disk]) {
-    for index in indices {
-        world.restore_disk(index, &disks[index]);
-        world.start_process(index);
-    }
-}
-
-fn list_losses(nodes: &[u32], cause: LossCause) -> BTreeMap<NodeId, LossCause> {
-    nodes.iter().map(|&node| (NodeId(node), cause)).collect()
-}
+use crate::scripting::*;
+use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, Mode, World};
 
 #[test]
 fn quorum_of_copies_that_lack_one_flush_is_refused_until_the_originals_return() {
@@ -121,8 +39,10 @@ fn restarted_coordinator_counts_an_outdated_directory_together_with_absent_store
         restart_from_copies(&mut world, [1], &copies);
         world.machines[2].disk.stores.remove(&NodeId(2));
         restart_machines(&mut world, [2, COORDINATOR]);
-        let losses = [(1, list_losses(&[1, 5, 9], LossCause::Outdated)), (2, list_losses(&[2], LossCause::Absent))];
-        assert_eq!(assert_refused(&mut world), Cause::TooManyLosses { count: 4, limit: 3, losses: losses.into() });
+        let expected_losses =
+            [(1, list_losses(&[1, 5, 9], LossCause::Outdated)), (2, list_losses(&[2], LossCause::Absent))];
+        let Cause::TooManyLosses { count: 4, limit: 3, losses, .. } = assert_refused(&mut world) else { panic!() };
+        assert_eq!(losses, expected_losses.into());
     }
 }
 
@@ -188,7 +108,7 @@ fn lost_store_is_admitted_beside_complete_copies_of_killed_hosts() {
 
 #[test]
 fn wall_clock_stops_all_nodes_once_returning_validators_reach_a_third() {
-    let mut world = start_run(true);
+    let mut world = start_run(Mode::WallClock);
     world.slot_probability = 0.0;
     for (host, expected_hosts) in [(1, BTreeSet::from([1])), (2, (0..4).collect())] {
         world.start_process(host);
@@ -202,7 +122,7 @@ fn wall_clock_stops_all_nodes_once_returning_validators_reach_a_third() {
 
 #[test]
 fn nodes_of_a_host_that_one_peer_does_not_hear_move_and_the_host_exits() {
-    let mut world = start_run(false);
+    let mut world = start_run(Mode::Restart);
     world.cut_until[1][2] = u64::MAX;
     run_ticks(&mut world, 3 * FAILOVER_TICKS);
     assert!(world.machines[1].process.is_none());
@@ -211,7 +131,7 @@ fn nodes_of_a_host_that_one_peer_does_not_hear_move_and_the_host_exits() {
 
 #[test]
 fn stopped_run_needs_every_host_until_it_is_declared_lost() {
-    let mut world = start_run(false);
+    let mut world = start_run(Mode::Restart);
     world.machines[1].process = None;
     restart_machines(&mut world, [0, 2, 3, COORDINATOR]);
     run_ticks(&mut world, HOST_TIMEOUT_TICKS + 2);
@@ -226,7 +146,7 @@ fn stopped_run_needs_every_host_until_it_is_declared_lost() {
 
 #[test]
 fn inputs_are_committed_without_the_coordinator_and_the_first_leader() {
-    let mut world = start_run(true);
+    let mut world = start_run(Mode::WallClock);
     let input_count = world.checker.inputs.len();
     [0, COORDINATOR].into_iter().for_each(|index| world.machines[index].process = None);
     submit_input(&mut world, 2);
@@ -236,7 +156,7 @@ fn inputs_are_committed_without_the_coordinator_and_the_first_leader() {
 
 #[test]
 fn second_coordinator_replaces_the_first_unless_it_is_of_another_timeline() {
-    for mut world in start_runs_on_both_clocks() {
+    for mut world in [Mode::Replay, Mode::WallClock].map(start_run) {
         let backup = world.copy_disks();
         let foreign_disks = create_foreign_disks(&mut world, &backup);
         assert_running(&mut world);
@@ -255,7 +175,7 @@ fn second_coordinator_replaces_the_first_unless_it_is_of_another_timeline() {
 
 #[test]
 fn stores_that_are_later_than_every_log_are_refused() {
-    let mut world = start_run(false);
+    let mut world = start_run(Mode::Restart);
     let mut copies = world.copy_disks();
     assert_running(&mut world);
     copies[2].stores = world.machines[2].disk.stores.clone();
@@ -265,7 +185,7 @@ fn stores_that_are_later_than_every_log_are_refused() {
 
 #[test]
 fn logged_loss_stands_if_the_store_returns_before_its_host_has_emptied_it() {
-    let mut world = start_run(false);
+    let mut world = start_run(Mode::Restart);
     let originals = world.copy_disks();
     world.machines[1].disk.stores.remove(&NodeId(1));
     world.start_process(1);
@@ -276,7 +196,7 @@ fn logged_loss_stands_if_the_store_returns_before_its_host_has_emptied_it() {
 
 #[test]
 fn foreign_directory_is_lost_after_a_power_cut_at_the_start_of_a_generation() {
-    let mut world = start_run(false);
+    let mut world = start_run(Mode::Restart);
     pause_slots(&mut world);
     let backup = world.copy_disks();
     let foreign_disks = create_foreign_disks(&mut world, &backup);
@@ -300,8 +220,14 @@ fn majority_of_the_previous_generation_cannot_bypass_one_that_may_have_started()
     let mut world = start_weighted_run();
     pause_slots(&mut world);
     isolate_machines(&mut world, &[0, 1]);
-    let write_count = world.machines[2].disk.writes.len();
-    run_until(&mut world, |world| world.machines[2].disk.writes.len() > write_count);
+    run_until(&mut world, |world| {
+        world
+            .checker
+            .attempts
+            .keys()
+            .nth(1)
+            .is_some_and(|&id| world.machines[2].disk.read_state().log.has_generation(id))
+    });
     // Hosts 4 to 6 are a majority of the new generation, and hosts 0 to 3 of the old one.
     isolate_machines(&mut world, &[4, 5, 6, 7]);
     world.start_process(8);
@@ -313,7 +239,7 @@ fn majority_of_the_previous_generation_cannot_bypass_one_that_may_have_started()
 
 #[test]
 fn committed_bound_survives_a_power_cut_although_a_former_leader_has_a_longer_log() {
-    let mut world = start_run(false);
+    let mut world = start_run(Mode::Restart);
     pause_slots(&mut world);
     world.machines[COORDINATOR].process = None;
     isolate_machines(&mut world, &[0]);
@@ -328,7 +254,7 @@ fn committed_bound_survives_a_power_cut_although_a_former_leader_has_a_longer_lo
 
 #[test]
 fn coordinator_continues_if_its_successor_is_lost_before_its_generation() {
-    let mut world = start_run(false);
+    let mut world = start_run(Mode::Replay);
     world.start_process(COORDINATOR + 1);
     run_until(&mut world, |world| world.checker.attempts.len() == 2);
     world.machines[COORDINATOR + 1].process = None;
@@ -337,31 +263,29 @@ fn coordinator_continues_if_its_successor_is_lost_before_its_generation() {
 
 #[test]
 fn hosts_that_are_declared_lost_count_while_the_wall_clock_runs() {
-    let mut world = start_run(true);
+    let mut world = start_run(Mode::WallClock);
     (1..4).for_each(|host| world.machines[host].process = None);
     world.start_process_with_lost_hosts(COORDINATOR, (1..4).collect());
     run_until(&mut world, |world| world.machines[COORDINATOR].process.is_none());
     assert!(matches!(world.cause, Some(Cause::TooManyLosses { count: 9, .. })));
 }
 
-/// An open bug, which only a replay can fix: the hosts fail before they report the flush.
+/// The hosts fail before they report the flush.
 #[test]
-#[should_panic(expected = "has changed")]
 fn quorum_of_copies_that_lack_an_unrecorded_flush_changes_no_record() {
-    let mut world = start_run(false);
+    let mut world = start_run(Mode::Replay);
     pause_slots(&mut world);
     let copies = world.copy_disks();
     run_slot(&mut world);
     restart_from_copies(&mut world, 0..3, &copies);
     run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
-    world.checker.excess = None;
     assert_running(&mut world);
 }
 
 #[test]
 fn one_host_without_a_vote_shows_that_all_other_machines_are_old_copies() {
-    for is_wall_clock in [false, true] {
-        let mut world = World::new(1, 6, 12, is_wall_clock);
+    for mode in [Mode::Restart, Mode::WallClock] {
+        let mut world = World::new(1, 6, 12, mode);
         assert_running(&mut world);
         let copies = world.copy_disks();
         run_ticks(&mut world, 20);
@@ -373,7 +297,7 @@ fn one_host_without_a_vote_shows_that_all_other_machines_are_old_copies() {
 
 #[test]
 fn foreign_run_directory_cannot_replace_an_input_that_was_committed_just_before_a_power_cut() {
-    let mut world = start_run(false);
+    let mut world = start_run(Mode::Restart);
     pause_slots(&mut world);
     let backup = world.copy_disks();
     let foreign_disks = create_foreign_disks(&mut world, &backup);
@@ -397,7 +321,7 @@ fn evidence_alone_shows_that_every_log_and_store_is_an_old_copy() {
 
 #[test]
 fn unrepaired_validators_of_a_silent_host_count_while_the_wall_clock_runs() {
-    let mut world = start_run(true);
+    let mut world = start_run(Mode::WallClock);
     pause_slots(&mut world);
     for host in [0, 1] {
         world.machines[host].disk.stores.clear();
@@ -406,4 +330,34 @@ fn unrepaired_validators_of_a_silent_host_count_while_the_wall_clock_runs() {
         world.machines[0].stalled_until = u64::MAX;
     }
     assert!(matches!(world.cause, Some(Cause::TooManyLosses { count: 6, .. })));
+}
+
+#[test]
+fn generation_number_follows_a_log_that_appears_after_the_first_status() {
+    let mut world = World::new(1, 1, 4, Mode::Replay);
+    assert_running(&mut world);
+    let disk = world.machines[0].disk.clone();
+    cut_power(&mut world);
+    run_ticks(&mut world, 1);
+    restart_from_copies(&mut world, 0..2, &vec![Disk::default(); 2]);
+    run_until(&mut world, |world| world.machines[1].process.as_ref().unwrap().sender.is_some());
+    world.get_process(0).inputs.push_front(Input::DirectoryChanged(disk.read_state()));
+    world.machines[0].disk = disk;
+    assert_running(&mut world);
+}
+
+/// Host 2 has only accepted the input, and nobody else that remains has it.
+#[test]
+fn committed_input_survives_a_restore_of_most_voters_if_one_has_it_on_disk() {
+    let mut world = World::new(1, 3, 12, Mode::Replay);
+    assert_running(&mut world);
+    pause_slots(&mut world);
+    run_ticks(&mut world, 20);
+    let (copies, input_count) = (world.copy_disks(), world.checker.inputs.len());
+    submit_input(&mut world, 0);
+    run_until(&mut world, |world| world.checker.inputs.len() > input_count);
+    assert_eq!(world.get_process(2).applied_inputs.len(), input_count);
+    cut_power(&mut world);
+    restart_from_copies(&mut world, [0, 1, 3], &copies);
+    assert_running(&mut world);
 }

@@ -1,19 +1,49 @@
-//! The machines of one run and the network between them. The hosts come first, and then two machines for coordinators.
+//! The machines of one run and the network between them. The hosts come first, then two machines for coordinators, and
+//! then two for standbys.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use fastrand::Rng;
-use slotsim_supervisor::{Cause, CoordinatorSettings, Input, Settings, Supervisor, TICK_INTERVAL};
+use slotsim_supervisor::{
+    Cause, CoordinatorSettings, Input, Party, ReplaySettings, Settings, Supervisor, TICK_INTERVAL,
+};
+use slotsim_types::{Nanos, NodeId};
 
 use crate::checker::Checker;
-use crate::machine::{Disk, Machine, Process};
+use crate::machine::{Disk, Machine, Process, Store};
 
 pub const STEPS_PER_TICK: u64 = 4;
 pub const FAILOVER_TICKS: u64 = 15;
 pub const HOST_TIMEOUT_TICKS: u64 = 80;
 const LEASE_TICKS: u64 = 4;
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mode {
+    WallClock,
+    /// On the protocol clock, where each process has another build, so that no replay is possible.
+    Restart,
+    Replay,
+}
+
+/// A bug of the simulator, which lasts until the nodes restart from their disks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Defect {
+    /// On this machine.
+    ReplayDiffers(usize),
+    NodeCrashes(NodeId, Nanos),
+}
+
 pub struct World {
+    pub mode: Mode,
+    /// That of each new process.
+    pub build: u64,
+    pub checkpoint_ticks: u32,
+    pub defect: Option<Defect>,
+    /// The stores as the nodes have last written them, which a replay reproduces.
+    pub model_stores: BTreeMap<NodeId, Store>,
+    /// The probability that a host finishes rebuilding its archives in a tick.
+    pub rebuild_probability: f32,
+    pub takeover_count: usize,
     pub rng: Rng,
     pub step: u64,
     pub settings: Settings,
@@ -36,23 +66,30 @@ pub struct World {
 
 impl World {
     /// Starts a new run with one builder.
-    pub fn new(seed: u64, host_count: usize, validator_count: u32, is_wall_clock: bool) -> World {
+    pub fn new(seed: u64, host_count: usize, validator_count: u32, mode: Mode) -> World {
         let node_hosts = (0..=validator_count as usize).map(|node| node % host_count).collect();
-        let settings =
-            Settings { validator_count, hosts: (0..host_count).collect(), node_hosts, is_wall_clock, saved_time: None };
-        World::with_settings(seed, settings)
+        World::with_node_hosts(seed, node_hosts, mode)
     }
 
-    pub fn with_settings(seed: u64, settings: Settings) -> World {
-        let host_count = settings.hosts.len();
+    pub fn with_node_hosts(seed: u64, node_hosts: Vec<usize>, mode: Mode) -> World {
+        let (validator_count, hosts) = (node_hosts.len() as u32 - 1, BTreeSet::from_iter(node_hosts.clone()));
+        let (host_count, is_wall_clock) = (hosts.len(), mode == Mode::WallClock);
+        let settings = Settings { validator_count, hosts, node_hosts, is_wall_clock, saved_time: None };
         let mut world = World {
+            mode,
+            build: 0,
+            checkpoint_ticks: [1, 10, 30, 100][seed as usize % 4],
+            defect: None,
+            model_stores: BTreeMap::new(),
+            rebuild_probability: 0.1,
+            takeover_count: 0,
             rng: Rng::with_seed(seed),
             step: 0,
             checker: Checker::new(settings.clone(), LEASE_TICKS * STEPS_PER_TICK),
             settings,
             host_count,
-            machines: (0..host_count + 2).map(|_| Machine::default()).collect(),
-            cut_until: vec![vec![0; host_count + 2]; host_count + 2],
+            machines: (0..host_count + 4).map(|_| Machine::default()).collect(),
+            cut_until: vec![vec![0; host_count + 4]; host_count + 4],
             loss_probability: 0.0,
             slot_probability: 0.5,
             transient_probability: 0.0,
@@ -70,6 +107,8 @@ impl World {
     /// Replaces any process of the machine.
     pub fn start_process_with_lost_hosts(&mut self, index: usize, declared_lost_hosts: BTreeSet<usize>) {
         let (id, machine, settings) = (self.rng.u64(..), &mut self.machines[index], self.settings.clone());
+        let (build, is_standby) =
+            (if self.mode == Mode::Restart { id } else { self.build }, index >= self.host_count + 2);
         let mut supervisor = if index < self.host_count {
             Supervisor::create_host(settings, index, id, machine.disk.read_state())
         } else {
@@ -81,14 +120,18 @@ impl World {
                 lease_duration: TICK_INTERVAL * LEASE_TICKS as u32,
                 declared_lost_hosts,
                 reached_time: machine.disk.evidence_time,
-                replay: None,
-                is_standby: false,
+                replay: (!settings.is_wall_clock).then(|| ReplaySettings {
+                    build: build.to_string(),
+                    checkpoint_interval: TICK_INTERVAL * self.checkpoint_ticks,
+                    is_directory_shared: false,
+                }),
+                is_standby,
             };
             let settings = Settings { saved_time: machine.disk.saved_time, ..settings };
             Supervisor::create_coordinator(settings, coordinator_settings, id, machine.disk.read_state())
         };
         supervisor.set_compaction_threshold(self.rng.choice([0, 0, 1000, usize::MAX]).unwrap());
-        (machine.process, machine.restart_at) = (Some(Process::new(id, supervisor)), None);
+        (machine.process, machine.restart_at) = (Some(Process::new(id, supervisor, build, is_standby)), None);
     }
 
     /// Kills the machine's process, and gives it a copy of `disk`.
@@ -96,6 +139,26 @@ impl World {
         let machine = &mut self.machines[index];
         (machine.process, machine.disk) = (None, Disk { is_restored: true, ..disk.clone() });
         machine.disk.sync_files();
+    }
+
+    pub fn get_process(&mut self, index: usize) -> &mut Process {
+        self.machines[index].process.as_mut().unwrap()
+    }
+
+    pub fn get_party(&self, index: usize) -> Party {
+        if index < self.host_count { Party::Host(index) } else { Party::Coordinator }
+    }
+
+    /// Lets each running node of the machine change its store.
+    pub fn update_stores(&mut self, index: usize, update_store: impl Fn(NodeId, &mut Store)) {
+        let Machine { disk, process, .. } = &mut self.machines[index];
+        for &node in process.iter().flat_map(|process| &process.running_nodes) {
+            let store = disk.stores.get_mut(&node).unwrap();
+            // A host whose nodes have moved may still run.
+            let latest = self.checker.recoveries.latest_stores.get_mut(&node).filter(|latest| *latest == store);
+            update_store(node, store);
+            latest.into_iter().for_each(|latest| *latest = *store);
+        }
     }
 
     pub fn copy_disks(&self) -> Vec<Disk> {

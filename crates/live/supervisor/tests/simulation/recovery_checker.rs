@@ -1,0 +1,201 @@
+//! The properties of each checkpoint and of each start of a generation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use slotsim_supervisor::{
+    Checkpoint, CheckpointId, Generation, Lineage, LossCause, Party, Replay, Settings, Start, StoreVersions,
+};
+use slotsim_types::NodeId;
+
+use crate::machine::{Disk, Store};
+
+/// The truth about one machine when its process was fenced.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    pub step: u64,
+    pub disk: Disk,
+    pub recorded_versions: StoreVersions,
+    /// The nodes whose latest flush is on `disk`.
+    pub current_nodes: BTreeSet<NodeId>,
+    pub is_running: bool,
+    pub build: u64,
+    /// A defect has ended a replay of this process, and no generation has started there since.
+    pub has_replay_failed: bool,
+}
+
+#[derive(Default)]
+pub struct AttemptRecord {
+    pub hosts: BTreeMap<usize, Snapshot>,
+    /// Its coordinator when the first host was fenced, unless that had ended.
+    pub coordinator: Option<(u64, Snapshot)>,
+    pub shard_holders: Option<BTreeSet<NodeId>>,
+    /// The nodes for which those have enough shards.
+    pub rebuildable_nodes: BTreeSet<NodeId>,
+    pub checkpoint: Option<Checkpoint>,
+    /// The parts of `checkpoint` that some host has found.
+    pub intact_parts: BTreeSet<Party>,
+}
+
+impl AttemptRecord {
+    pub fn iter_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        self.hosts.values().chain(self.coordinator.iter().map(|(_, snapshot)| snapshot))
+    }
+}
+
+#[derive(Default)]
+pub struct RecoveryChecker {
+    pub byzantine_validators: BTreeSet<NodeId>,
+    /// The latest store that each node has run from. A node that must start empty has none.
+    pub latest_stores: BTreeMap<NodeId, Store>,
+    /// The highest record that each validator has ever flushed.
+    pub flushed_heights: BTreeMap<NodeId, usize>,
+    /// Each intact copy that a host has written: the checkpoint, the owner and that host.
+    pub stored_copies: BTreeSet<(CheckpointId, Party, usize)>,
+    /// Those that some process has seen complete.
+    pub complete_checkpoints: BTreeSet<CheckpointId>,
+    /// The generation and the time of the last restart from the disks after time 0.
+    pub last_restart: Option<CheckpointId>,
+    /// The builds of the last generation.
+    builds: BTreeSet<u64>,
+    /// The generation and the time of the last replay that each node began with lost data.
+    replayed_losses: BTreeMap<NodeId, CheckpointId>,
+}
+
+impl RecoveryChecker {
+    pub fn get_checkpoint(&self) -> CheckpointId {
+        self.complete_checkpoints.last().copied().unwrap_or_default()
+    }
+
+    /// Continues after the last generation of `lineage`, whose history the checker has not seen.
+    pub fn adopt_timeline(&mut self, lineage: &Lineage, attempt: &AttemptRecord) {
+        self.builds = attempt.iter_snapshots().map(|it| it.build).collect();
+        lineage.generations.iter().for_each(|(generation, start)| self.record_start(generation, start));
+    }
+
+    fn record_start(&mut self, generation: &Generation, start: &Start) {
+        let position = CheckpointId { generation: generation.id, time: start.time };
+        if let Some(replay) = start.get_replay() {
+            self.replayed_losses
+                .extend(start.losses.keys().chain(&replay.outdated_nodes).map(|&node| (node, position)));
+        } else if start.time > 0 {
+            self.last_restart = Some(position);
+        }
+        self.latest_stores.retain(|node, _| !start.losses.contains_key(node));
+    }
+
+    pub fn check_completion(&mut self, id: CheckpointId, generation: &Generation) {
+        for owner in generation.members.keys().copied().map(Party::Host).chain([Party::Coordinator]) {
+            let copy_count = self.stored_copies.range((id, owner, 0)..(id, owner, usize::MAX)).count();
+            assert!(copy_count >= generation.members.len().min(3), "{copy_count} hosts have the part of {owner:?}");
+        }
+        self.complete_checkpoints.insert(id);
+    }
+
+    /// `lineage` precedes `generation`. Returns whether a third of the validators are faulty because of unrecorded losses.
+    pub fn check_start(
+        &mut self,
+        settings: &Settings,
+        lineage: &Lineage,
+        attempt: &AttemptRecord,
+        (generation, start): (&Generation, &Start),
+    ) -> bool {
+        assert!(attempt.hosts.keys().eq(generation.members.keys()), "a member was not fenced");
+        self.check_stores(settings, lineage, attempt, start);
+        let builds = BTreeSet::from_iter(attempt.iter_snapshots().map(|it| it.build));
+        let has_other_build = (&builds | &self.builds).len() > 1;
+        let is_replay_excluded = has_other_build || attempt.iter_snapshots().any(|it| it.has_replay_failed);
+        let mut is_excessive = false;
+        if let Some(replay) = start.get_replay() {
+            assert!(!has_other_build, "another build replays the run");
+            self.check_replay(lineage, attempt, start, replay);
+        } else {
+            is_excessive = self.check_restart(settings, lineage, attempt, start);
+            if start.time > 0 && !settings.is_wall_clock {
+                let mut owners = attempt.checkpoint.iter().flat_map(|it| it.digests.keys());
+                let is_part_lost = owners.any(|it| *it != Party::Coordinator && !attempt.intact_parts.contains(it));
+                let lacks_checkpoint = is_part_lost || self.last_restart > Some(self.get_checkpoint());
+                assert!(is_replay_excluded || lacks_checkpoint, "the run is disturbed without a reason: {start:?}");
+            }
+        }
+        self.builds = builds;
+        self.record_start(generation, start);
+        is_excessive
+    }
+
+    fn check_stores(&self, settings: &Settings, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) {
+        for (node, host) in (0..).map(NodeId).zip(&lineage.node_hosts) {
+            let (Some(snapshot), loss) = (attempt.hosts.get(host), start.losses.get(&node)) else {
+                assert_eq!(start.losses.get(&node), (!settings.is_wall_clock).then_some(&LossCause::HostSilent));
+                continue;
+            };
+            let (store, replay) = (snapshot.disk.stores.get(&node).copied().unwrap_or_default(), start.get_replay());
+            if loss.is_some() {
+                // Only a checkpoint proves that a replay has ended.
+                let may_be_incomplete =
+                    store.report.is_rebuilding || self.replayed_losses.get(&node) > Some(&self.get_checkpoint());
+                let is_intact = snapshot.current_nodes.contains(&node) && !(replay.is_none() && may_be_incomplete);
+                assert!(!is_intact, "intact data of node {node} is discarded");
+                continue;
+            }
+            let records = attempt.iter_snapshots().filter_map(|it| it.recorded_versions.get(&node));
+            let mut records = records.filter(|it| lineage.generations.iter().any(|(own, _)| own.id == it.generation));
+            let is_outdated = !snapshot.is_running && records.any(|version| *version > store.report.version);
+            let is_completed = replay.is_some_and(|replay| replay.outdated_nodes.contains(&node));
+            assert!(!is_outdated || is_completed || start.time == 0, "node {node} starts before a recorded position");
+            assert!(!store.is_foreign && !store.report.is_damaged, "node {node} starts from an invalid store");
+            match replay {
+                Some(replay) => assert!(store.can_rewind(replay.checkpoint.id), "node {node} lacks the checkpoint"),
+                None => assert!(!store.is_incomplete && !store.report.is_rebuilding, "node {node} is not rebuilt"),
+            }
+        }
+    }
+
+    fn check_replay(&mut self, lineage: &Lineage, attempt: &AttemptRecord, start: &Start, replay: &Replay) {
+        let id = replay.checkpoint.id;
+        assert!(id >= self.get_checkpoint(), "the replay needs a deleted checkpoint");
+        assert!(Some(id) > self.last_restart, "the replay passes a restart");
+        let Some((generation, _)) = lineage.generations.iter().find(|(it, _)| it.id == id.generation) else {
+            return assert_eq!(id, CheckpointId::GENESIS, "the checkpoint is of another timeline");
+        };
+        self.check_completion(id, generation);
+        for owner in &attempt.intact_parts {
+            let holders = replay.holders[owner].iter().filter_map(|holder| attempt.hosts.get(&holder.get_host()?));
+            assert!(holders.count() >= attempt.hosts.len().min(3), "the part of {owner:?} keeps too few copies");
+        }
+        let stores = (0..).map(NodeId).zip(&lineage.node_hosts);
+        let stores = stores.filter_map(|(node, host)| attempt.hosts.get(host)?.disk.stores.get_key_value(&node));
+        for node in stores.filter(|(_, it)| it.report.is_rebuilding).map(|(node, _)| node).chain(start.losses.keys()) {
+            assert!(attempt.rebuildable_nodes.contains(node), "the shards for node {node} were not counted");
+        }
+        let mut holders = attempt.shard_holders.iter().flatten();
+        assert!(holders.all(|node| !start.losses.contains_key(node)), "the shards of a lost store were counted");
+    }
+
+    fn check_restart(&self, settings: &Settings, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) -> bool {
+        let (mut known_faulty, mut unnoticed) = (self.byzantine_validators.clone(), BTreeSet::new());
+        for (node, host) in (0..).map(NodeId).zip(&lineage.node_hosts) {
+            let store = match attempt.hosts.get(host) {
+                Some(snapshot) => Some(snapshot.disk.stores.get(&node).copied().unwrap_or_default()),
+                None => self.latest_stores.get(&node).copied(),
+            };
+            match store.filter(|store| !store.report.is_unrepaired && !start.losses.contains_key(&node)) {
+                Some(store) => {
+                    unnoticed.extend((Some(&store.height) < self.flushed_heights.get(&node)).then_some(node))
+                }
+                None => _ = known_faulty.insert(node),
+            }
+        }
+        let validator_count = settings.validator_count;
+        let is_third =
+            |nodes: &BTreeSet<NodeId>| 3 * nodes.range(..NodeId(validator_count)).count() >= validator_count as usize;
+        if start.losses.range(..NodeId(validator_count)).next().is_some() {
+            assert!(!is_third(&known_faulty), "the losses exceed the fault model");
+            let holders = attempt.shard_holders.as_ref().expect("data is discarded without enough shards");
+            assert!(holders.is_disjoint(&known_faulty), "the shards of a faulty validator were counted");
+        }
+        let has_running_host = attempt.hosts.values().any(|snapshot| snapshot.is_running);
+        assert!(settings.is_wall_clock || !has_running_host, "some nodes continue while the others restart");
+        // Nothing excuses a host that joins a running wall clock.
+        !unnoticed.is_empty() && is_third(&(&known_faulty | &unnoticed)) && !has_running_host
+    }
+}

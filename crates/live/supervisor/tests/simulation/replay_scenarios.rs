@@ -1,0 +1,197 @@
+//! Histories in which the run must replay, restart or stop.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use slotsim_supervisor::{Cause, CheckpointId, Failure, LossCause, Party, RestartCause, StartMode};
+use slotsim_types::NodeId;
+
+use crate::driver::run_ticks;
+use crate::failures::kill_node;
+use crate::history::submit_input;
+use crate::machine::Disk;
+use crate::nodes::run_slot;
+use crate::scripting::*;
+use crate::world::{Defect, Mode, World};
+
+fn start_run_with_checkpoint(host_count: usize) -> World {
+    let mut world = World::new(2, host_count, 12, Mode::Replay);
+    wait_for_checkpoint(&mut world);
+    world
+}
+
+fn wait_for_checkpoint(world: &mut World) -> CheckpointId {
+    let previous = world.checker.recoveries.get_checkpoint();
+    run_until(world, |world| world.checker.recoveries.get_checkpoint() > previous);
+    run_ticks(world, 1);
+    world.checker.recoveries.get_checkpoint()
+}
+
+fn wait_for_generation(world: &mut World) -> StartMode {
+    let count = world.checker.lineage.generations.len();
+    run_until(world, |world| world.checker.lineage.generations.len() > count);
+    run_ticks(world, 1);
+    world.checker.lineage.generations[count].1.mode.clone()
+}
+
+#[test]
+fn one_lost_host_of_three_and_two_of_five_replay() {
+    for (host_count, lost_hosts, expected_loss_count) in [(3, 0..1, 5), (5, 0..2, 6)] {
+        let mut world = start_run_with_checkpoint(host_count);
+        let expected_checkpoint = wait_for_checkpoint(&mut world);
+        lost_hosts.for_each(|host| world.machines[host].stalled_until = u64::MAX);
+        let start = assert_running(&mut world);
+        assert_eq!(
+            (start.get_replay().unwrap().checkpoint.id, start.losses.len()),
+            (expected_checkpoint, expected_loss_count)
+        );
+    }
+}
+
+#[test]
+fn last_original_holder_of_a_part_can_be_lost_during_the_replay() {
+    let mut world = start_run_with_checkpoint(5);
+    pause_slots(&mut world);
+    for lost_hosts in [1..3, 0..1] {
+        lost_hosts.for_each(|host| world.machines[host].stalled_until = u64::MAX);
+        assert!(matches!(wait_for_generation(&mut world), StartMode::Replay(_)));
+        run_ticks(&mut world, 2);
+    }
+    assert_running(&mut world);
+}
+
+#[test]
+fn copies_that_contain_the_checkpoint_cost_no_store_unless_the_replay_differs() {
+    for defect in [None, Some(Defect::ReplayDiffers(0))] {
+        let mut world = start_run_with_checkpoint(3);
+        let copies = world.copy_disks();
+        run_ticks(&mut world, 15);
+        world.defect = defect;
+        restart_from_copies(&mut world, 0..3, &copies);
+        let StartMode::Replay(replay) = wait_for_generation(&mut world) else { panic!("the nodes have restarted") };
+        assert_eq!(replay.outdated_nodes.len(), 12);
+        match defect {
+            None => assert_eq!(assert_running(&mut world).losses, BTreeMap::new()),
+            Some(_) => assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { count: 12, .. })),
+        }
+    }
+}
+
+#[test]
+fn too_few_shards_stop_the_run_and_change_no_file() {
+    let mut world = start_run_with_checkpoint(4);
+    cut_power(&mut world);
+    let originals = world.copy_disks();
+    (0..3).for_each(|host| world.machines[host].disk.stores.clear());
+    let list_files =
+        |world: &World| Vec::from_iter(world.copy_disks().into_iter().map(|it| (it.writes, it.stores, it.parts)));
+    let expected_files = list_files(&world);
+    world.start_process(COORDINATOR);
+    assert!(matches!(assert_refused(&mut world), Cause::TooFewShards { .. }));
+    assert!(list_files(&world) == expected_files);
+    restart_from_copies(&mut world, 0..=COORDINATOR, &originals);
+    assert!(assert_running(&mut world).get_replay().is_some());
+}
+
+#[test]
+fn crash_that_repeats_restarts_every_node_and_the_next_failure_replays_after_a_checkpoint() {
+    let mut world = start_run_with_checkpoint(4);
+    world.defect = Some(Defect::NodeCrashes(NodeId(5), world.checker.bound.unwrap() + 1));
+    assert!(matches!(wait_for_generation(&mut world), StartMode::Replay(_)));
+    let expected_cause = RestartCause::ReplayFailed("node 5 crashed 2 times in a row".into());
+    run_until(&mut world, |world| world.defect.is_none());
+    assert_eq!(world.checker.lineage.generations.last().unwrap().1.mode, StartMode::Restart(expected_cause));
+    pause_slots(&mut world);
+    kill_node(&mut world, 0);
+    assert_eq!(assert_running(&mut world).mode, StartMode::Restart(RestartCause::NoCheckpoint));
+    // This is less than the interval between two checkpoints.
+    run_ticks(&mut world, 10);
+    kill_node(&mut world, 0);
+    assert!(assert_running(&mut world).get_replay().is_some());
+}
+
+#[test]
+fn only_16_kills_of_one_node_without_progress_end_the_replays() {
+    for has_progress in [false, true] {
+        let mut world = start_run_with_checkpoint(1);
+        for kill_count in 1..=16 {
+            pause_slots(&mut world);
+            world.get_process(0).running_nodes.remove(&NodeId(1));
+            world.get_process(0).report_failure(Failure::NodeKilled(NodeId(1)));
+            world.get_process(0).has_replay_failed = kill_count == 16;
+            let is_replay = matches!(wait_for_generation(&mut world), StartMode::Replay(_));
+            assert_eq!(is_replay, has_progress || kill_count < 16);
+            if has_progress {
+                assert_running(&mut world);
+            }
+        }
+    }
+}
+
+#[test]
+fn replay_needs_one_copy_of_each_hosts_part_and_none_of_the_coordinators() {
+    for (owner, machines, is_replay_expected) in
+        [(Party::Host(0), 0..2, true), (Party::Host(0), 0..3, false), (Party::Coordinator, 0..5, true)]
+    {
+        let mut world = start_run_with_checkpoint(4);
+        cut_power(&mut world);
+        let parts = world.machines[machines].iter_mut().flat_map(|machine| &mut machine.disk.parts);
+        parts.for_each(|(key, part)| part.is_damaged = key.1 == owner);
+        world.start_process(COORDINATOR);
+        assert_eq!(assert_running(&mut world).mode != StartMode::Restart(RestartCause::PartLost), is_replay_expected);
+    }
+}
+
+#[test]
+fn another_build_of_a_host_or_of_every_process_restarts_every_node() {
+    for machines in [1..2, 0..5] {
+        let mut world = start_run_with_checkpoint(4);
+        world.build += 1;
+        restart_machines(&mut world, machines);
+        let start = assert_running(&mut world);
+        assert_eq!(start.mode, StartMode::Restart(RestartCause::OtherBuild));
+        assert_eq!(start.restarted_hosts, BTreeSet::from_iter(0..4));
+    }
+}
+
+#[test]
+fn replaced_store_is_lost_in_a_restart_until_it_is_rebuilt() {
+    for (rebuild_probability, expected_nodes) in [(0.0, &[1, 5, 9][..]), (1.0, &[])] {
+        let mut world = start_run_with_checkpoint(4);
+        world.rebuild_probability = rebuild_probability;
+        restart_from_copies(&mut world, [1], &vec![Disk::default(); 2]);
+        wait_for_checkpoint(&mut world);
+        world.build += 1;
+        restart_machines(&mut world, 0..=COORDINATOR);
+        assert_eq!(assert_running(&mut world).losses, list_losses(expected_nodes, LossCause::Incomplete));
+    }
+}
+
+#[test]
+fn checkpoint_whose_part_never_arrives_is_replaced() {
+    let mut world = start_run_with_checkpoint(4);
+    let previous = world.checker.recoveries.get_checkpoint();
+    run_slot(&mut world);
+    pause_slots(&mut world);
+    run_ticks(&mut world, 40);
+    assert!(world.get_process(2).plan.take().unwrap().id > previous);
+    world.slot_probability = 0.5;
+    run_ticks(&mut world, 500);
+    assert_eq!(world.checker.recoveries.get_checkpoint(), previous);
+    wait_for_checkpoint(&mut world);
+}
+
+#[test]
+fn size_of_the_log_does_not_grow_with_the_run() {
+    let mut world = start_run_with_checkpoint(4);
+    (world.slot_probability, world.transient_probability) = (1.0, 0.5);
+    (0..=COORDINATOR).for_each(|index| world.get_process(index).supervisor.set_compaction_threshold(0));
+    let [first_size, .., last_size] = [(); 10].map(|()| {
+        for tick in 0..90 {
+            submit_input(&mut world, tick % 5);
+            run_ticks(&mut world, 1);
+        }
+        let writes = world.machines.iter().flat_map(|machine| &machine.disk.writes);
+        writes.map(|write| format!("{write:?}").len()).sum::<usize>()
+    });
+    assert!(last_size < first_size * 3 / 2, "the logs have grown from {first_size} to {last_size} characters");
+}

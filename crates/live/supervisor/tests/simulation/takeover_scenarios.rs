@@ -1,0 +1,86 @@
+//! Histories in which a coordinator is lost, stalled or replaced.
+
+use slotsim_supervisor::Cause;
+
+use crate::driver::{run_step, run_ticks};
+use crate::history::submit_input;
+use crate::machine::Disk;
+use crate::scripting::*;
+use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, Mode, STEPS_PER_TICK, World};
+
+const STANDBYS: [usize; 2] = [COORDINATOR + 2, COORDINATOR + 3];
+
+fn start_run_with_standbys() -> World {
+    let mut world = start_run(Mode::Replay);
+    restart_machines(&mut world, STANDBYS);
+    submit_input(&mut world, COORDINATOR);
+    run_ticks(&mut world, 2 * HOST_TIMEOUT_TICKS);
+    world
+}
+
+fn count_waiting_standbys(world: &World) -> usize {
+    world.machines.iter().flat_map(|machine| &machine.process).filter(|process| process.is_standing_by).count()
+}
+
+#[test]
+fn standbys_wait_during_a_short_stall_and_while_the_coordinator_reaches_most_hosts() {
+    let mut world = start_run_with_standbys();
+    world.machines[COORDINATOR].stalled_until = world.step + (FAILOVER_TICKS - 3) * STEPS_PER_TICK;
+    run_ticks(&mut world, 2 * FAILOVER_TICKS);
+    assert_eq!(world.checker.attempts.len(), 1);
+    world.cut_until[COORDINATOR][1] = u64::MAX;
+    run_ticks(&mut world, 3 * FAILOVER_TICKS);
+    assert_eq!(assert_running(&mut world).moves.len(), 3);
+    assert_eq!((world.checker.attempts.len(), count_waiting_standbys(&world)), (2, 2));
+}
+
+#[test]
+fn each_lost_coordinator_is_replaced_by_one_standby() {
+    let mut world = start_run_with_standbys();
+    for expected_count in [1, 0] {
+        let is_coordinator = |&index: &usize| world.machines[index].process.iter().any(|it| !it.is_standing_by);
+        let coordinator = (COORDINATOR..).find(is_coordinator).unwrap();
+        world.restore_disk(coordinator, &Disk::default());
+        assert!(assert_running(&mut world).get_replay().is_some());
+        run_ticks(&mut world, 2 * HOST_TIMEOUT_TICKS);
+        assert_eq!(count_waiting_standbys(&world), expected_count);
+        assert_eq!(world.checker.lineage.generations.len(), 3 - expected_count);
+    }
+}
+
+#[test]
+fn stalled_coordinator_stops_once_a_standby_has_replaced_it() {
+    let mut world = start_run_with_standbys();
+    world.machines[COORDINATOR].stalled_until = world.step + 3 * FAILOVER_TICKS * STEPS_PER_TICK;
+    run_until(&mut world, |world| world.machines[COORDINATOR].process.is_none());
+    assert_eq!(world.cause, Some(Cause::Replaced));
+    assert_running(&mut world);
+    assert_eq!(world.checker.lineage.generations.len(), 2);
+}
+
+#[test]
+fn standbys_stop_if_the_hosts_have_exited_or_lost_the_run() {
+    for are_hosts_started in [false, true] {
+        let mut world = start_run_with_standbys();
+        (0..=COORDINATOR).for_each(|index| world.restore_disk(index, &Disk::default()));
+        restart_machines(&mut world, (0..COORDINATOR).filter(|_| are_hosts_started));
+        run_until(&mut world, |world| STANDBYS.iter().all(|&index| world.machines[index].process.is_none()));
+        assert_eq!(world.checker.attempts.len(), 1);
+    }
+}
+
+/// Its first statuses predate the generation that the later ones show.
+#[test]
+fn second_coordinator_that_stalls_at_its_start_finds_the_majority() {
+    let mut world = start_run(Mode::Replay);
+    let copy = world.machines[COORDINATOR].disk.clone();
+    world.restore_disk(COORDINATOR + 1, &copy);
+    world.start_process(COORDINATOR + 1);
+    world.cut_until[0][COORDINATOR + 1] = world.step + 3 * STEPS_PER_TICK;
+    (0..2 * STEPS_PER_TICK).for_each(|_| run_step(&mut world));
+    world.machines[COORDINATOR + 1].stalled_until = world.step + 20 * STEPS_PER_TICK;
+    world.start_process(0);
+    run_ticks(&mut world, 60);
+    assert!(world.machines[COORDINATOR + 1].process.is_some(), "it has stopped with {:?}", world.cause);
+    assert_running(&mut world);
+}
