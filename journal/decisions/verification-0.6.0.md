@@ -16,6 +16,65 @@ These are single runs on 32 cores that other jobs shared, so their times say not
 | `hosts-old-copy-accepted` | Python's `copytree` fails on `transfers/commit.sock`, a new socket in each host's directory. A user's backup script could fail in the same way. |
 | `storage-old-run-power-cut-false-violation` | No build of 0.3.0 was at hand. |
 
+## An independent test of equal results
+
+A model that had written none of the code tested the release build of 947e7f1b. It injected no unplanned failure.
+
+### Both engines on the built-in scenarios
+
+`scripts/compare_engines.py` compares the exit status and the `model_digest`.
+
+| Runs | Seed | Slots of the long scenarios | Result |
+|---|---|---|---|
+| 1,000 validators under `fast`, without `standard` | 1 | 300 | 7 of 8 are equal. `gossip-overload` did not run live, because its preflight needs 247 GB of memory. |
+| 16 validators on 1 core | 2 | 30 | 9 of 9 are equal. |
+| 16 validators under `paced` | 3 | 30 | 9 of 9 are equal. |
+| 16 validators on 3 hosts of one machine | 4 | 30 | 9 of 9 are equal. |
+
+### Clients and fault commands
+
+45 runs of 90 slots had 7 or 10 validators on 1, 2, 3 or 5 hosts, under `paced` or `fast`. They accepted 2,166 random commands for node, network, builder and validator faults.
+The tester's own checker read 496,158 operations, and executed the downloaded payloads to derive every root, balance and receipt. It verified no signature or payload commitment.
+No answer was wrong, and every model column equalled that of the run's `fork`. Builders acknowledged 35,011 submissions. Each transfer executed, lost its nonce to a conflicting one, or waited behind a nonce gap.
+The checker rejected each of eight histories with one altered operation.
+
+In one more run, 1,000 clients sent 40,000 transfers while builders were crashed, paused and partitioned. All executed, and the rows equalled the fork's.
+
+### Virtual checkpoints
+
+All 64 comparisons with 16 validators gave equal results. They ran `resume`, `explain` and `fork` with flipped bits, truncated files, misnamed or foreign checkpoints and deleted objects.
+Fourteen of them compared a fork with `--set` from a checkpoint with the same fork from slot 1. The limits on time and size for `standard` were not measured.
+
+### Finds
+
+Reading the code and the tests led to all five, and the random runs to none. Each was repeated, and passed without its trigger.
+
+| Find on 947e7f1b | Cause |
+|---|---|
+| A builder with 1 Gbit/s up and 3 Mbit/s down had no execution state 1,947 slots after one crash, under four of four seeds. With uplinks of 3 Mbit/s it recovered. | Probably the timeouts and windows, which take the uplink's rate for the downlink's. The replay's shards then displace the snapshot's pages. |
+| Clients' transfers changed `bytes`, `messages` and the `model_digest`. A builder had executed a no-op, and lacked the next payload, which had the same length. | A builder finds states by their roots, and only a transfer makes those two roots differ. The random runs drew a length for each payload, which hides this. |
+| `fork --slot 20 --set slots=25` dropped the command `withhold-proof --slots 8-26`, so earlier no-ops became proven. Its warning blamed the build. | Any command that was invalid in the fork's scenario counted as committed too late. |
+| `slotsim fault` exited with 2 and "too late to apply", but changed the slots that a later command with a `probability` drew. | The coordinator refused it after the commit, by a stricter rule than the one with which every process applies the log. |
+| A repeated POST of a pending transfer got `409 insufficient_balance`, and the transfer later executed. | The balance was checked before the pool. |
+
+## A model's check of changed fault tests
+
+The same model read the changes to tests from c6545343 to 947e7f1b, and those of four other commits below. It ran only what the table says. The commits that are not listed weaken no test.
+
+| Commit and change | Verdict | Evidence |
+|---|---|---|
+| 215ca7cf: `copy_from_during_a_repair_counts_as_a_second_disk_loss` replaces a host without a builder, after its draft failed with one | **Weaker than its draft** | The draft's failure has the symptom of the first find above, which uses this test's settings. The test does check the count of losses. A builder's recovery on those links needs its own test. |
+| 8a5db1b9: `builders-replay-under-heavier-loss` has 8 extra slots again, and is expected to fail | Correct, but weaker | It passes with 7, 9 and 30 extra slots, fails with 8 and 31, and fails with 8 without its crash. The expected failure skips the statuses of all builders and four later checks. |
+| 7a4f3099: under congestion and packet loss, `check_statuses` limits each backlog to two slots | Accepted, by reading | The case is unchanged, and reaches the skipped checks again. Only a backlog that begins in the last two slots is newly excused. The limit comes from this case's measurements, and not from a rule. |
+| 37bc7682: `committed_input_survives_a_power_cut_although_a_former_leader_has_a_longer_log` commits a bound instead | As strict for its rule, but its workload changed | Only the new test catches `supervisor-rank-by-ballot`. The old one still passes, so it should have stayed. The other five new or changed mutants are caught. |
+| 37bc7682: the simulation's checker excuses answering hosts that a resumed copy declares lost | Wider, as the design allows | `--lost-hosts` starts another timeline. Seeds 0 to 139,999 also pass without this excuse. |
+| 37bc7682: that checker compares no bound when a copy is adopted | Wider, and **not shown to be necessary** | The same seeds pass without it. Its comment says that later data is refused, but the history ends there unchecked. The checker compared no bound there before c9833952 either. |
+| c9833952: narrower excuses of that checker | Stricter, by reading | |
+| 8c09b0d9, c095b451: new seeds for `pushed-shard-misses-prevote` and `slow-root-delays-stripe` | As strict | The files differ only in their seeds. Both original seeds remain in tests that must pass, and passed a replay. |
+| c0c6d517: `a5-remaining-shards` has a new case with seed 687 | As strict | Both earlier cases remain. All three passed a replay. The mutant was not run. |
+| c0c6d517: a test that counts queries catches `f5-query-count` | Weaker evidence for the rule | The case remains and passed a replay, but no test shows that the rule saves a slot. |
+| 244ff4e8: a faulty builder stops withholding once another builder's block is certified | Accepted | The fault is narrower, but a new test covers the collusion that it removes. `foreign-payload-withheld` is unchanged and passed a replay. |
+
 ## Two crates beyond the planned layout
 
 `live/control` holds the files and types that the coordinator, the agent and the preflight all use. `live/replication` holds the thread, the file and the transport of the
