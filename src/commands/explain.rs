@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use slotsim_inspect::SlotQuery;
+use slotsim_inspect::{ARRIVALS_PARQUET_FILE, SlotMessages, SlotQuery, write_arrivals};
 use slotsim_results::RunDirectory;
 
 use crate::engine::{INCOMPLETE, drive_virtual};
@@ -30,7 +30,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let directory = RunDirectory::open(&arguments.directory)?;
     let query = SlotQuery::new(directory.clone(), arguments.slot, arguments.node.as_deref())?;
     print!("{}", query.describe_outcome());
-    let (text, data) =
+    let SlotMessages { text, report_data, arrivals } =
         match drive_virtual(arguments.threads.map(usize::from), |options| Ok(query.describe_messages(options)))? {
             Ok(messages) => messages,
             Err(error) => {
@@ -39,9 +39,14 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
             }
         };
     print!("{text}");
-    match slotsim_report::add_explanation(&directory, arguments.slot, data) {
+    match slotsim_report::add_explanation(&directory, arguments.slot, report_data) {
         Ok(path) => println!("\nreport  {}#slot={}", path.display(), arguments.slot),
         Err(error) => eprintln!("warning: cannot add the timeline to the report: {error:#}"),
+    }
+    let path = directory.get_path().join(ARRIVALS_PARQUET_FILE);
+    match write_arrivals(&arrivals, &path) {
+        Ok(()) => println!("table   {}", path.display()),
+        Err(error) => eprintln!("warning: cannot write the arrivals: {error:#}"),
     }
     Ok(ExitCode::SUCCESS)
 }

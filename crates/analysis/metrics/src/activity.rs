@@ -82,11 +82,16 @@ impl SlotActivity {
         }
     }
 
+    /// Returns the id and the payload commitment of the main block.
+    pub fn list_main_items(&self, record: Option<&Record>) -> Option<[Option<Digest>; 2]> {
+        let block = self.find_main_block(record.and_then(|record| record.block_id))?;
+        Some([Some(block.id), record.and_then(|record| record.payload_commitment).or(block.commitment)])
+    }
+
     /// Adds the arrivals of the main block, of its payload and of its proof to `samples`. Returns those of the slot's other
     /// blocks, each with the index of its kind.
     pub fn select_arrivals(&mut self, record: Option<&Record>) -> Vec<(usize, Histogram)> {
-        let Some(block) = self.find_main_block(record.and_then(|record| record.block_id)) else { return Vec::new() };
-        let items = [Some(block.id), record.and_then(|record| record.payload_commitment).or(block.commitment)];
+        let Some(items) = self.list_main_items(record) else { return Vec::new() };
         for (&(kind, _), group) in self.arrivals.iter().filter(|((_, item), _)| items.contains(&Some(*item))) {
             self.samples[kind as usize].merge(&group.times);
         }

@@ -19,7 +19,15 @@ use slotsim_recording::{ArrivalKey, Arrivals, EngineReport, Entry, SampleKind, S
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
 use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The validators over which a row's arrival percentiles are computed.
+#[derive(Saveable)]
+pub struct RowReceivers {
+    pub slot: Slot,
+    pub receivers: Vec<(ArrivalKey, Bitmap)>,
+    pub missing_receivers: BTreeMap<SampleKind, Bitmap>,
+}
 
 #[derive(Saveable)]
 pub struct Analysis {
@@ -33,6 +41,8 @@ pub struct Analysis {
     pending_rows: PendingRows,
     /// Final rows that the caller has not taken yet.
     pub rows: Vec<SlotRow>,
+    /// Unless it is `None`, each row adds an entry when its arrivals are final.
+    pub row_receivers: Option<Vec<RowReceivers>>,
 }
 
 impl Analysis {
@@ -46,6 +56,7 @@ impl Analysis {
             statistics: Statistics::new(&config, slot_count),
             pending_rows: PendingRows::default(),
             rows: Vec::new(),
+            row_receivers: None,
             checker: Checker::new(config, backend, slot_count),
         }
     }
@@ -249,6 +260,20 @@ impl Analysis {
         let (explanation, deliveries) =
             (explain_outcome(&data, verdict, &self.activities), Deliveries::new(&data, &self.attacks));
         let (row, missing_receivers) = (SlotRow::new(&data, &explanation, &deliveries), deliveries.missing_receivers);
+        if let Some(entries) = &mut self.row_receivers {
+            let items = activity.list_main_items(record);
+            let groups = activity
+                .arrivals
+                .iter()
+                .filter(|((_, item), _)| items.is_some_and(|items| items.contains(&Some(*item))));
+            let receivers =
+                groups.map(|(&(kind, item), group)| (ArrivalKey { slot, kind, item }, group.validators.clone()));
+            entries.push(RowReceivers {
+                slot,
+                receivers: receivers.collect(),
+                missing_receivers: missing_receivers.clone(),
+            });
+        }
 
         if row.is_marked() {
             self.attacks.discard_targets(slot);

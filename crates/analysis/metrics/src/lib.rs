@@ -23,7 +23,7 @@ mod statistics;
 mod summary;
 mod summary_text;
 
-pub use analysis::Analysis;
+pub use analysis::{Analysis, RowReceivers};
 pub use attacks::AttackResult;
 pub use column::ColumnType;
 pub use failure_log::UnplannedFailure;

@@ -67,7 +67,7 @@ pub struct OpenBatch {
 
 /// The arrivals and votes that are samples of a sealed batch.
 pub struct UnroundedSamples {
-    arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
+    pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
     vote_times: Vec<(Slot, Vec<Nanos>)>,
 }
 

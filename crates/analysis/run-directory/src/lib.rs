@@ -10,6 +10,7 @@
 
 #![forbid(unsafe_code)]
 
+mod arrival_trace;
 mod build_id;
 mod directory;
 mod error;
@@ -25,6 +26,7 @@ mod table;
 mod trace;
 mod traced_node;
 
+pub use arrival_trace::{ARRIVALS_CSV_FILE, ArrivalItem, TracedArrival, read_traced_arrivals};
 pub use build_id::get_build_id;
 pub use directory::*;
 pub use error::{Error, Result};

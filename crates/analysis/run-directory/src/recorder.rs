@@ -7,6 +7,7 @@ mod resume;
 mod state;
 
 use crate::{
+    arrival_trace::PendingArrivals,
     directory::{CHECKPOINT_FILE, FORMAT_VERSION, RECORDING_FILE, RunDirectory, SCENARIO_FILE},
     error::{Result, WithPath},
     files::RunFiles,
@@ -34,6 +35,7 @@ pub struct Recorder {
     /// The inputs of the batches that are not sealed.
     pending: EventCollector,
     analysis: Analysis,
+    pending_arrivals: PendingArrivals,
     auditor: Auditor,
     custody_auditor: CustodyAuditor,
     schedule: ScheduleReader,
@@ -64,6 +66,7 @@ impl Recorder {
         Recorder {
             pending: EventCollector::new(options.config.clone(), None, Slot::GENESIS),
             analysis: Analysis::new(options.config.clone(), options.backend.clone(), options.slot_count),
+            pending_arrivals: PendingArrivals::default(),
             auditor: Auditor::new(options.backend.clone()),
             custody_auditor: CustodyAuditor::default(),
             schedule: ScheduleReader::new(&options.scenario, &options.config, &options.faults),
@@ -221,6 +224,7 @@ impl Recorder {
         self.add_entry(Entry::End(serde_json::to_string(&report).with_path(RECORDING_FILE.as_ref())?))?;
         let node_hosts = report.node_hosts.clone();
         let summary = self.analysis.finish(report, FORMAT_VERSION);
+        self.write_arrivals()?;
         if let Some(mut files) = self.files {
             files.write_rows(self.analysis.rows.drain(..))?;
             files.finish(&summary, &node_hosts, has_ended)?;

@@ -1,5 +1,6 @@
 //! `trace.jsonl`: the selected events, one JSON object a line.
 
+use crate::arrival_trace::{ARRIVALS_CSV_FILE, ArrivalWriter};
 use crate::error::{Result, WithPath};
 use serde_json::{Value, json};
 use slotsim_files::RetryingWriter;
@@ -18,6 +19,7 @@ pub(crate) struct TraceWriter {
     path: PathBuf,
     file: BufWriter<RetryingWriter<File>>,
     remaining_bytes: u64,
+    pub arrivals: ArrivalWriter,
 }
 
 impl TraceWriter {
@@ -25,7 +27,8 @@ impl TraceWriter {
     pub fn open(path: &Path) -> Result<TraceWriter> {
         let file = File::options().create(true).append(true).open(path).with_path(path)?;
         let remaining_bytes = MAX_TRACE_BYTES.saturating_sub(file.metadata().with_path(path)?.len());
-        Ok(TraceWriter { path: path.to_owned(), file: BufWriter::new(RetryingWriter(file)), remaining_bytes })
+        let arrivals = ArrivalWriter::new(path.with_file_name(ARRIVALS_CSV_FILE));
+        Ok(TraceWriter { path: path.to_owned(), file: BufWriter::new(RetryingWriter(file)), remaining_bytes, arrivals })
     }
 
     /// Removes an incomplete line, and the events from `watermark` on, which a resumed run supplies again.

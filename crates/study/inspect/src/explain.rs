@@ -1,6 +1,7 @@
 //! `explain`: finds the row and the trace of one slot.
 
 use crate::{
+    arrivals::{ArrivalRow, group_arrivals, list_arrivals},
     diff::read_fault_commands,
     replay::{ROW_DELAY_SLOTS, have_equal_history, replay_until, require_reproducible},
     text,
@@ -8,10 +9,17 @@ use crate::{
     trace::Trace,
 };
 use anyhow::{Context, Result, anyhow};
-use slotsim_results::{RunDirectory, SlotRow, TRACE_FILE};
+use slotsim_results::{ARRIVALS_CSV_FILE, RunDirectory, SlotRow, TRACE_FILE, read_traced_arrivals};
 use slotsim_scenario::{FaultCommand, FaultKind, Scenario, TraceFilter};
 use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, Slot};
 use slotsim_virtual::RunOptions;
+
+pub struct SlotMessages {
+    pub text: String,
+    pub report_data: serde_json::Value,
+    /// It is empty if no validator of the trace counts toward the slot's arrival percentiles.
+    pub arrivals: Vec<ArrivalRow>,
+}
 
 /// A slot that a run has a row for.
 pub struct SlotQuery {
@@ -50,9 +58,8 @@ impl SlotQuery {
         text::format_row(&self.config, &self.row, successor_slot, self.directory.read_summary().ok().as_ref())
     }
 
-    /// Returns the messages of the slot as text and as the data of the report. It replays the run with `options`,
-    /// unless it is a live run that traced the slot.
-    pub fn describe_messages(&self, options: RunOptions) -> Result<(String, serde_json::Value)> {
+    /// Replays the run with `options`, unless it is a live run that traced the slot.
+    pub fn describe_messages(&self, options: RunOptions) -> Result<SlotMessages> {
         let is_virtual = self.directory.read_manifest()?.engine == slotsim_virtual::ENGINE_NAME;
         let recorded_filter =
             self.scenario.get_trace_filter().filter(|filter| !is_virtual && filter.slots.contains(self.row.slot));
@@ -72,9 +79,14 @@ impl SlotQuery {
             false if recorded_filter.is_none_or(is_whole) => "",
             false => "Only the nodes and slots of the run's [trace] table are shown.",
         };
-        let mut data = serde_json::to_value(&timeline)?;
-        data["note"] = note.into();
-        Ok((text::format_timeline(self.row.slot, &timeline, note), data))
+        let arrivals = match trace.ranked_arrivals.is_empty() {
+            true => Vec::new(),
+            false => list_arrivals(&self.scenario, &self.config, &trace, &row),
+        };
+        let mut report_data = serde_json::to_value(&timeline)?;
+        report_data["note"] = note.into();
+        report_data["arrival_groups"] = serde_json::to_value(group_arrivals(&arrivals))?;
+        Ok(SlotMessages { text: text::format_timeline(self.row.slot, &timeline, note), report_data, arrivals })
     }
 
     /// Returns the slot and that of its successor, each with the slot before it, in which builders bid.
@@ -111,6 +123,9 @@ impl SlotQuery {
         let mut trace = Trace::read(&directory.join(TRACE_FILE), self.row.slot as f64 * slot_ms, is_selected)?;
         let is_traced = |slot| slots.contains(&slot) && filter.slots.contains(slot);
         trace.mark_untraced_sends(&self.config, Slot(self.row.slot), self.find_max_clock_offset()?, is_traced);
+        if directory.join(ARRIVALS_CSV_FILE).exists() {
+            trace.ranked_arrivals = read_traced_arrivals(directory, self.row.slot)?;
+        }
         Ok(trace)
     }
 

@@ -7,6 +7,8 @@
 
 #![forbid(unsafe_code)]
 
+mod arrivals;
+mod deliveries;
 mod diff;
 mod explain;
 mod fork;
@@ -15,6 +17,7 @@ mod text;
 mod timeline;
 mod trace;
 
+pub use arrivals::{ARRIVALS_PARQUET_FILE, ArrivalRow, write_arrivals};
 pub use diff::compare_runs;
-pub use explain::SlotQuery;
+pub use explain::{SlotMessages, SlotQuery};
 pub use fork::Fork;

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::Value;
+use slotsim_results::TracedArrival;
 use slotsim_types::{Config, MILLISECOND, MessageSummary, Nanos, NodeId, Slot};
 use std::{
     collections::HashMap,
@@ -38,6 +39,8 @@ pub struct Trace {
     pub transmissions: Vec<Transmission>,
     pub events: Vec<NodeEvent>,
     pub is_truncated: bool,
+    /// The arrivals over which the percentiles of the explained slot are computed.
+    pub ranked_arrivals: Vec<TracedArrival>,
 }
 
 impl Trace {

@@ -19,6 +19,11 @@ test("an explained slot has a timeline of its messages, and another slot names t
     assert.match(labels[0], /^bid .*slot 3$/);
     assert.ok(labels.includes("view frozen (late, no proof), slot 3") && labels.includes("vote certificate, slot 4"));
     assert.ok(Math.abs((await readFreezeTime(page)) - 900) < 3);
+    const groups = await page.locator('#block-arrivals [aria-label="y-axis tick label"] text').allTextContents();
+    assert.ok(
+      groups.some((label) => /^europe, home \((\d+) of \1\)$/.test(label)),
+      groups.join("; "),
+    );
     await page.getByText("Who sent what to whom").click();
     await page.getByRole("heading", { name: "Path of the proof to validator 4" }).waitFor();
     await page.getByLabel("Show times in 12 s terms").check();

@@ -101,7 +101,10 @@ function createMessageElements({ explanations, parameters }, slot) {
   );
   const summary = createElement("summary", {}, "Who sent what to whom");
   return [
-    createFigureGrid(createMessageFigure(parameters, slot, timeline)),
+    createFigureGrid(
+      createMessageFigure(parameters, slot, timeline),
+      ...createRegionFigures(slot, timeline.arrival_groups),
+    ),
     createElement("details", {}, summary, createFigureGrid(totals, ...listings)),
   ];
 }

@@ -29,6 +29,7 @@ pub const SCRIPT: &str = concat!(
     "const { REASONS, LOSS_CAUSES } = ",
     include_str!("../page/reasons.json"),
     ";\n",
+    include_str!("../page/arrivals.js"),
     include_str!("../page/messages.js"),
     include_str!("../page/explanation.js"),
     include_str!("../page/failures.js"),

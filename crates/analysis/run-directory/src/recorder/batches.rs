@@ -4,7 +4,7 @@ use super::Recorder;
 use crate::error::Result;
 use slotsim_checker::{Audit, DiskTime, find_early_repairs};
 use slotsim_recording::{
-    BatchFailures, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets, list_slot_economics,
+    BatchFailures, BinScale, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets, list_slot_economics,
 };
 use slotsim_types::{FrozenView, NodeId};
 
@@ -43,6 +43,10 @@ impl Recorder {
         }
         let (mut batch, arrivals, samples) = open_batch
             .seal(self.analysis.checker.run.timeline.list_start_slots(), |key| self.analysis.get_receivers(key));
+        if let Some(filter) = &self.options.trace {
+            self.pending_arrivals.add_samples(filter, &samples);
+        }
+        self.analysis.row_receivers = self.options.trace.as_ref().map(|_| Vec::new());
         self.record_faults(&mut batch, &timely_views)?;
         for economics in list_slot_economics(&self.options.config, &self.workload, &batch) {
             self.add_entry(Entry::Economics(economics))?;
@@ -58,7 +62,20 @@ impl Recorder {
         self.audit_chain(audit)?;
         self.audit_payloads(audit)?;
         self.audit_custody(saved_slot, audit)?;
-        self.audit_retrievals(failed_retrievals, &holders_at_failure, audit)
+        self.audit_retrievals(failed_retrievals, &holders_at_failure, audit)?;
+        self.write_arrivals()
+    }
+
+    /// Writes the traced arrivals of the rows that the latest batch or the end of the run has completed.
+    pub(super) fn write_arrivals(&mut self) -> Result<()> {
+        let (Some(filter), Some(rows)) = (&self.options.trace, &mut self.analysis.row_receivers) else { return Ok(()) };
+        let scale = BinScale::new(self.options.config.timing.slot_duration);
+        for arrivals in rows.drain(..).filter_map(|row| self.pending_arrivals.take_arrivals(filter, scale, &row)) {
+            if let Some(trace) = self.files.as_mut().and_then(|files| files.trace.as_mut()) {
+                trace.arrivals.write_arrivals(&arrivals)?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads the fault schedule up to the end of `batch`.

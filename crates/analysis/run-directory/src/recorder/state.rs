@@ -25,6 +25,7 @@ impl Recorder {
         let Recorder {
             pending,
             analysis,
+            pending_arrivals,
             auditor,
             custody_auditor,
             schedule,
@@ -42,6 +43,7 @@ impl Recorder {
         saver.create_section_with(|saver| {
             saver.save_value(&(nodes, *checkpoint_slot, *is_wall_clock, *generation_number));
             saver.save_value(event_digests);
+            saver.save_value(pending_arrivals);
             saver.save_value(pending);
             saver.save_value(analysis);
             saver.save_value(auditor);
@@ -60,6 +62,7 @@ impl Recorder {
         (
             (nodes, self.checkpoint_slot, self.is_wall_clock, self.generation_number),
             self.event_digests,
+            self.pending_arrivals,
             (self.pending, self.analysis, self.auditor, self.custody_auditor, self.schedule),
         ) = saved.create_loader(&environment).load_section(section)?;
         let unopened_table = self.unopened_files.as_mut().map(|files| &mut files.nodes);

@@ -1,0 +1,137 @@
+//! `arrivals.csv`: the arrivals from which the percentiles of a traced slot are computed.
+
+use crate::error::{Result, WithPath};
+use serde::{Deserialize, Serialize};
+use slotsim_files::RetryingWriter;
+use slotsim_metrics::RowReceivers;
+use slotsim_recording::{ArrivalKey, BinScale, SampleKind, UnroundedSamples, to_milliseconds};
+use slotsim_scenario::TraceFilter;
+use slotsim_state::Saveable;
+use slotsim_types::NodeId;
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+};
+
+pub const ARRIVALS_CSV_FILE: &str = "arrivals.csv";
+
+/// The file gets no further slot once it has this many bytes.
+const MAX_FILE_BYTES: u64 = 256_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ArrivalItem {
+    Block,
+    Payload,
+    Proof,
+}
+
+impl ArrivalItem {
+    pub const ALL: [ArrivalItem; 3] = [ArrivalItem::Block, ArrivalItem::Payload, ArrivalItem::Proof];
+
+    fn get_sample_kind(self) -> SampleKind {
+        [SampleKind::BlockArrival, SampleKind::PayloadArrival, SampleKind::ProofArrival][self as usize]
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TracedArrival {
+    pub slot: u64,
+    pub node: NodeId,
+    pub item: ArrivalItem,
+    /// `None` for a validator that ranks last because it reported no arrival.
+    pub arrival_ms: Option<f64>,
+}
+
+/// Returns the arrivals of `slot` in the traced run in `directory`.
+pub fn read_traced_arrivals(directory: &Path, slot: u64) -> Result<Vec<TracedArrival>> {
+    let path = directory.join(ARRIVALS_CSV_FILE);
+    let arrivals = csv::Reader::from_path(&path).with_path(&path)?.into_deserialize::<TracedArrival>();
+    let is_selected = |result: &csv::Result<TracedArrival>| !result.as_ref().is_ok_and(|arrival| arrival.slot != slot);
+    arrivals.filter(is_selected).collect::<csv::Result<_>>().with_path(&path)
+}
+
+/// The bins of the traced arrivals whose row is not final.
+#[derive(Default, Saveable)]
+pub(crate) struct PendingArrivals(BTreeMap<ArrivalKey, BTreeMap<NodeId, u16>>);
+
+impl PendingArrivals {
+    pub fn add_samples(&mut self, filter: &TraceFilter, samples: &UnroundedSamples) {
+        for (key, arrivals) in &samples.arrivals {
+            for arrival in arrivals.iter().filter(|arrival| filter.contains(arrival.validator, key.slot)) {
+                self.0.entry(*key).or_default().insert(arrival.validator, arrival.bin);
+            }
+        }
+    }
+
+    /// Returns `None` if some arrivals of `row` preceded a restart from the recording, which has only their histogram.
+    pub fn take_arrivals(
+        &mut self,
+        filter: &TraceFilter,
+        scale: BinScale,
+        row: &RowReceivers,
+    ) -> Option<Vec<TracedArrival>> {
+        let bins = BTreeMap::from_iter(self.0.extract_if(.., |key, _| key.slot <= row.slot));
+        let (is_traced, mut arrivals) = (|&node: &NodeId| filter.contains(node, row.slot), Vec::new());
+        for item in ArrivalItem::ALL {
+            let mut times = BTreeMap::new();
+            for (key, validators) in row.receivers.iter().filter(|(key, _)| key.kind == item.get_sample_kind()) {
+                for node in validators.iter().filter(is_traced) {
+                    times.insert(node, Some(to_milliseconds(scale.get_time(*bins.get(key)?.get(&node)?))));
+                }
+            }
+            let missing = row.missing_receivers.get(&item.get_sample_kind()).into_iter().flat_map(|nodes| nodes.iter());
+            times.extend(missing.filter(is_traced).map(|node| (node, None)));
+            arrivals.extend(times.into_iter().map(|(node, arrival_ms)| TracedArrival {
+                slot: row.slot.0,
+                node,
+                item,
+                arrival_ms,
+            }));
+        }
+        Some(arrivals)
+    }
+}
+
+pub(crate) struct ArrivalWriter {
+    path: PathBuf,
+    /// `None` until this process has written a row.
+    writer: Option<csv::Writer<RetryingWriter<File>>>,
+}
+
+impl ArrivalWriter {
+    pub fn new(path: PathBuf) -> ArrivalWriter {
+        ArrivalWriter { path, writer: None }
+    }
+
+    /// Appends the `arrivals` of one slot.
+    pub fn write_arrivals(&mut self, arrivals: &[TracedArrival]) -> Result<()> {
+        let Some(first) = arrivals.first() else { return Ok(()) };
+        let writer = match &mut self.writer {
+            Some(writer) => writer,
+            None => self.writer.insert(open_before_slot(&self.path, first.slot).with_path(&self.path)?),
+        };
+        if writer.get_ref().0.metadata().with_path(&self.path)?.len() >= MAX_FILE_BYTES {
+            return Ok(());
+        }
+        arrivals.iter().try_for_each(|arrival| writer.serialize(arrival)).with_path(&self.path)?;
+        writer.flush().with_path(&self.path)
+    }
+}
+
+/// Opens `path` for appending, without an incomplete line or the lines from `slot` on, which a resumed run supplies again.
+fn open_before_slot(path: &Path, slot: u64) -> std::io::Result<csv::Writer<RetryingWriter<File>>> {
+    let file = slotsim_files::retry_while_full(|| File::options().create(true).read(true).append(true).open(path))?;
+    let (mut reader, mut length, mut line) = (BufReader::new(&file), 0, String::new());
+    while reader.read_line(&mut line)? > 0
+        && line.ends_with('\n')
+        && line.split(',').next().and_then(|cell| cell.parse().ok()) < Some(slot)
+    {
+        length += line.len() as u64;
+        line.clear();
+    }
+    file.set_len(length)?;
+    Ok(csv::WriterBuilder::new().has_headers(length == 0).from_writer(RetryingWriter(file)))
+}
