@@ -108,6 +108,18 @@ fn explain_shows_no_messages_of_a_different_replay_or_an_untraced_live_run_of_an
 }
 
 #[test]
+fn traced_live_run_has_the_arrivals_of_the_virtual_run() {
+    let workspace = Workspace::new(4, "trace = {}\nfaults = [{ kind = 'split-view', slots = '2' }]");
+    let [expected, found] = [("virtual", "--engine virtual"), ("live", "--clock fast")].map(|(name, option)| {
+        assert_output(&workspace.execute(&format!("run small.toml {option} --output {name}")), 0, "");
+        assert_output(&workspace.execute(&format!("explain {name} --slot 2")), 0, "arrivals.parquet");
+        ["csv", "parquet"]
+            .map(|extension| fs::read(workspace.get_path(&format!("{name}/arrivals.{extension}"))).unwrap())
+    });
+    assert!(found == expected);
+}
+
+#[test]
 fn diff_lists_the_settings_metrics_and_slots_that_differ() {
     let workspace = Workspace::new(10, "");
     for options in ["a", "b", "c --set faults=[{kind='withhold-proof',slots='3-4,8'}]", "d --slots 5"] {
