@@ -7,7 +7,7 @@ use slotsim_results::RunDirectory;
 use std::process::Output;
 
 /// Every node fault and disk mode, most of them beginning while the slot's block is voted on.
-const NODE_FAULTS: &str = r#"protocol.custody_retention_slots = 8
+pub const NODE_FAULTS: &str = r#"protocol.custody_retention_slots = 8
 faults = [
     { kind = "slow-disk", validators = "0-1", slots = "2-4", amount = "40ms" },
     { kind = "crash", validators = "0", slots = "3", offset = "20ms", disk = "keep" },

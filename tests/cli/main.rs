@@ -27,6 +27,7 @@ mod interruption;
 mod locking;
 mod power_loss;
 mod repair;
+mod replay;
 mod resume;
 mod retention;
 mod run;

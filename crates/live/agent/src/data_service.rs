@@ -152,7 +152,8 @@ impl DataService {
             }
             Request::Part(request) => {
                 ensure!(request.is_read_only() || self.is_admitted(), "no generation has admitted the host yet");
-                Ok(answer_part_request(&self.parts, request)?)
+                let notify_supervisor = |input| _ = self.supervisor.get().map(|it| it.send_input(input));
+                Ok(answer_part_request(&self.parts, request, notify_supervisor)?)
             }
             request => self.read_stores(request),
         }

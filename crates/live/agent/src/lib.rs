@@ -6,6 +6,7 @@ extern crate slotsim_console;
 pub mod audit;
 pub mod data_service;
 pub mod host;
+pub mod host_part;
 pub mod lease;
 
 mod log_entries;

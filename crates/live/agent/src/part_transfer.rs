@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 use slotsim_channel::Client;
 use slotsim_checkpoint::{EncodedPart, Hash, Identity, Owner, PartId, PartSource, PartStore, PartTarget, copy_part};
 use slotsim_results::get_build_id;
-use slotsim_supervisor::{CheckpointId, Party};
+use slotsim_supervisor::{CheckpointId, GenerationId, Input, Party};
 use slotsim_types::{Config, Digest};
 
 use crate::messages::{PartRequest, Request};
@@ -26,6 +26,10 @@ pub fn create_part_id(checkpoint: CheckpointId, owner: Party) -> PartId {
     PartId { generation: (checkpoint.generation.number, checkpoint.generation.id), time: checkpoint.time, owner }
 }
 
+pub fn get_checkpoint_id(PartId { generation: (number, id), time, .. }: PartId) -> CheckpointId {
+    CheckpointId { generation: GenerationId { number, id }, time }
+}
+
 /// Returns once `part` is durable on the host of `client`.
 pub fn send_part(client: &mut Client, part: &EncodedPart) -> Result<()> {
     Ok(copy_part(part, &RemotePart { client: client.into(), id: part.id })?)
@@ -40,14 +44,28 @@ pub fn list_remote_parts(client: &mut Client) -> Result<Vec<PartId>> {
     client.send_request(&Request::Part(PartRequest::List))
 }
 
-pub(crate) fn answer_part_request(store: &PartStore, request: PartRequest) -> io::Result<Vec<u8>> {
+/// `notify_supervisor` gets the confirmation of each part that becomes durable.
+pub(crate) fn answer_part_request(
+    store: &PartStore,
+    request: PartRequest,
+    notify_supervisor: impl FnOnce(Input),
+) -> io::Result<Vec<u8>> {
     match request {
         PartRequest::List => borsh::to_vec(&store.list_parts()),
         PartRequest::ReadHeader(id) => borsh::to_vec(&store.get_part(id).read_header()?),
         PartRequest::ReadObjects(id, hashes) => borsh::to_vec(&store.get_part(id).read_objects(&hashes)?),
         PartRequest::Begin(header) => borsh::to_vec(&store.begin_part(&header)?),
         PartRequest::WriteObjects(objects) => borsh::to_vec(&store.write_objects(objects)?),
-        PartRequest::Commit(header) => borsh::to_vec(&store.commit_part(&header)?),
+        PartRequest::Commit(header) => {
+            let id = store.commit_part(&header)?;
+            let owner = if let Owner::Host(index) = id.owner { Party::Host(index) } else { Party::Coordinator };
+            notify_supervisor(Input::PartStored {
+                checkpoint: get_checkpoint_id(id),
+                owner,
+                digest: store.read_digest(id)?,
+            });
+            borsh::to_vec(&id)
+        }
     }
 }
 

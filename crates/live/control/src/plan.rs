@@ -178,7 +178,9 @@ impl Plan {
                 self.membership.lost_hosts.entry(index).or_default().get_or_insert(restart.time);
             }
             let is_resumed = previous_coordinator.replace(generation.coordinator) != Some(generation.coordinator);
-            if is_resumed && restart.time > 0 && restart.restarted_hosts.len() == generation.members.len() {
+            let has_restarted_all =
+                restart.get_replay().is_none() && restart.restarted_hosts.len() == generation.members.len();
+            if is_resumed && restart.time > 0 && has_restarted_all {
                 self.interrupted_at = Some(restart.time - 1);
             }
         }

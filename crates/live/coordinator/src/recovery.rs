@@ -35,8 +35,6 @@ use crate::shared_plan::SharedPlan;
 /// A host may not have applied the disk faults of this many slots before a generation.
 const MAX_UNAPPLIED_SLOT_COUNT: Nanos = 2;
 
-const CAN_HOSTS_REPLAY: bool = false;
-
 /// What the supervisor has last decided.
 #[derive(Default)]
 pub struct RecoveryStatus {
@@ -87,7 +85,7 @@ pub fn create_coordinator_settings(plan: &Plan) -> Result<CoordinatorSettings> {
         lease_duration: LEASE_EXPIRY_DELAY,
         declared_lost_hosts: BTreeSet::new(),
         reached_time: (plan.checked_time > 0).then(|| plan.checked_time - 1),
-        replay: (CAN_HOSTS_REPLAY && plan.clock != ClockMode::Wall).then_some(replay),
+        replay: (plan.clock != ClockMode::Wall).then_some(replay),
         is_standby: false,
     })
 }

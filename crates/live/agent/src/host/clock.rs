@@ -13,7 +13,7 @@ use slotsim_control::layout::iter_nodes;
 use slotsim_control::plan::Plan;
 use slotsim_scenario::Scenario;
 use slotsim_switch::{RemoteHosts, Switch, SwitchSettings};
-use slotsim_types::Config;
+use slotsim_types::{Config, Nanos};
 
 #[derive(Clone)]
 pub struct ProtocolClock {
@@ -70,6 +70,11 @@ impl ProtocolClock {
         let switch = Switch::start(settings, mesh.as_ref().map(|(mesh, _)| Box::new(MeshSender(mesh.clone())) as _))?;
         receiver.get_or_init(|| switch.clone());
         Ok(Some(ProtocolClock { table, switch, mesh }))
+    }
+
+    /// Returns the time before which every node has finished its inputs. Unlike that of the table, a replay lowers it.
+    pub fn get_watermark(&self) -> Nanos {
+        self.switch.read_scheduler(|scheduler| scheduler.get_watermark())
     }
 
     /// Connects host `host_index` to the other members, and refuses every other process from now on.

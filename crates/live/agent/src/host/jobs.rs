@@ -1,5 +1,6 @@
 //! The blocking steps of a node's life cycle. They run on a thread pool, so that they never delay a signal.
 
+use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
 use std::io::{self, PipeWriter};
 use std::net::{Shutdown, SocketAddr};
@@ -12,6 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use slotsim_channel::Client;
+use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::Bundle;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::layout::{Durability, Layout, write_number};
@@ -19,10 +22,12 @@ use slotsim_control::process::create_child_command;
 use slotsim_control::setup::write_node_files;
 use slotsim_input_log::LoggedInput;
 use slotsim_node::{Command, DecodedGenesis, EventLogWriter, Genesis, LogEntry, LogItem};
+use slotsim_rebuild::{RebuildClient, Rebuilder};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{FailureKind, Measurement};
+use slotsim_scenario::TimedNodeAction;
 use slotsim_store::{DamagePlanFile, DiskFault, apply_disk_fault};
-use slotsim_supervisor::LossCause;
+use slotsim_supervisor::{LossCause, Party};
 use slotsim_switch::Switch;
 use slotsim_types::{Config, Nanos, NodeId};
 
@@ -30,6 +35,7 @@ use super::clock::ProtocolClock;
 use super::directory::{has_other_run, lock_directory};
 use super::read_barrier::ReadBarrier;
 use super::stores::HostedStores;
+use crate::rebuild_hosts::{RunHosts, start_rebuilder};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -63,8 +69,8 @@ impl CommandChannel {
 #[derive(Clone, Copy)]
 pub struct Outage {
     pub time: Nanos,
-    /// What ended it if no fault did, and the wall time that this has cost.
-    pub failure: Option<(FailureKind, Nanos)>,
+    /// What ended it on the wall clock, if no fault did.
+    pub failure: Option<FailureKind>,
 }
 
 /// A node process that has not been reaped.
@@ -86,8 +92,11 @@ pub struct JobContext {
     pub input_log: MemoryCopy,
     pub read_barrier: Arc<ReadBarrier>,
     pub stores: HostedStores,
+    pub parts: Arc<PartStore>,
     /// Keeps other host processes out of the directory, from the admission on.
     pub lock: OnceLock<fs::File>,
+    /// Set from the admission on, on the protocol clock.
+    pub rebuilder: OnceLock<Rebuilder>,
     /// The standard output that all nodes share.
     pub ready_pipe: PipeWriter,
     /// `None` on the wall clock.
@@ -121,9 +130,38 @@ impl JobContext {
             move |transfers| commit_input(LoggedInput::Transfers(transfers.into())),
             move || read_barrier.synchronize_log(&commit_barrier, COMMIT_TIMEOUT),
         )?;
+        let genesis = DecodedGenesis::decode(Genesis::clone(&self.genesis))?;
+        if self.clock.is_some() {
+            let rebuilder = start_rebuilder(&self.layout, &genesis)?;
+            self.rebuilder.get_or_init(|| rebuilder);
+        }
         // Every process writes it again, so neither a power loss nor another version can leave an invalid one.
-        DecodedGenesis::decode(Genesis::clone(&self.genesis))?
-            .write_cache(&self.layout.get_genesis_cache_path(self.host_index))
+        genesis.write_cache(&self.layout.get_genesis_cache_path(self.host_index))
+    }
+
+    pub fn get_rebuilder(&self) -> Result<&Rebuilder> {
+        self.rebuilder.get().context("only an admitted host on the protocol clock has a rebuilder")
+    }
+
+    /// Returns whether a rebuild on any host may still read shards that a fault or retention would delete.
+    pub fn are_shards_needed(&self) -> bool {
+        self.rebuilder.get().is_some_and(Rebuilder::are_shards_needed)
+    }
+
+    /// Returns the sources of a rebuild. `node_hosts` is indexed by node.
+    pub fn connect_hosts(&self, node_hosts: &[usize]) -> Arc<RunHosts> {
+        let cluster = self.bundle.as_ref().map(|bundle| &bundle.cluster);
+        RunHosts::new_for_host((&self.layout, &self.config), cluster, node_hosts, self.host_index)
+    }
+
+    /// Iterates over clients of the other hosts among `parties`.
+    pub fn iter_peer_clients(&self, parties: Option<&BTreeSet<Party>>) -> impl Iterator<Item = Client> {
+        parties.into_iter().flatten().filter_map(|&party| match (party, &self.bundle) {
+            (Party::Host(index), Some(bundle)) if index != self.host_index => {
+                Some(Client::new(bundle.cluster.host_addresses[index], bundle.cluster.key))
+            }
+            _ => None,
+        })
     }
 
     /// Submits an unplanned exit to the input log without blocking. The supervisor repeats it until it is committed.
@@ -164,7 +202,7 @@ impl JobContext {
         Ok(log.write_frames()?)
     }
 
-    pub fn spawn_node(&self, node: NodeId, api_address: Option<SocketAddr>) -> Result<NodeProcess> {
+    pub fn spawn_node(&self, node: NodeId, api_address: Option<SocketAddr>, is_replay: bool) -> Result<NodeProcess> {
         let stderr_path = self.layout.get_stderr_path(&self.config, node);
         let stderr = (OpenOptions::new().create(true).append(true).open(&stderr_path))
             .with_context(|| format!("cannot open {}", stderr_path.display()))?;
@@ -182,7 +220,7 @@ impl JobContext {
         arguments.input_log = Some(self.input_log.get_path());
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
         let _guard = slotsim_control::job_control::defer_suspension();
-        arguments.api_address = api_address;
+        (arguments.api_address, arguments.is_replay) = (api_address, is_replay);
         let generation = self.stores.get_report(node).map(|report| report.version.generation);
         arguments.generation = generation.map(|generation| (generation.number, generation.id));
         let child = create_child_command("node")
@@ -201,13 +239,12 @@ impl JobContext {
         node: NodeId,
         time: Nanos,
         outage: Option<Outage>,
-        disk_faults: &[(DiskFault, Option<Nanos>)],
+        disk_faults: &[(DiskFault, TimedNodeAction)],
     ) -> Result<()> {
         let arguments = self.layout.get_node_arguments(&self.config, node);
         let is_data_lost = disk_faults.iter().any(|&(fault, _)| fault != DiskFault::DropUnsynced);
         let host = Some(self.host_index as u32);
-        let describe_failure =
-            |(kind, wall_time_lost)| Measurement::UnplannedFailure { kind, node: Some(node), host, wall_time_lost };
+        let describe_failure = |kind| Measurement::UnplannedFailure { kind, node: Some(node), host, wall_time_lost: 0 };
         let measurements = [
             outage.map(|_| Measurement::NodeDown(node)),
             is_data_lost.then_some(Measurement::DiskLost(node)),
@@ -222,14 +259,28 @@ impl JobContext {
             self.stores.mark_unrepaired(node, report.version.generation)?;
         }
         let path = &self.layout.get_disk_damage_path(&self.config, node);
-        for &(fault, fault_time) in disk_faults {
-            let plan_file = fault_time.map(|fault_time| DamagePlanFile { path, fault_time });
-            apply_disk_fault(&arguments.data_directory, &self.config, node, fault, plan_file, None)?;
-            if let Some(time) = fault_time {
-                write_number(&self.layout.get_disk_fault_path(&self.config, node), time, Durability::Synced)?;
-            }
+        for &(fault, TimedNodeAction { time: fault_time, .. }) in disk_faults {
+            let connect_backup = |rebuilder: &Rebuilder| {
+                rebuilder.suspend_store(node);
+                RebuildClient::connect(self.layout.get_root())?.into_backup(node)
+            };
+            let (plan_file, backup) = (DamagePlanFile { path, fault_time }, self.rebuilder.get().map(connect_backup));
+            apply_disk_fault(
+                &arguments.data_directory,
+                &self.config,
+                node,
+                fault,
+                Some(plan_file),
+                backup.transpose()?,
+            )?;
+            self.record_disk_fault(node, fault_time)?;
         }
         Ok(())
+    }
+
+    /// Records that the store of `node` has the disk mode of its restart at `time`.
+    pub fn record_disk_fault(&self, node: NodeId, time: Nanos) -> Result<()> {
+        write_number(&self.layout.get_disk_fault_path(&self.config, node), time, Durability::Synced)
     }
 
     /// Makes the stores and event logs of `nodes`, which have stopped, durable. No later start replays the write-ahead

@@ -5,6 +5,8 @@
 
 mod agent;
 mod bound;
+mod cancellation;
+mod checkpoint_jobs;
 mod clock;
 mod directory;
 mod inventory;
@@ -15,6 +17,7 @@ mod migration;
 mod node;
 mod process;
 mod read_barrier;
+mod replay_jobs;
 mod reporter;
 mod stores;
 mod takeover;

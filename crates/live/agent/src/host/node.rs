@@ -2,13 +2,15 @@
 
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
-use std::time::Instant;
 
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
 use slotsim_control::plan::Plan;
-use slotsim_node::{Command, DISK_FAILURE_EXIT_STATUS, GenerationStart};
+use slotsim_node::{
+    Command, DISK_FAILURE_EXIT_STATUS, GenerationStart, INVALID_CHECKPOINT_EXIT_STATUS, REPLAY_MISMATCH_EXIT_STATUS,
+    Replay, ReplayOutcome, start_replay,
+};
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction, count_stale_slots, derive_disk_seed};
 use slotsim_store::DiskFault;
 use slotsim_supervisor::GenerationId;
@@ -91,15 +93,16 @@ pub struct HostedNode {
     pub is_kill_due: bool,
     /// An exit that is not in the event log yet.
     pub outage: Option<Outage>,
-    /// Each has the time of the restart whose disk mode it is, if there is one.
-    pub pending_disk_faults: Vec<(DiskFault, Option<Nanos>)>,
+    /// Each has the restart whose disk mode it is.
+    pub pending_disk_faults: Vec<(DiskFault, TimedNodeAction)>,
     pub restart_blocker: Option<RestartBlocker>,
     /// Whether the next start is a restart (R1).
     pub has_run: bool,
     pub start_count: u64,
-    /// The unexpected exits since the node was last caught up.
-    pub failure_count: u32,
-    pub earliest_start: Instant,
+    /// What the process gets in place of [`Command::Start`].
+    pub pending_replay: Option<Replay>,
+    /// Whether the event log needs no entry for the end of the current process.
+    pub is_outage_recorded: bool,
     attachment: Attachment,
 }
 
@@ -115,14 +118,14 @@ impl HostedNode {
             restart_blocker: None,
             has_run,
             start_count: 0,
-            failure_count: 0,
-            earliest_start: Instant::now(),
+            pending_replay: None,
+            is_outage_recorded: false,
             attachment: Attachment::Detached,
         }
     }
 
     /// Queues the damage to the disk, if `action` is a restart with a disk mode.
-    pub fn add_disk_fault(&mut self, config: &Config, TimedNodeAction { time, action, .. }: TimedNodeAction) {
+    pub fn add_disk_fault(&mut self, config: &Config, restart @ TimedNodeAction { time, action, .. }: TimedNodeAction) {
         let NodeAction::Restart(disk_mode) = action else { return };
         let seed = derive_disk_seed(config, self.id, time);
         let fault = match disk_mode {
@@ -132,7 +135,7 @@ impl HostedNode {
             DiskMode::Corrupt => DiskFault::Corrupt { seed },
             DiskMode::Empty => DiskFault::Empty,
         };
-        self.pending_disk_faults.push((fault, Some(time)));
+        self.pending_disk_faults.push((fault, restart));
     }
 
     pub fn apply_action(&mut self, action: NodeAction) {
@@ -179,19 +182,30 @@ impl HostedNode {
     /// Returns whether the process is in the state that the faults require.
     pub fn is_settled(&self) -> bool {
         match &self.state {
+            _ if self.is_recovering() || self.pending_replay.is_some() => false,
             NodeState::Running(running) => {
                 running.is_listening && !running.is_killed && running.genesis_monotonic_time.is_some()
             }
-            _ => {
-                self.is_idle()
-                    && (self.faults.is_crashed || self.restart_blocker.is_some_and(|it| it != RestartBlocker::Recovery))
-            }
+            _ => self.is_idle() && (self.faults.is_crashed || self.restart_blocker.is_some()),
         }
+    }
+
+    /// Returns whether a job or a kill is changing the node's process or files.
+    pub fn is_changing(&self) -> bool {
+        match &self.state {
+            NodeState::Running(running) => running.is_killed || self.is_kill_due,
+            _ => !self.is_idle(),
+        }
+    }
+
+    fn is_recovering(&self) -> bool {
+        self.restart_blocker == Some(RestartBlocker::Recovery)
     }
 
     /// Returns whether the clock waits for the node to start, or to answer a grant that it `is_busy` with.
     pub fn is_awaited(&self, is_busy: bool) -> bool {
-        self.attachment == Attachment::Held || (self.attachment == Attachment::Attached && is_busy)
+        (self.attachment == Attachment::Held && !self.is_recovering() && self.pending_disk_faults.is_empty())
+            || (self.attachment == Attachment::Attached && is_busy)
     }
 
     /// Makes the clock wait until the node is settled, and returns the time at which it waits.
@@ -227,6 +241,21 @@ impl HostedNode {
         self.restart_blocker.get_or_insert(RestartBlocker::Recovery);
     }
 
+    /// Makes the node wait for its part, after the clock was rewound. Its process is kept unless its store `is_lost`.
+    pub fn enter_replay(&mut self, is_lost: bool) {
+        (self.faults, self.attachment) = (ActiveFaults::default(), Attachment::Detached);
+        (self.restart_blocker, self.pending_replay) = (Some(RestartBlocker::Recovery), None);
+        (self.is_kill_due, self.is_outage_recorded) = (is_lost, true);
+    }
+
+    /// Ends the process if one of `faults`, which are those at the end of the replay, has stopped its node.
+    pub fn leave_replay(&mut self, faults: ActiveFaults, outcome: ReplayOutcome) {
+        let is_stopped = !matches!(outcome, ReplayOutcome::Running);
+        (self.faults, self.is_kill_due, self.is_outage_recorded) = (faults, is_stopped, is_stopped);
+        let is_blocked = matches!(outcome, ReplayOutcome::FailedWrite) && faults.is_disk_full;
+        self.restart_blocker = is_blocked.then_some(RestartBlocker::DiskFull);
+    }
+
     pub fn end_hung_process(&mut self) {
         if let NodeState::Running(running @ RunningNode { is_killed: false, .. }) = &mut self.state {
             (running.is_killed, running.has_timed_out) = (true, true);
@@ -236,6 +265,7 @@ impl HostedNode {
 
     /// Sends a running process the signals and commands that it lacks.
     pub fn update_process(&mut self, plan: &Plan) {
+        let is_recovering = self.is_recovering();
         let NodeState::Running(running) = &mut self.state else { return };
         if running.is_killed {
             return;
@@ -261,7 +291,13 @@ impl HostedNode {
             running.fault_command_count = plan.fault_commands.len();
             running.send_command(&Command::SetFaults { commands: plan.fault_commands.clone() });
         }
-        if let Some(genesis_monotonic_time) = plan.genesis_monotonic_time {
+        if let Some(genesis_monotonic_time) = plan.genesis_monotonic_time.filter(|_| !is_recovering) {
+            if let (Some(replay), CommandChannel::Switch(switch, _)) =
+                (self.pending_replay.take(), &running.process.commands)
+            {
+                start_replay(switch, self.id, replay);
+                running.genesis_monotonic_time = Some(genesis_monotonic_time);
+            }
             match running.genesis_monotonic_time.replace(genesis_monotonic_time) {
                 None => running.send_command(&Command::Start { genesis_monotonic_time, is_restart: self.has_run }),
                 Some(known) if known == genesis_monotonic_time => {}
@@ -341,6 +377,8 @@ pub enum ExitCause {
     Error,
     /// It panicked or crashed.
     Defect,
+    ReplayMismatch,
+    InvalidCheckpoint,
 }
 
 impl ExitCause {
@@ -354,6 +392,8 @@ impl ExitCause {
             (Some(code), _) if code == i32::from(DISK_FAILURE_EXIT_STATUS) && has_disk_full_fault => {
                 ExitCause::InjectedDiskFull
             }
+            (Some(code), _) if code == i32::from(REPLAY_MISMATCH_EXIT_STATUS) => ExitCause::ReplayMismatch,
+            (Some(code), _) if code == i32::from(INVALID_CHECKPOINT_EXIT_STATUS) => ExitCause::InvalidCheckpoint,
             _ => ExitCause::Error,
         }
     }

@@ -76,6 +76,9 @@ impl HostProcess {
         let clock =
             ProtocolClock::start((&genesis.config, &scenario, &plan), (index, state.process_id), cluster, on_barrier)
                 .context("cannot create the clock")?;
+        if clock.is_some() {
+            slotsim_files::enable_full_disk_wait();
+        }
         plan.clock_table = clock.as_ref().map(|clock| clock.table.clone());
         let heartbeat_mesh =
             cluster.filter(|_| clock.is_none()).map(|cluster| start_heartbeat_mesh(cluster, index)).transpose()?;
@@ -140,7 +143,7 @@ impl HostProcess {
         is_needed: impl FnMut(&Plan) -> bool,
     ) -> Result<()> {
         let HostProcess {
-            parts: _,
+            parts,
             input_log,
             read_barrier,
             layout,
@@ -164,6 +167,8 @@ impl HostProcess {
             genesis: genesis.clone(),
             supervisor: supervisor.clone(),
             lock: Default::default(),
+            rebuilder: Default::default(),
+            parts,
             input_log,
             read_barrier,
             host_index,

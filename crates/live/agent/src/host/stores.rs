@@ -194,17 +194,26 @@ impl HostedStores {
     pub fn isolate_store(&self, node: NodeId, cause: LossCause, adopted_in: GenerationId) -> Result<()> {
         let generation = self.read_generation(node);
         let is_own = self.get_report(node).is_some_and(|report| report.version.generation == generation);
-        if !self.has_files(node) || is_own || (cause != LossCause::Foreign && generation >= adopted_in) {
+        match is_own || (cause != LossCause::Foreign && generation >= adopted_in) {
+            true => Ok(()),
+            false => self.rename_store(node, cause),
+        }
+    }
+
+    /// Renames a lost store, unless no node has written to it.
+    pub fn rename_store(&self, node: NodeId, cause: LossCause) -> Result<()> {
+        let has_data = |entry: fs::DirEntry| {
+            !entry.file_name().to_string_lossy().starts_with(STAMP_FILE_PREFIX)
+                && !entry.metadata().is_ok_and(|metadata| metadata.len() == 0)
+        };
+        if !fs::read_dir(self.get_directory(node)).into_iter().flatten().flatten().any(has_data) {
             return Ok(());
         }
         let (source, (role, index)) = (self.get_directory(node), get_role_and_index(&self.config, node));
         let mut targets = (1..).map(|number| source.with_extension(format!("lost-{number}")));
         let target = targets.find(|path| !path.exists()).expect("a name is unused");
         fs::rename(&source, &target).with_context(|| format!("cannot rename {}", source.display()))?;
-        eprintln!(
-            "warning: the store of {role} {index} is {cause}; it is now {}, and the node starts with an empty store",
-            target.display()
-        );
+        eprintln!("warning: the store of {role} {index} is {cause}; it is now {}", target.display());
         Ok(())
     }
 }

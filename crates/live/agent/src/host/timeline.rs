@@ -38,6 +38,12 @@ impl Timeline {
         self.cursor.get_next_time()
     }
 
+    /// Returns the first time from `min_time` on at which no fault starts or ends.
+    pub fn find_time_without_action(&self, min_time: Nanos) -> Nanos {
+        let is_constant = |&time: &Nanos| self.schedule.iter_change_times(time - 1..time + 1).all(|it| it != time);
+        (min_time..).find(is_constant).expect("a slot has few changes")
+    }
+
     /// Yields the actions up to `time` that no earlier call yielded.
     pub fn take_due_actions(&mut self, time: Nanos) -> impl Iterator<Item = TimedNodeAction> {
         self.cursor.take_actions(time)

@@ -2,7 +2,7 @@
 
 use crate::event_log::LogSuffix;
 use crate::{EventLogError, LogEntry};
-use slotsim_state::{Saveable, SavedState};
+use slotsim_state::{Environment, LoadResult, Saveable, SavedState};
 use slotsim_store::StoreCheckpoint;
 use slotsim_switch::Packet;
 use slotsim_types::Nanos;
@@ -15,6 +15,12 @@ pub struct NodePart {
     pub(crate) state: SavedState,
     /// The messages in flight to the node.
     pub(crate) packets: Vec<Packet>,
+}
+
+impl NodePart {
+    pub fn load_store_checkpoint(&self) -> LoadResult<StoreCheckpoint> {
+        Ok(self.state.create_loader(&Environment::default()).load_value::<SavedFiles>()?.store)
+    }
 }
 
 /// Whether a fault has stopped a node.

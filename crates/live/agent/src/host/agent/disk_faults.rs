@@ -29,6 +29,15 @@ fn is_applied(context: &JobContext, &TimedNodeAction { time, node, .. }: &TimedN
 }
 
 impl Agent {
+    /// Leaves the disk modes that wait for a rebuild to the next generation.
+    pub(super) fn postpone_disk_faults(&mut self) {
+        for node in self.nodes.values_mut().filter(|_| self.context.are_shards_needed()) {
+            for (_, restart) in node.pending_disk_faults.drain(..) {
+                self.missed_restarts.entry(node.id).or_default().push(restart);
+            }
+        }
+    }
+
     /// Notes the faults that are in force after the actions up to `time`, and the disk modes that `nodes` missed.
     pub(super) fn skip_actions(&mut self, time: Nanos, nodes: &[NodeId]) {
         let context = &*self.context;

@@ -7,15 +7,16 @@ use slotsim_control::host_state::{HostPhase, UnexpectedExit};
 use slotsim_control::layout::get_role_and_index;
 use slotsim_node::CORRUPT_CHAIN_EXIT_STATUS;
 use slotsim_results::FailureKind;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_supervisor::Failure;
+use slotsim_types::NodeId;
 
-use super::{Agent, STARTUP_TIMEOUT};
+use super::{Agent, FailureCount, STARTUP_TIMEOUT};
 use crate::host::jobs::Outage;
 use crate::host::node::{ExitCause, NodeState, RestartBlocker};
 
-/// The run stops when a node has ended this often without catching up in between.
+/// The run stops when this many starts of a node from its disk have failed, without the node catching up in between.
 const MAX_FAILURE_COUNT: u32 = 5;
-/// Each such failure after the first delays the next start by this much more.
+/// Each exit after the first delays the next start by this much more, up to [`MAX_FAILURE_COUNT`] times.
 const RESTART_DELAY_STEP: Duration = Duration::from_millis(250);
 
 impl Agent {
@@ -26,69 +27,71 @@ impl Agent {
         let Some(status) = running.process.child.try_wait()? else { return Ok(()) };
         let (is_killed, has_timed_out, stderr_offset) =
             (running.is_killed, running.has_timed_out, running.process.stderr_offset);
-        let (context, is_stopping) = (&*self.context, self.stop_requested_at.is_some());
+        let (context, is_stopping) = (self.context.clone(), self.stop_requested_at.is_some());
         (node.state, self.is_report_due) = (NodeState::Down, true);
         let mut time = self.plan.get_time().unwrap_or(0).max(self.start_time);
-        let mut has_failed_write = false;
-        if let Some(clock) = &context.clock {
-            let report = clock.switch.disconnect_node(id).unwrap_or_default();
-            has_failed_write = report.has_failed_write;
-            if report.is_caught_up {
-                node.failure_count = 0;
-            }
-            if self.has_clock_started {
-                time = node.hold_clock(&clock.switch);
-            }
+        let report = context.clock.as_ref().and_then(|clock| clock.switch.disconnect_node(id)).unwrap_or_default();
+        if report.is_caught_up && self.replay.is_none() {
+            self.failure_counts.remove(&id);
         }
-        let failure = (node.restart_blocker == Some(RestartBlocker::Recovery)).then_some((FailureKind::HostRestart, 0));
-        // After a failed write the node has logged its outage itself, at the modelled time.
-        node.outage = ((!is_stopping || node.is_kill_due) && !has_failed_write).then_some(Outage { time, failure });
-
         let has_disk_full_fault = match context.clock {
-            Some(_) => has_failed_write,
+            Some(_) => report.has_failed_write,
             None => node.faults.is_disk_full || self.timeline.is_disk_full_near(id, time),
         };
         let cause = ExitCause::classify(status, is_killed && !has_timed_out, is_stopping, has_disk_full_fault);
-        if cause == ExitCause::InjectedDiskFull {
-            node.restart_blocker = node.faults.is_disk_full.then_some(RestartBlocker::DiskFull);
-        }
         if matches!(cause, ExitCause::Expected | ExitCause::InjectedDiskFull) {
+            if let Some(clock) = context.clock.as_ref().filter(|_| self.has_clock_started) {
+                time = node.hold_clock(&clock.switch);
+            }
+            let failure = (node.restart_blocker == Some(RestartBlocker::Recovery) && context.clock.is_none())
+                .then_some(FailureKind::HostRestart);
+            // After a failed write the node has logged its outage itself, at the modelled time.
+            let is_recorded = node.is_outage_recorded || report.has_failed_write;
+            node.outage = ((!is_stopping || node.is_kill_due) && !is_recorded).then_some(Outage { time, failure });
+            if cause == ExitCause::InjectedDiskFull && node.faults.is_disk_full {
+                node.restart_blocker.get_or_insert(RestartBlocker::DiskFull);
+            }
             return Ok(());
         }
 
         let ((role, index), slot) = (get_role_and_index(&context.config, id), context.config.get_slot_at(time));
-        let timeout = self.plan.failover_timeout;
         let description = match context.read_stderr(id, stderr_offset) {
             _ if has_timed_out => {
-                format!("{role} {index} did not answer for {timeout:?} in slot {slot}, and was killed")
+                format!(
+                    "{role} {index} did not answer for {:?} in slot {slot}, and was killed",
+                    self.plan.failover_timeout
+                )
             }
             stderr if stderr.is_empty() => format!("{role} {index} ended unexpectedly in slot {slot} ({status})"),
             stderr => format!("{role} {index} ended unexpectedly in slot {slot} ({status}): {stderr}"),
         };
-        let is_start_retried = cause == ExitCause::ExternalSignal && node.failure_count + 1 < MAX_FAILURE_COUNT;
-        if self.state.phase < HostPhase::Running && !is_start_retried {
-            bail!("start-up failed: {description}");
-        }
-        let failure = if has_timed_out {
-            (FailureKind::NodeTimeout, timeout.as_nanos() as Nanos)
-        } else {
-            (FailureKind::NodeExit, 0)
-        };
-        node.outage.iter_mut().for_each(|outage| outage.failure = Some(failure));
         // Only a restart repairs a corrupt chain.
         let stays_down = context.clock.is_none() && status.code() != Some(CORRUPT_CHAIN_EXIT_STATUS.into());
-        node.restart_blocker = stays_down.then_some(RestartBlocker::UnexpectedExit);
-        if self.plan.genesis_monotonic_time.is_none() && !is_stopping {
-            // The node has not taken part yet, so its exit changes no slot.
-            (node.outage, node.restart_blocker, self.state.phase) = (None, None, HostPhase::Starting);
-            self.startup_deadline = self.stopwatch.read_time() + STARTUP_TIMEOUT;
+        let has_taken_part = self.plan.genesis_monotonic_time.is_some() || is_stopping;
+        if has_taken_part && context.clock.is_none() {
+            node.restart_blocker = stays_down.then_some(RestartBlocker::UnexpectedExit);
+            if !is_stopping || node.is_kill_due {
+                node.outage = Some(Outage { time, failure: Some(FailureKind::NodeExit) });
+                context.submit_node_exit(id, time);
+            }
         }
-        if node.outage.is_some() {
-            context.submit_node_exit(id, time);
+        let has_failed_repeatedly = self.count_failure(id, has_taken_part) >= MAX_FAILURE_COUNT;
+        if self.state.phase < HostPhase::Running && (cause != ExitCause::ExternalSignal || has_failed_repeatedly) {
+            bail!("start-up failed: {description}");
         }
-        node.earliest_start = Instant::now() + RESTART_DELAY_STEP * node.failure_count;
-        node.failure_count += 1;
-        if node.failure_count >= MAX_FAILURE_COUNT && !stays_down {
+        if !has_taken_part {
+            (self.state.phase, self.startup_deadline) =
+                (HostPhase::Starting, self.stopwatch.read_time() + STARTUP_TIMEOUT);
+        } else if context.clock.is_some() && !is_stopping {
+            self.report_failure(match cause {
+                _ if has_timed_out => Failure::NodeHung(id),
+                ExitCause::Defect => Failure::NodeCrashed(id),
+                ExitCause::ReplayMismatch => Failure::ReplayDiffers(description.clone()),
+                ExitCause::InvalidCheckpoint => Failure::ReplayFailed(description.clone()),
+                _ => Failure::NodeKilled(id),
+            });
+        }
+        if has_failed_repeatedly && !stays_down {
             self.state.stop_cause =
                 Some(format!("a node has failed {MAX_FAILURE_COUNT} times in a row: {description}"));
         }
@@ -96,5 +99,18 @@ impl Agent {
         let is_failure = cause == ExitCause::Defect || (cause == ExitCause::Error && stays_down);
         self.state.unexpected_exits.push(UnexpectedExit { description, is_failure, process_id: self.state.process_id });
         Ok(())
+    }
+
+    /// Delays the next start of `id`, and returns its `failed_start_count`. The supervisor limits the replays.
+    fn count_failure(&mut self, id: NodeId, has_taken_part: bool) -> u32 {
+        let latest_start = self.plan.log.as_ref().and_then(|log| log.lineage.generations.last());
+        let has_replayed = has_taken_part && latest_start.is_some_and(|(_, start)| start.get_replay().is_some());
+        let now = Instant::now();
+        let count = FailureCount { exit_count: 0, failed_start_count: 0, earliest_start: now };
+        let count = self.failure_counts.entry(id).or_insert(count);
+        count.earliest_start = now + RESTART_DELAY_STEP * count.exit_count.min(MAX_FAILURE_COUNT);
+        count.exit_count += 1;
+        count.failed_start_count += u32::from(!has_replayed);
+        count.failed_start_count
     }
 }

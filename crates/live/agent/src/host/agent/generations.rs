@@ -1,17 +1,18 @@
 //! The agent as a driver of the supervisor: it fences its nodes, reports its stores, and starts each generation.
 
 use std::collections::BTreeMap;
+use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::iter_nodes;
-
-use slotsim_supervisor::{GenerationId, Input, Inventory, Lineage, Output, StoreReport};
+use slotsim_rebuild::is_unrebuilt;
+use slotsim_supervisor::{CheckpointId, GenerationId, Input, Inventory, Lineage, Output, Start, StoreReport};
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{Nanos, NodeId};
 
-use super::{Agent, PendingFence, STARTUP_TIMEOUT};
+use super::{Agent, PendingFence, ReplayPhase, STARTUP_TIMEOUT};
 use crate::host::bound::start_bound_requests;
 use crate::host::inventory::read_stores;
 use crate::host::migration::{read_latest_proofs, restore_views};
@@ -24,17 +25,22 @@ impl Agent {
         match output {
             Output::RaiseBound(bound) => self.committed_bound = Some(bound),
             Output::Fence { generation, members, must_stop_nodes } => {
-                let clock_time = self.context.clock.as_ref().map(|clock| {
-                    let time = clock.switch.end_generation();
-                    clock.connect_members(&members, self.context.host_index);
-                    time
-                });
-                if must_stop_nodes {
-                    self.nodes.values_mut().for_each(HostedNode::stop_for_recovery);
+                self.halt_clock();
+                self.context.clock.iter().for_each(|clock| clock.connect_members(&members, self.context.host_index));
+                for node in self.nodes.values_mut().filter(|_| must_stop_nodes) {
+                    // On the protocol clock the restart records the outage, if it takes place.
+                    node.is_outage_recorded |= self.is_halted && !node.is_kill_due;
+                    node.stop_for_recovery();
                 }
-                let clock_time = clock_time.filter(|_| self.has_clock_started);
-                (self.pending_generation, self.pending_fence) =
-                    (None, Some(PendingFence { generation, must_stop_nodes, clock_time }));
+                self.pending_fence = Some(PendingFence { generation, must_stop_nodes });
+            }
+            Output::VerifyCheckpoint { generation, checkpoint, nodes } => {
+                let context = self.context.clone();
+                thread::spawn(move || context.verify_checkpoint(generation, &checkpoint, nodes));
+            }
+            Output::TakeCheckpoint(plan) if !self.is_halted => self.plan_checkpoint(plan),
+            Output::CheckpointComplete(checkpoint) if self.state.generation.is_some() => {
+                self.prune_checkpoints(checkpoint.id, checkpoint.id)
             }
             Output::Start(lineage) => self.start_generation(&lineage)?,
             Output::Exit if !self.is_exit_requested => {
@@ -48,11 +54,18 @@ impl Agent {
     }
 
     pub(super) fn answer_fence(&mut self) -> Result<()> {
-        let is_done = |fence: &mut PendingFence| !fence.must_stop_nodes || self.nodes.values().all(HostedNode::is_idle);
-        let Some(PendingFence { generation, clock_time, .. }) = self.pending_fence.take_if(is_done) else {
+        let is_preparing = self.replay.as_ref().is_some_and(|replay| matches!(replay.phase, ReplayPhase::Preparing));
+        let is_done = |fence: &mut PendingFence| match fence.must_stop_nodes
+            || (self.is_halted && self.stop_requested_at.is_some())
+        {
+            _ if is_preparing => false,
+            true => self.nodes.values().all(HostedNode::is_idle),
+            false => !(self.is_halted && self.nodes.values().any(HostedNode::is_changing)),
+        };
+        let Some(PendingFence { generation, .. }) = self.pending_fence.take_if(is_done) else {
             return Ok(());
         };
-        let stores = match self.state.generation {
+        let mut stores = match self.state.generation {
             Some(_) => self.list_store_reports(),
             None => {
                 self.context.check_directory()?;
@@ -62,8 +75,14 @@ impl Agent {
                 stores
             }
         };
-        let clock_time = clock_time.or(self.plan.get_time().filter(|&time| self.has_clock_started && time >= 0));
-        let inventory = Inventory { stores, unready_nodes: self.unready_nodes.clone(), clock_time, build: None };
+        for (&node, store) in &mut stores {
+            store.is_rebuilding =
+                is_unrebuilt(&self.context.layout.get_node_arguments(&self.context.config, node).data_directory);
+        }
+        let is_wall_clock_running = self.has_clock_started && self.context.clock.is_none();
+        let clock_time = self.plan.get_time().filter(|&time| is_wall_clock_running && time >= 0);
+        let build = Some(slotsim_results::get_build_id()?.to_string());
+        let inventory = Inventory { stores, unready_nodes: self.unready_nodes.clone(), clock_time, build };
         self.context.supervisor.send_input(Input::Fenced { generation, inventory });
         Ok(())
     }
@@ -79,52 +98,20 @@ impl Agent {
     }
 
     fn start_generation(&mut self, lineage: &Lineage) -> Result<()> {
-        let (context, (generation, restart)) =
+        let (context, (generation, start)) =
             (self.context.clone(), lineage.generations.last().context("the lineage is empty")?);
-        let is_admission = self.state.generation.is_none();
         let wall_time = self.plan.get_time().filter(|_| context.clock.is_none());
-        self.start_time = wall_time.map_or(restart.time, |time| time.max(0));
-        let takeover = Takeover {
-            context: &context,
-            lineage,
-            generation: generation.id,
-            start_time: self.start_time,
-            interruption: self.find_interruption(restart.time),
-            wall_time_lost: match is_admission {
-                true => HostState::measure_age(&context.layout, context.host_index),
-                false => self.clock_moved_at.1.elapsed().as_nanos() as Nanos,
-            },
-        };
-        let is_new =
-            |id: &NodeId| lineage.node_hosts[id.as_usize()] == context.host_index && !self.nodes.contains_key(id);
-        let new_nodes = Vec::from_iter(iter_nodes(&context.config).filter(is_new));
-        if is_admission {
+        (self.start_time, self.is_halted) = (wall_time.map_or(start.time, |time| time.max(0)), false);
+        if self.state.generation.is_none() {
             (self.started_at, self.startup_deadline) = (Instant::now(), self.stopwatch.read_time() + STARTUP_TIMEOUT);
             context.claim_directory()?;
-            let proofs =
-                [read_latest_proofs(&context.layout, &context.config), self.plan.latest_proofs.clone()].concat();
-            let is_unstamped = |&node: &NodeId| context.stores.read_generation(node) == GenerationId::default();
-            let nodes =
-                new_nodes.iter().copied().filter(|node| !proofs.is_empty() && !restart.losses.contains_key(node));
-            restore_views(&context.layout, &context.config, &Vec::from_iter(nodes.filter(is_unstamped)), &proofs)?;
-            self.skip_actions(if self.start_time > 0 { self.start_time } else { Nanos::MIN }, &new_nodes);
         }
-        for node in self.nodes.values_mut() {
-            takeover.apply_loss(node.id, self.start_time)?;
-            node.restart_blocker.take_if(|blocker| matches!(blocker, RestartBlocker::Recovery));
+        match start.get_replay() {
+            Some(_) if self.is_exit_requested => {}
+            Some(replay) => self.begin_replay(lineage, replay)?,
+            None => self.restart_nodes(lineage, generation.id, start)?,
         }
-        takeover.adopt_nodes(&new_nodes, {
-            let unrepaired_nodes = &self.state.unrepaired_nodes;
-            move |node| unrepaired_nodes.contains(&node)
-        })?;
-        new_nodes.into_iter().for_each(|id| self.add_node(id, takeover.interruption.is_some()));
-        if let Some(clock) = &context.clock {
-            clock.switch.update_scheduler(|scheduler| scheduler.set_start_time(restart.time));
-            if !self.has_clock_started {
-                clock.table.raise_time(restart.time);
-                // The checker needs the earlier events of this host before its limit lets another round end.
-                clock.table.raise_watermark(restart.time);
-            }
+        if context.clock.is_some() {
             let (members, node_hosts) = (generation.members.clone(), lineage.node_hosts.as_slice().into());
             self.pending_generation = Some(SwitchGeneration { number: generation.id.number, members, node_hosts });
         }
@@ -136,6 +123,64 @@ impl Agent {
             )?;
         }
         (self.state.generation, self.is_report_due) = (Some(generation.id), true);
+        Ok(())
+    }
+
+    pub(super) fn list_new_nodes(&self, lineage: &Lineage) -> Vec<NodeId> {
+        let is_new =
+            |id: &NodeId| lineage.node_hosts[id.as_usize()] == self.context.host_index && !self.nodes.contains_key(id);
+        iter_nodes(&self.context.config).filter(is_new).collect()
+    }
+
+    /// Starts the nodes that do not run from their disks. On the protocol clock none runs.
+    fn restart_nodes(&mut self, lineage: &Lineage, generation: GenerationId, start: &Start) -> Result<()> {
+        let (context, is_admission) = (self.context.clone(), self.state.generation.is_none());
+        let takeover = Takeover {
+            context: &context,
+            lineage,
+            generation,
+            start_time: self.start_time,
+            interruption: self.find_interruption(start.time),
+            wall_time_lost: match is_admission {
+                true => HostState::measure_age(&context.layout, context.host_index),
+                false => self.clock_moved_at.1.elapsed().as_nanos() as Nanos,
+            },
+        };
+        if context.clock.is_some() {
+            (self.nodes, self.replay) = Default::default();
+        }
+        let new_nodes = self.list_new_nodes(lineage);
+        if is_admission {
+            let proofs =
+                [read_latest_proofs(&context.layout, &context.config), self.plan.latest_proofs.clone()].concat();
+            let is_unstamped = |&node: &NodeId| context.stores.read_generation(node) == GenerationId::default();
+            let nodes = new_nodes.iter().copied().filter(|node| !proofs.is_empty() && !start.losses.contains_key(node));
+            restore_views(&context.layout, &context.config, &Vec::from_iter(nodes.filter(is_unstamped)), &proofs)?;
+        }
+        if self.nodes.is_empty() {
+            self.skip_actions(if self.start_time > 0 { self.start_time } else { Nanos::MIN }, &new_nodes);
+        }
+        for node in self.nodes.values_mut() {
+            takeover.apply_loss(node.id, self.start_time)?;
+            node.restart_blocker.take_if(|blocker| matches!(blocker, RestartBlocker::Recovery));
+        }
+        takeover.adopt_nodes(&new_nodes, {
+            let unrepaired_nodes = &self.state.unrepaired_nodes;
+            move |node| unrepaired_nodes.contains(&node)
+        })?;
+        for id in new_nodes {
+            self.add_node(id, takeover.interruption.is_some());
+        }
+        if let Some(clock) = &context.clock {
+            let nodes = Vec::from_iter(self.nodes.keys().copied());
+            context.get_rebuilder()?.restart_from_stores(context.connect_hosts(&lineage.node_hosts), &nodes)?;
+            clock.switch.rewind_clock(start.time, start.time);
+            clock.table.raise_time(start.time);
+            // The checker needs the earlier events of this host before its limit lets another round end.
+            clock.table.raise_watermark(start.time);
+            let first_checkpoint = CheckpointId { generation, time: start.time };
+            self.prune_checkpoints(first_checkpoint, first_checkpoint);
+        }
         Ok(())
     }
 
@@ -175,7 +220,9 @@ impl Agent {
             return Ok(None);
         }
         if !std::mem::replace(&mut self.has_clock_started, true) {
-            start_bound_requests(self.context.clone(), self.clock_reading.clone())?;
+            let config = &self.context.config;
+            let final_time = config.get_slot_start(self.plan.get_final_slot(config, &self.scenario) + 1);
+            start_bound_requests(self.context.clone(), self.clock_reading.clone(), final_time)?;
         }
         Ok(self.pending_generation.take())
     }

@@ -1,10 +1,12 @@
 //! The host agent's event loop. It repeatedly brings each node's process into the state that the faults require.
 
+mod checkpoints;
 mod disk_faults;
 mod exits;
 mod generations;
 mod protocol_clock;
 mod readiness;
+mod replay;
 mod reports;
 mod wall_clock;
 
@@ -25,13 +27,16 @@ use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::plan::Plan;
 use slotsim_control::resources::CpuTime;
 use slotsim_control::stopwatch::Stopwatch;
+use slotsim_node::ReplayOutcome;
 use slotsim_scenario::{Scenario, TimedNodeAction};
-use slotsim_supervisor::{GenerationId, Input, Output};
+use slotsim_supervisor::{CheckpointId, CheckpointPlan, GenerationId, Lineage, Output};
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
+use super::cancellation::CancellationGuard;
 use super::jobs::{JobContext, NodeProcess};
 use super::node::{ActiveFaults, HostedNode, NodeState, RestartBlocker, RunningNode};
+use super::replay_jobs::Preparation;
 use super::reporter::Report;
 use super::timeline::Timeline;
 use super::watchdog::Watchdog;
@@ -51,8 +56,10 @@ pub enum AgentEvent {
     Supervisor(Output),
     /// These nodes were ready, each in the start with this `start_count`.
     ReadinessPolled(Vec<(NodeId, u64)>),
+    NodesSaved(CheckpointId),
+    ReplayPrepared(Result<Preparation>),
+    ReplayFinished(GenerationId, Result<Option<BTreeMap<NodeId, ReplayOutcome>>>),
     ChildChanged,
-
     BarrierReached,
     StopRequested,
     Failed(anyhow::Error),
@@ -65,8 +72,30 @@ type CpuMeasurement = (Nanos, Nanos, CpuTime, Vec<(&'static str, u64)>);
 struct PendingFence {
     generation: GenerationId,
     must_stop_nodes: bool,
-    /// `None` unless the protocol clock ran until the fence.
-    clock_time: Option<Nanos>,
+}
+
+/// A replay that has not finished.
+struct ActiveReplay {
+    generation: GenerationId,
+    start_time: Nanos,
+    end_time: Nanos,
+    lost_nodes: BTreeSet<NodeId>,
+    phase: ReplayPhase,
+}
+
+enum ReplayPhase {
+    StoppingLostNodes(Lineage),
+    Preparing,
+    Running,
+    Finishing,
+}
+
+/// The unexpected exits of a node since it was last caught up.
+struct FailureCount {
+    exit_count: u32,
+    /// Those that followed a start from its disk.
+    failed_start_count: u32,
+    earliest_start: Instant,
 }
 
 pub struct Agent {
@@ -93,6 +122,15 @@ pub struct Agent {
     pending_fence: Option<PendingFence>,
     /// The generation that has started, until the switch begins it.
     pending_generation: Option<SwitchGeneration>,
+    /// On the protocol clock: set from a failure or a fence until the next generation. No node starts meanwhile.
+    is_halted: bool,
+    replay: Option<ActiveReplay>,
+    failure_counts: BTreeMap<NodeId, FailureCount>,
+    planned_checkpoint: Option<CheckpointPlan>,
+    /// The checkpoint for which a job is saving the nodes.
+    saving_checkpoint: Option<CheckpointId>,
+    /// Keeps the writes and copies of the latest checkpoint going.
+    checkpoint_guard: CancellationGuard,
     /// The latest bound, until the protocol clock has it.
     committed_bound: Option<Nanos>,
     /// The time at which the latest generation started on this host.
@@ -145,6 +183,12 @@ impl Agent {
             api_addresses: Vec::new(),
             pending_fence: None,
             pending_generation: None,
+            is_halted: false,
+            replay: None,
+            failure_counts: BTreeMap::new(),
+            planned_checkpoint: None,
+            saving_checkpoint: None,
+            checkpoint_guard: CancellationGuard::default(),
             committed_bound: None,
             start_time: 0,
             has_clock_started: false,
@@ -177,7 +221,8 @@ impl Agent {
     pub fn run_to_end(mut self, events: &Receiver<AgentEvent>, mut is_needed: impl FnMut(&Plan) -> bool) -> Result<()> {
         while self.state.phase != HostPhase::Stopped || (!self.is_exit_requested && is_needed(&self.plan)) {
             self.reload_plan()?;
-            if self.plan.has_ended(&self.context.config, &self.scenario) {
+            let has_ended = self.replay.is_none() && self.plan.has_ended(&self.context.config, &self.scenario);
+            if has_ended || self.plan.is_interrupted || self.plan.is_released {
                 self.begin_stop()?;
             }
             let context = self.context.clone();
@@ -189,13 +234,9 @@ impl Agent {
             self.apply_due_actions();
             self.update_nodes();
             self.update_phase()?;
-            if let Some(clock) = context.clock.as_ref().filter(|_| self.get_running_time().is_some()) {
-                self.nodes.values_mut().for_each(|node| node.update_attachment(&clock.switch));
-                self.move_barrier(clock);
-                generation.into_iter().for_each(|generation| clock.switch.begin_generation(generation));
-                self.watch_nodes(clock);
+            if let Some(clock) = context.clock.as_ref().filter(|_| self.stop_requested_at.is_none()) {
+                self.drive_clock(clock, generation);
             }
-
             self.check_heartbeats();
             self.send_report()?;
 
@@ -231,8 +272,13 @@ impl Agent {
     }
 
     fn apply_due_actions(&mut self) {
-        let Some(now) = self.get_running_time() else { return };
+        let Some(now) = self.get_running_time().filter(|_| !self.is_halted) else { return };
+        if let Some(replay) = &self.replay {
+            return self.skip_actions(replay.end_time - 1, &Vec::from_iter(self.nodes.keys().copied()));
+        }
         let actions: Vec<_> = self.timeline.take_due_actions(now).collect();
+        // A node handles its crash just before the clock reaches it.
+        self.abandon_checkpoint(|time| actions.iter().any(|action| action.time == time));
         self.apply_actions(&actions);
     }
 
@@ -261,6 +307,7 @@ impl Agent {
                     running.request_exit(requested_at.elapsed() > STOP_TIMEOUT)
                 }
                 (NodeState::Running(_), None) => node.update_process(&self.plan),
+                (NodeState::Down, None) if !node.pending_disk_faults.is_empty() && context.are_shards_needed() => {}
                 (NodeState::Down, _) if node.outage.is_some() || !node.pending_disk_faults.is_empty() => {
                     let (outage, disk_faults) = (node.outage.take(), mem::take(&mut node.pending_disk_faults));
                     let (context, events) = (context.clone(), events.clone());
@@ -274,16 +321,18 @@ impl Agent {
                 (NodeState::Down, None)
                     if !node.faults.is_crashed
                         && node.restart_blocker.is_none()
-                        && node.earliest_start <= Instant::now() =>
+                        && !self.is_halted
+                        && self.failure_counts.get(&id).is_none_or(|it| it.earliest_start <= Instant::now()) =>
                 {
                     let (context, events) = (context.clone(), events.clone());
                     (node.state, node.is_kill_due) = (NodeState::Spawning { is_listening: false }, false);
-                    node.start_count += 1;
+                    let is_replay = node.pending_replay.is_some();
+                    (node.start_count, node.is_outage_recorded) = (node.start_count + 1, is_replay);
                     let api_address = self.api_addresses.get(id.as_usize()).copied();
                     self.pool.spawn_fifo(move || {
-                        let _ = events.send(match context.validate_store(id) {
-                            Some(_) => AgentEvent::StoreLost(id),
-                            None => AgentEvent::Spawned(id, context.spawn_node(id, api_address)),
+                        let _ = events.send(match is_replay || context.validate_store(id).is_none() {
+                            true => AgentEvent::Spawned(id, context.spawn_node(id, api_address, is_replay)),
+                            false => AgentEvent::StoreLost(id),
                         });
                     });
                 }
@@ -317,8 +366,11 @@ impl Agent {
             AgentEvent::StoreLost(id) => {
                 let node = self.nodes.get_mut(&id).context("a job reported a node of another host")?;
                 (node.state, node.restart_blocker) = (NodeState::Down, Some(RestartBlocker::Recovery));
-                self.context.supervisor.send_input(Input::RequestRecovery);
+                self.request_recovery();
             }
+            AgentEvent::NodesSaved(id) => _ = self.saving_checkpoint.take_if(|saving| *saving == id),
+            AgentEvent::ReplayPrepared(result) => self.handle_preparation(result.context("cannot prepare the replay")?),
+            AgentEvent::ReplayFinished(generation, result) => self.end_replay(generation, result?)?,
             AgentEvent::Supervisor(output) => self.handle_supervisor_output(output)?,
             AgentEvent::ReadinessPolled(starts) => self.record_ready_nodes(&starts),
             AgentEvent::ChildChanged | AgentEvent::BarrierReached => {}
@@ -346,7 +398,10 @@ impl Agent {
         if self.state.phase == HostPhase::Listening && self.plan.genesis_monotonic_time.is_some() {
             self.state.phase = HostPhase::Running;
         }
-        if self.stop_requested_at.is_some() && self.nodes.values().all(HostedNode::is_idle) {
+        let has_ended =
+            !(self.is_exit_requested || self.is_halted || self.plan.is_interrupted || self.plan.is_released);
+        let is_rebuilding = has_ended && self.context.rebuilder.get().is_some_and(|rebuilder| !rebuilder.is_complete());
+        if self.state.phase == HostPhase::Stopping && !is_rebuilding && self.nodes.values().all(HostedNode::is_idle) {
             self.context.sync_node_files(&Vec::from_iter(self.nodes.keys().copied()))?;
             self.state.phase = HostPhase::Stopped;
         }
@@ -365,6 +420,7 @@ impl Agent {
             if let Some(clock) = self.context.clock.as_ref().filter(|_| self.has_clock_started) {
                 self.state.time = self.state.time.max(clock.switch.end_generation() - 1);
             }
+            self.postpone_disk_faults();
             (self.stop_requested_at, self.state.phase) = (Some(Instant::now()), HostPhase::Stopping);
             self.is_report_due = true;
         }

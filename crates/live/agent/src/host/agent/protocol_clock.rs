@@ -3,21 +3,69 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use slotsim_supervisor::Input;
+use slotsim_supervisor::{Failure, Input};
+use slotsim_switch::Generation as SwitchGeneration;
+use slotsim_types::NodeId;
 
 use super::Agent;
 use crate::host::clock::ProtocolClock;
 use crate::host::node::HostedNode;
 
 impl Agent {
-    /// Lets the clock run until the next action, once every node is as the faults require. A crash or a restart
+    /// `generation` is one that may begin once the clock holds its nodes.
+    pub(super) fn drive_clock(&mut self, clock: &ProtocolClock, generation: Option<SwitchGeneration>) {
+        if !self.is_halted {
+            self.advance_replay(clock);
+        }
+        if self.get_running_time().is_none() {
+            return;
+        }
+        if !self.is_halted {
+            self.nodes.values_mut().for_each(|node| node.update_attachment(&clock.switch));
+            if self.replay.is_none() {
+                self.take_due_checkpoint(clock);
+            }
+            self.move_barrier(clock);
+            generation.into_iter().for_each(|generation| clock.switch.begin_generation(generation));
+        }
+        self.watch_nodes(clock);
+    }
+
+    /// Stops the protocol clock until the next generation.
+    pub(super) fn halt_clock(&mut self) {
+        if let Some(clock) = &self.context.clock {
+            clock.switch.end_generation();
+            (self.is_halted, self.pending_generation) = (true, None);
+            (self.planned_checkpoint, self.saving_checkpoint, self.checkpoint_guard) = Default::default();
+            self.postpone_disk_faults();
+        }
+    }
+
+    pub(super) fn request_recovery(&mut self) {
+        self.halt_clock();
+        self.context.supervisor.send_input(Input::RequestRecovery);
+    }
+
+    /// Asks the supervisor for the recovery from `failure`.
+    pub(super) fn report_failure(&mut self, failure: Failure) {
+        self.halt_clock();
+        let generation = self.state.generation.unwrap_or_default();
+        self.context.supervisor.send_input(Input::ReportFailure { generation, failure });
+    }
+
+    /// Lets the clock run until the next action or checkpoint, once every node is as the faults require. A crash or a restart
     /// therefore takes no protocol time.
-    pub(super) fn move_barrier(&mut self, clock: &ProtocolClock) {
+    fn move_barrier(&mut self, clock: &ProtocolClock) {
         let (table, end_time) = (&clock.table, self.plan.get_end_time(&self.context.config, &self.scenario));
-        let action_time = self.timeline.get_next_time().map_or(end_time, |time| time.min(end_time));
+        let next_time = match &self.replay {
+            Some(replay) => replay.end_time,
+            None => {
+                self.timeline.get_next_time().into_iter().chain(self.get_checkpoint_time()).fold(end_time, Ord::min)
+            }
+        };
         let barrier = table.get_barrier();
-        if action_time < barrier || (action_time > barrier && self.nodes.values().all(HostedNode::is_settled)) {
-            table.set_barrier(action_time);
+        if next_time < barrier || (next_time > barrier && self.nodes.values().all(HostedNode::is_settled)) {
+            table.set_barrier(next_time);
             clock.switch.notify_change();
         }
         // The barrier and the nodes have every fault command up to this bound by now.
@@ -28,9 +76,10 @@ impl Agent {
     }
 
     /// Reports for what the clock waits, and ends the nodes that hang alone.
-    pub(super) fn watch_nodes(&mut self, clock: &ProtocolClock) {
+    fn watch_nodes(&mut self, clock: &ProtocolClock) {
         let awaited_nodes: BTreeMap<_, _> = clock.switch.read_scheduler(|scheduler| {
-            let nodes = self.nodes.values().filter(|node| node.is_awaited(scheduler.is_busy(node.id)));
+            let nodes =
+                self.nodes.values().filter(|node| !self.is_halted && node.is_awaited(scheduler.is_busy(node.id)));
             nodes.map(|node| (node.id, scheduler.get_answer_count(node.id) + node.start_count)).collect()
         });
         let write_step_count = self.write_step_count.load(Ordering::Relaxed);
@@ -56,9 +105,9 @@ impl Agent {
 
     pub(super) fn update_clock_state(&mut self, clock: &ProtocolClock) {
         let reports = clock.switch.list_reports();
-        self.record_repairs(
-            self.nodes.keys().copied().filter(|id| reports[id.as_usize()].is_some_and(|it| it.is_ready)),
-        );
+        let is_ready = |id: &NodeId| self.replay.is_none() && reports[id.as_usize()].is_some_and(|it| it.is_ready);
+        self.record_repairs(self.nodes.keys().copied().filter(is_ready));
+        self.state.replay_time = self.replay.as_ref().map(|replay| clock.get_watermark().max(replay.start_time));
         self.state.blocked_answer_count = clock.switch.read_scheduler(|scheduler| scheduler.get_blocked_answer_count());
         self.state.silent_peers = clock.mesh.as_ref().map(|(mesh, _)| mesh.list_silent_peers()).unwrap_or_default();
         self.context.supervisor.send_input(Input::SilentPeers(self.state.silent_peers.iter().copied().collect()));

@@ -75,7 +75,17 @@ impl Agent {
             let is_unrepaired = |&id: &_| self.context.stores.get_report(id).is_some_and(|report| report.is_unrepaired);
             self.state.unrepaired_nodes = self.nodes.keys().copied().filter(is_unrepaired).collect();
         }
-        let pids = self.nodes.values().map(|node| (node.id, node.get_pid().filter(|_| node.is_listening()))).collect();
+        let pids = self
+            .nodes
+            .values()
+            .map(|node| {
+                (
+                    node.id,
+                    node.get_pid()
+                        .filter(|_| node.is_listening() && !self.active_faults[node.id.as_usize()].is_crashed),
+                )
+            })
+            .collect();
         self.report_sender.send(Report { state: self.state.clone(), pids }).ok().context("the reporter thread ended")
     }
 }

@@ -1,0 +1,63 @@
+//! Holds the clock for a checkpoint until the nodes are saved. Everything else happens in the background.
+
+use std::thread;
+
+use slotsim_supervisor::{CheckpointId, CheckpointPlan, Input};
+use slotsim_types::Nanos;
+
+use super::{Agent, AgentEvent};
+use crate::host::checkpoint_jobs::CheckpointNodes;
+use crate::host::clock::ProtocolClock;
+use crate::host::node::{HostedNode, RestartBlocker};
+use crate::part_transfer::get_checkpoint_id;
+
+impl Agent {
+    pub(super) fn plan_checkpoint(&mut self, plan: CheckpointPlan) {
+        self.checkpoint_guard = Default::default();
+        self.planned_checkpoint = Some(plan);
+    }
+
+    /// Abandons the planned checkpoint if its time `is_unusable`.
+    pub(super) fn abandon_checkpoint(&mut self, is_unusable: impl Fn(Nanos) -> bool) {
+        if let Some(plan) = self.planned_checkpoint.take_if(|plan| is_unusable(plan.id.time)) {
+            self.context.supervisor.send_input(Input::AbandonCheckpoint(plan.id));
+        }
+    }
+
+    /// Returns the time at which a checkpoint needs the clock to hold.
+    pub(super) fn get_checkpoint_time(&self) -> Option<Nanos> {
+        self.saving_checkpoint.or(self.planned_checkpoint.as_ref().map(|plan| plan.id)).map(|id| id.time)
+    }
+
+    pub(super) fn take_due_checkpoint(&mut self, clock: &ProtocolClock) {
+        let watermark = clock.get_watermark();
+        self.abandon_checkpoint(|time| time < watermark);
+        let is_due =
+            |plan: &mut CheckpointPlan| plan.id.time == watermark && self.nodes.values().all(HostedNode::is_settled);
+        let Some(plan) = self.planned_checkpoint.take_if(is_due) else { return };
+        let mut nodes = CheckpointNodes::default();
+        for node in self.nodes.values() {
+            match node.is_listening() {
+                true => nodes.running.push(node.id),
+                false => _ = nodes.stopped.insert(node.id, node.restart_blocker == Some(RestartBlocker::DiskFull)),
+            }
+        }
+        self.saving_checkpoint = Some(plan.id);
+        let (context, events) = (self.context.clone(), self.event_sender.clone());
+        let (switch, token) = (clock.switch.clone(), self.checkpoint_guard.create_token());
+        thread::spawn(move || {
+            let part = context.save_nodes(&switch, &nodes, plan.id.time);
+            _ = events.send(AgentEvent::NodesSaved(plan.id));
+            if part.and_then(|part| context.store_part(&plan, part, &token)).is_err() {
+                context.supervisor.send_input(Input::AbandonCheckpoint(plan.id));
+            }
+        });
+    }
+
+    /// Deletes what no replay from `oldest` needs, except the parts from `first_later` on.
+    pub(super) fn prune_checkpoints(&self, oldest: CheckpointId, first_later: CheckpointId) {
+        let (context, nodes) = (self.context.clone(), Vec::from_iter(self.nodes.keys().copied()));
+        let is_kept = move |part| get_checkpoint_id(part) == oldest || get_checkpoint_id(part) >= first_later;
+        self.pool.spawn_fifo(move || context.prune_checkpoints(is_kept, &nodes, oldest.time));
+    }
+}

@@ -1,0 +1,132 @@
+//! Carries out a replay. Every node has a process meanwhile, and applies its own crashes, disk modes and restarts.
+
+use std::collections::BTreeMap;
+use std::thread;
+
+use anyhow::{Context, Result};
+use slotsim_control::host_state::HostPhase;
+use slotsim_node::ReplayOutcome;
+use slotsim_supervisor::{CheckpointId, GenerationId, Lineage, Party, Replay};
+use slotsim_types::NodeId;
+
+use super::{ActiveReplay, Agent, AgentEvent, ReplayPhase};
+use crate::host::clock::ProtocolClock;
+use crate::host::node::HostedNode;
+use crate::host::replay_jobs::Preparation;
+
+impl Agent {
+    /// Rewinds the clock for the replay with which `lineage` ends.
+    pub(super) fn begin_replay(&mut self, lineage: &Lineage, replay: &Replay) -> Result<()> {
+        let (generation, start) = lineage.generations.last().context("the lineage is empty")?;
+        let clock = self.context.clock.clone().context("the wall clock allows no replay")?;
+        // Inputs that are committed from now on get `start.time`.
+        let end_time = self.timeline.find_time_without_action(start.time + 1);
+        // The final check may need the stores of a host that it has lost.
+        if !self.plan.is_interrupted && self.stop_requested_at.take().is_some() {
+            self.state.phase = HostPhase::Running;
+        }
+        clock.table.set_barrier(end_time);
+        clock.switch.rewind_clock(replay.checkpoint.id.time, end_time);
+        for id in self.list_new_nodes(lineage) {
+            self.nodes.insert(id, HostedNode::new(id, true, Default::default()));
+        }
+        self.nodes.values_mut().for_each(|node| node.enter_replay(start.losses.contains_key(&node.id)));
+        self.replay = Some(ActiveReplay {
+            generation: generation.id,
+            start_time: replay.checkpoint.id.time,
+            end_time,
+            lost_nodes: start.losses.keys().copied().collect(),
+            phase: ReplayPhase::StoppingLostNodes(lineage.clone()),
+        });
+        self.prune_checkpoints(replay.checkpoint.id, CheckpointId { generation: generation.id, time: 0 });
+        Ok(())
+    }
+
+    pub(super) fn advance_replay(&mut self, clock: &ProtocolClock) {
+        let Some(ActiveReplay { generation, start_time, end_time, ref lost_nodes, ref mut phase }) = self.replay else {
+            return;
+        };
+        let (context, events, switch) = (self.context.clone(), self.event_sender.clone(), clock.switch.clone());
+        let list_nodes = |nodes: &BTreeMap<NodeId, _>| Vec::from_iter(nodes.keys().copied());
+        match phase {
+            ReplayPhase::StoppingLostNodes(lineage)
+                if lost_nodes.iter().flat_map(|id| self.nodes.get(id)).all(HostedNode::is_idle) =>
+            {
+                let stopped_nodes = Vec::from_iter(self.nodes.values().filter(|it| it.is_idle()).map(|it| it.id));
+                let (lineage, nodes) = (std::mem::take(lineage), list_nodes(&self.nodes));
+                *phase = ReplayPhase::Preparing;
+                thread::spawn(move || {
+                    _ = events.send(AgentEvent::ReplayPrepared(context.prepare_replay(
+                        &lineage,
+                        &nodes,
+                        &stopped_nodes,
+                    )));
+                    let replay = lineage.generations.last().and_then(|(_, start)| start.get_replay())?;
+                    let held_parts =
+                        replay.holders.iter().filter(|(_, it)| it.contains(&Party::Host(context.host_index)));
+                    held_parts.for_each(|(&owner, _)| _ = context.fetch_missing_part(replay, owner));
+                    Some(())
+                });
+            }
+            ReplayPhase::Running
+                if clock.get_watermark() >= end_time && self.nodes.values().all(HostedNode::is_settled) =>
+            {
+                let nodes = list_nodes(&self.nodes);
+                let mut restarts = Vec::from_iter(self.missed_restarts.values().flatten().copied());
+                restarts.retain(|restart| restart.time >= start_time);
+                *phase = ReplayPhase::Finishing;
+                thread::spawn(move || {
+                    let result = context.finish_replay(&switch, &nodes, &restarts);
+                    _ = events.send(AgentEvent::ReplayFinished(generation, result));
+                });
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_preparation(&mut self, preparation: Preparation) {
+        let Some(replay) = &mut self.replay else { return };
+        replay.phase = ReplayPhase::Running;
+        match preparation {
+            _ if self.is_halted => {}
+            Preparation::Ready(mut parts) => {
+                for node in self.nodes.values_mut() {
+                    let report = self.context.stores.get_report(node.id);
+                    let GenerationId { number, id } = report.map_or(replay.generation, |it| it.version.generation);
+                    node.restart_blocker = None;
+                    node.pending_replay = Some(slotsim_node::Replay {
+                        start_time: replay.start_time,
+                        end_time: replay.end_time,
+                        part: parts.remove(&node.id),
+                        is_store_lost: replay.lost_nodes.contains(&node.id),
+                        generation: (number, id),
+                    });
+                }
+            }
+            Preparation::PartUnavailable => self.request_recovery(),
+            Preparation::Failed(failure) => self.report_failure(failure),
+        }
+    }
+
+    /// Returns to the normal operation, in which the agent applies the faults.
+    pub(super) fn end_replay(
+        &mut self,
+        generation: GenerationId,
+        outcomes: Option<BTreeMap<NodeId, ReplayOutcome>>,
+    ) -> Result<()> {
+        if self.is_halted || self.stop_requested_at.is_some() || self.state.generation != Some(generation) {
+            return Ok(());
+        }
+        let Some(outcomes) = outcomes else {
+            self.request_recovery();
+            return Ok(());
+        };
+        for node in self.nodes.values_mut() {
+            node.leave_replay(self.active_faults[node.id.as_usize()], outcomes[&node.id]);
+        }
+        self.context.get_rebuilder()?.finish_replay();
+        self.missed_restarts.clear();
+        (self.replay, self.is_report_due) = (None, true);
+        Ok(())
+    }
+}

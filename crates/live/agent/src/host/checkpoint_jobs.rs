@@ -1,0 +1,70 @@
+//! The blocking steps of a checkpoint: saving the nodes, storing and copying the host's part, and deleting older ones.
+
+use std::collections::BTreeMap;
+use std::thread;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use slotsim_checkpoint::{PartEncoder, PartId};
+use slotsim_node::{save_running_nodes, save_stopped_node};
+use slotsim_state::SavedState;
+use slotsim_store::{discard_undo_data, sync_checkpoint};
+use slotsim_supervisor::{CheckpointPlan, Input, Party};
+use slotsim_switch::Switch;
+use slotsim_types::{Nanos, NodeId};
+
+use super::cancellation::CancellationToken;
+use super::jobs::JobContext;
+use crate::host_part::HostPart;
+use crate::part_transfer::{compute_identity, create_part_id, send_part};
+
+/// The nodes of a host at the time of a checkpoint.
+#[derive(Default)]
+pub struct CheckpointNodes {
+    pub running: Vec<NodeId>,
+    /// Whether a failed write has stopped each.
+    pub stopped: BTreeMap<NodeId, bool>,
+}
+
+impl JobContext {
+    /// The clock must hold at `time` until this returns.
+    pub fn save_nodes(&self, switch: &Switch, nodes: &CheckpointNodes, time: Nanos) -> Result<HostPart> {
+        let save_node = |(&node, &has_failed_write)| {
+            let arguments = self.layout.get_node_arguments(&self.config, node);
+            Ok((node, save_stopped_node(switch, &arguments, &self.config, time, has_failed_write)?))
+        };
+        let mut parts = save_running_nodes(switch, &nodes.running, time)?;
+        parts.extend(nodes.stopped.par_iter().map(save_node).collect::<Result<Vec<_>>>()?);
+        Ok(HostPart { nodes: parts, catalog: self.get_rebuilder()?.save_catalog()? })
+    }
+
+    /// Makes `part` and what it refers to durable, and copies it to its other holders.
+    pub fn store_part(&self, plan: &CheckpointPlan, part: HostPart, token: &CancellationToken) -> Result<()> {
+        part.nodes.par_iter().try_for_each(|(&node, _)| {
+            sync_checkpoint(&self.layout.get_node_arguments(&self.config, node).data_directory)
+        })?;
+        let (owner, state) = (Party::Host(self.host_index), SavedState::new(&part));
+        let file_lengths = vec![part.catalog.get_file_length()];
+        drop(part);
+        let mut encoder = PartEncoder::new(self.layout.get_root(), compute_identity(&self.config)?);
+        let part = &encoder.encode_part(create_part_id(plan.id, owner), state, file_lengths)?;
+        thread::scope(|scope| {
+            for mut client in self.iter_peer_clients(plan.holders.get(&owner)) {
+                scope.spawn(move || token.retry_operation(|| send_part(&mut client, part)));
+            }
+            token.retry_operation(|| Ok(self.parts.write_part(part)?))?;
+            self.supervisor.send_input(Input::PartStored { checkpoint: plan.id, owner, digest: part.compute_digest() });
+            Ok(())
+        })
+    }
+
+    /// Deletes the other parts, and what the stores of `nodes` keep for a replay from before `time`. What a failure leaves
+    /// only takes space, until the next call.
+    pub fn prune_checkpoints(&self, is_kept: impl Fn(PartId) -> bool, nodes: &[NodeId], time: Nanos) {
+        _ = self.parts.retain_parts(is_kept);
+        let are_shards_needed = self.are_shards_needed();
+        nodes.par_iter().filter(|_| !are_shards_needed).for_each(|&node| {
+            _ = discard_undo_data(&self.layout.get_node_arguments(&self.config, node).data_directory, time);
+        });
+    }
+}

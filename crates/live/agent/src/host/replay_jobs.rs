@@ -1,0 +1,122 @@
+//! The blocking steps of a replay: verifying the checkpoint, fetching its parts, and preparing and committing the stores.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use slotsim_node::{NodePart, ReplayOutcome};
+use slotsim_rebuild::{CatalogPart, mark_unrebuilt};
+use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction};
+use slotsim_store::{can_rewind_store, list_checkpoint_times};
+use slotsim_supervisor::{Checkpoint, CheckpointId, Failure, GenerationId, Input, Lineage, Party, Replay};
+use slotsim_switch::Switch;
+use slotsim_types::NodeId;
+
+use super::jobs::JobContext;
+use crate::host_part::HostPart;
+use crate::part_transfer::{create_part_id, fetch_part};
+
+/// The result of the preparation of a replay.
+pub enum Preparation {
+    /// Genesis has no parts.
+    Ready(BTreeMap<NodeId, NodePart>),
+    /// No source has supplied a part, so another generation must find out who still has it.
+    PartUnavailable,
+    Failed(Failure),
+}
+
+impl JobContext {
+    /// Answers [`slotsim_supervisor::Output::VerifyCheckpoint`].
+    pub fn verify_checkpoint(&self, generation: GenerationId, checkpoint: &Checkpoint, nodes: BTreeSet<NodeId>) {
+        let owners = checkpoint.digests.keys().copied();
+        let intact_parts = BTreeSet::from_iter(owners.filter(|&owner| self.has_part(checkpoint, owner)));
+        let own_part = HostPart::read(&self.parts, create_part_id(checkpoint.id, Party::Host(self.host_index))).ok();
+        let can_rewind = |node: NodeId| {
+            let directory = self.layout.get_node_arguments(&self.config, node).data_directory;
+            match own_part.as_ref().and_then(|part| part.nodes.get(&node)?.load_store_checkpoint().ok()) {
+                _ if checkpoint.id == CheckpointId::GENESIS => Ok(true),
+                Some(store) => can_rewind_store(&directory, &self.config, node, &store),
+                None => list_checkpoint_times(&directory).map(|times| times.contains(&checkpoint.id.time)),
+            }
+        };
+        let mismatched_nodes = nodes.into_par_iter().filter(|&node| !can_rewind(node).unwrap_or(false)).collect();
+        self.supervisor.send_input(Input::CheckpointVerified { generation, intact_parts, mismatched_nodes });
+    }
+
+    /// The coordinator's part grows with the run, so only its fetch verifies its objects.
+    fn has_part(&self, checkpoint: &Checkpoint, owner: Party) -> bool {
+        let id = create_part_id(checkpoint.id, owner);
+        self.parts.read_digest(id).is_ok_and(|digest| checkpoint.digests.get(&owner) == Some(&digest))
+            && (owner == Party::Coordinator || self.parts.is_part_intact(id))
+    }
+
+    /// Returns whether this host has the part of `owner` afterwards.
+    pub fn fetch_missing_part(&self, replay: &Replay, owner: Party) -> bool {
+        let (id, sources) = (create_part_id(replay.checkpoint.id, owner), replay.sources.get(&owner));
+        sources.is_some_and(|parties| parties.contains(&Party::Host(self.host_index)))
+            || self.iter_peer_clients(sources).any(|mut client| {
+                fetch_part(&mut client, id, &self.parts).is_ok() && self.has_part(&replay.checkpoint, owner)
+            })
+    }
+
+    /// Prepares the replay with which `lineage` ends. `stopped_nodes`, which include the lost ones, are among `nodes`.
+    pub fn prepare_replay(&self, lineage: &Lineage, nodes: &[NodeId], stopped_nodes: &[NodeId]) -> Result<Preparation> {
+        let (generation, start) = lineage.generations.last().context("the lineage is empty")?;
+        let replay = start.get_replay().context("the generation has no replay")?;
+        let (checkpoint, node_hosts) = (replay.checkpoint.id, lineage.list_node_hosts_at(replay.checkpoint.id));
+        let (mut parts, mut catalogs) = (BTreeMap::new(), Vec::new());
+        let owners = BTreeSet::from_iter(nodes.iter().map(|node| Party::Host(node_hosts[node.as_usize()])));
+        for owner in owners.into_iter().filter(|_| checkpoint != CheckpointId::GENESIS) {
+            if !self.fetch_missing_part(replay, owner) {
+                return Ok(Preparation::PartUnavailable);
+            }
+            let id = create_part_id(checkpoint, owner);
+            match HostPart::read(&self.parts, id) {
+                Ok(mut part) => {
+                    parts.extend(nodes.iter().filter_map(|node| part.nodes.remove_entry(node)));
+                    catalogs.push((part.catalog, move |directory: &Path| self.parts.restore_files(id, directory)));
+                }
+                Err(_) if !self.has_part(&replay.checkpoint, owner) => return Ok(Preparation::PartUnavailable),
+                Err(error) => return Ok(Preparation::Failed(Failure::ReplayFailed(format!("{error:#}")))),
+            }
+        }
+        let catalogs =
+            Vec::from_iter(catalogs.iter().map(|(catalog, restore_files)| CatalogPart { catalog, restore_files }));
+        if let Err(error) =
+            self.get_rebuilder()?.start_replay(self.connect_hosts(&lineage.node_hosts), nodes, &catalogs)
+        {
+            return Ok(Preparation::Failed(Failure::ReplayFailed(format!("{error:#}"))));
+        }
+        self.write_node_files(stopped_nodes)?;
+        stopped_nodes.par_iter().try_for_each(|&node| {
+            let loss = start.losses.get(&node);
+            if let Some(&cause) = loss {
+                self.stores.rename_store(node, cause)?;
+                if checkpoint != CheckpointId::GENESIS {
+                    mark_unrebuilt(&self.layout.get_node_arguments(&self.config, node).data_directory)?;
+                }
+            }
+            // A lost stamp does not show whether a fault had left the node unrepaired.
+            self.stores.adopt_store(node, generation.id, loss.is_some() || replay.outdated_nodes.contains(&node))
+        })?;
+        Ok(Preparation::Ready(parts))
+    }
+
+    /// Makes the replayed stores of `nodes` durable. Only the replay has applied the disk modes of `restarts`. Returns
+    /// `None` if a node has exited or refused.
+    pub fn finish_replay(
+        &self,
+        switch: &Switch,
+        nodes: &[NodeId],
+        restarts: &[TimedNodeAction],
+    ) -> Result<Option<BTreeMap<NodeId, ReplayOutcome>>> {
+        for restart in restarts.iter().filter(|it| it.action != NodeAction::Restart(DiskMode::DropUnsynced)) {
+            let report = self.stores.get_report(restart.node).context("a replayed store has no stamp")?;
+            self.stores.mark_unrepaired(restart.node, report.version.generation)?;
+        }
+        let Ok(outcomes) = slotsim_node::finish_replay(switch, nodes) else { return Ok(None) };
+        restarts.iter().try_for_each(|restart| self.record_disk_fault(restart.node, restart.time))?;
+        Ok(Some(outcomes))
+    }
+}
