@@ -169,7 +169,7 @@ impl LocalStores {
 
     fn attach_backup(&self, node: NodeId, reader: &Reader) -> anyhow::Result<Reader> {
         let backup = self.connect_rebuilder(node)?.map(|client| client.into_backup(node)).transpose()?;
-        Ok(backup.map_or_else(|| reader.clone(), |backup| reader.attach_backup(backup)))
+        Ok(reader.attach_backup(backup))
     }
 
     /// Returns those of `validators`, whose files lack their shard of `payload`, that get it back from a rebuild.

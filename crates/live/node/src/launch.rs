@@ -8,13 +8,15 @@
 //! 4. The node exits with status 0 at the end of its standard input, and otherwise as [`NodeError`] describes.
 
 use crate::event_log::EventLogError;
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use slotsim_api::GenerationStart;
+use slotsim_rebuild::RebuildClient;
 use slotsim_scenario::FaultCommand;
 use slotsim_state::LoadError;
-use slotsim_store::{ExternalPaths, RunGeneration, StoreError};
-use slotsim_types::Slot;
-use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf};
+use slotsim_store::{BackupLink, ExternalPaths, RunGeneration, StoreError};
+use slotsim_types::{NodeId, Slot};
+use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf, sync::Arc};
 
 pub const READY_PREFIX: &str = "ready ";
 
@@ -86,6 +88,12 @@ impl NodeArguments {
             flush_position: self.flush_position_file.clone(),
             backup: None,
         }
+    }
+
+    /// On the protocol clock, the store gets its lost data back from the host's rebuilder.
+    pub(crate) fn connect_backup(&self) -> anyhow::Result<Option<Arc<BackupLink>>> {
+        let connect = |_| RebuildClient::connect(&self.genesis.with_file_name("."))?.into_backup(NodeId(self.id));
+        self.clock_table.as_ref().map(connect).transpose().context("cannot connect to the host's rebuilder")
     }
 
     /// Returns the arguments that follow `slotsim node`.

@@ -44,6 +44,7 @@ impl Incarnation {
 
 pub struct Process {
     pub arguments: NodeArguments,
+    pub backup: Option<Arc<slotsim_store::BackupLink>>,
     pub id: NodeId,
     pub config: Arc<Config>,
     pub backend: Arc<dyn Backend>,
@@ -90,13 +91,13 @@ impl Process {
         let notifier = Arc::new(Notifier::new()?);
         let (lookup_notifier, api_clock) = (notifier.clone(), clock.clone());
         let (keys, addresses, cache_path) = (genesis.keys, genesis.addresses, arguments.genesis_cache.clone());
-        let leased_clock = api_clock.clone();
+        let (leased_clock, backup) = (api_clock.clone(), reader.get_backup());
         let options = ApiOptions {
             config: config.clone(),
             node: id,
             backend: backend.clone(),
             reader,
-            shard_reader: Reader::open(&arguments.data_directory, config.clone(), id),
+            shard_reader: Reader::open(&arguments.data_directory, config.clone(), id).attach_backup(backup.clone()),
             on_read_failure: exit_after_read_failure,
             spill_directory: arguments.data_directory.clone(),
             get_public_keys: Box::new(move || keys.to_public_keys()),
@@ -115,6 +116,7 @@ impl Process {
         };
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
         Ok(Process {
+            backup,
             clock: clock.clone(),
             arguments: arguments.clone(),
             replayed_log: None,
@@ -166,6 +168,9 @@ impl Process {
 
 /// Ends the node as a failed read of its own does, so that the result shows an unplanned failure.
 fn exit_after_read_failure(error: &slotsim_store::StoreError) {
+    if error.is_rebuild_pending() {
+        return;
+    }
     let error = NodeError::Disk(error.clone().into());
     slotsim_console::eprintln!("error: {error}");
     std::process::exit(error.get_exit_status().into())

@@ -7,7 +7,7 @@ use crate::wall::WallLoop;
 use crate::{DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
 use anyhow::{Context, Result, anyhow};
 use slotsim_clock::ClockTable;
-use slotsim_store::{Reader, Store};
+use slotsim_store::{ExternalPaths, Reader, Store};
 use slotsim_types::{Availability, NodeId};
 use std::io::{self, Write};
 use std::net::TcpListener;
@@ -44,12 +44,13 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     }
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(api_address).with_context(|| format!("cannot listen on {api_address}"))?;
+    let backup = arguments.connect_backup()?;
     let open_store = || {
         Store::open_in_generation(
             &arguments.data_directory,
             config.clone(),
             id,
-            arguments.get_external_store_paths(),
+            ExternalPaths { backup: backup.clone(), ..arguments.get_external_store_paths() },
             arguments.generation,
         )
     };
@@ -59,7 +60,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     let wall_loop = matches!(clock, Clock::Wall).then(bind_wall_loop).transpose()?;
     let reader = match &opened_store {
         Some((store, _)) => store.get_reader(),
-        None => Reader::open(&arguments.data_directory, config.clone(), id),
+        None => Reader::open(&arguments.data_directory, config.clone(), id).attach_backup(backup),
     };
     let mut process = Process::create(arguments, (genesis, secrets), listener, reader, &clock)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;

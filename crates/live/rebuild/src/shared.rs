@@ -92,6 +92,7 @@ impl State {
             ArchiveReport::ShardMissing(slot) => _ = archive.missing_slots.insert(slot),
             ArchiveReport::ShardRepaired(slot) => _ = archive.missing_slots.remove(&slot),
             ArchiveReport::SnapshotCertified(slot) => archive.snapshot_slot = slot,
+            ArchiveReport::SnapshotRestored => self.damaged_nodes.push(node),
             ArchiveReport::Suspect(slot) if self.is_replaying || self.backlog.has_slot(node, slot) => {}
             ArchiveReport::Suspect(slot) => _ = self.backlog.suspects.insert((slot, node)),
         }

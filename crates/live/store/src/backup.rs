@@ -30,6 +30,8 @@ pub enum ArchiveReport {
     ShardMissing(Slot),
     ShardRepaired(Slot),
     SnapshotCertified(Slot),
+    /// The store has written a damaged coded snapshot again from its memory.
+    SnapshotRestored,
     /// The files seem to lack the chain entry or the shard of this slot.
     Suspect(Slot),
 }

@@ -84,6 +84,13 @@ impl CodedSnapshots {
         writes.try_for_each(|write| self.apply(&write))
     }
 
+    /// Returns whether the files have every item of `custody`.
+    pub fn has_custody(&mut self, custody: &SnapshotCustody) -> Result<bool> {
+        let stored = self.read_custody()?;
+        Ok(stored.certificate == custody.certificate
+            && custody.shards.iter().all(|shard| stored.shards.contains(shard)))
+    }
+
     pub fn close_files(&mut self) {
         self.shards.close_file();
         self.certificates.close_file();

@@ -69,11 +69,15 @@ impl Reader {
     }
 
     /// Returns a reader of the same store that takes from `backup` what the files have lost.
-    pub fn attach_backup(&self, backup: Arc<BackupLink>) -> Reader {
-        let (Layout { directory, config, node, .. }, backup) = (&*self.layout, Some(backup));
+    pub fn attach_backup(&self, backup: Option<Arc<BackupLink>>) -> Reader {
+        let Layout { directory, config, node, .. } = &*self.layout;
         let layout =
             Layout::new_audited(directory, config.clone(), *node, ExternalPaths { backup, ..Default::default() });
         Reader { layout, monitor: None }
+    }
+
+    pub fn get_backup(&self) -> Option<Arc<BackupLink>> {
+        self.layout.external_paths.backup.clone()
     }
 
     /// Carries out a node's read, which sees no block above the tip.

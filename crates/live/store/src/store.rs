@@ -355,7 +355,9 @@ impl Store {
         for slot in suspect_slots {
             let is_snapshot_slot = slot == self.archive.layout.get_snapshot_slot();
             if is_snapshot_slot && self.archive.layout.get_backup().is_some() {
+                let is_damaged = !self.archive.snapshots.has_custody(&self.snapshot_custody)?;
                 self.archive.snapshots.write_custody(&self.snapshot_custody)?;
+                self.archive.layout.send_reports(is_damaged.then_some(ArchiveReport::SnapshotRestored))?;
             } else if is_snapshot_slot && slot >= self.staged_snapshot_slot {
                 self.archive.snapshots.restore_certificate()?;
                 let previous = std::mem::replace(&mut self.lost_snapshot, self.archive.find_lost_snapshot()?);

@@ -165,13 +165,14 @@ impl<'a> ModelDriver<'a> {
         self.report_store_findings(is_deadline)
     }
 
-    /// Tells the node of damage that no fault has caused, and of shards that have survived such damage.
+    /// Runs the scrub, and tells the node of shards that have survived a restart from a damaged disk.
     fn report_store_findings(&mut self, is_deadline: bool) -> Result<(), NodeError> {
         let (time, engine) = (self.engine.get_log_time(), &mut self.engine);
-        let lost_payloads =
-            if is_deadline { engine.process.run_maintenance(time, &mut engine.store)? } else { Vec::new() };
-        let found_payloads = engine.store.take_found_shards().into_iter();
-        for input in lost_payloads.into_iter().map(Input::ShardLost).chain(found_payloads.map(Input::ShardFound)) {
+        if is_deadline {
+            let lost_payloads = engine.process.run_maintenance(time, &mut engine.store)?;
+            assert!(lost_payloads.is_empty(), "a store with a backup has reported lost shards");
+        }
+        for input in engine.store.take_found_shards().into_iter().map(Input::ShardFound) {
             self.state.machine.handle_unplanned_input(&self.model, engine, self.state.now, input)?;
         }
         if let Some(node) =

@@ -187,7 +187,12 @@ impl Storage for LiveEngine<'_> {
     }
 
     fn read(&mut self, (): &(), read: Read) -> Result<ReadResult, NodeError> {
-        Ok(self.store.read(read)?)
+        loop {
+            match self.store.read(read) {
+                Err(error) if error.is_rebuild_pending() => self.connection.report_wait()?,
+                result => return Ok(result?),
+            }
+        }
     }
 
     fn load_state(&mut self, (): &()) -> StoredState {

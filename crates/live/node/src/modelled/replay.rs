@@ -10,7 +10,7 @@ use crate::recovery::requests::{Replay, Response};
 use crate::replayed_log::ReplayedLog;
 use slotsim_machine::{Engine, Machine};
 use slotsim_state::{LoadResult, SavedState, Saver};
-use slotsim_store::Store;
+use slotsim_store::{ExternalPaths, Store};
 use slotsim_types::{Nanos, Status};
 
 impl<'a> ModelDriver<'a> {
@@ -65,7 +65,8 @@ impl<'a> ModelDriver<'a> {
         let store = match open_store {
             Some(mut store) => store.rewind(checkpoint).map(|()| store)?,
             None => {
-                let external_paths = arguments.get_external_store_paths();
+                let external_paths =
+                    ExternalPaths { backup: process.backup.clone(), ..arguments.get_external_store_paths() };
                 Store::open_for_replay(&arguments.data_directory, config, process.id, external_paths, checkpoint)?
             }
         };
