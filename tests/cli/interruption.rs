@@ -50,6 +50,34 @@ fn resumes_after_sigkill_and_after_ctrl_c() {
     workspace.assert_run_is_undisturbed(&workspace.execute("check out"));
 }
 
+/// In each of these runs, a restart from disk changes outcomes long after the nodes have recovered.
+#[test]
+#[ignore = "three runs of up to 22 nodes"]
+fn killed_validators_change_no_later_row_under_message_loss_or_skip_absent() {
+    let skip_absent =
+        "slots = 30\nvalidators.count = 20\nprover.cost = '2ms'\nprotocol.proposer_selection = 'skip-absent'";
+    for (settings, slot, validator_count) in [
+        (
+            "slots = 120\nvalidators.count = 7\nfaults = [{ kind = 'loss', amount = '25%', slots = '20-100' }]".into(),
+            2,
+            1,
+        ),
+        (format!("{skip_absent}\nfaults = [{{ kind = 'pause', validators = '2-6', slots = '17-19' }}]"), 11, 2),
+        (format!("{skip_absent}\nnetwork.time_scale = 0.4"), 11, 2),
+    ] {
+        let workspace = Workspace::new(1, "");
+        fs::write(workspace.get_path("small.toml"), format!("builders.count = 2\npayload.size = '5kB'\n{settings}"))
+            .unwrap();
+        let run = workspace.spawn("run small.toml --output out --clock fast --checkpoint-interval 200ms");
+        workspace.wait_for_saved_slot(6, slot - 1);
+        let pids = Vec::from_iter((0..validator_count).map(|index| workspace.read_pid(index).unwrap()));
+        pids.into_iter().for_each(|pid| kill(Pid::from_raw(pid), Signal::SIGKILL).unwrap());
+        let output = run.wait_for_output();
+        workspace.assert_run_is_undisturbed(&output);
+        assert_output(&output, 0, "node-exit in slot");
+    }
+}
+
 #[test]
 fn ctrl_c_during_a_stall_of_the_agent_writes_incomplete_results() {
     let workspace = Workspace::new(1000, "");

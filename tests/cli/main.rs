@@ -35,6 +35,7 @@ mod search;
 mod stale_state;
 mod store_damage;
 mod sweep;
+mod takeover;
 mod terminal;
 mod unplanned;
 mod unstarted_run;

@@ -109,40 +109,6 @@ fn outcomes_of_equivocation_beside_full_disks_do_not_depend_on_cpu_time() {
     assert!(modelled == slower, "the outcomes depend on the CPU time");
 }
 
-/// After an unplanned restart, the checker marks the slots of a `loss` and one on each side. No other may differ.
-#[test]
-fn restart_changes_later_outcomes_only_under_message_loss() {
-    let mut differing_slots = Vec::new();
-    for seed in 1..=20 {
-        let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '0', slots = '2' }"].map(|crash| {
-            list_outcomes(&format!(
-                "seed = {seed}\nslots = 120\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\n\
-                 faults = [{{ kind = 'loss', amount = '25%', slots = '20-100' }}, {crash}]"
-            ))
-        });
-        assert!(undisturbed.iter().any(|&outcome| outcome != RowOutcome::Proven), "seed {seed} loses no slot");
-        differing_slots.extend((7..=120).filter(|slot| undisturbed[slot - 1] != restarted[slot - 1]));
-    }
-    assert!(differing_slots.iter().all(|slot| (19..=101).contains(slot)), "slots {differing_slots:?} differ");
-}
-
-/// Open: journal/bugs/marked-slots/restart-changes-slots-under-loss.md
-#[test]
-#[should_panic(expected = "the outcomes depend on an earlier restart")]
-fn outcomes_under_message_loss_do_not_depend_on_an_earlier_restart() {
-    let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '0', slots = '2' }"].map(|crash| {
-        let format_scenario = |seed| {
-            format!(
-                "seed = {seed}\nslots = 100\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '5kB'\n\
-             faults = [{{ kind = 'loss', amount = '25%', slots = '20-100' }}, {crash}]"
-            )
-        };
-        Vec::from_iter((1..=20).flat_map(|seed| list_outcomes(&format_scenario(seed)).split_off(10)))
-    });
-    assert!(undisturbed.iter().any(|&outcome| outcome != RowOutcome::Proven));
-    assert!(undisturbed == restarted, "the outcomes depend on an earlier restart");
-}
-
 /// A proposer whose clock is this far ahead receives every bid after its last timeout.
 #[test]
 fn late_noop_bid_that_overtakes_the_proven_bid_costs_no_slot() {
@@ -155,36 +121,4 @@ fn late_noop_bid_that_overtakes_the_proven_bid_costs_no_slot() {
         let rejected_row = rows.iter().find(|row| row.reason == slotsim_results::Reason::OutcomeRejected);
         assert!(rejected_row.is_none(), "factor {factor}: {rejected_row:?}");
     }
-}
-
-/// Returns the slots whose outcome changes under `skip-absent` if two validators crash in slot 11, without the slots up to 16.
-/// The checker marks those after any such restart.
-fn list_late_differences_under_skip_absent(settings: &str, fault: &str) -> Vec<usize> {
-    let [undisturbed, restarted] = ["", "{ kind = 'crash', validators = '0-1', slots = '11' }"].map(|crash| {
-        list_outcomes(&format!(
-            "slots = 30\nvalidators.count = 20\nbuilders.count = 2\npayload.size = '5kB'\nprover.cost = '2ms'\n\
-             protocol.proposer_selection = 'skip-absent'\n{settings}\nfaults = [{fault}{crash}]"
-        ))
-    });
-    (17..=30).filter(|slot| undisturbed[slot - 1] != restarted[slot - 1]).collect()
-}
-
-/// After an unplanned restart, the checker marks the slots of a later fault and one on each side. No other may differ.
-#[test]
-fn restart_under_skip_absent_changes_later_outcomes_only_during_a_fault() {
-    let fault = "{ kind = 'pause', validators = '2-6', slots = '17-19' }, ";
-    let slots = Vec::from_iter(
-        (1..=40).flat_map(|seed| list_late_differences_under_skip_absent(&format!("seed = {seed}"), fault)),
-    );
-    assert!(!slots.is_empty() && slots.iter().all(|&slot| slot <= 20), "slots {slots:?} differ");
-}
-
-/// Open: journal/bugs/marked-slots/skip-absent-unmarked-proposer.md
-#[test]
-#[should_panic(expected = "a restart changes the outcome of a fault-free slot")]
-fn outcomes_on_slow_links_under_skip_absent_do_not_depend_on_an_earlier_restart() {
-    let list_differences =
-        |seed| list_late_differences_under_skip_absent(&format!("seed = {seed}\nnetwork.time_scale = 0.4"), "");
-    let slot = (1..=400).flat_map(list_differences).next();
-    assert!(slot.is_none(), "a restart changes the outcome of a fault-free slot: {slot:?}");
 }

@@ -1,0 +1,91 @@
+//! `resume --bundle` and `--standby`, after the loss of the coordinator and its disk.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+use slotsim_results::{FailureKind, SlotRow};
+
+use crate::cluster::{Process, Workspace, assert_output, wait_until};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+use crate::resume::read_json;
+use crate::stale_state::SHORT_SLOTS;
+
+const TIMEOUTS: &str = "--checkpoint-interval 500ms --failover-timeout 3s";
+
+/// Returns the rows that the lost directory had.
+fn lose_coordinator(workspace: &Workspace, run: Process) -> Vec<SlotRow> {
+    kill_process(run);
+    let rows = workspace.open_run().read_rows().unwrap();
+    fs::copy(workspace.get_path("out/bundle.json"), workspace.get_path("bundle.json")).unwrap();
+    fs::remove_dir_all(workspace.get_path("out")).unwrap();
+    rows
+}
+
+#[track_caller]
+fn assert_records_are_kept(rows: &[SlotRow], earlier_rows: &[SlotRow]) {
+    let get_record = |row: &SlotRow| (row.block_id, row.post_state);
+    assert!(!earlier_rows.is_empty());
+    assert!(rows[..earlier_rows.len()].iter().map(get_record).eq(earlier_rows.iter().map(get_record)));
+}
+
+#[test]
+#[ignore = "five hosts and two failovers"]
+fn directory_is_rebuilt_after_one_host_was_lost_earlier_and_another_with_the_coordinator() {
+    let workspace = Workspace::new(90, "protocol.custody_retention_slots = 8");
+    let (options, _ports) = create_host_options();
+    let (run, [first_host, second_host, _hosts @ ..]) =
+        spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} {TIMEOUTS}"));
+    workspace.wait_for_saved_slot(2, 8);
+    kill_process(first_host);
+    workspace.wait_for_saved_slot(2, 45);
+    assert_output(&workspace.execute("fault out withhold-proof --slots 85"), 0, "accepted");
+    let earlier_rows = lose_coordinator(&workspace, run);
+    kill_process(second_host);
+
+    let rows = workspace.assert_run_is_undisturbed(&workspace.execute("resume out --bundle bundle.json"));
+    assert_records_are_kept(&rows, &earlier_rows);
+    assert_eq!(rows[84].fault, "withhold-proof");
+    let failures = workspace.open_run().read_summary().unwrap().unplanned_failures;
+    let failures = failures.iter().filter(|failure| failure.kind != FailureKind::Stall);
+    let expected = [(FailureKind::HostLost, Some(0)), (FailureKind::HostLost, Some(1)), (FailureKind::Resume, None)];
+    assert_eq!(Vec::from_iter(failures.map(|failure| (failure.kind, failure.host))), expected);
+    workspace.assert_promises_hold(&workspace.execute("check out"));
+}
+
+#[test]
+fn directory_is_rebuilt_from_hosts_that_have_all_restarted() {
+    let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --checkpoint-interval 500ms"));
+    workspace.wait_for_saved_slot(0, 15);
+    let earlier_rows = lose_coordinator(&workspace, run);
+    hosts.into_iter().for_each(kill_process);
+    assert_output(&workspace.execute("resume disks --bundle bundle.json"), 2, "is not empty");
+
+    let run = workspace.spawn("resume out --bundle bundle.json");
+    wait_until("the new coordinator has started", || {
+        read_json(&workspace, "out/plan.json")["revision"].as_u64() > Some(0)
+    });
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    assert_records_are_kept(&workspace.assert_run_is_undisturbed(&run.wait_for_output()), &earlier_rows);
+}
+
+#[test]
+#[ignore = "five hosts and a failover timeout"]
+fn standby_writes_nothing_until_it_replaces_a_stopped_coordinator() {
+    let (workspace, (options, _ports)) = (Workspace::new(80, ""), create_host_options());
+    let run = workspace.spawn(&format!("run small.toml --output first {options} {SHORT_SLOTS} {TIMEOUTS}"));
+    wait_until("the plan exists", || workspace.get_path("first/plan.json").exists());
+    let _hosts = [0, 1, 2, 3, 4]
+        .map(|index| workspace.spawn(&format!("host first/bundle.json --index {index} --directory disks")));
+    let standby = workspace.spawn("resume out --bundle first/bundle.json --standby");
+    let read_rows = || slotsim_results::RunDirectory::open(&workspace.get_path("first")).unwrap().read_rows().unwrap();
+    // These slots take longer than the failover timeout.
+    wait_until("35 rows exist", || read_rows().len() >= 35);
+    assert!(!workspace.get_path("out").exists());
+    run.send_signal(Signal::SIGSTOP);
+    let earlier_rows = read_rows();
+    workspace.wait_for_saved_slot(0, earlier_rows.len() as u64 + 15);
+    run.send_signal(Signal::SIGCONT);
+    assert_output(&run.wait_for_output(), 3, "another coordinator has taken over");
+    assert_records_are_kept(&workspace.assert_run_is_undisturbed(&standby.wait_for_output()), &earlier_rows);
+}
