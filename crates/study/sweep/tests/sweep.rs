@@ -490,3 +490,32 @@ fn grid_whose_later_seed_is_invalid_is_refused() {
     let error = format!("{:#}", create_grid(&[COSTS], &[faults], 4).err().expect("seed 8 is invalid"));
     assert!(error.contains("prover.cost=100ms, seed 8") && error.contains("only 2 are available"), "{error}");
 }
+
+/// Reports this many further runs as disturbed.
+struct DisturbedRunner(Mutex<u32>);
+
+impl Runner for DisturbedRunner {
+    fn execute_run(&self, scenario: &Scenario, directory: &RunDirectory) -> Result<Summary> {
+        let (mut summary, mut count) =
+            (slotsim_virtual::run(scenario, directory, Default::default())?, self.0.lock().unwrap());
+        (summary.disturbed_from_slot, *count) = ((*count > 0).then_some(3), count.saturating_sub(1));
+        fs::write(directory.get_path().join("summary.json"), serde_json::to_vec(&summary)?)?;
+        Ok(summary)
+    }
+
+    fn handle_result(&self, _: Run, result: Result<Option<Summary>>) {
+        result.unwrap();
+    }
+}
+
+#[test]
+fn disturbed_run_is_repeated_twice_and_then_stays_unfinished() {
+    let engine = slotsim_results::LIVE_ENGINE_NAME;
+    let grid = Grid::new(GridOptions { engine, ..create_grid_options(&["prover.cost=1ms"], &[], 1) }).unwrap();
+    for (disturbed_count, expected_status) in [(2, Some(0)), (3, None)] {
+        let (output, runs) = (tempfile::tempdir().unwrap(), grid.get_manifest().list_runs());
+        let directory = open_or_create(output.path(), &grid).unwrap();
+        execute_runs(&grid, &directory, &runs, 1, &AtomicBool::new(false), &DisturbedRunner(disturbed_count.into()));
+        assert_eq!(directory.read_exit_statuses(&runs).unwrap(), [expected_status]);
+    }
+}

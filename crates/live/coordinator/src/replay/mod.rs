@@ -12,3 +12,6 @@ pub use checkpoints::{CheckpointKeeper, fetch_checkpoint, remove_checkpoints, re
 pub use failures::list_replayed_failures;
 pub use gate::ReplayGate;
 pub use gated_stores::GatedStores;
+
+#[cfg(test)]
+mod tests;
