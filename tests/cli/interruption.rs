@@ -8,8 +8,9 @@ use nix::unistd::{Pid, mkfifo};
 use slotsim_results::{RowOutcome, RunState};
 
 use crate::cluster::{Workspace, assert_output, get_parent_pid, get_process_state, wait_until};
-use crate::hosts::kill_process;
+use crate::hosts::{create_host_options, kill_process, spawn_cluster};
 use crate::resume::{read_files, skip_to_time};
+use crate::stale_state::SHORT_SLOTS;
 
 #[test]
 fn resumes_after_sigkill_and_after_ctrl_c() {
@@ -123,4 +124,29 @@ fn disk_mode_is_applied_once_if_the_host_is_killed_before_it_records_that() {
     let is_applied_again = resume_until_record();
     drop(workspace);
     assert!(!is_applied_again, "the disk mode is applied again");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn coordinator_whose_disk_is_full_for_a_moment_loses_no_row_or_command() {
+    let (workspace, (options, _ports)) = (Workspace::new(60, ""), create_host_options());
+    let execute_script = |script| {
+        let mut command = std::process::Command::new("sh");
+        assert_output(&command.args(["-ec", script]).current_dir(workspace.get_path("")).output().unwrap(), 0, "");
+    };
+    // The mount is private to this thread and its children.
+    // SAFETY: the call takes no pointer.
+    assert_eq!(unsafe { nix::libc::unshare(nix::libc::CLONE_NEWNS) }, 0);
+    execute_script("mount --make-rprivate /; mkdir out; mount -t tmpfs -o size=64m none out");
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --checkpoint-interval 500ms"));
+    workspace.wait_for_saved_slot(0, 8);
+    execute_script("! cat /dev/zero >out/filler");
+    let command = workspace.spawn("fault out withhold-proof --slots 55");
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64() < Some(40), "the clock has not waited");
+    fs::remove_file(workspace.get_path("out/filler")).unwrap();
+    assert_output(&command.wait_for_output(), 0, "accepted");
+    assert_eq!(workspace.assert_run_is_undisturbed(&run.wait_for_output())[54].fault, "withhold-proof");
+    workspace.assert_promises_hold(&workspace.execute("check out"));
+    execute_script("umount --lazy out");
 }

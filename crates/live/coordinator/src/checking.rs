@@ -277,7 +277,7 @@ mod tests {
             let recorder = Recorder::create(&directory, options).unwrap();
             let mut check = StreamingCheck::open(&directory, recorder, &plan, Some(&client), Arc::default()).unwrap();
             check.record_measurement(0, Measurement::NodeDown(NodeId(0)));
-            assert!(client.read_chain(NodeId(0), Slot::GENESIS, 1).is_none());
+            assert!(check.audit.stores.read_chain(NodeId(0), Slot::GENESIS, 1).is_none());
 
             finish_check(check, EngineReport { is_complete: true, ..EngineReport::default() }).unwrap();
             assert!(!directory.read_summary().unwrap().complete);
