@@ -23,6 +23,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 type ClientStream = StreamOwned<ClientConnection, TcpStream>;
 
+/// The start of the error for a peer that accepts a connection and does not complete the handshake.
+pub const HANDSHAKE_ERROR: &str =
+    "the TLS handshake failed; the peer may be down, or of another run or slotsim version";
+
 /// A connection to a service that opens on demand, and again after a failure.
 pub struct Client {
     address: SocketAddr,
@@ -40,9 +44,7 @@ impl Client {
         configure_socket(&socket)?;
         socket.write_all(&REQUEST_GREETING)?;
         let mut connection = ClientConnection::new(build_client_config(self.key), self.address.ip().into())?;
-        connection
-            .complete_io(&mut socket)
-            .context("the TLS handshake failed; the peer may be down, or of another run or slotsim version")?;
+        connection.complete_io(&mut socket).context(HANDSHAKE_ERROR)?;
         Ok(Box::new(StreamOwned::new(connection, socket)))
     }
 

@@ -92,8 +92,9 @@ impl ClusterHosts {
     fn update_host(&mut self, index: usize, state: &mut HostState) -> Result<()> {
         let (is_lost, contact) = (self.cluster_client.is_lost(index), self.cluster_client.get_contact(index).clone());
         let has_started = contact.report.state.phase != HostPhase::Starting;
-        let delay = if has_started { SILENCE_WARNING_DELAY } else { STARTUP_WARNING_DELAY };
-        let failure = contact.failure.filter(|(failed_at, _)| *failed_at > contact.answered_at + delay);
+        let failure = contact
+            .failure
+            .filter(|(failed_at, cause)| *failed_at > contact.answered_at + select_warning_delay(has_started, cause));
         let host = &mut self.hosts[index];
         host.reachability = match failure {
             _ if is_lost => Reachability::Lost,
@@ -242,5 +243,28 @@ impl Hosts for ClusterHosts {
             sleep(RELEASE_TIME / 20);
         }
         Ok(())
+    }
+}
+
+/// A host that is only slow to start accepts no connection, unlike one of another version.
+fn select_warning_delay(has_started: bool, error: &str) -> Duration {
+    let is_running = has_started || error.starts_with(slotsim_channel::HANDSHAKE_ERROR);
+    if is_running { SILENCE_WARNING_DELAY } else { STARTUP_WARNING_DELAY }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_channel::{Client, ServiceKey};
+
+    use super::*;
+
+    #[test]
+    fn host_that_rejects_the_greeting_is_reported_before_one_that_does_not_listen() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = Client::new(listener.local_addr().unwrap(), ServiceKey::generate().unwrap());
+        std::thread::spawn(move || std::io::Read::read(&mut listener.accept()?.0, &mut [0; 8]));
+        let error = format!("{:#}", client.send_request::<()>(&()).unwrap_err());
+        assert_eq!(select_warning_delay(false, &error), SILENCE_WARNING_DELAY, "{error}");
+        assert_eq!(select_warning_delay(false, "Connection refused"), STARTUP_WARNING_DELAY);
     }
 }
