@@ -12,12 +12,17 @@ pub(crate) struct GenerationBody {
     number: u64,
     /// 16 random hexadecimal digits, which differ between two histories of a run.
     id: String,
-    first_slot: u64,
+    /// Null if the wall clock has kept running on some host, so that no other history begins here.
+    first_slot: Option<u64>,
 }
 
 impl GenerationBody {
     pub fn new(shared: &Shared, &GenerationStart { number, id, time }: &GenerationStart) -> GenerationBody {
-        GenerationBody { number, id: format!("{id:016x}"), first_slot: shared.options.config.get_slot_at(time).0 }
+        GenerationBody {
+            number,
+            id: format!("{id:016x}"),
+            first_slot: time.map(|time| shared.options.config.get_slot_at(time).0),
+        }
     }
 }
 

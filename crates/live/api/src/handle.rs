@@ -30,7 +30,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 pub struct GenerationStart {
     pub number: u64,
     pub id: u64,
-    pub time: Nanos,
+    /// `None` if the generation continues its predecessor, whose nodes may have saved further slots meanwhile.
+    pub time: Option<Nanos>,
 }
 
 /// The timeout of a download is this many slots or [`MIN_PAYLOAD_TIMEOUT`], whichever is longer.

@@ -185,7 +185,10 @@ fn refused_resume_changes_no_file() {
     let expected_files = read_files(&cluster);
     cluster.start_processes(6);
     let losses = [(0, [(NodeId(0), LossCause::Outdated)].into())].into();
-    assert_eq!(cluster.wait_for_start(), Err(Cause::TooManyLosses { count: 1, limit: 0, losses, restart_cause: RestartCause::NoReplay }));
+    assert_eq!(
+        cluster.wait_for_start(),
+        Err(Cause::TooManyLosses { count: 1, limit: 0, losses, restart_cause: RestartCause::NoReplay })
+    );
     cluster.stop_processes();
     assert_eq!(read_files(&cluster), expected_files);
 }

@@ -1,12 +1,14 @@
 //! The history of a run's generations.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use slotsim_types::Nanos;
 
 use crate::checkpoint::CheckpointId;
 use crate::entry::Start;
-use crate::generation::Generation;
+use crate::generation::{Generation, GenerationId};
 use crate::settings::HostIndex;
 
 /// The generations of a run that have started.
@@ -19,6 +21,17 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// Returns each generation with the time from which its records may differ from those of another timeline. A wall clock
+    /// that keeps running on some host passes the start time before the generation starts, and begins no other timeline.
+    pub fn list_branch_times(&self, is_wall_clock: bool) -> Vec<(GenerationId, Option<Nanos>)> {
+        let mut processes = BTreeSet::new();
+        Vec::from_iter(self.generations.iter().map(|(generation, start)| {
+            let is_continued = is_wall_clock && generation.members.values().any(|process| processes.contains(process));
+            processes.extend(generation.members.values().copied());
+            (generation.id, (!is_continued).then_some(start.time))
+        }))
+    }
+
     /// Returns the host whose part of `checkpoint` has each node.
     pub fn list_node_hosts_at(&self, checkpoint: CheckpointId) -> Vec<HostIndex> {
         let mut node_hosts = self.node_hosts.clone();

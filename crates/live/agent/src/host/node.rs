@@ -282,9 +282,8 @@ impl HostedNode {
             return;
         }
         if std::mem::replace(&mut running.generation, plan.generation) != plan.generation {
-            let lineage = plan.log.iter().flat_map(|log| &log.lineage.generations);
-            let generations =
-                lineage.map(|(it, restart)| GenerationStart { number: it.id.number, id: it.id.id, time: restart.time });
+            let lineage = plan.log.iter().flat_map(|log| log.lineage.list_branch_times(plan.clock_table.is_none()));
+            let generations = lineage.map(|(GenerationId { number, id }, time)| GenerationStart { number, id, time });
             running.send_command(&Command::SetGenerations { generations: generations.collect() });
         }
         if running.fault_command_count != plan.fault_commands.len() {

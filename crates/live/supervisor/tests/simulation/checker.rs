@@ -161,12 +161,15 @@ impl Checker {
         self.bound = self.bound.max(knowledge.bound);
         if let Some(lineage) = lineage.filter(|_| is_new) {
             self.inherited.resize(lineage.generations.len() - 1, knowledge);
+            let (_, branch_time) = *lineage.list_branch_times(self.settings.is_wall_clock).last().unwrap();
             for (generation, restart) in &lineage.generations[self.lineage.generations.len()..] {
                 self.check_start(generation, restart, step);
                 self.lineage.generations.push((generation.clone(), restart.clone()));
                 restart.moves.iter().for_each(|it| self.lineage.node_hosts[it.node.as_usize()] = it.to_host);
             }
             assert_eq!(*lineage, self.lineage);
+            let is_history_kept = branch_time.is_none() || branch_time > self.published_time;
+            assert!(is_history_kept || self.excess.is_some(), "a published record appears to be of another history");
         }
     }
 

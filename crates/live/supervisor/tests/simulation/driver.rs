@@ -240,6 +240,8 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
     disk.parts.retain(|&(id, _), _| Some(id) == checkpoint || id.generation == generation.id);
     (process.replay, process.node_count) = (replay.cloned().map(Rc::new), nodes.len());
     (process.time, process.state) = checkpoint.map_or((restart.time, Some(restart.time as u64)), |id| (id.time, None));
+    // A host may start its nodes after they have moved.
+    let is_current = world.checker.lineage.node_hosts.contains(&index);
     let part_owners = lineage.list_node_hosts_at(checkpoint.unwrap_or_default());
     for node in nodes {
         let (store, is_lost) = (disk.stores.entry(node).or_default(), restart.losses.contains_key(&node));
@@ -257,12 +259,12 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
                 holders.is_none_or(|it| it.contains(&Party::Host(index))),
                 "the part of node {node} is not fetched"
             );
-        } else {
+        } else if is_current {
             world.model_stores.insert(node, *store);
             world.defect = None;
         }
         store.report.version.generation = generation.id;
-        world.checker.recoveries.latest_stores.insert(node, *store);
+        world.checker.recoveries.latest_stores.extend(is_current.then_some((node, *store)));
         process.running_nodes.insert(node);
     }
 }

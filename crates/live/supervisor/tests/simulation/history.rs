@@ -67,6 +67,9 @@ fn run_first_timeline(seed: u64) -> (Outcome, World) {
     world.transient_probability = 0.2;
     let mut failures = FAILURES;
     rng.shuffle(&mut failures);
+    if mode == Mode::Replay && rng.u8(..3) == 0 {
+        failures.sort_by_key(|failure| failure.can_prevent_replay());
+    }
     let (failures, failure_probability) = (&failures[..rng.usize(2..9)], rng.choice([0.01, 0.02, 0.05]).unwrap());
 
     let (mut backups, mut may_lack_data, mut last_attempt) = (vec![world.copy_disks()], false, (0, 0));

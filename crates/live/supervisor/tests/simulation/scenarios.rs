@@ -361,3 +361,15 @@ fn committed_input_survives_a_restore_of_most_voters_if_one_has_it_on_disk() {
     restart_from_copies(&mut world, [0, 1, 3], &copies);
     assert_running(&mut world);
 }
+
+#[test]
+fn only_a_generation_of_new_hosts_can_begin_another_history_on_the_wall_clock() {
+    let mut world = start_run(Mode::WallClock);
+    world.start_process(1);
+    assert_running(&mut world);
+    let published_time = world.checker.published_time;
+    restart_machines(&mut world, 0..COORDINATOR);
+    assert_running(&mut world);
+    let times = world.checker.lineage.list_branch_times(true);
+    assert!(matches!(times[..], [(_, Some(0)), (_, None), (_, time)] if time > published_time), "{times:?}");
+}
