@@ -3,13 +3,14 @@
 use crate::host_files::HostRequest;
 use crate::hosts::{Hosts, ShardShortage, query_all_hosts, query_host};
 use anyhow::Result;
+use slotsim_backend::RealBackend;
 use slotsim_types::{Backend, Config, EncodedPayload, Fragment, PayloadId};
 use std::sync::Arc;
 
 #[derive(Clone)]
 pub struct Decoder {
     pub config: Arc<Config>,
-    pub backend: Arc<dyn Backend>,
+    pub backend: Arc<RealBackend>,
     pub hosts: Arc<dyn Hosts>,
 }
 
@@ -33,7 +34,7 @@ impl Decoder {
     /// Returns the payload, verified against its commitment. If `shards` do not suffice, it searches every store, logs
     /// included. The error is a [`ShardShortage`] only if every host has answered.
     pub fn decode_payload(&self, payload: PayloadId, shards: &[Fragment]) -> Result<Arc<dyn EncodedPayload>> {
-        if let Some(encoded) = self.backend.rebuild_payload(payload, shards) {
+        if let Some(encoded) = self.backend.rebuild_shards(payload, shards) {
             return Ok(encoded);
         }
         let request = HostRequest::ReadShards { payloads: vec![(payload, usize::MAX)], includes_logs: true };
@@ -41,6 +42,6 @@ impl Decoder {
         shards.retain(|shard| self.backend.verify_shard(shard));
         let shortage =
             ShardShortage { slot: payload.slot, count: shards.len(), threshold: self.config.get_witness_threshold() };
-        Ok(self.backend.rebuild_payload(payload, &shards).ok_or(shortage)?)
+        Ok(self.backend.rebuild_shards(payload, &shards).ok_or(shortage)?)
     }
 }

@@ -11,8 +11,9 @@ use crate::shared::{Backlog, Shared, State};
 use crate::writer::run_writer;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use slotsim_backend::RealBackend;
 use slotsim_files::SocketDirectory;
-use slotsim_types::{Backend, NodeId, Slot};
+use slotsim_types::{NodeId, Slot};
 use std::os::unix::net::{UnixDatagram, UnixListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,7 +29,7 @@ pub struct CatalogPart<'a> {
 /// Its threads run until the process ends.
 pub struct Rebuilder {
     shared: Arc<Shared>,
-    backend: Arc<dyn Backend>,
+    backend: Arc<RealBackend>,
     run_directory: PathBuf,
 }
 
@@ -39,7 +40,7 @@ fn create_entry_file(run_directory: &Path, epoch: u64) -> io::Result<EntryFile> 
 
 impl Rebuilder {
     /// Starts with an empty catalog. `files` are the stores of this host.
-    pub fn start(run_directory: &Path, files: HostFiles, backend: Arc<dyn Backend>) -> io::Result<Rebuilder> {
+    pub fn start(run_directory: &Path, files: HostFiles, backend: Arc<RealBackend>) -> io::Result<Rebuilder> {
         let directory = SocketDirectory::create(&run_directory.join(DIRECTORY_NAME))?;
         let listener = UnixListener::bind(directory.get_socket_path(QUERY_SOCKET_NAME))?;
         let reports = UnixDatagram::bind(directory.get_socket_path(REPORT_SOCKET_NAME))?;

@@ -103,9 +103,25 @@ impl RealBackend {
     }
 
     /// Encodes `bytes`, and returns the result if its commitment is that of `id`.
-    fn encode_matching(&self, id: PayloadId, bytes: Vec<u8>) -> Option<Arc<dyn EncodedPayload>> {
+    fn encode_matching(&self, id: PayloadId, bytes: Vec<u8>) -> Option<RealPayload> {
         let payload = RealPayload::encode_as(self.config.clone(), self.code.clone(), (id.slot, id.length), bytes);
-        (payload.get_id() == id).then(|| Arc::new(payload.discard_shards()) as _)
+        (payload.get_id() == id).then_some(payload)
+    }
+
+    fn decode_shards(&self, id: PayloadId, shards: &[Fragment]) -> Option<RealPayload> {
+        let contents = shards.iter().filter(|shard| shard.payload == id).filter_map(|shard| {
+            Some((shard.index as usize, payload::split_fragment(&self.config, TreeKind::Shards, shard)?.contents))
+        });
+        let shard_length = contents.clone().next()?.1.len();
+        let is_extended = shard_length > self.config.get_shard_length(id.length) as usize;
+        let length = if is_extended { (self.config.get_witness_threshold() * shard_length) as u32 } else { id.length };
+        let contents = contents.filter(|(_, shard)| shard.len() == self.config.get_shard_length(length) as usize);
+        self.encode_matching(id, self.code.decode(length, contents)?)
+    }
+
+    /// Like [`Backend::rebuild_payload`], for a caller that takes many shards from the result.
+    pub fn rebuild_shards(&self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>> {
+        Some(Arc::new(self.decode_shards(id, shards)?))
     }
 }
 
@@ -156,18 +172,11 @@ impl Backend for RealBackend {
     }
 
     fn encode_payload(&self, payload: &Payload) -> Option<Arc<dyn EncodedPayload>> {
-        self.encode_matching(payload.id, self.get_payload_bytes(payload))
+        Some(Arc::new(self.encode_matching(payload.id, self.get_payload_bytes(payload))?.discard_shards()))
     }
 
     fn rebuild_payload(&self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>> {
-        let contents = shards.iter().filter(|shard| shard.payload == id).filter_map(|shard| {
-            Some((shard.index as usize, payload::split_fragment(&self.config, TreeKind::Shards, shard)?.contents))
-        });
-        let shard_length = contents.clone().next()?.1.len();
-        let is_extended = shard_length > self.config.get_shard_length(id.length) as usize;
-        let length = if is_extended { (self.config.get_witness_threshold() * shard_length) as u32 } else { id.length };
-        let contents = contents.filter(|(_, shard)| shard.len() == self.config.get_shard_length(length) as usize);
-        self.encode_matching(id, self.code.decode(length, contents)?)
+        Some(Arc::new(self.decode_shards(id, shards)?.discard_shards()))
     }
 
     fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload> {
