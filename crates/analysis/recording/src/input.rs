@@ -133,6 +133,8 @@ pub enum FailureKind {
     MessageLoss,
     /// A replay gave other events than the checker had already taken.
     ReplayMismatch,
+    /// Files of a node's archive were damaged, and have been rebuilt outside the model.
+    StoreDamage,
 }
 
 impl FailureKind {

@@ -20,6 +20,7 @@ use slotsim_supervisor::ProcessId;
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use crate::audit::{LocalStores, Stores};
+use crate::host_part::HostPart;
 use crate::lease::start_lease_renewal;
 use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, Json, Request};
 use crate::part_transfer::answer_part_request;
@@ -145,6 +146,9 @@ impl DataService {
             }
             Request::Events { coordinator_id, from, checker_limit } => {
                 Ok(borsh::to_vec(&self.serve_events(coordinator_id, from, checker_limit)?)?)
+            }
+            Request::HeldSlots { part, nodes } => {
+                Ok(borsh::to_vec(&HostPart::read(&self.parts, part)?.catalog.list_held_slots(&self.config, &nodes)?)?)
             }
             Request::Release => {
                 self.plan.lock().release_hosts();

@@ -68,6 +68,11 @@ pub enum Request {
     },
     /// Returns the highest such `Slot`.
     ReleasedSlot,
+    /// Returns a `Vec<Slot>` with the slots of which any of `nodes` holds a shard in the checkpoint of `part`.
+    HeldSlots {
+        part: PartId,
+        nodes: Bitmap,
+    },
     /// Returns a `Vec<u8>` with the response to `request`.
     Rebuild {
         nodes: Bitmap,

@@ -82,6 +82,10 @@ pub struct HostState {
     pub blocked_answer_count: u64,
     /// How far the replay of `generation` has come; `None` once it has ended, or without one.
     pub replay_time: Option<Nanos>,
+    /// Increases while stores are being rebuilt.
+    pub rebuild_step_count: u64,
+    /// The time and the node of each finding of real damage.
+    pub damaged_stores: Vec<(Nanos, NodeId)>,
     /// Why the run must stop.
     pub stop_cause: Option<String>,
     /// The hosts from which this one hears nothing.

@@ -412,7 +412,14 @@ impl Coordinator<'_> {
                 bail!(cause);
             }
             sleep(POLL_INTERVAL);
+            let count_steps = |states: &[HostState]| states.iter().map(|state| state.rebuild_step_count).sum::<u64>();
+            let step_count = count_steps(&hosts.states);
             hosts.read_states(self.options.on_notification)?;
+            hosts.stop_cause =
+                hosts.stop_cause.take().or(hosts.states.iter().find_map(|state| state.stop_cause.clone()));
+            if !has_failed && count_steps(&hosts.states) != step_count {
+                stopwatch = Stopwatch::start();
+            }
         }
         hosts.read_states(self.options.on_notification)
     }

@@ -24,6 +24,7 @@ mod remote;
 mod replay;
 mod resume;
 mod run;
+mod shard_audit;
 mod shared_plan;
 mod start_files;
 mod supervision;

@@ -9,27 +9,26 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
 use slotsim_agent::lease::LEASE_EXPIRY_DELAY;
-use slotsim_agent::rebuild_hosts::{RunHosts, open_host_files};
 use slotsim_agent::requests::create_transport;
 use slotsim_clock::ClockMode;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::log_follower::LogFollower;
 use slotsim_control::plan::{AppliedLog, Plan};
 use slotsim_input_log::LoggedInput;
-use slotsim_rebuild::{check_shard_counts, list_unexpired_slots};
 use slotsim_replication::{SupervisorHandle, Transport};
 use slotsim_results::get_build_id;
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::{
-    Cause, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, Input, Lineage, LossCause, Output,
-    ReplaySettings, RestartCause, StartMode,
+    Cause, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, GenerationId, HostIndex, Input, Lineage, LossCause,
+    Output, ReplaySettings, RestartCause, StartMode,
 };
-use slotsim_types::{Bitmap, Config, Nanos};
+use slotsim_types::{Config, Nanos};
 
 use crate::fault_model::list_scheduled_faulty_validators;
 use crate::fault_socket::UnknownOutcome;
 use crate::remote::ClusterClient;
 use crate::replay::{CheckpointKeeper, ReplayGate};
+use crate::shard_audit::ShardAudit;
 use crate::shared_plan::SharedPlan;
 
 /// A host may not have applied the disk faults of this many slots before a generation.
@@ -219,14 +218,15 @@ impl Recovery {
                         .send_input(Input::FaultyValidators { generation, validators: validators.iter().collect() });
                 }
                 Output::CheckShards { generation, holders, node_hosts } => {
-                    self.get_status().shard_check_count += 1;
-                    let recovery = self.clone();
-                    thread::spawn(move || {
-                        let result = recovery.check_remaining_shards(&holders.into_iter().collect(), node_hosts);
-                        let result = result.map_err(|error| format!("{error:#}"));
-                        recovery.supervisor.send_input(Input::ShardsChecked { generation, result });
-                        recovery.get_status().shard_check_count -= 1;
+                    let is_stop_requested = self.plan.get_copy().is_stop_requested;
+                    self.start_shard_audit(generation, move |audit| {
+                        // No node would repair the lost stores any more.
+                        ensure!(!is_stop_requested, "the nodes have stopped");
+                        audit.check_repair(&holders, &node_hosts)
                     });
+                }
+                Output::CountShards { generation, query } => {
+                    self.start_shard_audit(generation, move |audit| audit.check_rebuild(&query))
                 }
                 _ => {}
             }
@@ -283,11 +283,19 @@ impl Recovery {
         }
     }
 
-    fn check_remaining_shards(&self, holders: &Bitmap, node_hosts: Vec<HostIndex>) -> Result<()> {
-        // No node would repair the lost stores any more.
-        ensure!(!self.plan.get_copy().is_stop_requested, "the nodes have stopped");
-        let (files, cluster) = (open_host_files(&self.plan.layout, &self.config), self.cluster_client.as_ref());
-        let hosts = RunHosts::new(files, cluster.map(|client| &client.cluster), &node_hosts, holders.iter());
-        check_shard_counts(&self.config, &hosts, &list_unexpired_slots(&self.config, &hosts)?)
+    fn start_shard_audit(
+        self: &Arc<Self>,
+        generation: GenerationId,
+        check_shards: impl FnOnce(ShardAudit) -> Result<()> + Send + 'static,
+    ) {
+        self.get_status().shard_check_count += 1;
+        let recovery = self.clone();
+        thread::spawn(move || {
+            let cluster = recovery.cluster_client.as_ref().map(|client| &client.cluster);
+            let result = check_shards(ShardAudit { config: &recovery.config, layout: &recovery.plan.layout, cluster });
+            let result = result.map_err(|error| format!("{error:#}"));
+            recovery.supervisor.send_input(Input::ShardsChecked { generation, result });
+            recovery.get_status().shard_check_count -= 1;
+        });
     }
 }

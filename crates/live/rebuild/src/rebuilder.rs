@@ -169,16 +169,25 @@ impl Rebuilder {
         state.is_replaying || state.backlog.has_unconfirmed_hosts
     }
 
-    /// Returns why the rebuild makes no progress at present.
+    /// Describes the rebuild for which a read or a disk fault may be waiting.
     pub fn get_wait_cause(&self) -> Option<String> {
-        self.shared.lock_state().wait_cause.clone()
+        let state = self.shared.lock_state();
+        let cause = state.wait_cause.as_ref().map(|cause| format!("the rebuild of stores ({cause})"));
+        cause.or_else(|| (!state.backlog.ranges.is_empty()).then(|| "the rebuild of stores".into()))
+    }
+
+    /// Returns a number that increases while the rebuild makes progress.
+    pub fn get_step_count(&self) -> u64 {
+        self.shared.lock_state().step_count
     }
 
     /// Fails if too few shards remain for a rebuild.
     pub fn check_shards(&self) -> Result<()> {
-        self.shared.lock_state().shortage.map_or(Ok(()), Err).context(
-            "cannot rebuild a lost or damaged store; restore the validators' files, and continue with `slotsim resume`",
-        )
+        self.shared
+            .lock_state()
+            .shortage
+            .map_or(Ok(()), Err)
+            .context("a lost or damaged store cannot be rebuilt until the files of more validators are restored")
     }
 
     /// Returns the nodes whose files were found damaged since the previous call.

@@ -61,6 +61,7 @@ pub struct State {
     pub shortage: Option<ShardShortage>,
     /// The error of the background thread's latest step, which it repeats.
     pub wait_cause: Option<String>,
+    pub step_count: u64,
     report_buffer: Vec<u8>,
 }
 
@@ -76,6 +77,7 @@ impl State {
             damaged_nodes: Vec::new(),
             shortage: None,
             wait_cause: None,
+            step_count: 0,
             report_buffer: vec![0; MAX_REPORT_BYTES],
         }
     }

@@ -37,6 +37,8 @@ pub fn run_writer(shared: &Shared) {
             state.shortage = state.shortage.or(error.downcast_ref().copied());
             drop(state);
             thread::sleep(RETRY_INTERVAL);
+        } else {
+            state.step_count += 1;
         }
     }
 }
@@ -177,6 +179,7 @@ impl Step<'_> {
             let _guard = self.lock_writes()?;
             self.shared.files.open_archive(node).write_shards(shards)?;
         }
+        self.lock_state()?.step_count += node_shards.len() as u64;
         Ok(!node_shards.is_empty())
     }
 }

@@ -86,8 +86,9 @@ impl Timeline {
             Entry::FsyncEndSlots(end_slots) => self.next.fsync_end_slots.clone_from(end_slots),
             Entry::Failures(failures) => {
                 let reports = failures.reports.iter().map(|(report, _)| report);
-                let outages =
-                    reports.filter(|report| !matches!(report.kind, FailureKind::Stall | FailureKind::MessageLoss));
+                let outages = reports.filter(|report| {
+                    !matches!(report.kind, FailureKind::Stall | FailureKind::MessageLoss | FailureKind::StoreDamage)
+                });
                 self.next.failed_nodes.extend(outages.filter_map(|report| report.node));
             }
             _ => {}

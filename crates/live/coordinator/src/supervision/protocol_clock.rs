@@ -1,5 +1,6 @@
-//! Says for what the protocol clock waits, records each stall, and stops a run that nothing helps.
+//! Says for what the protocol clock waits, records each stall and each damaged store, and stops a run that nothing helps.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use slotsim_control::host_state::HostState;
 use slotsim_control::plan::Plan;
 use slotsim_control::stopwatch::{ChangeTimer, Stopwatch};
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, NodeId};
 
 use super::health::HostHealth;
 use super::monitor::{Monitor, Reaction};
@@ -40,6 +41,7 @@ pub struct StallMonitor {
     /// Follows the clock, a replay, the checker and the provers. A wait for something that is merely slow has no timeout.
     progress_timer: ChangeTimer<(Nanos, Option<Nanos>, u64, u64)>,
     stall: Option<Stall>,
+    recorded_damage: BTreeSet<(Nanos, NodeId)>,
     /// The generation and the number of node exits when the clock last moved; `None` if it has waited for a replay since.
     restart_counts: Option<(u64, usize)>,
 }
@@ -51,7 +53,19 @@ impl Monitor for StallMonitor {
             health.update_timers(state, hosts.get_answer_count(index), now);
         }
         let wait_duration = self.clock_timer.measure_age(time, now);
-        self.follow_stall(states, plan, time, wait_duration, now)
+        let mut reactions = self.follow_stall(states, plan, time, wait_duration, now);
+        for (index, state) in states.iter().enumerate() {
+            // An earlier coordinator has recorded those before `checked_time`.
+            let findings = state.damaged_stores.iter().filter(|finding| finding.0 >= plan.checked_time);
+            for &(time, node) in findings.filter(|&&finding| self.recorded_damage.insert(finding)) {
+                let (kind, node, host) = (FailureKind::StoreDamage, Some(node), Some(index as u32));
+                reactions.push(Reaction::Record(
+                    time,
+                    Measurement::UnplannedFailure { kind, node, host, wall_time_lost: 0 },
+                ));
+            }
+        }
+        reactions
     }
 }
 
@@ -65,6 +79,7 @@ impl StallMonitor {
             checker_step_count,
             progress_timer: ChangeTimer::default(),
             stall: None,
+            recorded_damage: BTreeSet::new(),
             restart_counts: Some((0, 0)),
         }
     }
@@ -97,8 +112,12 @@ impl StallMonitor {
         self.restart_counts.take_if(|_| replay_time.is_some());
         let checker_step_count = self.checker_step_count.load(Ordering::Relaxed);
         let wait = (duration >= MIN_STALL_DURATION).then(|| self.find_wait_cause(states, plan, time));
-        let progress =
-            (time, replay_time, checker_step_count, states.iter().map(|state| state.blocked_answer_count).sum());
+        let progress = (
+            time,
+            replay_time,
+            checker_step_count,
+            states.iter().map(|state| state.blocked_answer_count + state.rebuild_step_count).sum(),
+        );
         let idle_duration = self.progress_timer.measure_age(progress, now);
         let Some((host, cause)) = wait else { return reactions };
         let has_timed_out = idle_duration >= plan.host_timeout;

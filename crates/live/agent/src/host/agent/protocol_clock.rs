@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use slotsim_rebuild::Rebuilder;
 use slotsim_supervisor::{Failure, Input};
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::NodeId;
@@ -97,8 +98,10 @@ impl Agent {
         for id in diagnosis.timed_out_nodes {
             self.nodes.entry(id).and_modify(HostedNode::end_hung_process);
         }
+        let rebuild_cause = self.context.rebuilder.get().and_then(Rebuilder::get_wait_cause);
         let write_error = self.context.supervisor.get_write_error();
-        let wait_cause = write_error.map(|error| format!("the disk ({error})")).or(diagnosis.wait_cause);
+        let wait_cause =
+            write_error.map(|error| format!("the disk ({error})")).or(diagnosis.wait_cause).or(rebuild_cause);
         self.is_report_due |= self.state.wait_cause.is_some() != wait_cause.is_some();
         self.state.wait_cause = wait_cause;
     }
@@ -109,6 +112,14 @@ impl Agent {
         self.record_repairs(self.nodes.keys().copied().filter(is_ready));
         self.state.replay_time = self.replay.as_ref().map(|replay| clock.get_watermark().max(replay.start_time));
         self.state.blocked_answer_count = clock.switch.read_scheduler(|scheduler| scheduler.get_blocked_answer_count());
+        if let Some(rebuilder) = self.context.rebuilder.get() {
+            let time = self.plan.get_time().unwrap_or(0);
+            self.state.damaged_stores.extend(rebuilder.take_damaged_nodes().into_iter().map(|node| (time, node)));
+            self.state.rebuild_step_count = rebuilder.get_step_count();
+            if let Err(error) = rebuilder.check_shards() {
+                self.state.stop_cause.get_or_insert(format!("{error:#}"));
+            }
+        }
         self.state.silent_peers = clock.mesh.as_ref().map(|(mesh, _)| mesh.list_silent_peers()).unwrap_or_default();
         self.context.supervisor.send_input(Input::SilentPeers(self.state.silent_peers.iter().copied().collect()));
     }

@@ -1,0 +1,56 @@
+//! Tells the supervisor whether the stores that remain after a loss have enough shards.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use slotsim_agent::host_part::HostPart;
+use slotsim_agent::messages::Request;
+use slotsim_agent::part_transfer::{compute_identity, create_part_id};
+use slotsim_agent::rebuild_hosts::{RunHosts, open_host_files};
+use slotsim_channel::Client;
+use slotsim_checkpoint::{PartId, PartStore};
+use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::layout::Layout;
+use slotsim_rebuild::{check_shard_counts, list_unexpired_slots};
+use slotsim_supervisor::{HostIndex, Party, ShardQuery};
+use slotsim_types::{Bitmap, Config, NodeId, Slot};
+
+pub struct ShardAudit<'a> {
+    pub config: &'a Arc<Config>,
+    pub layout: &'a Layout,
+    /// `None` on one machine.
+    pub cluster: Option<&'a ClusterSettings>,
+}
+
+impl ShardAudit<'_> {
+    /// Fails unless validators with empty disks can repair every unexpired payload from `holders`.
+    pub fn check_repair(&self, holders: &BTreeSet<NodeId>, node_hosts: &[HostIndex]) -> Result<()> {
+        let hosts = self.connect_hosts(holders, node_hosts);
+        check_shard_counts(self.config, &hosts, &list_unexpired_slots(self.config, &hosts)?)
+    }
+
+    /// Fails unless the lost stores of `query` can be rebuilt.
+    pub fn check_rebuild(&self, query: &ShardQuery) -> Result<()> {
+        let (nodes, mut slots) = (Bitmap::from_iter(query.lost_nodes.iter().copied()), BTreeSet::new());
+        for (&owner, sources) in query.sources.iter().filter(|(owner, _)| **owner != Party::Coordinator) {
+            let get_index = |party: &Party| if let Party::Host(index) = *party { Some(index) } else { None };
+            let host_index = sources.iter().find_map(get_index).context("no host has a part of the checkpoint")?;
+            let result = self.list_held_slots(host_index, create_part_id(query.checkpoint, owner), nodes.clone());
+            slots.extend(result.with_context(|| format!("the checkpoint on host {host_index} cannot be read"))?);
+        }
+        check_shard_counts(self.config, &self.connect_hosts(&query.holders, &query.node_hosts), &Vec::from_iter(slots))
+    }
+
+    fn list_held_slots(&self, host_index: HostIndex, part: PartId, nodes: Bitmap) -> Result<Vec<Slot>> {
+        let Some(cluster) = self.cluster else {
+            let store = PartStore::new(&self.layout.get_host_directory(host_index), compute_identity(self.config)?);
+            return HostPart::read(&store, part)?.catalog.list_held_slots(self.config, &nodes);
+        };
+        Client::new(cluster.host_addresses[host_index], cluster.key).send_request(&Request::HeldSlots { part, nodes })
+    }
+
+    fn connect_hosts(&self, holders: &BTreeSet<NodeId>, node_hosts: &[HostIndex]) -> RunHosts {
+        RunHosts::new(open_host_files(self.layout, self.config), self.cluster, node_hosts, holders.iter().copied())
+    }
+}
