@@ -78,9 +78,12 @@ fn all_hosts_restart_beside_a_running_coordinator_without_repeating_a_slot() {
     wait_until("the nodes have ended", || (0..9).all(|index| workspace.fetch_json(index, "/v1/status").is_none()));
 
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
-    let rows = workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+    let rows = workspace.assert_run_is_undisturbed(&run.wait_for_output());
     assert_eq!((rows[59].outcome, rows[59].timely_count), (RowOutcome::Proven, 7));
-    assert_eq!(workspace.open_run().read_summary().unwrap().promises.recovery.examined["restarts"], 9);
+    assert_eq!(
+        workspace.open_run().read_summary().unwrap().promises.recovery.examined.get("restarts").unwrap_or(&0),
+        &0
+    );
 }
 
 #[test]

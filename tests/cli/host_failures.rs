@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 
-use crate::cluster::{Workspace, assert_output, get_text, reserve_cores, wait_until};
-use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+use crate::cluster::{Process, Workspace, assert_output, get_text, reserve_cores, wait_until};
+use crate::hosts::{
+    FREQUENT_CHECKPOINTS, create_host_options, kill_process, spawn_cluster, spawn_host, wait_for_checkpoint,
+};
 
 fn wait_for_slot(workspace: &Workspace, slot: u64) {
     wait_until(&format!("slot {slot} has begun"), || {
@@ -19,24 +21,29 @@ fn wait_for_slot(workspace: &Workspace, slot: u64) {
 
 /// Damages the stores of the first `validator_count` validators during a fault of `kind` on them, and then kills host 4,
 /// which has validator 4 alone.
-fn assert_failover_is_refused(kind: &str, validator_count: usize, damage_store: fn(&Path), expected_cause: &str) {
+fn fail_host_beside_damaged_stores(
+    kind: &str,
+    validator_count: usize,
+    damage_store: fn(&Path),
+    check_run: fn(&Workspace, Process),
+) {
     let faults =
         format!("faults = [{{ kind = '{kind}', validators = '0-{}', slots = '6-2000' }}]", validator_count - 1);
     let (workspace, (options, _ports)) = (Workspace::new(2000, &faults), create_host_options());
-    let (run, [_hosts @ .., last_host]) =
-        spawn_cluster(&workspace, &format!("{options} --failover-timeout 5s --host-timeout 15s"));
+    let (run, [_hosts @ .., last_host]) = spawn_cluster(
+        &workspace,
+        &format!("{options} --failover-timeout 5s --host-timeout 15s {FREQUENT_CHECKPOINTS}"),
+    );
     wait_for_slot(&workspace, 9);
     for endpoint in &workspace.read_endpoints()[..validator_count] {
         damage_store(&workspace.get_path("").join(&endpoint.data_directory));
     }
     kill_process(last_host);
-    let text = get_text(&run.wait_for_output());
-    assert!(text.contains(&format!("no nodes were moved, because {expected_cause}")), "{text}");
-    assert!(!workspace.open_run().read_summary().unwrap().complete);
+    check_run(&workspace, run);
 }
 
 #[test]
-fn failover_counts_stores_that_were_replaced_while_their_nodes_are_down() {
+fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
     // A complete copy would be no loss, so this one lacks its write-ahead logs.
     let replace_with_copy = |directory: &Path| {
         let original = directory.with_extension("original");
@@ -44,13 +51,26 @@ fn failover_counts_stores_that_were_replaced_while_their_nodes_are_down() {
         assert!(Command::new("cp").arg("-r").args([&original, directory]).status().unwrap().success());
         ["log-0", "log-1"].iter().for_each(|name| fs::remove_file(directory.join(name)).unwrap());
     };
-    assert_failover_is_refused("crash", 2, replace_with_copy, "3 validators would be lost, unrepaired");
+    fail_host_beside_damaged_stores("crash", 2, replace_with_copy, |workspace, _run| {
+        let records = workspace.fetch_json(6, "/v1/slots?limit=5").unwrap();
+        workspace.wait_for_saved_slot(4, 15);
+        assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
+        for index in [0, 1, 4] {
+            workspace.wait_for_saved_slot(index, 15);
+            assert_eq!(workspace.fetch_json(index, "/v1/slots?limit=5").unwrap(), records);
+        }
+        assert!(!workspace.open_run().read_rows().unwrap().iter().any(|row| row.is_marked()));
+    });
 }
 
 #[test]
 fn failover_reads_the_shards_that_would_remain() {
     let erase_store = |directory: &Path| fs::remove_dir_all(directory).unwrap();
-    assert_failover_is_refused("pause", 4, erase_store, "2 shards of the payload of slot 1 would remain");
+    fail_host_beside_damaged_stores("pause", 4, erase_store, |workspace, run| {
+        let expected_text = "no nodes were moved, because 2 shards of the payload of slot 1 would remain";
+        assert_output(&run.wait_for_output(), 3, expected_text);
+        assert!(!workspace.open_run().read_summary().unwrap().complete);
+    });
 }
 
 #[test]
@@ -102,11 +122,14 @@ fn old_process_of_a_moved_node_reports_no_run_time() {
 }
 
 /// Kills the cluster, and returns the output of a `resume` without the last `lost_count` hosts and without a launcher.
-fn resume_without_hosts(workspace: &Workspace, clock: &str, lost_count: usize) -> std::process::Output {
+fn resume_without_hosts(workspace: &Workspace, run_options: &str, lost_count: usize) -> std::process::Output {
     let (options, _ports) = create_host_options();
     let (run, hosts) =
-        spawn_cluster(workspace, &format!("{options} --clock {clock} --failover-timeout 3s --host-timeout 10s"));
+        spawn_cluster(workspace, &format!("{options} {run_options} --failover-timeout 3s --host-timeout 10s"));
     workspace.wait_for_saved_slot(0, 2);
+    if run_options == FREQUENT_CHECKPOINTS {
+        wait_for_checkpoint(workspace);
+    }
     [run].into_iter().chain(hosts).for_each(kill_process);
     let _hosts = Vec::from_iter((0..5 - lost_count).map(|index| spawn_host(workspace, index)));
     workspace.execute(&format!("resume out --lost-hosts {}", ["4", "3", "2"][..lost_count].join(",")))
@@ -115,10 +138,20 @@ fn resume_without_hosts(workspace: &Workspace, clock: &str, lost_count: usize) -
 #[test]
 fn resume_does_not_wait_for_a_host_that_it_declares_dead_on_the_wall_clock() {
     let (_lock, workspace) = (reserve_cores(), Workspace::new(12, ""));
-    workspace.assert_promises_hold(&resume_without_hosts(&workspace, "wall", 1));
+    workspace.assert_promises_hold(&resume_without_hosts(&workspace, "--clock wall", 1));
 }
 
 #[test]
 fn resume_names_the_cause_if_it_declares_too_many_hosts_dead() {
-    assert_output(&resume_without_hosts(&Workspace::new(12, ""), "paced", 3), 2, "3 validators would be lost");
+    assert_output(
+        &resume_without_hosts(&Workspace::new(1000, ""), FREQUENT_CHECKPOINTS, 3),
+        2,
+        "3 validators would be lost",
+    );
+}
+
+#[test]
+fn resume_without_most_hosts_replays_from_genesis_before_the_first_checkpoint() {
+    let workspace = Workspace::new(12, "");
+    workspace.assert_run_is_undisturbed(&resume_without_hosts(&workspace, "--clock paced", 3));
 }

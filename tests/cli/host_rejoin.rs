@@ -8,7 +8,10 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::cluster::{Process, Workspace, assert_output, get_process_state, reserve_cores, wait_until};
-use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
+use crate::hosts::{
+    FREQUENT_CHECKPOINTS, assert_run_has_recovered, create_host_options, kill_process, spawn_cluster, spawn_host,
+    wait_for_checkpoint,
+};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, inject_empty_slot, interrupt_run};
 use crate::store_damage::read_disk_loss_counts;
 
@@ -82,7 +85,7 @@ fn copy_host_directories(workspace: &Workspace, hosts: &[Process]) -> u64 {
 }
 
 fn assert_records_are_kept(workspace: &Workspace, output: &Output, records: &[Value]) {
-    let rows = workspace.assert_promises_hold_after_outage(output);
+    let rows = assert_run_has_recovered(workspace, output);
     for (record, row) in records.iter().zip(&rows) {
         assert_eq!(record["block_id"], serde_json::to_value(row.block_id).unwrap());
     }
@@ -91,8 +94,12 @@ fn assert_records_are_kept(workspace: &Workspace, output: &Output, records: &[Va
 /// Restarts hosts 1 to 4, which have five of the seven validators, without their directories and then with them.
 fn assert_hosts_wait_for_their_data(clock: &str) {
     let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
-    let (run, [_first_host, hosts @ ..]) = spawn_cluster(&workspace, &format!("{options} --clock {clock}"));
+    let (run, [_first_host, hosts @ ..]) =
+        spawn_cluster(&workspace, &format!("{options} --clock {clock} {FREQUENT_CHECKPOINTS}"));
     workspace.wait_for_saved_slot(0, 4);
+    if clock != "wall" {
+        wait_for_checkpoint(&workspace);
+    }
     let records = read_records(&workspace);
     kill_hosts(&workspace, [run].into_iter().chain(hosts));
 
@@ -126,7 +133,7 @@ fn quorum_of_hosts_without_data_waits_on_the_wall_clock() {
 #[test]
 fn all_hosts_without_data_or_from_old_copies_wait_beside_a_running_coordinator() {
     let (workspace, (options, _ports)) = (Workspace::new(24, ""), create_host_options());
-    let (run, hosts) = spawn_logged_cluster(&workspace, &options);
+    let (run, hosts) = spawn_logged_cluster(&workspace, &format!("{options} {FREQUENT_CHECKPOINTS}"));
     workspace.wait_for_saved_slot(0, 1);
     let copied_slot_count = copy_host_directories(&workspace, &hosts);
     workspace.wait_for_saved_slot(0, copied_slot_count + 9);
@@ -170,10 +177,11 @@ fn assert_records_are_served(workspace: &Workspace, records: &[Value]) {
 
 /// Hosts 1 to 4 have five of the seven validators. Validators 0 and 5 are down, and those of hosts 1 to 3 are too few to
 /// repair their stores. Host 1 has two, so no other host may join without its store.
-fn assert_hosts_beyond_the_fault_model_wait_for_their_stores(clock: &str) {
-    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+#[test]
+fn hosts_that_lose_their_stores_in_turn_form_no_quorum_on_the_wall_clock() {
+    let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
     let (_run, [_first_host, second_host, hosts @ ..]) =
-        spawn_logged_cluster(&workspace, &format!("{options} --clock {clock}"));
+        spawn_logged_cluster(&workspace, &format!("{options} --clock wall"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
     let records = read_records(&workspace);
     assert_output(&workspace.execute("fault out crash --validators 0,4,5"), 0, "accepted");
@@ -199,17 +207,6 @@ fn assert_hosts_beyond_the_fault_model_wait_for_their_stores(clock: &str) {
     });
     assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
     assert_records_are_served(&workspace, &records);
-}
-
-#[test]
-fn hosts_that_lose_their_stores_in_turn_form_no_quorum_on_the_protocol_clock() {
-    assert_hosts_beyond_the_fault_model_wait_for_their_stores("paced");
-}
-
-#[test]
-fn hosts_that_lose_their_stores_in_turn_form_no_quorum_on_the_wall_clock() {
-    let _lock = reserve_cores();
-    assert_hosts_beyond_the_fault_model_wait_for_their_stores("wall");
 }
 
 fn assert_every_host_rejoins_after_the_previous_repair(clock: &str) {
@@ -414,10 +411,10 @@ fn host_with_one_lost_store_joins_resumed_copies_on_the_wall_clock() {
     assert_host_with_one_lost_store_joins_resumed_copies("wall --allow-overload", Signal::SIGINT);
 }
 
-/// Host 4 has only validator 4, whose downlink makes the repair of its shards last many slots.
+/// Host 4 has only validator 4, whose downlink would make a repair within the model last many slots.
 #[test]
 #[ignore = "runs five hosts for 80 slots"]
-fn copy_from_during_a_repair_counts_as_a_second_disk_loss() {
+fn lost_disk_and_a_copy_from_just_after_its_replay_are_no_loss_in_the_model() {
     let settings = r#"network.classes = [{ name = "slow", share = "100%", uplink = "1Gbit/s", downlink = "3Mbit/s" }]"#;
     let (workspace, (options, _ports)) = (Workspace::new(80, settings), create_host_options());
     let overrides = "--set timing.slot=400ms --set timing.speedup=1 --set network.profile=lan --set payload.size=20kB \
@@ -434,41 +431,55 @@ fn copy_from_during_a_repair_counts_as_a_second_disk_loss() {
     let host = spawn_host_in(&workspace, 4, "disks");
     workspace.wait_for_saved_slot(4, 50);
     workspace.wait_for_saved_slot(4, copy_host_directories(&workspace, std::slice::from_ref(&host)) + 4);
-    assert_eq!(fetch_status()["ready"], false);
+    assert_eq!(fetch_status()["ready"], true);
     let records = read_records(&workspace);
     kill_host(host);
 
     let _host = spawn_host_in(&workspace, 4, "old");
     assert_records_are_kept(&workspace, &run.wait_for_output(), &records);
-    assert_eq!(read_disk_loss_counts(&workspace)[..7], [0, 0, 0, 0, 2, 0, 0]);
+    assert_eq!(read_disk_loss_counts(&workspace)[..7], [0; 7]);
 }
 
-/// Validators 0, 4 and 5 are down, so that those of host 1 stay unrepaired.
-#[test]
-fn hosts_that_lose_their_node_directories_in_turn_form_no_quorum() {
+/// Hosts 1 to 4 lose their data in turn. Validators 0, 4 and 5 are down, so no node could repair its store within the model.
+fn assert_hosts_that_lose_data_in_turn_are_rebuilt(restart_host: fn(&Workspace, usize, Process) -> Process) {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (_run, [_first_host, hosts @ ..]) = spawn_logged_cluster(&workspace, &format!("{options} --clock paced"));
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, 4));
+    let records = read_records(&workspace);
     assert_output(&workspace.execute("fault out crash --validators 0,4,5"), 0, "accepted");
     let is_running = |index| workspace.fetch_json(index, "/v1/status").is_some();
     wait_until("the fault has begun", || ![0, 4, 5].into_iter().any(is_running));
     let _hosts = Vec::from_iter(hosts.into_iter().zip(1..).map(|(host, index)| {
+        let host = restart_host(&workspace, index, host);
+        let is_rebuilt = |path: PathBuf| path.join("shards-0000000000").exists() && !path.join("unrebuilt").exists();
+        wait_until("the stores are rebuilt", || {
+            (0..7).all(|validator| is_rebuilt(get_store_path(&workspace, validator)))
+        });
+        host
+    }));
+    assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
+    assert_records_are_served(&workspace, &records);
+    assert!(!workspace.open_run().read_rows().unwrap().iter().any(|row| row.is_marked()));
+}
+
+#[test]
+fn hosts_that_lose_their_stores_in_turn_are_rebuilt() {
+    assert_hosts_that_lose_data_in_turn_are_rebuilt(restart_host_without_stores);
+}
+
+#[test]
+fn hosts_that_lose_their_node_directories_in_turn_are_rebuilt() {
+    assert_hosts_that_lose_data_in_turn_are_rebuilt(|workspace, index, host| {
         kill_process(host);
-        wait_until("the validators have ended", || !(index..7).step_by(5).any(is_running));
+        wait_until("the validators have ended", || {
+            (index..7).step_by(5).all(|it| workspace.fetch_json(it, "/v1/status").is_none())
+        });
         for name in ["nodes", "flush-positions"] {
             let source = workspace.get_path(&format!("disks/host-{index}/{name}"));
             fs::rename(source, workspace.get_path(&format!("{name}-{index}"))).unwrap();
         }
-        let generation = workspace.read_generation();
-        let host = spawn_host_in(&workspace, index, "disks");
-        if index == 1 {
-            wait_until("host 1 has joined", || workspace.read_generation() > generation && is_running(1));
-        } else {
-            wait_for_refused_generation(&workspace, generation, &format!("{} validators would be lost", index + 1));
-            assert!(!workspace.get_path(&format!("disks/host-{index}/nodes")).exists(), "host {index} has joined");
-        }
-        host
-    }));
+        spawn_host_in(workspace, index, "disks")
+    });
 }
 
 /// Returns a run that has resumed from a backup. `abandoned-disks` holds the host directories of an earlier timeline
@@ -515,7 +526,7 @@ fn assert_quorum_of_foreign_stores_waits(is_first_host_down: bool) {
 
     let hosts = [1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "disks"));
     let _first_host = first_host.unwrap_or_else(|| spawn_host(&workspace, 0));
-    wait_for_refusal(&workspace, "run.txt", "5 validators would be lost");
+    wait_for_refusal(&workspace, "run.txt", "2 shards of the payload of slot 1 would remain");
     wait_for_refusal(&workspace, "run.txt", "1 store of host 4 is from another timeline");
     kill_hosts(&workspace, hosts);
     for validator in validators {

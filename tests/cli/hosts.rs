@@ -3,11 +3,32 @@
 use std::fs;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Output;
 
 use nix::sys::signal::Signal;
 use slotsim_node::PortReservation;
+use slotsim_results::SlotRow;
 
 use crate::cluster::{Process, Workspace, assert_output, get_text, reserve_cores, wait_until};
+
+/// A replay from genesis needs no data, so only a later checkpoint lets a loss be too large.
+pub const FREQUENT_CHECKPOINTS: &str = "--checkpoint-interval 300ms";
+
+/// Waits until a checkpoint from after the call is complete, which the deletion of its predecessors on host 0 shows.
+pub fn wait_for_checkpoint(workspace: &Workspace) {
+    for _ in 0..2 {
+        let mut latest_path = None;
+        wait_until("host 0 has a checkpoint", || {
+            let entries =
+                fs::read_dir(workspace.get_path("disks/host-0/hosts/0/checkpoints")).into_iter().flatten().flatten();
+            let paths =
+                entries.map(|entry| entry.path()).filter(|path| path.to_string_lossy().ends_with("host-0.part"));
+            latest_path = paths.max_by_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
+            latest_path.is_some()
+        });
+        wait_until("the checkpoint is deleted", || !latest_path.as_ref().unwrap().exists());
+    }
+}
 
 /// Returns the options for five hosts, and the reservation that keeps other runs off their ports.
 pub fn create_host_options() -> (String, PortReservation) {
@@ -41,6 +62,15 @@ pub fn kill_process(process: Process) {
     process.wait_for_output();
 }
 
+/// Asserts that the failures of a run have changed no row, or on the wall clock have broken no promise.
+#[track_caller]
+pub fn assert_run_has_recovered(workspace: &Workspace, output: &Output) -> Vec<SlotRow> {
+    match workspace.open_run().read_summary().is_ok_and(|summary| summary.clock.as_deref() == Some("wall")) {
+        true => workspace.assert_promises_hold_after_outage(output),
+        false => workspace.assert_run_is_undisturbed(output),
+    }
+}
+
 #[test]
 fn resumed_coordinator_finishes_without_a_lost_host() {
     let (workspace, (options, _ports)) = (Workspace::new(14, ""), create_host_options());
@@ -51,7 +81,7 @@ fn resumed_coordinator_finishes_without_a_lost_host() {
     // Host 4 has validator 4 alone.
     [run, last_host].into_iter().for_each(kill_process);
     let output = workspace.execute("resume out");
-    workspace.assert_promises_hold_after_outage(&output);
+    workspace.assert_run_is_undisturbed(&output);
     assert!(get_text(&output).contains("host 4 (127.0.0.5) is lost"), "{}", get_text(&output));
     // The hosts share one clock, so the measured offset is within the method's error bound.
     let clock = &workspace.open_run().read_summary().unwrap().engine_figures["host_clocks"][1];
@@ -83,9 +113,10 @@ fn assert_hosts_rejoin(clock: &str) {
     fs::remove_dir_all(workspace.get_path("disks/host-4")).unwrap();
 
     let _restarted_hosts = [3, 4].map(|index| spawn_host(&workspace, index));
-    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+    assert_run_has_recovered(&workspace, &workspace.execute("resume out"));
     // The two hosts have validators 3 and 4, and builder 1.
-    assert_eq!(workspace.open_run().read_summary().unwrap().promises.recovery.examined["caught_up_nodes"], 3);
+    let examined = workspace.open_run().read_summary().unwrap().promises.recovery.examined;
+    assert_eq!(examined.get("caught_up_nodes").copied().unwrap_or(0), if clock == "wall" { 3 } else { 0 });
 }
 
 #[test]

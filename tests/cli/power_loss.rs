@@ -10,7 +10,9 @@ use nix::libc;
 use nix::sys::signal::Signal;
 use slotsim_results::RunDirectory;
 
-use crate::cluster::{Process, Workspace, assert_output, get_text, reserve_cores, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, get_parent_pid, get_text, reserve_cores, wait_until};
+use crate::engine_agreement::NODE_FAULTS;
+use crate::hosts::FREQUENT_CHECKPOINTS;
 use crate::store_damage::{OPTIONS, interrupt_run, read_disk_loss_counts};
 
 /// A file system at `disk`. `out` is a link to a directory on it.
@@ -143,7 +145,7 @@ fn power_loss_erases_no_checked_slot_from_the_evidence_and_no_record_of_a_disk_f
     run.send_signal(Signal::SIGINT);
     let text = get_text(&run.wait_for_output());
     let directory = RunDirectory::open(&workspace.get_path("out")).unwrap();
-    assert!(directory.read_rows().unwrap()[..row_count].iter().all(|row| !row.is_marked()), "{text}");
+    assert!(directory.read_rows().unwrap().iter().all(|row| !row.is_marked()), "{text}");
     assert!(
         directory.read_summary().unwrap().promises.iter().all(|(_, promise)| promise.violation_count == 0),
         "{text}"
@@ -244,4 +246,48 @@ fn one_resume_continues_after_a_past_writeback_error_of_every_file() {
     slotsim_files::sync_path(&workspace.get_path("out/nodes/validator-0/secrets.json")).unwrap_err();
     interrupt_run(&workspace, workspace.spawn("resume disk/out"));
     assert_eq!(read_disk_loss_counts(&workspace), [0; 6]);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn power_losses_during_node_faults_change_no_row() {
+    let workspace = Workspace::new(40, NODE_FAULTS);
+    let disk = Disk::create(&workspace);
+    let (mut run, mut records) =
+        (workspace.spawn("run small.toml --output disk/out --checkpoint-interval 2s"), Vec::new());
+    for slot in [7, 13, 19, 25, 31] {
+        workspace.wait_for_saved_slot(0, slot);
+        records.extend(workspace.fetch_json(0, "/v1/slots").unwrap().as_array().unwrap().iter().cloned().enumerate());
+        disk.inject_power_loss(Some(run));
+        run = workspace.spawn("resume disk/out");
+    }
+    let rows = workspace.assert_run_is_undisturbed(&run.wait_for_output());
+    for (index, record) in records {
+        assert_eq!(record["block_id"], serde_json::to_value(rows[index].block_id).unwrap());
+        assert_eq!(record["post_state"], serde_json::to_value(rows[index].post_state).unwrap());
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn disk_that_is_full_for_a_moment_changes_no_row_also_during_a_recovery() {
+    let workspace = Workspace::new(40, NODE_FAULTS);
+    let disk = Disk::create(&workspace);
+    let run = workspace.spawn(&format!("run small.toml --output disk/out {FREQUENT_CHECKPOINTS}"));
+    for (slot, victim) in [(1, ""), (7, "node"), (17, ""), (22, "agent"), (28, "")] {
+        workspace.wait_for_saved_slot(0, slot);
+        wait_until("validator 0 has a pid", || workspace.read_pid(0).is_some());
+        let pid = workspace.read_pid(0).unwrap();
+        let kill_command = match victim {
+            "node" => format!("kill -9 {pid}"),
+            "agent" => format!("kill -9 {}", get_parent_pid(pid)),
+            _ => ":".into(),
+        };
+        // The loop also takes the blocks that the run frees.
+        disk.execute_script(&format!(
+            "fill() {{ cat /dev/zero >>disk/filler || :; }}; fill; {kill_command}
+             for i in $(seq 30); do fill; sleep 0.1; done; rm disk/filler"
+        ));
+    }
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
 }

@@ -11,10 +11,8 @@ use slotsim_results::FailureKind;
 
 use crate::cluster::{Process, Workspace, assert_output, get_parent_pid, get_process_state, wait_until};
 use crate::engine_agreement::NODE_FAULTS;
-use crate::hosts::{create_host_options, kill_process, spawn_host};
+use crate::hosts::{FREQUENT_CHECKPOINTS, create_host_options, kill_process, spawn_host};
 
-/// With the first, a replay starts at the previous one. With the second, it starts within the last two slots.
-const CHECKPOINT_OPTIONS: [&str; 2] = ["--checkpoint-interval 30s", "--checkpoint-interval 300ms"];
 const NODE_COUNT: usize = 9;
 
 struct ObservedRun {
@@ -111,14 +109,14 @@ fn replay_of_every_node_fault_changes_no_row() {
 #[test]
 #[ignore = "runs in real time"]
 fn any_number_of_killed_nodes_changes_no_row_during_any_node_fault() {
-    assert_killed_nodes_change_no_row(CHECKPOINT_OPTIONS[1], (1..34).step_by(2));
+    assert_killed_nodes_change_no_row(FREQUENT_CHECKPOINTS, (1..34).step_by(2));
 }
 
 #[test]
 #[ignore = "runs in real time"]
 fn killed_agent_and_kills_during_its_recovery_change_no_row() {
     let mut observed = ObservedRun::new();
-    let run = observed.spawn_run(CHECKPOINT_OPTIONS[0]);
+    let run = observed.spawn_run("");
     for slot in [8, 13, 23, 30] {
         observed.wait_for_record(slot);
         observed.wait_for_recovery(|| kill_pid(get_parent_pid(observed.wait_for_pid(0))));
@@ -132,7 +130,7 @@ fn killed_agent_and_kills_during_its_recovery_change_no_row() {
 fn assert_lost_hosts_change_no_row(host_count: usize, lost_count: usize, slot: usize) {
     let (mut observed, (options, _ports)) = (ObservedRun::new(), create_host_options());
     let (run, mut hosts) =
-        observed.spawn_cluster(&format!("{options} {} --failover-timeout 4s", CHECKPOINT_OPTIONS[1]), host_count);
+        observed.spawn_cluster(&format!("{options} {FREQUENT_CHECKPOINTS} --failover-timeout 4s"), host_count);
     observed.wait_for_record(slot);
     observed.wait_for_recovery(|| {
         hosts.drain(host_count - lost_count..).for_each(kill_process);
@@ -160,7 +158,7 @@ fn two_lost_hosts_of_five_change_no_row() {
 #[test]
 fn damaged_checkpoint_restarts_every_node_from_its_disk() {
     let mut observed = ObservedRun { workspace: Workspace::new(60, ""), records: Vec::new() };
-    let run = observed.spawn_run(&format!("{} --set timing.slot=120ms", CHECKPOINT_OPTIONS[1]));
+    let run = observed.spawn_run(&format!("{FREQUENT_CHECKPOINTS} --set timing.slot=120ms"));
     observed.wait_for_record(25);
     let (workspace, agent_pid) = (&observed.workspace, Pid::from_raw(get_parent_pid(observed.wait_for_pid(0))));
     kill(agent_pid, Signal::SIGSTOP).unwrap();

@@ -1,5 +1,5 @@
-//! Unplanned failures under client load. Each trial checks the outcomes against an undisturbed run, the marked slots of
-//! each failure, the exit status, and the promises as both checkers see them.
+//! Unplanned failures under client load. Each trial checks the rows against an undisturbed run, the exit status, and the
+//! promises as both checkers see them.
 //!
 //! Short trials run on the paced clock with short slots, because on the fast clock an idle machine could finish them before
 //! their failures are injected.
@@ -66,27 +66,26 @@ fn assert_clock_waits(cluster: &mut Cluster) -> Result<()> {
 }
 
 #[test]
-fn random_failures_on_one_host_change_only_marked_slots() {
+fn random_failures_on_one_host_change_no_row() {
     let (_workspace, mut trial) = start_trial(450, "validators.count=4", "--failover-timeout 3s");
     trial.inject_random_failures(InjectionKind::value_variants(), 11).unwrap();
     assert_trial_passes(trial);
 }
 
 #[test]
-fn random_failures_on_six_hosts_change_only_marked_slots() {
+fn random_failures_on_six_hosts_change_no_row() {
     let (_workspace, mut trial) = start_trial(450, "seed=2", "--hosts 6 --failover-timeout 4s");
     trial.inject_random_failures(InjectionKind::value_variants(), 14).unwrap();
     assert_trial_passes(trial);
 }
 
 #[test]
-fn overlapping_failures_change_only_marked_slots() {
+fn overlapping_failures_change_no_row() {
     use InjectionKind::*;
     let (_workspace, mut trial) = start_trial(300, "", "--hosts 4 --overlap-percent 100");
     trial.inject_random_failures(&[KillNode, RestartHost, EraseHost, KillAll], 4).unwrap();
     let failures = assert_trial_passes(trial).summary.unplanned_failures;
-    let ranges = Vec::from_iter(failures.iter().flat_map(|failure| &failure.marked_slots.ranges));
-    assert!(ranges.windows(2).any(|pair| pair[1].0 <= pair[0].1), "no marks overlap: {failures:?}");
+    assert!(failures.windows(2).any(|pair| pair[1].slot <= pair[0].slot + 6), "no failures overlap: {failures:?}");
 }
 
 fn assert_stalls_cost_no_slot(slot_count: u64, assignments: &str, clock: &str) {
@@ -196,23 +195,16 @@ fn node_that_restarts_during_a_pause_does_not_hold_the_clock() {
 }
 
 #[test]
-fn node_that_is_killed_during_a_pause_does_not_mark_the_rest_of_the_pause() {
+fn node_that_is_killed_during_a_pause_changes_no_row() {
     let workspace = Workspace::new(70, r#"faults = [{ kind = "pause", validators = "6", slots = "2-60" }]"#);
     let run = workspace.spawn("run small.toml --output out --set timing.slot=120ms --set prover.cost=1ms");
     workspace.wait_for_saved_slot(0, 3);
     send_signal(&[nix::unistd::Pid::from_raw(workspace.read_pid(6).unwrap())], Signal::SIGKILL).unwrap();
-    let rows = workspace.assert_promises_hold_after_outage(&run.wait_for_output());
-    assert!(!rows[40..55].iter().any(|row| row.is_marked()));
-    // An undisturbed validator reports a proof for each block whose row is not final when the pause ends.
-    assert!(rows[56..60].iter().all(|row| row.is_marked() || row.block_id.is_none()));
-    assert!(rows[55..59].iter().all(|row| !row.is_marked() || row.block_id.is_some()));
-    assert!(rows[40..55].iter().all(|row| row.time_to_save_max_ms.is_none()));
-    assert!(rows[40..55].iter().all(|row| row.time_to_save_p50_ms.is_some() == row.block_id.is_some()));
-    assert!(rows[60..63].iter().all(|row| row.is_marked()));
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
 }
 
 #[test]
-fn builders_without_free_descriptors_change_no_unmarked_slot() {
+fn builders_without_free_descriptors_change_no_row() {
     let (_workspace, mut trial) = start_trial(200, "", "");
     for builder in [10, 11] {
         let lower_limit = |cluster: &mut Cluster| {
