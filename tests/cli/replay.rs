@@ -80,6 +80,7 @@ impl ObservedRun {
             assert_eq!(record["block_id"], serde_json::to_value(row.block_id).unwrap());
             assert_eq!(record["post_state"], serde_json::to_value(row.post_state).unwrap());
         }
+        assert!(!self.workspace.get_path("out/hosts/0/checkpoints").exists());
         let failures = self.workspace.open_run().read_summary().unwrap().unplanned_failures;
         assert!(failures.iter().any(|failure| failure.kind == expected_kind), "{failures:?}");
     }
@@ -141,6 +142,8 @@ fn assert_lost_hosts_change_no_row(host_count: usize, lost_count: usize, slot: u
     });
     kill_pid(observed.wait_for_pid(0));
     observed.assert_undisturbed(&run.wait_for_output(), FailureKind::HostLost);
+    hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+    assert!(!observed.workspace.get_path("disks/host-0/hosts/0/checkpoints").exists());
 }
 
 #[test]

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use slotsim_checkpoint::{PartId, PartStore};
+use rayon::prelude::*;
+use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, PartId, PartStore};
+use slotsim_control::layout::Layout;
 use slotsim_node::NodePart;
 use slotsim_rebuild::SavedCatalog;
 use slotsim_state::{Environment, Saveable};
-use slotsim_types::NodeId;
+use slotsim_store::discard_undo_data;
+use slotsim_types::{Config, Nanos, NodeId};
 
 /// Saving it stores the values that are equal in several nodes once.
 #[derive(Saveable)]
@@ -22,4 +25,13 @@ impl HostPart {
         let state = store.read_state(id).with_context(|| format!("cannot read the checkpoint part {id}"))?;
         state.load_root(&Environment::default()).with_context(|| format!("cannot decode the checkpoint part {id}"))
     }
+}
+
+/// Deletes every part that host `host_index` has, and what the stores of `nodes` keep for a replay. A failure is ignored,
+/// because a store on a failed disk concerns only its own node.
+pub fn remove_checkpoints(layout: &Layout, config: &Config, host_index: usize, nodes: &[NodeId]) {
+    _ = std::fs::remove_dir_all(layout.get_host_directory(host_index).join(CHECKPOINT_DIRECTORY));
+    nodes
+        .par_iter()
+        .for_each(|&node| _ = discard_undo_data(&layout.get_node_arguments(config, node).data_directory, Nanos::MAX));
 }

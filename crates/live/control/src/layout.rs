@@ -1,14 +1,14 @@
 //! The files that the live engine adds to a run directory.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use slotsim_files::Durability;
-use slotsim_files::{add_checksum, format_number, has_wrong_checksum, parse_number};
+use slotsim_files::{add_checksum, format_number, has_wrong_checksum, is_disk_full, parse_number, retry_while_full};
 use slotsim_node::NodeArguments;
 use slotsim_types::{Config, NodeId};
 
@@ -148,6 +148,23 @@ pub fn get_role_and_index(config: &Config, node: NodeId) -> (&'static str, u32) 
 
 pub fn iter_nodes(config: &Config) -> impl Iterator<Item = NodeId> + use<> {
     config.iter_validators().chain(config.iter_builders())
+}
+
+/// Like [`retry_while_full`], for an idempotent `step` with any errors.
+pub fn retry_step_while_full<T>(mut step: impl FnMut() -> Result<T>) -> Result<T> {
+    let result = retry_while_full(|| match step() {
+        Err(error) if is_caused_by_full_disk(&error) => Err(io::Error::new(ErrorKind::StorageFull, error)),
+        result => Ok(result),
+    });
+    result?
+}
+
+pub fn is_caused_by_full_disk(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| cause.downcast_ref().is_some_and(is_disk_full))
+}
+
+pub fn create_directory(path: &Path) -> Result<()> {
+    retry_while_full(|| fs::create_dir_all(path)).with_context(|| format!("cannot create {}", path.display()))
 }
 
 pub fn replace_file(path: &Path, bytes: &[u8], durability: Durability) -> Result<()> {

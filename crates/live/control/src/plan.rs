@@ -59,6 +59,9 @@ pub struct Plan {
     pub is_interrupted: bool,
     /// The check has ended, so the hosts may stop serving their events and stores.
     pub is_released: bool,
+    /// The results are complete, so no replay needs the checkpoints any more.
+    #[serde(default)]
+    pub is_complete: bool,
     /// The checker had the events before this time when the coordinator started.
     #[serde(default)]
     pub checked_time: Nanos,

@@ -9,6 +9,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use slotsim_agent::host_part::remove_checkpoints;
 use slotsim_channel::generate_random_bytes;
 use slotsim_clock::{ClockMode, ClockTable};
 use slotsim_control::bundle::ClusterSettings;
@@ -220,9 +221,16 @@ impl Coordinator<'_> {
         let result = result.map_err(|error| hosts.stop_cause.take().into_iter().fold(error, anyhow::Error::context));
         // After any other failure of the coordinator, the hosts wait for `resume`, or on the wall clock run on.
         let is_start_failure = result.as_ref().is_err_and(|error| error.is::<StartError>());
+        let is_complete = result.as_ref().is_ok_and(|summary| summary.complete);
         if cluster_client.is_some() && (result.is_ok() || is_start_failure || is_stopped) {
-            shared_plan.update(Plan::release_hosts)?;
+            shared_plan.update(|plan| {
+                plan.is_complete = is_complete;
+                plan.release_hosts()
+            })?;
             hosts.hosts.wait_for_exit()?;
+        } else if is_complete {
+            let config = &self.genesis.config;
+            remove_checkpoints(&self.layout, config, 0, &plan.list_host_nodes(config, 0));
         }
         result
     }

@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use slotsim_control::host_state::HostState;
-use slotsim_control::layout::{Layout, sync_path};
+use slotsim_control::layout::{Layout, create_directory, sync_path};
 use slotsim_node::Genesis;
 
 use crate::log_entries::iter_log_entries;
@@ -30,7 +30,7 @@ pub fn has_other_run(layout: &Layout, genesis: &Genesis, host_index: usize) -> R
 /// Creates the directory if it is absent, and keeps other host processes out of it until the result is dropped.
 pub fn lock_directory(layout: &Layout, host_index: usize) -> Result<fs::File> {
     let path = layout.get_host_directory(host_index);
-    fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    create_directory(&path)?;
     Ok(slotsim_results::lock_directory(&path)?)
 }
 

@@ -17,7 +17,7 @@ use slotsim_channel::Client;
 use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::Bundle;
 use slotsim_control::input_copies::MemoryCopy;
-use slotsim_control::layout::{Durability, Layout, write_number};
+use slotsim_control::layout::{Durability, Layout, create_directory, retry_step_while_full, write_number};
 use slotsim_control::process::create_child_command;
 use slotsim_control::setup::write_node_files;
 use slotsim_input_log::LoggedInput;
@@ -117,22 +117,21 @@ impl JobContext {
     pub fn claim_directory(&self) -> Result<()> {
         let lock = lock_directory(&self.layout, self.host_index)?;
         self.lock.get_or_init(|| lock);
-        let path = self.layout.get_flush_position_directory();
-        fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        create_directory(&self.layout.get_flush_position_directory())?;
         let (supervisor, read_barrier) = (self.supervisor.clone(), self.read_barrier.clone());
         let barrier_log = supervisor.clone();
         let commit_input =
             move |input: LoggedInput| supervisor.commit_input(0, input.encode(), COMMIT_TIMEOUT).map(drop);
         let commit_barrier =
             move |input: LoggedInput| barrier_log.commit_transient_input(input.encode(), COMMIT_TIMEOUT);
-        slotsim_node::serve_transfers(
-            self.layout.get_root(),
-            move |transfers| commit_input(LoggedInput::Transfers(transfers.into())),
-            move || read_barrier.synchronize_log(&commit_barrier, COMMIT_TIMEOUT),
-        )?;
+        let commit_transfers = move |transfers: Vec<_>| commit_input(LoggedInput::Transfers(transfers.into()));
+        let synchronize_log = move || read_barrier.synchronize_log(&commit_barrier, COMMIT_TIMEOUT);
+        retry_step_while_full(|| {
+            slotsim_node::serve_transfers(self.layout.get_root(), commit_transfers.clone(), synchronize_log.clone())
+        })?;
         let genesis = DecodedGenesis::decode(Genesis::clone(&self.genesis))?;
         if self.clock.is_some() {
-            let rebuilder = start_rebuilder(&self.layout, &genesis)?;
+            let rebuilder = retry_step_while_full(|| start_rebuilder(&self.layout, &genesis))?;
             self.rebuilder.get_or_init(|| rebuilder);
         }
         // Every process writes it again, so neither a power loss nor another version can leave an invalid one.
@@ -204,8 +203,9 @@ impl JobContext {
 
     pub fn spawn_node(&self, node: NodeId, api_address: Option<SocketAddr>, is_replay: bool) -> Result<NodeProcess> {
         let stderr_path = self.layout.get_stderr_path(&self.config, node);
-        let stderr = (OpenOptions::new().create(true).append(true).open(&stderr_path))
-            .with_context(|| format!("cannot open {}", stderr_path.display()))?;
+        let stderr =
+            slotsim_files::retry_while_full(|| OpenOptions::new().create(true).append(true).open(&stderr_path))
+                .with_context(|| format!("cannot open {}", stderr_path.display()))?;
         let stderr_offset = stderr.metadata()?.len() as usize;
         let (commands, stdin) = match &self.clock {
             Some(clock) => (CommandChannel::Switch(clock.switch.clone(), node), clock.switch.connect_node(node)?),

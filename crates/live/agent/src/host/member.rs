@@ -22,6 +22,7 @@ use super::directory::{has_other_run, lock_directory, remove_other_run};
 use super::migration::read_latest_proofs;
 use super::process::HostProcess;
 use crate::data_service::DataService;
+use crate::host_part::remove_checkpoints;
 use crate::messages::HostReport;
 use crate::requests::report_failure;
 
@@ -135,6 +136,7 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, layout: Layout, linger_time
         ..HostReport::default()
     };
 
+    let (shared_plan, host_layout) = (host.plan.clone(), layout.clone());
     let (admission_report, events) = (report.clone(), host.event_sender.clone());
     let mut is_abandoned = create_linger_timer(service.clone(), linger_time);
     thread::spawn(move || {
@@ -152,5 +154,10 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, layout: Layout, linger_time
         _ = events.send(AgentEvent::StopRequested);
     });
     let mut is_abandoned = create_linger_timer(service, linger_time);
-    host.run_agent(supervisor, Some(report), |plan| !plan.is_released && !is_abandoned())
+    host.run_agent(supervisor, Some(report), |plan| !plan.is_released && !is_abandoned())?;
+    let plan = shared_plan.lock().clone();
+    if plan.is_complete && plan.is_admitted() {
+        remove_checkpoints(&host_layout, config, host_index, &plan.list_host_nodes(config, host_index));
+    }
+    Ok(())
 }

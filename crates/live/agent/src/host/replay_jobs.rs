@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use slotsim_control::layout::is_caused_by_full_disk;
 use slotsim_node::{NodePart, ReplayOutcome};
 use slotsim_rebuild::{CatalogPart, mark_unrebuilt};
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction};
@@ -86,6 +87,9 @@ impl JobContext {
         if let Err(error) =
             self.get_rebuilder()?.start_replay(self.connect_hosts(&lineage.node_hosts), nodes, &catalogs)
         {
+            if is_caused_by_full_disk(&error) {
+                return Err(error);
+            }
             return Ok(Preparation::Failed(Failure::ReplayFailed(format!("{error:#}"))));
         }
         self.write_node_files(stopped_nodes)?;

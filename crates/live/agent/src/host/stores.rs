@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use slotsim_control::layout::{
-    Durability, Layout, get_role_and_index, iter_nodes, read_json, sync_path, write_checked_json,
+    Durability, Layout, create_directory, get_role_and_index, iter_nodes, read_json, sync_path, write_checked_json,
 };
 use slotsim_store::{
     RunGeneration, STAMP_FILE_PREFIX, StoreProgress, has_lost_flushed_data, read_latest_flush, read_store_progress,
@@ -96,7 +96,7 @@ impl HostedStores {
     fn write_stamp(&self, node: NodeId, stamp: Stamp) -> Result<()> {
         let directory = self.get_directory(node);
         if !directory.exists() {
-            fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+            create_directory(&directory)?;
             sync_path(&self.layout.get_node_directory(&self.config, node))?;
         }
         let inherited_generation = read_store_progress(&directory, &self.config, node)?.generation;

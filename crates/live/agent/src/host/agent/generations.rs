@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::iter_nodes;
 use slotsim_rebuild::is_unrebuilt;
-use slotsim_supervisor::{CheckpointId, GenerationId, Input, Inventory, Lineage, Output, Start, StoreReport};
+use slotsim_supervisor::{GenerationId, Input, Inventory, Lineage, Output, Start, StoreReport};
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{Nanos, NodeId};
 
@@ -18,6 +18,7 @@ use crate::host::inventory::read_stores;
 use crate::host::migration::{read_latest_proofs, restore_views};
 use crate::host::node::{HostedNode, NodeState, RestartBlocker};
 use crate::host::takeover::{Interruption, Takeover};
+use crate::host_part::remove_checkpoints;
 
 impl Agent {
     pub(super) fn handle_supervisor_output(&mut self, output: Output) -> Result<()> {
@@ -178,8 +179,7 @@ impl Agent {
             clock.table.raise_time(start.time);
             // The checker needs the earlier events of this host before its limit lets another round end.
             clock.table.raise_watermark(start.time);
-            let first_checkpoint = CheckpointId { generation, time: start.time };
-            self.prune_checkpoints(first_checkpoint, first_checkpoint);
+            remove_checkpoints(&context.layout, &context.config, context.host_index, &nodes);
         }
         Ok(())
     }

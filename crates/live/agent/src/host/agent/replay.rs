@@ -5,6 +5,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use slotsim_control::host_state::HostPhase;
+use slotsim_control::layout::retry_step_while_full;
 use slotsim_node::ReplayOutcome;
 use slotsim_supervisor::{CheckpointId, GenerationId, Lineage, Party, Replay};
 use slotsim_types::NodeId;
@@ -56,11 +57,8 @@ impl Agent {
                 let (lineage, nodes) = (std::mem::take(lineage), list_nodes(&self.nodes));
                 *phase = ReplayPhase::Preparing;
                 thread::spawn(move || {
-                    _ = events.send(AgentEvent::ReplayPrepared(context.prepare_replay(
-                        &lineage,
-                        &nodes,
-                        &stopped_nodes,
-                    )));
+                    let result = retry_step_while_full(|| context.prepare_replay(&lineage, &nodes, &stopped_nodes));
+                    _ = events.send(AgentEvent::ReplayPrepared(result));
                     let replay = lineage.generations.last().and_then(|(_, start)| start.get_replay())?;
                     let held_parts =
                         replay.holders.iter().filter(|(_, it)| it.contains(&Party::Host(context.host_index)));
