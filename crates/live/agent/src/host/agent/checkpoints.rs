@@ -1,6 +1,7 @@
 //! Holds the clock for a checkpoint until the nodes are saved. Everything else happens in the background.
 
 use std::thread;
+use std::time::Instant;
 
 use slotsim_supervisor::{CheckpointId, CheckpointPlan, Input};
 use slotsim_types::Nanos;
@@ -46,8 +47,9 @@ impl Agent {
         let (context, events) = (self.context.clone(), self.event_sender.clone());
         let (switch, token) = (clock.switch.clone(), self.checkpoint_guard.create_token());
         thread::spawn(move || {
+            let started_at = Instant::now();
             let part = context.save_nodes(&switch, &nodes, plan.id.time);
-            _ = events.send(AgentEvent::NodesSaved(plan.id));
+            _ = events.send(AgentEvent::NodesSaved(plan.id, started_at.elapsed()));
             if part.and_then(|part| context.store_part(&plan, part, &token)).is_err() {
                 context.supervisor.send_input(Input::AbandonCheckpoint(plan.id));
             }

@@ -56,7 +56,8 @@ pub enum AgentEvent {
     Supervisor(Output),
     /// These nodes were ready, each in the start with this `start_count`.
     ReadinessPolled(Vec<(NodeId, u64)>),
-    NodesSaved(CheckpointId),
+    /// The job has held the clock for this long.
+    NodesSaved(CheckpointId, Duration),
     ReplayPrepared(Result<Preparation>),
     ReplayFinished(GenerationId, Result<Option<BTreeMap<NodeId, ReplayOutcome>>>),
     ChildChanged,
@@ -129,6 +130,7 @@ pub struct Agent {
     planned_checkpoint: Option<CheckpointPlan>,
     /// The checkpoint for which a job is saving the nodes.
     saving_checkpoint: Option<CheckpointId>,
+    total_saving_duration: Duration,
     /// Keeps the writes and copies of the latest checkpoint going.
     checkpoint_guard: CancellationGuard,
     /// The latest bound, until the protocol clock has it.
@@ -188,6 +190,7 @@ impl Agent {
             failure_counts: BTreeMap::new(),
             planned_checkpoint: None,
             saving_checkpoint: None,
+            total_saving_duration: Duration::ZERO,
             checkpoint_guard: CancellationGuard::default(),
             committed_bound: None,
             start_time: 0,
@@ -368,7 +371,10 @@ impl Agent {
                 (node.state, node.restart_blocker) = (NodeState::Down, Some(RestartBlocker::Recovery));
                 self.request_recovery();
             }
-            AgentEvent::NodesSaved(id) => _ = self.saving_checkpoint.take_if(|saving| *saving == id),
+            AgentEvent::NodesSaved(id, duration) => {
+                self.saving_checkpoint.take_if(|saving| *saving == id);
+                self.total_saving_duration += duration;
+            }
             AgentEvent::ReplayPrepared(result) => self.handle_preparation(result.context("cannot prepare the replay")?),
             AgentEvent::ReplayFinished(generation, result) => self.end_replay(generation, result?)?,
             AgentEvent::Supervisor(output) => self.handle_supervisor_output(output)?,
