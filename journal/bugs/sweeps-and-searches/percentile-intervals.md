@@ -22,15 +22,16 @@ independent. The interval contains Student's at each rank. A difference subtract
 **Option not taken.** Inverting the interval of a rate gives an interval for the percentile of all slots together. That is not the mean of the runs' percentiles, which the tables show.
 
 **The ranks were too close.** The outermost ranks were 1.59 standard errors away, and one lost slot delays several saves. We resampled 150 seeds of 10 validators and 500 slots,
-500 times with three seeds each. The ranks now span 3 standard errors. Each cell is the coverage of `time_to_save_p99_ms`:
+500 times with three seeds each. Each cell is the coverage of `time_to_save_p99_ms`:
 
-| `omit-proof` | 1.59 | 1.96 | 2.58 | 3 (chosen) |
+| `omit-proof` | 1.59 | 1.96 | 2.58 | 3 |
 |---|---|---|---|---|
 | 0.15% | 91% | 99% | 97% | 99% |
 | 1%, the only rate tested before | 100% | 100% | 100% | 100% |
 | 2% | 78% | 93% | 99% | 100% |
 
-The cost is width: at 0.15%, the median interval grew from 78 to 2,194 ms, because it now contains both values that a run's p99 can take.
+On synthetic runs with bursts of two slots, 3 covered only 93.8%, so the ranks now span 3.5 standard errors.
+The cost is width. With 3 and at 0.15%, the median interval grew from 78 to 2,194 ms, because it now contains both values that a run's p99 can take.
 
 **Differences of profits** have [their own method](../../decisions/intervals.md#differences-of-profits).
 

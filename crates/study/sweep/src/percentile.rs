@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 const REPLICATE_COUNT: usize = 9;
 /// The distance of the outermost ranks, in standard errors. It exceeds 1.96, because one lost slot delays several saves.
-const MAX_RANK_SCORE: f64 = 3.0;
+const MAX_RANK_SCORE: f64 = 3.5;
 
 /// A run's percentile, or its difference between two runs.
 #[derive(Clone, Copy, Debug)]
