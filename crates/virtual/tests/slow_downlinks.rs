@@ -113,3 +113,16 @@ fn blocks_are_proven_if_slow_validators_have_short_pauses() {
     // The pauses cost 54 slots without the detection of bursts, and 161 if their batches count as bursts.
     assert!(unproven_count <= 90, "{unproven_count} of 450 slots are not proven");
 }
+
+#[test]
+fn builder_regains_its_state_over_a_downlink_that_is_slower_than_every_uplink() {
+    for (seed, downlink_megabits, slot_count) in [(1, 3, 400), (2, 3, 400), (2, 5, 400), (6, 2, 1000)] {
+        let run = run_scenario(&format!(
+            "seed = {seed}\nslots = {slot_count}\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '20kB'\nprover.cost = '2ms'
+            timing = {{ slot = '400ms', prevote_deadline = '40%', speedup = 1 }}\nnetwork.profile = 'lan'
+            network.classes = [{{ name = 'slow', share = '100%', uplink = '1Gbit/s', downlink = '{downlink_megabits}Mbit/s' }}]
+            faults = [{{ kind = 'crash', builders = '0', slots = '52', disk = 'empty' }}]"
+        ));
+        assert_eq!(run.summary.get_exit_status(), 0, "{}", run.summary);
+    }
+}

@@ -267,7 +267,7 @@ fn run_continues_until_a_long_sync_has_ended_or_has_stopped() {
         run_in_memory(&scenario, RunOptions { thread_count: Some(thread_count), ..Default::default() }).unwrap().summary
     });
     assert_eq!(summary.get_exit_status(), 0, "{summary}");
-    assert!(summary.recovery_slots.caught_up.unwrap().max > 8.0, "{summary}");
+    assert!(summary.recovery_slots.signing.unwrap().max > 8.0, "{summary}");
     assert_eq!((parallel_summary.digest, parallel_summary.promises), (summary.digest, summary.promises));
 
     let node_wrapper = drop_outputs(|slot, output| {

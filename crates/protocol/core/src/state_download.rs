@@ -9,7 +9,7 @@ use slotsim_types::{
     Work,
 };
 
-/// The number of pages that are requested at a time.
+/// The most pages that are requested at a time.
 const WINDOW_PAGE_COUNT: usize = 4;
 /// The timeout of a request doubles at most this many times.
 const MAX_BACKOFF_COUNT: u32 = 4;
@@ -93,7 +93,7 @@ impl StateDownload {
 
     /// Fills the window with requests to `sources` in turn.
     pub fn request_pages(&mut self, context: &mut Context, sources: &[NodeId]) {
-        for &source in sources.iter().cycle().take(WINDOW_PAGE_COUNT - self.requests.len()) {
+        for &source in sources.iter().cycle().take(get_window_page_count(context) - self.requests.len()) {
             let Some(index) = self.find_unrequested_page().or_else(|| self.cancel_unanswered_request(source)) else {
                 return;
             };
@@ -143,6 +143,18 @@ impl StateDownload {
         self.request_pages(context, &[from]);
         Some(SnapshotPage::join_pages(&self.pages.iter().map(Option::as_ref).collect::<Option<Vec<_>>>()?))
     }
+}
+
+/// Returns whether a full window would occupy this node's downlink for over half a slot. The sources' uplinks do not pace
+/// the pages then.
+pub fn is_downlink_slow(context: &Context) -> bool {
+    let (config, window_bytes) = (context.config, WINDOW_PAGE_COUNT * SNAPSHOT_PAGE_BYTES as usize);
+    config.placements[context.node.as_usize()].downlink_bits_per_second.is_some()
+        && config.get_download_time(context.node, window_bytes) > config.timing.slot_duration / 2
+}
+
+fn get_window_page_count(context: &Context) -> usize {
+    if is_downlink_slow(context) { 1 } else { WINDOW_PAGE_COUNT }
 }
 
 /// Returns the timeout of a request before any backoff. It is checked once a slot, so on a fast link it is less than a

@@ -7,7 +7,7 @@
 use super::snapshots::{SnapshotSearch, SnapshotServer};
 use crate::follower::Follower;
 use crate::payloads::Requester;
-use crate::state_download::StateDownload;
+use crate::state_download::{StateDownload, is_downlink_slow};
 use slotsim_spec::draws;
 use slotsim_spec::recovery::estimate_transfer_slots;
 use slotsim_state::Saveable;
@@ -56,6 +56,9 @@ pub struct Executor {
     /// Whether that has been the case in this slot.
     has_lagged: bool,
     peer_download: Option<PeerDownload>,
+    /// On a slow downlink, twice the age of the downloaded state when it arrived. No further download starts unless the
+    /// replay falls this many slots behind.
+    max_replay_lag_slots: Option<u64>,
     /// The payloads that were requested in this slot.
     requested_payloads: Vec<PayloadId>,
     /// Committed blocks to execute again. The pre-state of the first is `saved`.
@@ -74,6 +77,12 @@ pub struct Executor {
     total_replayed_count: usize,
     pub snapshot_server: SnapshotServer,
     pub snapshot_search: SnapshotSearch,
+}
+
+/// Like [`estimate_transfer_slots`], unless this builder's downlink is the slower link.
+fn estimate_retrieval_slots(context: &Context, byte_count: u64) -> f64 {
+    let (config, download_time) = (context.config, context.config.get_download_time(context.node, byte_count as usize));
+    estimate_transfer_slots(config, byte_count).max(2.0 * download_time as f64 / config.timing.slot_duration as f64)
 }
 
 impl Executor {
@@ -183,7 +192,7 @@ impl Executor {
         }
         self.update_unflushed_states(context, follower);
         let Some(state_slot) = self.execute_unsaved_blocks(context, follower) else {
-            (self.lagging_slot_count, self.peer_download) = (0, None);
+            (self.lagging_slot_count, self.peer_download, self.max_replay_lag_slots) = (0, None, None);
             (self.replay_slot_count, self.total_replayed_count, self.has_upload_timed_out) = (0, 0, false);
             follower.payloads.set_snapshots(context, &[]);
             return;
@@ -191,7 +200,10 @@ impl Executor {
         if !follower.chain.is_syncing() && !self.snapshot_search.has_candidate_above_head(follower) {
             self.request_snapshot(context, follower);
             self.snapshot_search.request_certificates(context);
-            if self.lagging_slot_count > 0 || context.config.builder_count == 1 {
+            // On a slow downlink, the responses of validators would crowd out the pages.
+            let is_downlink_busy = is_downlink_slow(context)
+                && self.peer_download.as_ref().is_some_and(|peer| peer.download.has_recent_page(context));
+            if (self.lagging_slot_count > 0 || context.config.builder_count == 1) && !is_downlink_busy {
                 self.recover_from_validators(context, follower, state_slot);
             }
         }
@@ -347,7 +359,7 @@ impl Executor {
         let mut byte_count = 0;
         for payload in proven.map(|pair| pair[0].get_payload_id()).take(REPLAY_WINDOW_RANGE.1) {
             byte_count += u64::from(payload.length);
-            if estimate_transfer_slots(context.config, byte_count) > 1.0 {
+            if estimate_retrieval_slots(context, byte_count) > 1.0 {
                 break;
             }
             if follower.payloads.get_payload(&payload).is_none() {
@@ -360,7 +372,9 @@ impl Executor {
     /// Starts or continues the download from other builders, with other sources in each slot.
     fn request_snapshot(&mut self, context: &mut Context, follower: &Follower) {
         let (config, node, slot) = (context.config, context.node, context.get_slot());
-        if std::mem::replace(&mut self.has_lagged, true) || config.builder_count == 1 {
+        let is_replay_close = (self.saved.as_ref().zip(self.max_replay_lag_slots))
+            .is_some_and(|(saved, max_lag_slots)| slot < saved.slot + max_lag_slots);
+        if std::mem::replace(&mut self.has_lagged, true) || config.builder_count == 1 || is_replay_close {
             return;
         }
         let mut sources: Vec<_> =
@@ -394,6 +408,7 @@ impl Executor {
         if let Some(slot) = self.peer_download.take().and_then(|peer| peer.committed_slot)
             && self.saved.as_ref().is_some_and(|saved| saved.slot < slot)
         {
+            self.max_replay_lag_slots = is_downlink_slow(context).then(|| 2 * (context.get_slot() - slot.0).0);
             self.restart_replay(context, Snapshot { slot, state });
         } else {
             self.insert_state(state, None);
@@ -435,7 +450,7 @@ impl Executor {
         let max_length = payloads.iter().map(|payload| payload.length).max().unwrap_or(0);
         let payloads_per_slot = self.replayed_counts[0].max(self.replayed_counts[1]);
         // Until one has arrived the payloads may have expired, and their retrievals would keep out those of a snapshot.
-        let transfer_slots = estimate_transfer_slots(context.config, max_length.into());
+        let transfer_slots = estimate_retrieval_slots(context, max_length.into());
         let initial_window = if payloads_per_slot > 0 { (1.0 / transfer_slots) as usize } else { 0 };
         let window = (2 * payloads_per_slot / 3).max(initial_window).clamp(min_window, max_window);
         follower.payloads.reserve_cache_entries(2 * max_window);

@@ -30,7 +30,7 @@ impl RebuildPriority {
         let (threshold, shard_length) = (config.get_witness_threshold(), config.get_shard_length(payload.length));
         let response_time = timing.relay_timeout
             + config.get_slow_start_time(shard_length.into())
-            + config.get_upload_time(context.node, config.validator_count as usize * shard_length as usize);
+            + config.get_download_time(context.node, config.validator_count as usize * shard_length as usize);
         let policy = RequestPolicy {
             hedge_timeout: response_time,
             retry_timeout: 2 * response_time,

@@ -63,7 +63,10 @@ impl SnapshotRebuild {
             request_part(context, source, snapshot, self.partial_shards.entry(source).or_default().part_count);
             let part_bytes =
                 config.get_shard_length(snapshot.length) / config.get_shard_part_count(&snapshot, source, node);
-            let link_times = [source, node].map(|sender| config.get_upload_time(sender, part_bytes as usize));
+            let link_times = [
+                config.get_upload_time(source, part_bytes as usize),
+                config.get_download_time(node, part_bytes as usize),
+            ];
             // Every builder may have a part in the holder's queue.
             let queue_time =
                 (Nanos::from(config.builder_count) * link_times[0]).min(config.timing.slot_duration) + link_times[1];

@@ -178,7 +178,7 @@ impl Collection {
         }
         self.request_shards(context);
         // Both the holder and this validator may have as many bytes queued for other rebuilds.
-        let transfer_time = config.get_upload_time(context.node, self.get_requested_bytes(context));
+        let transfer_time = config.get_download_time(context.node, self.get_requested_bytes(context));
         let shard_lengths = self.items.iter().map(|item| u64::from(config.get_shard_length(item.payload.length)));
         let slow_start_time = config.get_slow_start_time(shard_lengths.max().unwrap_or(0));
         let timeout = (config.timing.relay_timeout + slow_start_time + 2 * transfer_time) << self.timeout_count;
