@@ -18,7 +18,28 @@ They lasted up to 14 slots after the crash. A node replaced its parent only at t
 A repair that missed the deadline therefore missed it again in the next slot. A node now also subscribes when a late repair completes.
 That leaves 11 no-ops, at most one a run, and 10 of them in the slot of the crash. The fuzz seed passes, and 2 of 200 other seeds of its case fail, against 14.
 
-**Open.** The first payload after a root fails still needs the repair's hops.
+**Is the rest a bug?** Yes. In those runs Q validators, the proposer and the builder are honest and up, three hops fit the delay bound, and no block is a no-op without the crash.
+No slot is empty because of it, and all five promises hold.
 
-**Tests.** The original case is `late-repair-finds-no-parent`, which must pass and catches the mutant `late-subscription`.
-`slow_root_of_a_stripe_makes_no_honest_block_a_noop` has seed 161 of it, and is expected to fail.
+**Third fix.** The claim above, that a node cannot tell a slow root from a slow network, was wrong. Another stripe that has been pushed over at least as many hops shows that
+the missing one is overdue. If that stripe has a single root, only the publisher can offer it, so the node requests it without waiting for the offer.
+
+Each cell has the no-ops in 20 runs of 40 slots, and the duplicate megabytes. Unless a row says otherwise, a hop takes 115 ms more, the bound is 420 ms and payloads have 200 kB.
+
+| Validators | Before | Only children of the root | Overdue stripes with one root (chosen) | All overdue stripes | All missing stripes |
+|---|---|---|---|---|---|
+| 6 on `lan`, 1 crashed | 12, 9 | 0, 6 | 0, 6 | 0, 6 | 0, 6 |
+| 16 on `lan`, 5 crashed | 17, 90 | 17, 80 | 1, 161 | 1, 161 | 0, 413 |
+| The same, with 99 ms and the default bound | 11, 81 | 6, 68 | 0, 140 | 0, 140 | 0, 276 |
+| 40 on `global`, 8 crashed | 5, 266 | 5, 266 | 5, 266 | 4, 365 | 1, 622 |
+| 40 on `global`, none crashed | 0, 99 | 0, 99 | 0, 99 | 0, 294 | 0, 856 |
+| 28 with builders on `home` links, 2 MB, 90 ms and 300 kB proofs | 0, 3,158 | 0, 3,158 | 0, 3,158 | 0, 3,158 | 0, 10,063 |
+| The same, 4 crashed | 5, 3,797 | 1, 3,759 | 2, 4,811 | 2, 4,811 | 1, 9,032 |
+
+The last two columns multiply the duplicates of runs without any failure, which would distort every study of traffic under delay.
+Our first version had no effect with 6 validators, because it counted builders, which are also children of the publisher, as roots.
+
+**Open.** With several regions, the first payload after a relay fails still needs the repair's four hops. Redundant pushes or a parity stripe could remove them, at a cost in every slot. We built neither.
+
+**Tests.** The original case is `late-repair-finds-no-parent`. `slow_root_of_a_stripe_makes_no_honest_block_a_noop` has seed 161 of it, and `failed_sole_root_makes_no_block_a_noop` has the first two rows.
+`failed_relays_of_several_regions_make_no_block_a_noop` has the fourth, and is expected to fail.

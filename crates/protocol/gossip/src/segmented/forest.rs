@@ -71,6 +71,12 @@ impl Tree {
         Tree { parents, children, child_offsets }
     }
 
+    /// Returns the length of the path from the publisher to `node`.
+    pub fn count_hops(&self, node: NodeId) -> usize {
+        let get_parent = |child: &NodeId| Some(self.parents[child.as_usize()]).filter(|&parent| parent != PUBLISHER);
+        std::iter::successors(Some(node), get_parent).count()
+    }
+
     /// Returns the children of `parent`, which may be [`PUBLISHER`].
     #[inline]
     pub fn get_children(&self, parent: NodeId) -> &[NodeId] {

@@ -179,9 +179,9 @@ impl Repair {
         }
     }
 
-    /// If the sole root of a stripe has failed, only the publisher can offer that stripe. A child of the root that has queried
-    /// the publisher therefore requests it at once, which saves two hops. It does so only if another relay has pushed a
-    /// whole stripe, which a slow network would have delayed as much.
+    /// If the sole root of a stripe has failed, only the publisher can offer that stripe. A node that has queried the
+    /// publisher therefore requests it at once, which saves two hops. It does so only if another stripe has been pushed over
+    /// at least as many hops, which a slow network would have delayed as much.
     fn request_stripes_of_silent_roots(
         &mut self,
         context: &mut Context,
@@ -190,18 +190,20 @@ impl Repair {
         parent_stripes: StripeMask,
     ) {
         let node = context.node;
-        let get_parent = |stripe: u32| forest.trees[stripe as usize].parents[node.as_usize()];
-        let relayed_stripes = self.stripes.select(|stripe| get_parent(stripe) != PUBLISHER);
-        if relayed_stripes & parent_stripes & self.stripes.get_complete(assembly) == 0
-            || self.peers.iter().all(|peer| peer.node != self.builder)
-        {
+        let count_hops = |stripe: u32| forest.trees[stripe as usize].count_hops(node);
+        let pushed_stripes = parent_stripes & self.stripes.get_complete(assembly);
+        let max_hop_count =
+            (0..self.stripes.count).filter(|stripe| pushed_stripes >> stripe & 1 == 1).map(count_hops).max();
+        let Some(max_hop_count) = max_hop_count.filter(|_| self.peers.iter().any(|peer| peer.node == self.builder))
+        else {
             return;
-        }
+        };
         for stripe in 0..self.stripes.count {
             let download = &mut self.downloads[stripe as usize];
             let recipients = forest.trees[stripe as usize].get_children(PUBLISHER);
             let roots = recipients.iter().filter(|root| self.relays.contains(&root.0));
-            if roots.eq([&get_parent(stripe)])
+            if roots.count() == 1
+                && (2..=max_hop_count).contains(&count_hops(stripe))
                 && (download.push_started_at, download.request_count) == (None, 0)
                 && !self.stripes.is_complete(assembly, stripe)
             {

@@ -1,4 +1,4 @@
-//! Fuzz cases that still fail.
+//! Fuzz cases that once failed, and that the journal describes.
 
 /// See journal/bugs/gossip-and-links/slow-root-delays-stripe.md.
 #[test]

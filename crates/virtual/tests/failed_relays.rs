@@ -1,0 +1,35 @@
+//! The first payload after relays of `segmented` gossip have failed, with 115 ms added to each hop. The delay bound is 420 ms.
+
+use slotsim_results::RowOutcome;
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_virtual::{RunOptions, run_in_memory};
+
+fn assert_no_noops(profile: &str, validator_count: u32, crashed_count: u32) {
+    for seed in 1..=5 {
+        let text = format!(
+            "seed = {seed}\nslots = 40\nvalidators.count = {validator_count}\nbuilders.count = 3\npayload.size = '200kB'
+            network.profile = '{profile}'\ntiming = {{ observation_deadline = '65%', prevote_deadline = '30%' }}
+            faults = [
+                {{ kind = 'delay', amount = '115ms' }},
+                {{ kind = 'crash', slots = '10-40', validators = 'random:{crashed_count}' }},
+            ]"
+        );
+        let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
+        for row in run_in_memory(&scenario, RunOptions::default()).unwrap().rows {
+            assert!(row.outcome != RowOutcome::Noop, "slot {} of seed {seed} is a no-op: {}", row.slot, row.reason);
+        }
+    }
+}
+
+#[test]
+fn failed_sole_root_makes_no_block_a_noop() {
+    assert_no_noops("lan", 6, 1);
+    assert_no_noops("lan", 16, 5);
+}
+
+/// See journal/bugs/gossip-and-links/slow-root-delays-stripe.md.
+#[test]
+#[should_panic(expected = "slot 10 of seed 1 is a no-op: payload-late")]
+fn failed_relays_of_several_regions_make_no_block_a_noop() {
+    assert_no_noops("global", 40, 8);
+}
