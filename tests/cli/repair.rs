@@ -5,10 +5,11 @@ use std::fs;
 use nix::sys::signal::Signal;
 use slotsim_node::{EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{Measurement, PromiseStatus};
-use slotsim_types::NodeId;
+use slotsim_store::list_checkpoint_times;
+use slotsim_types::{NodeId, SECOND};
 
-use crate::cluster::{Workspace, assert_output, get_text, wait_until};
-use crate::resume::read_json;
+use crate::cluster::{Workspace, assert_output, get_text, reserve_cores, wait_until};
+use crate::resume::{read_files, read_json};
 
 #[test]
 fn erasing_each_disk_once_the_previous_validator_is_ready_loses_no_payload() {
@@ -22,7 +23,7 @@ fn erasing_each_disk_after_1500_slots_loses_no_payload() {
 }
 
 #[test]
-fn data_directory_that_the_operator_erases_counts_as_a_lost_disk() {
+fn data_directory_that_the_operator_erases_changes_no_row() {
     let workspace = Workspace::new(40, "");
     let get_data_path = |index: usize| workspace.get_path(&format!("out/nodes/validator-{index}/data"));
     let run = workspace.spawn_run();
@@ -39,23 +40,50 @@ fn data_directory_that_the_operator_erases_counts_as_a_lost_disk() {
 
     fs::remove_dir_all(get_data_path(1)).unwrap();
     fs::create_dir(get_data_path(1)).unwrap();
-    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
-    workspace.assert_promises_hold_after_outage(&workspace.execute("check out"));
+    workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
+    workspace.assert_promises_hold(&workspace.execute("check out"));
+}
+
+/// Interrupts a run once it has saved slot 4 and `is_due` holds, and erases the stores of five validators.
+fn erase_five_stores(options: &str, is_due: impl Fn(&Workspace) -> bool) -> Workspace {
+    let workspace = Workspace::new(16, "");
+    let run = workspace.spawn(&format!("run small.toml --output out {options}"));
+    workspace.wait_for_saved_slot(0, 4);
+    wait_until("the interruption is due", || is_due(&workspace));
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+    for index in 0..5 {
+        fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap();
+    }
+    workspace
 }
 
 #[test]
-fn five_erased_data_directories_are_refused_unless_their_loss_is_recorded_and_then_lose_payloads() {
-    let workspace = Workspace::new(16, "");
-    let run = workspace.spawn_run();
-    workspace.wait_for_saved_slot(0, 4);
-    run.send_signal(Signal::SIGINT);
-    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+fn five_erased_data_directories_change_no_row_before_the_first_checkpoint() {
+    let workspace = erase_five_stores("--checkpoint-interval 30s", |_| true);
+    workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
+}
+
+#[test]
+fn five_erased_data_directories_leave_too_few_shards_for_a_replay_from_a_checkpoint() {
+    // A store keeps the times of the complete checkpoint and of later ones.
+    let workspace = erase_five_stores("--checkpoint-interval 100ms", |workspace| {
+        let times = list_checkpoint_times(&workspace.get_path("out/nodes/validator-0/data")).unwrap();
+        times.into_iter().min() >= Some(2 * SECOND)
+    });
+    let expected_files = read_files(&workspace.get_path("out/nodes"));
+    let expected = "2 shards of the payload of slot 1 would remain, and 3 are required";
+    assert_output(&workspace.execute("resume out"), 2, expected);
+    assert!(read_files(&workspace.get_path("out/nodes")) == expected_files, "the refusal has changed a node's file");
+}
+
+#[test]
+#[ignore = "runs in real time"]
+fn five_erased_data_directories_on_the_wall_clock_are_refused_unless_their_loss_is_recorded_and_then_lose_payloads() {
+    let _lock = reserve_cores();
+    let workspace = erase_five_stores("--clock wall", |_| true);
     let get_stamp_path = |index| workspace.get_path(&format!("out/nodes/validator-{index}/data/generation-1.json"));
     let generation = read_json(&workspace, "out/plan.json")["generation"].take();
-    (0..5).for_each(|index| {
-        fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap()
-    });
-
     assert_output(&workspace.execute("resume out"), 2, "5 stores of host 0 are absent");
 
     // A `crash` fault with `disk = "empty"` leaves this entry and this stamp.

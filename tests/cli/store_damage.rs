@@ -1,16 +1,19 @@
 //! Stores that are corrupted or restored by something other than a fault.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use nix::sys::signal::Signal;
-use slotsim_results::FailureKind;
+use slotsim_fuzz::find_row_difference;
+use slotsim_results::{FailureKind, RunDirectory};
 
-use crate::cluster::{Process, Workspace, assert_output, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, reserve_cores, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 use crate::resume::read_files;
 
 pub const OPTIONS: &str = "--clock fast --set timing.slot=120ms --set prover.cost=1ms";
+const WALL_OPTIONS: &str = "--clock wall --set timing.slot=120ms --set prover.cost=1ms";
 
 /// Interrupts `run` 10 slots after validator 1 is ready, and asserts that no promise is violated.
 pub fn interrupt_run(workspace: &Workspace, run: Process) {
@@ -32,10 +35,82 @@ pub fn read_disk_loss_counts(workspace: &Workspace) -> Vec<u64> {
     reader.records().map(|record| record.unwrap()[index].parse().unwrap()).collect()
 }
 
+/// Asserts that the interrupted run has the rows of a virtual run. Only `expected_nodes` have lost a disk, through a fault.
+#[track_caller]
+fn assert_no_row_has_changed(workspace: &Workspace, expected_nodes: &[usize]) {
+    /// The interruption cuts the events of the last slots.
+    const INCOMPLETE_ROW_COUNT: usize = 3;
+    assert_eq!(
+        read_disk_loss_counts(workspace),
+        Vec::from_iter((0..9).map(|node| u64::from(expected_nodes.contains(&node))))
+    );
+    assert_eq!(workspace.open_run().read_summary().unwrap().disturbed_from_slot, None);
+    assert_output(&workspace.execute("fork out --slot 1 --output virtual"), 0, "");
+    let expected = RunDirectory::open(&workspace.get_path("virtual")).unwrap().read_rows().unwrap();
+    let rows = workspace.open_run().read_rows().unwrap();
+    let row_count = rows.len() - INCOMPLETE_ROW_COUNT;
+    assert_eq!(find_row_difference(&expected[..row_count], &rows[..row_count]), None);
+}
+
+/// Returns the nodes of each unplanned failure of `kind`.
+fn list_failed_nodes(workspace: &Workspace, kind: FailureKind) -> Vec<Vec<u32>> {
+    let failures = workspace.open_run().read_summary().unwrap().unplanned_failures;
+    failures.into_iter().filter(|failure| failure.kind == kind).map(|failure| failure.nodes).collect()
+}
+
 #[test]
-fn each_corrupt_chain_entry_is_repaired_and_named_as_an_unplanned_failure() {
+fn deleted_and_corrupt_archives_change_no_row_of_a_sync_and_a_repair_from_them() {
+    let settings = r#"protocol.custody_retention_slots = 32
+faults = [
+    { kind = "crash", validators = "5-6", builders = "0", slots = "34-35", disk = "empty" },
+    { kind = "crash", validators = "0", slots = "38", disk = "stale" },
+]"#;
+    let workspace = Workspace::new(44, settings);
+    let run = workspace.spawn("run small.toml --output out --set timing.slot=120ms");
+    workspace.wait_for_saved_slot(0, 22);
+    for index in 0..4 {
+        for (path, bytes) in read_files(&workspace.get_path(&format!("out/nodes/validator-{index}/data"))) {
+            let name = path.file_name().unwrap().to_str().unwrap();
+            match ["chain-", "shards-", "snapshot-"].iter().any(|prefix| name.starts_with(prefix)) {
+                true if index < 2 => fs::remove_file(path).unwrap(),
+                true => File::options()
+                    .write(true)
+                    .open(path)
+                    .unwrap()
+                    .write_all_at(&[0xa5; 64], bytes.len() as u64 - 64)
+                    .unwrap(),
+                false => {}
+            }
+        }
+    }
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
+    assert_eq!(
+        BTreeSet::from_iter(list_failed_nodes(&workspace, FailureKind::StoreDamage).concat()),
+        [0, 1, 2, 3].into()
+    );
+    assert_eq!(workspace.read_generation(), 1, "the damage has caused a replay");
+    // Without an agent, `check` reads only the files.
+    workspace.assert_promises_hold(&workspace.execute("check out"));
+}
+
+#[test]
+fn each_corrupt_chain_entry_is_rebuilt_and_named_as_an_unplanned_failure() {
+    let workspace = erase_chain_entries(OPTIONS);
+    assert_eq!(list_failed_nodes(&workspace, FailureKind::StoreDamage), [[1], [1]]);
+    assert_eq!(workspace.read_generation(), 1, "the damage has caused a replay");
+    assert_no_row_has_changed(&workspace, &[]);
+}
+
+#[test]
+#[ignore = "runs in real time"]
+fn each_corrupt_chain_entry_restarts_its_node_on_the_wall_clock() {
+    let _lock = reserve_cores();
+    assert_eq!(list_failed_nodes(&erase_chain_entries(WALL_OPTIONS), FailureKind::NodeExit), [[1], [1]]);
+}
+
+fn erase_chain_entries(options: &str) -> Workspace {
     let workspace = Workspace::new(1000, "");
-    let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS}"));
+    let run = workspace.spawn(&format!("run small.toml --output out {options}"));
     for slot in [3, 12] {
         workspace.wait_for_saved_slot(1, slot + 2);
         let path = format!("/v1/slots/{slot}");
@@ -46,28 +121,36 @@ fn each_corrupt_chain_entry_is_repaired_and_named_as_an_unplanned_failure() {
         wait_until("the record is served again", || workspace.fetch_json(1, &path).as_ref() == Some(&expected));
     }
     interrupt_run(&workspace, run);
-    let mut failures = workspace.open_run().read_summary().unwrap().unplanned_failures;
-    failures.retain(|failure| failure.kind == FailureKind::NodeExit);
-    assert_eq!(failures.len(), 2, "{failures:?}");
-    assert!(failures.iter().all(|failure| failure.nodes == [1] && failure.marked_slots.slot_count > 0), "{failures:?}");
+    workspace
 }
 
 #[test]
-fn store_whose_changed_files_are_restored_counts_as_one_lost_disk_like_an_erased_one() {
+fn store_whose_changed_files_are_restored_changes_no_row() {
+    assert_no_row_has_changed(&restore_changed_files(OPTIONS), &[2]);
+}
+
+#[test]
+#[ignore = "runs in real time"]
+fn store_whose_changed_files_are_restored_counts_as_one_lost_disk_on_the_wall_clock() {
+    let _lock = reserve_cores();
+    assert_eq!(read_disk_loss_counts(&restore_changed_files(WALL_OPTIONS)), [0, 1, 1, 0, 0, 0, 0, 0, 0]);
+}
+
+fn restore_changed_files(options: &str) -> Workspace {
     let fault = r#"faults = [{ kind = "crash", validators = "2", slots = "2-3", disk = "empty" }]"#;
     let workspace = Workspace::new(1000, fault);
-    interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {OPTIONS}")));
+    interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {options}")));
     let paths = ["log-0", "log-1", "chain-0000000000", "shards-0000000000"]
         .map(|name| workspace.get_path("out/nodes/validator-1/data").join(name));
     let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
     interrupt_run(&workspace, workspace.spawn("resume out"));
     copies.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     interrupt_run(&workspace, workspace.spawn("resume out"));
-    assert_eq!(read_disk_loss_counts(&workspace), [0, 1, 1, 0, 0, 0, 0, 0, 0]);
+    workspace
 }
 
 #[test]
-fn snapshot_of_a_whole_node_directory_counts_as_one_lost_disk() {
+fn snapshot_of_a_whole_node_directory_changes_no_row() {
     let workspace = Workspace::new(1000, "");
     interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {OPTIONS}")));
     let copies = read_files(&workspace.get_path("out/nodes/validator-1"));
@@ -77,21 +160,21 @@ fn snapshot_of_a_whole_node_directory_counts_as_one_lost_disk() {
         fs::write(path, bytes).unwrap();
     }
     interrupt_run(&workspace, workspace.spawn("resume out"));
-    assert_eq!(read_disk_loss_counts(&workspace), [0, 1, 0, 0, 0, 0, 0, 0, 0]);
+    assert_no_row_has_changed(&workspace, &[]);
 }
 
 #[test]
-fn host_that_restarts_from_a_snapshot_of_its_file_system_counts_as_lost_disks() {
-    assert_host_snapshot_is_one_lost_disk("../../hosts/4/supervisor.log");
+fn host_that_restarts_from_a_snapshot_of_its_file_system_changes_no_row() {
+    assert_host_snapshot_changes_no_row("../../hosts/4/supervisor.log");
 }
 
 #[test]
-fn host_snapshot_with_a_current_time_bound_counts_as_lost_disks() {
-    assert_host_snapshot_is_one_lost_disk("data/generation-1.json");
+fn host_snapshot_with_a_current_time_bound_changes_no_row() {
+    assert_host_snapshot_changes_no_row("data/generation-1.json");
 }
 
 /// Restores the logs and the flush position of the only node of host 4, and the file `name` in that node's directory.
-fn assert_host_snapshot_is_one_lost_disk(name: &str) {
+fn assert_host_snapshot_changes_no_row(name: &str) {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (run, [_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} {OPTIONS}"));
     workspace.wait_for_saved_slot(4, 3);
@@ -108,5 +191,5 @@ fn assert_host_snapshot_is_one_lost_disk(name: &str) {
     copies.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     let _host = spawn_host(&workspace, 4);
     interrupt_run(&workspace, run);
-    assert_eq!(read_disk_loss_counts(&workspace), [0, 0, 0, 0, 1, 0, 0, 0, 0]);
+    assert_no_row_has_changed(&workspace, &[]);
 }
