@@ -175,8 +175,23 @@ impl Workspace {
         Process(Some(self.create_command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()))
     }
 
+    /// Makes every later command use a build with another id, which cannot replay the runs of this one.
+    pub fn switch_to_other_build(&self) {
+        let script = r#"cp "$0" other-build && echo >>other-build"#;
+        let mut command = Command::new("sh");
+        assert_output(
+            &command.args(["-c", script, env!("CARGO_BIN_EXE_slotsim")]).current_dir(self.0.path()).output().unwrap(),
+            0,
+            "",
+        );
+    }
+
+    pub fn get_program_path(&self) -> PathBuf {
+        Some(self.get_path("other-build")).filter(|path| path.exists()).unwrap_or(env!("CARGO_BIN_EXE_slotsim").into())
+    }
+
     pub fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_slotsim"));
+        let mut command = Command::new(self.get_program_path());
         command.args(arguments.split_whitespace()).current_dir(self.0.path());
         command
     }

@@ -80,7 +80,7 @@ pub fn read_json(workspace: &Workspace, name: &str) -> Value {
 fn assert_refusal(workspace: &Workspace, prelude: &str, expected_text: &str) {
     let expected_files = read_files(&workspace.get_path("out"));
     let mut command = Command::new("sh");
-    command.args(["-c", &format!("{prelude}\nexec \"$0\" resume out"), env!("CARGO_BIN_EXE_slotsim")]);
+    command.args(["-c", &format!("{prelude}\nexec \"$0\" resume out")]).arg(workspace.get_program_path());
     assert_output(&command.current_dir(workspace.get_path("")).output().unwrap(), 2, expected_text);
     assert!(read_files(&workspace.get_path("out")) == expected_files, "{expected_text}");
     copy_directory(workspace, "backup", "out");
@@ -113,6 +113,8 @@ fn refusal_names_its_cause_and_changes_no_file() {
     assert!(status.unwrap().success());
     assert_refusal(&workspace, "", "9 stores of host 0 are from another timeline");
 
+    // This build would compute the following stores again, if its last checkpoint precedes their loss.
+    workspace.switch_to_other_build();
     for index in 0..7 {
         fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap();
     }
@@ -201,12 +203,23 @@ fn assert_host_refusal_keeps_files(names: &[&str]) {
         .filter(|(path, _)| is_restored(path) && path.is_file())
         .for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     let expected_results = read_results();
-    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    workspace.switch_to_other_build();
+    let hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     assert_output(&workspace.execute("resume out"), 2, "of host 2 are older than recorded");
     let results = read_results();
     let paths = results.keys().chain(expected_results.keys());
     let changed_paths = Vec::from_iter(paths.filter(|path| results.get(*path) != expected_results.get(*path)));
     assert!(changed_paths.is_empty(), "the refusal has changed {changed_paths:?}");
+
+    // The run's own build replays what the copies lack.
+    hosts.into_iter().for_each(|host| drop(host.wait_for_output()));
+    fs::remove_file(workspace.get_path("other-build")).unwrap();
+    let (earlier_rows, _hosts) =
+        (workspace.open_run().read_rows().unwrap(), [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index)));
+    interrupt_run(&workspace, workspace.spawn("resume out"), earlier_rows.len() as u64 + 10);
+    let (summary, rows) = workspace.open_run().read_results().unwrap();
+    assert_eq!(summary.disturbed_from_slot, None, "{summary}");
+    assert!(rows[..earlier_rows.len()].iter().map(|row| row.block_id).eq(earlier_rows.iter().map(|row| row.block_id)));
 }
 
 #[test]

@@ -36,13 +36,13 @@ pub fn interrupt_run(workspace: &Workspace, run: Process, slot: u64) {
 }
 
 #[test]
-fn store_that_is_restored_from_an_old_copy_counts_as_a_lost_disk() {
+fn store_that_is_restored_from_an_old_copy_changes_no_row() {
     let (_lock, workspace) = (lock_machine(), Workspace::new(60, ""));
     interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
     copy_directory(&workspace, "out/nodes/validator-1/data", "copy");
     interrupt_run(&workspace, workspace.spawn("resume out"), 25);
     copy_directory(&workspace, "copy", "out/nodes/validator-1/data");
-    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+    workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
 }
 
 /// Crashes both builders for four slots, and returns a slot that is empty for that reason once every validator has saved it.
@@ -225,7 +225,7 @@ fn run_directory_and_store_of_another_timeline_are_not_accepted_by_hosts() {
 }
 
 #[test]
-fn power_loss_that_erases_the_events_of_several_slots_leaves_only_their_timeliness_unchecked() {
+fn events_that_a_power_loss_erases_are_replayed_or_else_leave_only_their_timeliness_unchecked() {
     let (_lock, workspace) = (lock_machine(), Workspace::new(60, ""));
     let run = workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}"));
     workspace.wait_for_saved_slot(0, 5);
@@ -237,6 +237,12 @@ fn power_loss_that_erases_the_events_of_several_slots_leaves_only_their_timeline
     for (length, path) in lengths {
         File::options().write(true).open(path).unwrap().set_len(length).unwrap();
     }
+    wait_until("the agent has ended", || slotsim_results::lock_directory(&workspace.get_path("out/hosts/0")).is_ok());
+    copy_directory(&workspace, "out", "copy");
+    workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
+
+    copy_directory(&workspace, "copy", "out");
+    workspace.switch_to_other_build();
     assert_output(&workspace.execute("resume out"), 3, "a timely view of the proof were lost");
     for (name, promise) in workspace.open_run().read_summary().unwrap().promises.iter() {
         assert_eq!(
@@ -245,7 +251,7 @@ fn power_loss_that_erases_the_events_of_several_slots_leaves_only_their_timeline
             "{name}"
         );
     }
-    assert!(workspace.open_run().read_rows().unwrap()[24..30].iter().all(|row| row.is_marked()));
+    assert!(workspace.open_run().read_summary().unwrap().disturbed_from_slot.is_some_and(|slot| slot < 25));
 }
 
 #[test]
@@ -258,7 +264,8 @@ fn old_run_directory_reports_no_expired_payload_as_lost() {
     copy_run_directory(&workspace, &run);
     workspace.wait_for_saved_slot(0, 60);
     kill_process(run);
-    assert_output(&workspace.execute("resume copy"), 3, "the payload was not audited");
+    copy_directory(&workspace, "copy", "out");
+    workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
 }
 
 #[test]
@@ -272,10 +279,7 @@ fn old_run_directory_that_lacks_an_injected_fault_gets_it_from_the_hosts() {
     hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
     copy_directory(&workspace, "copy", "out");
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
-    assert_eq!(
-        workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"))[59].fault,
-        "withhold-proof"
-    );
+    assert_eq!(workspace.assert_run_is_undisturbed(&workspace.execute("resume out"))[59].fault, "withhold-proof");
 }
 
 #[test]
@@ -293,11 +297,11 @@ fn two_coordinators_that_resume_at_once_do_not_wait_for_each_other() {
 }
 
 #[test]
-fn host_that_is_lost_during_a_failover_counts_together_with_the_moving_nodes() {
-    // Of 10 validators, each host has two, and the fault model allows three.
+fn host_that_is_lost_during_a_failover_changes_no_row() {
+    // Of 10 validators, each host has two, so a restart from empty disks would exceed the fault model.
     let (workspace, (options, _ports)) = (Workspace::new(40, ""), create_host_options());
     let settings = "--set validators.count=10 --failover-timeout 3s --host-timeout 14s";
-    let (run, [hosts @ .., second_host, first_host]) =
+    let (run, [_hosts @ .., second_host, first_host]) =
         spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} {settings}"));
     workspace.wait_for_saved_slot(0, 3);
     // Opening a FIFO that has no reader blocks, so host 3 cannot start host 4's nodes.
@@ -307,11 +311,7 @@ fn host_that_is_lost_during_a_failover_counts_together_with_the_moving_nodes() {
     let read_plan = || fs::read_to_string(workspace.get_path("out/plan.json")).unwrap();
     wait_until("the move is committed", || read_plan().contains("from_host"));
     kill_process(second_host);
-    assert_output(&run.wait_for_output(), 3, "no nodes were moved, because 4 validators");
-    hosts.into_iter().for_each(kill_process);
-    fs::remove_file(fifo_path).unwrap();
-    let _hosts = [0, 1, 2, 3].map(|index| spawn_host(&workspace, index));
-    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
 }
 
 /// No file that remains shows the slots after the copy. See `journal/bugs/restored-copies/restore-every-host-from-one-copy.md`.

@@ -162,7 +162,7 @@ impl Coordinator<'_> {
         self.recorded_run.iter_mut().for_each(|run| run.host_times = states.iter().map(|state| state.time).collect());
         let measured_duration = states.iter().map(|state| state.measured_wall_duration).max();
         let mut hosts = ObservedHosts {
-            hosts: self.launch_hosts(launcher, &states)?,
+            hosts: self.launch_hosts(launcher, is_start_manual, &states)?,
             states,
             stop_cause: None,
             has_stop_timed_out: false,
@@ -370,6 +370,8 @@ impl Coordinator<'_> {
                     for reaction in monitor.watch_hosts(&*hosts.hosts, &hosts.states, &shared_plan.get_copy()) {
                         match reaction {
                             Reaction::Notify(notification) => notify(notification),
+                            // A wait that a replay ends is listed as the failure that has caused the replay.
+                            Reaction::Record(..) if gate.get_open_generation().is_none() => {}
                             Reaction::Record(time, measurement) => _ = measurement_sender.send((time, measurement)),
                             Reaction::Stop(_) if is_checking_shards => {}
                             Reaction::Stop(cause) => {

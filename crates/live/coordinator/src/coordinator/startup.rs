@@ -25,13 +25,18 @@ const START_LEAD_PER_NODE: Nanos = MILLISECOND;
 const REMOTE_START_LEAD: Nanos = SECOND;
 
 impl Coordinator<'_> {
-    pub(super) fn launch_hosts(&mut self, launcher: Option<&Launcher>, states: &[HostState]) -> Result<Box<dyn Hosts>> {
+    pub(super) fn launch_hosts(
+        &mut self,
+        launcher: Option<&Launcher>,
+        is_start_manual: bool,
+        states: &[HostState],
+    ) -> Result<Box<dyn Hosts>> {
         let Some(cluster_client) = self.cluster_client.clone() else {
             return Ok(Box::new(LocalHost::launch(self.plan.clone())?));
         };
         match serve_failures(cluster_client.clone()) {
             // A run may be resumed on another machine than the one that started it.
-            Err(error) if launcher.is_none() && self.plan.get_copy().generation.number > 0 => {
+            Err(error) if launcher.is_none() && (!is_start_manual || self.plan.get_copy().generation.number > 0) => {
                 (self.options.on_notification)(Notification::Warning(format!(
                     "{error:#}; only a host itself can say why it exits"
                 )))
