@@ -55,6 +55,13 @@ fn simple_strategy_with_unpaced_gossip_gives_the_virtual_rows() {
 }
 
 #[test]
+fn blocks_that_fit_the_deadline_give_the_virtual_rows() {
+    let settings = "builders.strategies = [{ builders = 'all', strategy = 'fit-deadline' }]
+        builders.safety_margin = '97%'\nprover.estimate_error = 0.5";
+    assert_engines_agree(&Workspace::new(8, settings), "--clock fast");
+}
+
+#[test]
 fn clock_step_at_a_restart_reaches_no_node() {
     let settings = "faults = [
         { kind = 'crash', validators = '1', builders = '0', slots = '3' },

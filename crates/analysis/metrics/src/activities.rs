@@ -30,6 +30,11 @@ impl Activities {
                     activity.economics = Some(economics.clone());
                 }
             }
+            Entry::FittedValues(values) => {
+                if let Some(block) = self.get_block_activity(values.block) {
+                    block.fitted_values = Some(*values);
+                }
+            }
             Entry::BlockFaults(labels) => {
                 for (block, label) in labels {
                     if let Some(block) = self.get_block_activity(*block) {

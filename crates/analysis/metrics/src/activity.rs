@@ -3,8 +3,8 @@
 use crate::reason::LossCause;
 use slotsim_checker::RunHistory;
 use slotsim_recording::{
-    ArrivalGroup, ArrivalKey, BinScale, CounterKind, ExtremeArrivals, FailureKind, Histogram, HostDelay, MilestoneKind,
-    OffsetArrival, SampleKind, SlotEconomics, find_rank,
+    ArrivalGroup, ArrivalKey, BinScale, CounterKind, ExtremeArrivals, FailureKind, FittedValues, Histogram, HostDelay,
+    MilestoneKind, OffsetArrival, SampleKind, SlotEconomics, find_rank,
 };
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
@@ -186,6 +186,7 @@ pub(crate) struct BlockActivity {
     pub proposal: Option<(NodeId, Nanos)>,
     /// It replaces the slot's label.
     pub fault_label: Option<String>,
+    pub fitted_values: Option<FittedValues>,
     pub commitment: Option<Digest>,
     /// Validators that prevoted or refused to. Only the first refusal of each counts.
     pub responders: Bitmap,

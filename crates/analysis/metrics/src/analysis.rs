@@ -142,7 +142,7 @@ impl Analysis {
         self.statistics.finish();
         let Checker { run, fault_model, availability, recovery, .. } = &self.checker;
         let (config, statistics) = (&run.config, &self.statistics);
-        Summary {
+        let mut summary = Summary {
             format_version,
             complete: report.is_complete && run.chain.final_slot.0 >= run.slot_count && report.failures.is_empty(),
             failures: report.failures,
@@ -171,6 +171,8 @@ impl Analysis {
             finality_stalls: self.stalls.slots.clone(),
             stalls: self.stalls.listed.clone(),
             queue_drop_count: statistics.queue_drop_count,
+            proven_bytes_per_second: None,
+            proposer_revenue: 0,
             time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::Saved),
             clock: report.clock,
             wall_time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::WallSaved),
@@ -181,7 +183,9 @@ impl Analysis {
             modelled: report.modelled,
             engine_figures: report.figures,
             histograms: statistics.get_histograms(),
-        }
+        };
+        summary.derive_totals();
+        summary
     }
 
     fn apply_batch(&mut self, batch: &SlotBatch) {

@@ -179,13 +179,17 @@ define_row! {
     unplanned_failure: String [Model] =
         Vec::from_iter(data.activity.failure_kinds.iter().map(ToString::to_string)).join("+"),
     /// What the block is worth at the end of the slot, and earns its builder if it is proven.
-    final_value: Option<i64> [Model] = data.get_economics().map(|economics| economics.final_value),
+    final_value: Option<i64> [Model] = data.get_final_value(),
     noop_penalty: Option<u64> [Model] = data.get_noop_penalty(),
     /// Whether a rational builder withheld its proof; `None` if the builder had no such option.
     option_exercised: Option<bool> [Model] = data.is_option_exercised(),
 }
 
 impl SlotRow {
+    pub fn get_proven_bytes(&self) -> u32 {
+        self.payload_bytes.filter(|_| self.outcome == RowOutcome::Proven).unwrap_or(0)
+    }
+
     /// Returns whether an unplanned failure may have changed the slot, so that rates and percentiles leave it out.
     pub fn is_marked(&self) -> bool {
         !self.unplanned_failure.is_empty()

@@ -59,7 +59,13 @@ impl SlotData<'_> {
 
     pub fn get_block_value(&self) -> Option<u64> {
         let draw_base_value = || slotsim_scenario::draw_base_value(self.run.config.seed, self.slot);
-        self.terms.map(|_| self.get_economics().map_or_else(draw_base_value, |economics| economics.block_value))
+        let get_whole_value = || self.get_economics().map_or_else(draw_base_value, |economics| economics.block_value);
+        self.terms.map(|_| self.block.fitted_values.map_or_else(get_whole_value, |values| values.block_value))
+    }
+
+    pub fn get_final_value(&self) -> Option<i64> {
+        let whole_value = self.get_economics()?.final_value;
+        Some(self.block.fitted_values.map_or(whole_value, |values| values.final_value))
     }
 
     pub fn get_noop_penalty(&self) -> Option<u64> {

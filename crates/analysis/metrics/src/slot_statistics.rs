@@ -61,6 +61,9 @@ define_statistics! {
     /// Slots in which at least W validators kept expired shards, because no recent snapshot was certified.
     #[serde(default)]
     overdue_deletion_slots: SlotSet,
+    /// The payloads of proven blocks; `None` in a file before format version 5, or without rows.
+    #[serde(default)]
+    proven_bytes: Option<u64> [Unmarked] = *proven_bytes.get_or_insert(0) += u64::from(row.get_proven_bytes()),
     traffic: Traffic [Unmarked] = traffic.add_row(row),
     builders: Vec<BuilderResult> [Unmarked] =
         if let Some(builder) = row.builder.and_then(|index| builders.get_mut(index as usize)) { builder.add_row(row) },

@@ -68,6 +68,12 @@ pub struct Summary {
     pub stalls: Vec<Stall>,
     /// Messages that the full queues of modelled links dropped; `None` if a part of the recording has version 1.
     pub queue_drop_count: Option<u64>,
+    /// In real-world time; `None` like [`SlotStatistics::proven_bytes`].
+    #[serde(default)]
+    pub proven_bytes_per_second: Option<f64>,
+    /// The sum of the bids that were paid, in gwei.
+    #[serde(default)]
+    pub proposer_revenue: u64,
     pub time_to_save_ms: Option<SaveTimePercentiles>,
     /// The mode of the live engine's clock. All times without `wall` in their name are on that clock.
     #[serde(default)]
@@ -104,7 +110,22 @@ impl Summary {
         }
         if self.format_version < 5 {
             self.speedup = get_automatic_speedup(self.slot_ms);
+            self.derive_totals();
         }
+    }
+
+    pub(crate) fn derive_totals(&mut self) {
+        let Outcomes { proven, noop, empty, unsaved } = self.slots.outcomes;
+        let row_count = proven + noop + empty + unsaved - self.slots.marked_slots.slot_count;
+        let seconds = row_count as f64 * self.get_real_world_slot_seconds();
+        self.proven_bytes_per_second =
+            self.slots.proven_bytes.map(|byte_count| (1e3 * byte_count as f64 / seconds).round() / 1e3);
+        self.proposer_revenue =
+            self.slots.builders.iter().map(|builder| builder.bids_paid).fold(0, u64::saturating_add);
+    }
+
+    pub fn get_real_world_slot_seconds(&self) -> f64 {
+        self.slot_ms * self.speedup / 1000.0
     }
 
     /// Returns 1 if a promise is violated; otherwise 3 if the run or a check is incomplete, the run is disturbed or the

@@ -44,6 +44,13 @@ impl Summary {
             let percent = 100.0 * saved as f64 / total as f64;
             lines.push(("fault-free", format!("{saved} of {total} ({percent:.2}%) proven and saved in the next slot")));
         }
+        if let Some(rate) = self.proven_bytes_per_second {
+            let (rate, revenue) = (rate / 1000.0, self.proposer_revenue as f64 / 1e9);
+            lines.push((
+                "throughput",
+                format!("{rate:.1} kB/s proven in real-world time; proposers earned {revenue:.3} ETH"),
+            ));
+        }
         lines.extend(describe_options(&slots.builders).map(|text| ("free option", text)));
         let time_base = if self.has_protocol_times() { " (protocol time)" } else { "" };
         for (label, times, suffix) in

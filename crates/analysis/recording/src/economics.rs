@@ -4,7 +4,7 @@ use crate::batch::SlotBatch;
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_scenario::{ScenarioWorkload, units::Share};
 use slotsim_state::Saveable;
-use slotsim_types::{Config, Slot, Workload};
+use slotsim_types::{BlockRef, Config, Slot, Workload};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What the scenario draws for one slot, whichever builder wins it.
@@ -26,13 +26,31 @@ pub fn list_slot_economics(config: &Config, workload: &ScenarioWorkload, batch: 
     slots.into_iter().map(|slot| SlotEconomics::new(config, workload, slot)).collect()
 }
 
+/// The values of a block that its builder has fitted to the deadline. They replace those of [`SlotEconomics`].
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Saveable)]
+pub struct FittedValues {
+    pub block: BlockRef,
+    pub block_value: u64,
+    pub final_value: i64,
+}
+
+/// Returns the values of the blocks that were proposed in `batch`, and that are worth less than a whole block.
+pub fn list_fitted_values(workload: &ScenarioWorkload, batch: &SlotBatch) -> Vec<FittedValues> {
+    let values = batch.iter_proposals().map(|(block, builder)| {
+        let block_value = workload.get_fitted_value(block.slot, builder);
+        FittedValues { block, block_value, final_value: workload.get_final_value(block.slot, block_value) }
+    });
+    values.filter(|values| values.block_value != workload.get_block_value(values.block.slot)).collect()
+}
+
 impl SlotEconomics {
     fn new(config: &Config, workload: &ScenarioWorkload, slot: Slot) -> SlotEconomics {
         let find_option = |(index, builder)| Some((index, workload.find_proof_option(slot, builder)?.is_exercised));
+        let block_value = workload.get_block_value(slot);
         SlotEconomics {
             slot,
-            block_value: workload.get_block_value(slot),
-            final_value: workload.get_final_value(slot),
+            block_value,
+            final_value: workload.get_final_value(slot, block_value),
             noop_penalty: workload.get_noop_penalty(slot).0,
             options: (0..).zip(config.iter_builders()).filter_map(find_option).collect(),
         }

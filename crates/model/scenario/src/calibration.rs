@@ -97,10 +97,10 @@ fn measure_budget<E>(
         (scenario.get_settings(), scenario.create_workload(&scenario.create_shared_fault_schedule()));
     let mut run_blocks = |blocks: &[PilotBlock]| run_pilot(&create_pilot(settings, blocks));
     let sizes = Vec::from_iter((1..=settings.slots).map(|slot| workload.get_payload_bytes(Slot(slot))));
-    let (min_time, max_time) = workload.compute_proving_time_range(settings.slots);
+    let (min_time, max_time) = workload.compute_relevant_budgets(settings.slots);
     // The estimate ignores packet loss and most links, on which the time of a large proof depends.
     let are_proofs_certain = scenario.create_config(Digest::default()).has_small_proofs()
-        && workload.get_proving_budget().compute_proof_probability(max_time) == 1.0;
+        && workload.get_proving_budget().compute_proof_probability(max_time, 0.0) == 1.0;
     let [min_time, max_time] = [min_time, max_time].map(|time| time / settings.timing.slot.0 as f64);
 
     let largest_block = PilotBlock {
@@ -197,7 +197,7 @@ fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
         )
     };
     (pilot.payload.overrides, pilot.prover.overrides) = (1..).zip(blocks).map(create_overrides).unzip();
-    (pilot.builders.speeds, pilot.builders.strategies) = Default::default();
+    (pilot.builders.speeds, pilot.builders.strategies, pilot.prover.estimate_error) = Default::default();
     pilot.economics.proving_budget =
         Some(ProvingBudgetSettings { mean: convert_share(1.0), deviation: convert_share(0.0), late_payloads: None });
     pilot.virtual_engine.real_backend = false;

@@ -27,6 +27,11 @@ const MIN_PROOF_PROBABILITY: f64 = 0.001;
 /// measured in journal/bugs/figures/results-too-slow-builder-still-wins.md.
 const ANNOUNCED_HOP_ROUND_TRIP_COUNT: Nanos = 3;
 
+/// No draw of the estimate's error is expected beyond this many standard deviations.
+const MAX_ERROR_DEVIATIONS: f64 = 4.0;
+
+const DEFAULT_SAFETY_MARGIN: Share = Share::from_percent(20);
+const MAX_ESTIMATE_ERROR: f64 = 2.0;
 const MAX_VOLATILITY: Share = Share::from_percent(1000);
 const MAX_NOOP_PENALTY: Share = Share::from_percent(10_000);
 
@@ -45,8 +50,16 @@ pub(crate) struct ProvingBudget {
 
 impl ProvingBudget {
     /// The result is rounded, so that it is exactly 0 or 1 far from the mean, whatever the error of the mean.
-    pub fn compute_proof_probability(self, proving_time: f64) -> f64 {
-        let probability = libm::erfc((proving_time - self.mean) / self.deviation.max(1.0) / SQRT_2) / 2.0;
+    /// The real proving time is lognormal around `proving_time`, with the sigma `estimate_error`.
+    pub fn compute_proof_probability(self, proving_time: f64, estimate_error: f64) -> f64 {
+        let excess = if estimate_error == 0.0 {
+            (proving_time - self.mean) / self.deviation.max(1.0)
+        } else {
+            // The budget is taken as lognormal too, which is close while its deviation is small.
+            let mean = self.mean.max(1.0);
+            libm::log(proving_time / mean) / libm::hypot(estimate_error, self.deviation / mean)
+        };
+        let probability = libm::erfc(excess / SQRT_2) / 2.0;
         (probability / MIN_PROOF_PROBABILITY).round() * MIN_PROOF_PROBABILITY
     }
 }
@@ -61,6 +74,8 @@ pub(crate) struct Economics {
     cost_weight: f64,
     pub noop_penalty: Share,
     pub proving_budget: ProvingBudget,
+    estimate_error: f64,
+    safety_margin: f64,
     late_payloads: Option<LatePayloadSettings>,
     /// The offset in a slot at which a rational builder decides.
     pub decision_time: Nanos,
@@ -100,6 +115,8 @@ impl Economics {
             // The builder's bid for the next slot must be able to carry the proof.
             None => release_time.min(timing.slot_duration - timing.bid_cutoff),
         };
+        let safety_margin = settings.builders.safety_margin.unwrap_or(DEFAULT_SAFETY_MARGIN);
+        let estimate_error = settings.prover.estimate_error.unwrap_or(0.0);
         Ok(Economics {
             seed: settings.seed,
             slot_duration: timing.slot_duration,
@@ -109,10 +126,33 @@ impl Economics {
                 .as_f64(),
             noop_penalty: check_share("noop_penalty", economics.noop_penalty, MAX_NOOP_PENALTY)?,
             proving_budget,
+            estimate_error: check_range("prover.estimate_error", estimate_error, 0.0..=MAX_ESTIMATE_ERROR)?,
+            safety_margin: check_range("builders.safety_margin", safety_margin, Share::ZERO..=Share::from_percent(99))?
+                .as_f64(),
             late_payloads,
             decision_time,
             strategies: resolve_strategies(settings, scope)?,
         })
+    }
+
+    /// Returns the real proving time of `slot`, divided by the estimated one.
+    pub fn draw_estimate_error(&self, slot: Slot) -> f64 {
+        convert_to_lognormal(derive_random(self.seed, "estimate-error", &[slot.0]), self.estimate_error)
+    }
+
+    /// Returns the share of a block that a `fit-deadline` builder keeps, if it needs `proving_time` for all of it.
+    pub fn compute_fitting_share(&self, proving_time: f64) -> f64 {
+        let available_time = (1.0 - self.safety_margin) * self.proving_budget.mean;
+        if proving_time <= available_time { 1.0 } else { available_time / proving_time }
+    }
+
+    /// Returns the budgets on which a builder's choices depend, if whole blocks are estimated at `min_time` to `max_time`.
+    pub fn compute_relevant_budgets(&self, min_time: f64, max_time: f64) -> (f64, f64) {
+        let error_factor = libm::exp(MAX_ERROR_DEVIATIONS * self.estimate_error);
+        match self.strategies.contains(&Strategy::FitDeadline) {
+            true => (0.0, max_time * error_factor.max(1.0 / (1.0 - self.safety_margin))),
+            false => (min_time / error_factor, max_time * error_factor),
+        }
     }
 
     /// Returns the value of the block of `slot` at its bid. `cost_ratio` is its proving cost divided by the median one.
@@ -149,8 +189,9 @@ impl Economics {
         let late_payloads = self.late_payloads.filter(|late| u64::from(payload_bytes) >= late.min_size.0);
         let payload_probability = late_payloads.map_or(1.0, |late| 1.0 - late.probability.as_f64());
         let min_probability = MIN_PROOF_PROBABILITY * (min_proving_time / proving_time.max(1.0));
-        let probability =
-            (payload_probability * self.proving_budget.compute_proof_probability(proving_time)).max(min_probability);
+        let probability = (payload_probability
+            * self.proving_budget.compute_proof_probability(proving_time, self.estimate_error))
+        .max(min_probability);
         probability / (1.0 + (1.0 - probability) * self.noop_penalty.as_f64())
     }
 }

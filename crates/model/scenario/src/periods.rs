@@ -5,16 +5,18 @@ use serde_json::Value;
 use slotsim_values::error::{SettingError, SettingResult};
 
 /// Every other key is part of the genesis or of the machines.
-const CHANGEABLE_KEYS: [&str; 13] = [
+const CHANGEABLE_KEYS: [&str; 15] = [
     "faults",
     "slots",
     "extra_slots",
     "builders.win_shares",
     "builders.speeds",
     "builders.strategies",
+    "builders.safety_margin",
     "payload.size",
     "payload.overrides",
     "prover.cost",
+    "prover.estimate_error",
     "prover.overrides",
     "workload",
     "economics",

@@ -105,6 +105,8 @@ define_table! {
         win_shares: Option<Vec<Share>> = None,
         /// The proving speeds of builders 0, 1, ...; the others have speed 1. Proving time is cost divided by speed.
         speeds: Vec<f64> = Vec::new(),
+        /// The share of the proving budget that a `fit-deadline` builder leaves unused. Default: 20%.
+        safety_margin: Option<Share> = None,
         /// The builders that no entry selects are `honest`. Later entries take precedence.
         #[serde(skip_serializing_if = "Vec::is_empty")]
         strategies: Vec<StrategySettings> = Vec::new(),
@@ -183,6 +185,8 @@ define_table! {
             median: SlotTime::from_real_world(1720 * MILLISECOND),
             sigma: 0.2,
         }),
+        /// The lognormal sigma of the real proving time around the builder's estimate. Default: 0.
+        estimate_error: Option<f64> = None,
         /// The size of a proof on a link. Real proofs are about 300kB.
         proof_wire_size: Size = Size(256),
         /// The time for which a node verifies a proof before it counts or forwards it. Default: none.
@@ -390,13 +394,15 @@ pub struct StrategySettings {
 }
 
 /// `honest` bids by its chance to prove in time, and releases its proof at once. `rational` bids the same, but holds its
-/// proof and withholds it when that pays. `naive` is honest, but bids as if every proof were on time.
+/// proof and withholds it when that pays. `naive` is honest, but bids as if every proof were on time. `fit-deadline` is
+/// honest, and shrinks its block until the estimated proving time fits the budget less `builders.safety_margin`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Saveable)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Strategy {
     Honest,
     Rational,
     Naive,
+    FitDeadline,
 }
 
 /// The rows of a workload file.

@@ -74,7 +74,8 @@ impl SamplerMap {
     }
 }
 
-/// The draws of a scenario. All builders of a slot offer the same size and cost, unless a fault selects some.
+/// The draws of a scenario. All builders of a slot offer the same size and cost, unless a fault selects some or
+/// they fit their blocks to the deadline.
 #[derive(Clone, Debug)]
 pub struct ScenarioWorkload {
     seed: u64,
@@ -131,22 +132,47 @@ impl ScenarioWorkload {
         }
     }
 
-    /// Returns what the block of `slot` is worth when the builders bid, in gwei. No bid exceeds it.
+    /// Returns what the whole block of `slot` is worth when the builders bid, in gwei. No bid exceeds it.
     pub fn get_block_value(&self, slot: Slot) -> u64 {
-        let period = self.select_period(slot);
-        let draw_value = || {
-            let median_cost = period.distributions.median_cost;
-            let cost_ratio = if median_cost > 0.0 { period.draw_proving_cost(slot) / median_cost } else { 1.0 };
-            period.economics.draw_block_value(slot, period.get_payload_bytes(slot), cost_ratio)
-        };
-        let measured_value = period.distributions.find_row(period.seed, slot).and_then(|row| row.block_value);
-        measured_value.unwrap_or_else(draw_value).round() as u64
+        self.select_period(slot).compute_block_value(slot, 1.0)
     }
 
-    /// Returns what the block of `slot` earns its builder if it is proven, in gwei.
-    pub fn get_final_value(&self, slot: Slot) -> i64 {
+    /// Like [`Self::get_block_value`], for the part of the block that `builder` keeps.
+    pub fn get_fitted_value(&self, slot: Slot, builder: NodeId) -> u64 {
         let period = self.select_period(slot);
-        period.economics.draw_final_value(slot, period.get_block_value(slot))
+        period.compute_block_value(slot, period.get_kept_share(slot, builder))
+    }
+
+    /// Returns the value of a block with `kept_share` of the size and the cost of `slot`.
+    fn compute_block_value(&self, slot: Slot, kept_share: f64) -> u64 {
+        let draw_value = |share: f64| {
+            let median_cost = self.distributions.median_cost;
+            let cost_ratio = if median_cost > 0.0 { self.draw_proving_cost(slot) / median_cost } else { 1.0 };
+            self.economics.draw_block_value(slot, self.get_kept_bytes(slot, share), share * cost_ratio)
+        };
+        let value = match self.distributions.find_row(self.seed, slot).and_then(|row| row.block_value) {
+            Some(measured_value) if kept_share == 1.0 => measured_value,
+            Some(measured_value) => measured_value * draw_value(kept_share) / draw_value(1.0).max(1.0),
+            None => draw_value(kept_share),
+        };
+        value.round() as u64
+    }
+
+    /// Returns the share of the size and the cost of `slot` that the block of `builder` has.
+    fn get_kept_share(&self, slot: Slot, builder: NodeId) -> f64 {
+        match self.economics.strategies[self.get_builder_index(builder)] {
+            Strategy::FitDeadline => self.economics.compute_fitting_share(self.estimate_proving_time(slot, builder)),
+            _ => 1.0,
+        }
+    }
+
+    fn get_kept_bytes(&self, slot: Slot, kept_share: f64) -> u32 {
+        (kept_share * f64::from(self.get_payload_bytes(slot))) as u32
+    }
+
+    /// Returns what a block of `slot` that is worth `block_value` earns its builder if it is proven, in gwei.
+    pub fn get_final_value(&self, slot: Slot, block_value: u64) -> i64 {
+        self.select_period(slot).economics.draw_final_value(slot, block_value)
     }
 
     /// Returns `economics.noop_penalty`.
@@ -177,18 +203,19 @@ impl ScenarioWorkload {
         let uniform = convert_to_uniform(derive_random(self.seed, "bid", &[slot.0, builder_index as u64]));
         let draw = -libm::log(uniform) / self.win_shares[builder_index];
         let mut bid_share = MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw);
+        let kept_share = self.get_kept_share(slot, builder);
         if self.economics.strategies[builder_index] != Strategy::Naive {
             let min_proving_time = self.draw_proving_cost(slot) / self.max_speed;
             bid_share *= self.economics.compute_break_even_share(
-                self.estimate_proving_time(slot, builder),
-                min_proving_time,
-                self.get_payload_bytes(slot),
+                kept_share * self.estimate_proving_time(slot, builder),
+                kept_share * min_proving_time,
+                self.get_kept_bytes(slot, kept_share),
             );
         }
-        (self.get_block_value(slot) as f64 * bid_share) as u64
+        (self.compute_block_value(slot, kept_share) as f64 * bid_share) as u64
     }
 
-    /// Returns the proving time that `builder` expects when it bids. It does not foresee the faults of `slot`.
+    /// Returns the proving time that `builder` expects for a whole block. It does not foresee the faults of `slot`.
     fn estimate_proving_time(&self, slot: Slot, builder: NodeId) -> f64 {
         let faults = self.faults.load();
         let slowdown = (1..=SLOWDOWN_DETECTION_SLOTS).try_fold(f64::INFINITY, |factor, age| {
@@ -197,12 +224,12 @@ impl ScenarioWorkload {
         self.draw_proving_cost(slot) / self.get_speed(builder) * slowdown.unwrap_or(1.0)
     }
 
-    /// Returns the shortest and the longest proving time of any builder in slots 1 to `slot_count`, without faults.
-    pub(crate) fn compute_proving_time_range(&self, slot_count: u64) -> (f64, f64) {
+    /// Returns the lowest and the highest proving budget on which a bid of slots 1 to `slot_count` depends, without faults.
+    pub(crate) fn compute_relevant_budgets(&self, slot_count: u64) -> (f64, f64) {
         let costs = (1..=slot_count).map(|slot| self.draw_proving_cost(Slot(slot)));
         let (min_cost, max_cost) = costs.fold((f64::MAX, 0.0), |(min, max), cost| (cost.min(min), cost.max(max)));
         let speeds = (0..self.win_shares.len()).map(|index| get_listed_speed(&self.speeds, index));
-        (min_cost / self.max_speed, max_cost / speeds.fold(f64::MAX, f64::min))
+        self.economics.compute_relevant_budgets(min_cost / self.max_speed, max_cost / speeds.fold(f64::MAX, f64::min))
     }
 
     pub(crate) fn get_proving_budget(&self) -> ProvingBudget {
@@ -226,11 +253,12 @@ impl Workload for ScenarioWorkload {
     fn get_bid_plan(&self, slot: Slot, builder: NodeId) -> BidPlan {
         let period = self.select_period(slot);
         let injected_cost = period.faults.load().get_builder_faults(slot, builder).proving_cost;
+        let kept_share = period.get_kept_share(slot, builder);
         BidPlan {
             value: period.get_bid_value(slot, builder),
-            payload_bytes: period.get_payload_bytes(slot),
+            payload_bytes: period.get_kept_bytes(slot, kept_share),
             proving_cost: match injected_cost {
-                None => period.draw_proving_cost(slot) as Nanos,
+                None => (kept_share * period.draw_proving_cost(slot)) as Nanos,
                 Some(InjectedCost { fixed_cost, drawn_cost_factor }) => {
                     fixed_cost.max((drawn_cost_factor * period.draw_proving_cost(slot)) as Nanos)
                 }
@@ -239,7 +267,8 @@ impl Workload for ScenarioWorkload {
     }
 
     fn get_proving_time(&self, slot: Slot, builder: NodeId, proving_cost: Nanos) -> Nanos {
-        (proving_cost as f64 / self.select_period(slot).get_speed(builder)) as Nanos
+        let period = self.select_period(slot);
+        (proving_cost as f64 / period.get_speed(builder) * period.economics.draw_estimate_error(slot)) as Nanos
     }
 
     /// An injected fault of the block takes precedence over the builder's strategy.
@@ -249,7 +278,8 @@ impl Workload for ScenarioWorkload {
         let has_option = economics.strategies[period.get_builder_index(builder)] == Strategy::Rational
             && period.faults.load().get_builder_faults(slot, builder) == BuilderFaults::default();
         has_option.then(|| {
-            let (block_value, bid_value) = (period.get_block_value(slot), period.get_bid_value(slot, builder));
+            let (block_value, bid_value) =
+                (period.get_fitted_value(slot, builder), period.get_bid_value(slot, builder));
             let is_exercised = economics.is_withholding_profitable(slot, block_value, bid_value);
             ProofOption { decision_time: economics.decision_time, is_exercised }
         })

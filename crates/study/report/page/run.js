@@ -120,6 +120,11 @@ function createFigureCards(run) {
     createCard(title, formatSaveTime(p99), `p50 ${formatSaveTime(p50)}, max ${formatSaveTime(max)}`);
   if (summary?.time_to_save_ms) cards.push(createTimeCard("Time to save, p99", summary.time_to_save_ms));
   if (summary?.wall_time_to_save_ms) cards.push(createTimeCard("On the wall clock, p99", summary.wall_time_to_save_ms));
+  if (summary?.proven_bytes_per_second != null) {
+    const revenue = d3.format(",.3f")(summary.proposer_revenue / GWEI_PER_ETH);
+    const note = `proven in real-world time; proposers earned ${revenue} ETH`;
+    cards.push(createCard("Throughput", `${formatBytes(summary.proven_bytes_per_second)}/s`, note));
+  }
   if (state === "ended") {
     cards.push(
       createCard(

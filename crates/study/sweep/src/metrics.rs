@@ -35,6 +35,8 @@ enum Source {
     Total(fn(&Summary) -> f64, RangeInclusive<f64>),
     /// Like `Total`, for an amount in gwei that one no-op changes by the value of a block.
     Amount(fn(&Summary) -> f64),
+    /// The sum of a figure that is never negative over the unmarked rows, whose number is the last argument.
+    RowSum(fn(&Summary, &SlotRow, f64) -> f64),
 }
 
 /// One run's contribution to a metric.
@@ -178,6 +180,14 @@ impl Metric {
                 let value = compute_ratio(compute_total(summary), row_count)?;
                 Some(Measurement { sample: Sample::Amount { value, event_size }, events: None })
             }
+            Source::RowSum(compute_term) => {
+                let rows = Vec::from_iter(rows.iter().filter(|row| !row.is_marked()));
+                let terms = rows.iter().map(|row| compute_term(summary, row, rows.len() as f64));
+                // `max` replaces the NaN of a run without blocks.
+                let event_size = terms.clone().filter(|&term| term > 0.0).quadratic_mean().max(0.0);
+                let sample = Sample::Amount { value: terms.sum(), event_size };
+                (!rows.is_empty()).then_some(Measurement { sample, events: None })
+            }
             Source::Total(compute_total, _) => {
                 let row_count = rows.iter().filter(|row| !row.is_marked()).count();
                 let value = compute_ratio(compute_total(summary), row_count as f64)?;
@@ -201,7 +211,7 @@ impl Metric {
         let range = match &self.source {
             Source::Figure(_, range) | Source::Total(_, range) => Some(range.clone()),
             Source::Amount(_) => Some(f64::NEG_INFINITY..=f64::INFINITY),
-            Source::Arrivals(..) => Some(0.0..=f64::INFINITY),
+            Source::Arrivals(..) | Source::RowSum(_) => Some(0.0..=f64::INFINITY),
             Source::Rows(_) | Source::Slots(_) => None,
         };
         if let Some(range) = range {
@@ -400,6 +410,20 @@ pub const METRICS: &[Metric] = &[
         title: "Builders' profit",
         unit: "gwei per slot",
         source: Source::Amount(|run| run.slots.builders.iter().map(|builder| builder.profit as f64).sum()),
+    },
+    Metric {
+        name: "proven_bytes_per_second",
+        title: "Throughput",
+        unit: "bytes per real-world second",
+        source: Source::RowSum(|run, row, row_count| {
+            f64::from(row.get_proven_bytes()) / (row_count * run.get_real_world_slot_seconds())
+        }),
+    },
+    Metric {
+        name: "proposer_revenue",
+        title: "Proposers' revenue",
+        unit: "gwei",
+        source: Source::RowSum(|_, row, _| row.bid_value.unwrap_or(0) as f64),
     },
     define_metric("cpu_seconds_per_slot", "Simulator CPU time", "s per slot", |run| Some(run.cpu_seconds_per_slot)),
 ];

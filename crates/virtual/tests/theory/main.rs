@@ -4,6 +4,7 @@ mod bids;
 mod delays;
 mod economics;
 mod faults;
+mod fitted_blocks;
 mod intervals;
 mod noops;
 mod scenarios;

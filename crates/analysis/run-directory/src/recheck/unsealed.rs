@@ -29,7 +29,7 @@ const REDEFINED_COLUMNS: [&str; 7] = [
 const REDEFINED_FIELDS: [&str; 3] = ["format_version", "fault_model_exceeded_in_slot", "finality_stalls"];
 
 /// The fields that format version 5 added. Their defaults are null, so a default does not show that a file predates them.
-const VERSION_5_FIELDS: [&str; 2] = ["model_digest", "disturbed_from_slot"];
+const VERSION_5_FIELDS: [&str; 4] = ["model_digest", "disturbed_from_slot", "proven_bytes", "proven_bytes_per_second"];
 
 /// `summary.json` as it was written, and with the defaults of later fields.
 pub struct RecordedSummary {

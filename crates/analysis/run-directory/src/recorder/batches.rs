@@ -4,7 +4,8 @@ use super::Recorder;
 use crate::error::Result;
 use slotsim_checker::{Audit, DiskTime, find_early_repairs};
 use slotsim_recording::{
-    BatchFailures, BinScale, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets, list_slot_economics,
+    BatchFailures, BinScale, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets, list_fitted_values,
+    list_slot_economics,
 };
 use slotsim_types::{FrozenView, NodeId};
 
@@ -50,6 +51,9 @@ impl Recorder {
         self.record_faults(&mut batch, &timely_views)?;
         for economics in list_slot_economics(&self.options.config, &self.workload, &batch) {
             self.add_entry(Entry::Economics(economics))?;
+        }
+        for values in list_fitted_values(&self.workload, &batch) {
+            self.add_entry(Entry::FittedValues(values))?;
         }
         self.add_entry(Entry::TrueTimes(samples.into_true_times(&self.options.config, &self.schedule.clocks)))?;
         self.record_clock_offsets(&batch, has_clock_offsets)?;

@@ -78,8 +78,10 @@ fn exercised_options_avoid_more_loss_than_their_penalties() {
     let workload = create_workload(&parse_scenario(&text));
     let slots =
         (1..=10_000).map(Slot).filter(|&slot| workload.find_proof_option(slot, FIRST_BUILDER).unwrap().is_exercised);
-    let compute_gain =
-        |slot| -workload.get_final_value(slot) - 2 * workload.get_bid_plan(slot, FIRST_BUILDER).value as i64;
+    let compute_gain = |slot| {
+        -workload.get_final_value(slot, workload.get_block_value(slot))
+            - 2 * workload.get_bid_plan(slot, FIRST_BUILDER).value as i64
+    };
     assert!(slots.map(compute_gain).sum::<i64>() > 0);
 }
 

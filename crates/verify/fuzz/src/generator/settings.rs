@@ -85,6 +85,14 @@ impl Settings {
         let retention_slots = retention_random.choose_item(&[1, 1, 1, 2, 8, 20, 50]);
         let retention =
             if has_retention { format!("custody_retention_slots = {retention_slots}\n") } else { "".into() };
+        // With this margin, no error makes a proof take longer than the highest `max_cost_ms`.
+        let (fitting, estimate_error) = match random.fork("fit deadline").draw_boolean(15) {
+            true => (
+                "strategies = [{ builders = \"all\", strategy = \"fit-deadline\" }]\nsafety_margin = \"80%\"\n",
+                "estimate_error = 0.1\n",
+            ),
+            false => ("", ""),
+        };
         let tables = format!(
             r#"
 [validators]
@@ -93,7 +101,7 @@ count = {validator_count}
 [builders]
 count = {builder_count}
 win_shares = {win_shares}
-
+{fitting}
 [timing]
 slot = "{slot_ms}ms"
 prevote_deadline = "{prevote_percent}%"
@@ -116,7 +124,7 @@ size = {size}
 [prover]
 cost = {{ uniform = ["1ms", "{max_cost_ms}ms"] }}
 proof_wire_size = "{proof_size}B"
-
+{estimate_error}
 [network]
 profile = "{profile}"
 transport = "{transport}"
