@@ -14,6 +14,7 @@ payloads that were always late. The pilots also took about 5 s of CPU time at 1,
 | **Screen with the run's largest payload, then run a sample of its payloads** | Chosen. If all 8 blocks of the screening are proven, the scenario is unchanged, so `standard` keeps its results. |
 
 The sample draws payloads in proportion to their size, so that rare large ones are in it, and the estimate weights them back. Each follows its two predecessors in the run.
+Our first version always repeated them, which took 96 slots instead of 34 at a constant size.
 The earlier estimate began at the smallest late payload. One small payload behind a large one would have lowered the chance of every block, so the step is now a least-squares fit.
 
 A largest payload that is late in a quarter of its slots passes the screening in one run of ten. Its chance is then 100% instead of 75%.
@@ -25,7 +26,14 @@ A largest payload that is late in a quarter of its slots passes the screening in
 | Run the pilots with at most 1,000 validators | Not built. The budget depends on the hops and the sizes of the groups, so this would bring back wrong bids. Selections by index and committee sizes would not resolve either. |
 | **Run fewer slots** | Chosen. Above 1,024 validators the lengths fall in proportion, to 4 slots for the screening and 32 for the budget. A run of 2,000 slots has the full lengths. |
 
-The cost is thus about constant from 1,000 to 4,000 validators. Beyond that it is bounded in slots, and not in seconds. The price is a less exact chance in short, large runs.
+These are CPU seconds of single runs of two slots with 200 kB payloads, on a busy machine. "Before" is a release build. The other columns are from a development build, which took 1.8 times as long for `standard`.
+
+| Validators | No pilot | Screening only | All pilots before | All pilots now |
+|---|---|---|---|---|
+| 1,000 | 0.12 | 0.28 | 4.7 | 5.4 |
+| 4,000 | 0.51 | 1.13 | 20.2 | 9.6 |
+
+From about 8,000 validators on, the cost is bounded in slots, and not in seconds. The price is a less exact chance in short, large runs.
 
 ## Interrupts
 

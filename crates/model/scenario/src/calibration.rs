@@ -20,10 +20,10 @@ const BUDGET_SLOT_COUNTS: [PilotLength; 3] =
 
 /// The payloads from which the late sizes are estimated.
 const PAYLOAD_SAMPLE_COUNT: PilotLength = PilotLength { min: 8, max: 32 };
-/// A sampled payload follows its two predecessors in the run, because their backlog can delay it.
-const SLOTS_PER_PAYLOAD_SAMPLE: usize = 3;
+/// A sampled payload follows this many of its predecessors in the run, because their backlog can delay it.
+const PREDECESSOR_COUNT: usize = 2;
 
-/// Above this many validators, the pilots get shorter in proportion, so that their cost does not grow.
+/// Above this many validators, the pilots get shorter in proportion, down to their minimum lengths.
 const FULL_LENGTH_VALIDATOR_COUNT: f64 = 1024.0;
 /// A run of this many slots has pilots of the maximum length, which add about a tenth to its cost.
 const FULL_LENGTH_SLOT_COUNT: f64 = 2000.0;
@@ -151,16 +151,18 @@ fn measure_late_payloads<E>(
     sizes: &[u32],
     run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
 ) -> Result<Option<LatePayloadSettings>, E> {
-    let indices = sample_by_size(sizes, PAYLOAD_SAMPLE_COUNT.resolve_count(settings));
-    let blocks = Vec::from_iter(indices.iter().flat_map(|&index| {
-        (0..SLOTS_PER_PAYLOAD_SAMPLE).rev().map(move |age| PilotBlock {
-            payload_bytes: index.checked_sub(age).map_or(0, |index| sizes[index]),
-            proving_time: 0.0,
-        })
-    }));
-    let outcomes =
-        run_blocks(&blocks)?.into_iter().skip(SLOTS_PER_PAYLOAD_SAMPLE - 1).step_by(SLOTS_PER_PAYLOAD_SAMPLE);
-    Ok(estimate_late_payloads(indices.iter().map(|&index| sizes[index]).zip(outcomes).collect()))
+    let (mut pilot_sizes, mut sample_indices) = (Vec::new(), Vec::new());
+    for index in sample_by_size(sizes, PAYLOAD_SAMPLE_COUNT.resolve_count(settings)) {
+        let predecessors = &sizes[index.saturating_sub(PREDECESSOR_COUNT)..index];
+        if !pilot_sizes.ends_with(predecessors) {
+            pilot_sizes.extend(predecessors);
+        }
+        sample_indices.push(pilot_sizes.len());
+        pilot_sizes.push(sizes[index]);
+    }
+    let create_block = |&payload_bytes| PilotBlock { payload_bytes, proving_time: 0.0 };
+    let outcomes = run_blocks(&Vec::from_iter(pilot_sizes.iter().map(create_block)))?;
+    Ok(estimate_late_payloads(sample_indices.into_iter().map(|index| (pilot_sizes[index], outcomes[index])).collect()))
 }
 
 /// Returns `sample_count` indices of `sizes`, by increasing size. The probability of an index is proportional to its size,
