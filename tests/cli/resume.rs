@@ -313,7 +313,7 @@ fn coordinator_that_is_lost_during_the_final_check_is_replaced_without_a_restart
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     assert_output(&run.wait_for_output(), 3, "summary.json");
     fs::remove_dir(workspace.get_path("out/summary.json.tmp")).unwrap();
-    workspace.assert_promises_hold(&workspace.execute("resume out"));
+    workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
 }
 
 #[test]

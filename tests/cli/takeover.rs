@@ -89,3 +89,14 @@ fn standby_writes_nothing_until_it_replaces_a_stopped_coordinator() {
     assert_output(&run.wait_for_output(), 3, "another coordinator has taken over");
     assert_records_are_kept(&workspace.assert_run_is_undisturbed(&standby.wait_for_output()), &earlier_rows);
 }
+
+#[test]
+fn directory_that_is_lost_during_the_final_check_is_rebuilt() {
+    let (workspace, (options, _ports)) = (Workspace::new(20, ""), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --checkpoint-interval 500ms"));
+    // The coordinator cannot write this file, and exits without releasing the hosts.
+    fs::create_dir(workspace.get_path("out/summary.json.tmp")).unwrap();
+    assert_output(&run.wait_for_output(), 3, "summary.json");
+    fs::rename(workspace.get_path("out"), workspace.get_path("lost")).unwrap();
+    workspace.assert_run_is_undisturbed(&workspace.execute("resume out --bundle lost/bundle.json"));
+}

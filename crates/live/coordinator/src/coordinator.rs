@@ -257,9 +257,10 @@ impl Coordinator<'_> {
         let (plan, config) = (shared_plan.get_copy(), &self.genesis.config);
         lower_thread_priority(plan.clock);
         // An earlier coordinator has then checked the last slot, and was lost during the final check.
-        let is_last_slot_checked = (plan.is_stop_requested && !plan.is_interrupted)
-            || self.check.has_reached_exact_end(plan.clock)
-            || config.get_slot_start(self.check.get_open_slot()) >= plan.get_end_time(config, &self.scenario);
+        let is_last_slot_checked =
+            (plan.is_stop_requested && !plan.is_interrupted && self.check.find_exact_end(plan.clock).is_none())
+                || self.check.has_reached_exact_end(plan.clock)
+                || config.get_slot_start(self.check.get_open_slot()) >= plan.get_end_time(config, &self.scenario);
         let has_ended = has_started && self.follow_slots(recovery, hosts, is_last_slot_checked)?;
         self.check.stop_following();
         (self.options.on_notification)(Notification::Stopping);
@@ -296,7 +297,7 @@ impl Coordinator<'_> {
             }
             _ => Box::new(StallMonitor::new(plan.get_host_count(), step_count.clone())),
         };
-        if plan.get_time() < Some(plan.get_end_time(config, &self.scenario)) {
+        if !plan.has_ended(config, &self.scenario) {
             self.check.start_following(self.genesis.clone(), shared_plan.clone());
         }
         let ((measurement_sender, measurements), (notifications, progress)) = (mpsc::channel(), mpsc::channel());
@@ -347,7 +348,8 @@ impl Coordinator<'_> {
                     failures
                         .filter(|failure| shown_failures.insert(failure.clone()))
                         .for_each(|failure| notify(Notification::Warning(failure)));
-                    if have_stopped {
+                    // Hosts that have stopped for the final check start their nodes again for a replay.
+                    if have_stopped && (self.cluster_client.is_none() || gate.get_open_generation().is_some()) {
                         stop_time
                             .store(hosts.states.iter().map(|state| state.time).fold(0, Nanos::max), Ordering::Relaxed);
                     }
