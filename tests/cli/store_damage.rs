@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use nix::sys::signal::Signal;
 use slotsim_fuzz::find_row_difference;
 use slotsim_results::{FailureKind, RunDirectory};
+use slotsim_store::list_checkpoint_times;
 
 use crate::cluster::{Process, Workspace, assert_output, reserve_cores, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
@@ -91,6 +92,21 @@ faults = [
     assert_eq!(workspace.read_generation(), 1, "the damage has caused a replay");
     // Without an agent, `check` reads only the files.
     workspace.assert_promises_hold(&workspace.execute("check out"));
+}
+
+#[test]
+fn corrupt_catalog_enters_no_checkpoint() {
+    let workspace = Workspace::new(1000, "");
+    let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS} --checkpoint-interval 100ms"));
+    let path = workspace.get_path("out/rebuild/entries-0.bin");
+    wait_until("a checkpoint has written the catalog", || path.metadata().is_ok_and(|it| it.len() > 0));
+    File::options().write(true).open(path).unwrap().write_all_at(&[0xa5; 8], 0).unwrap();
+    let list_times = || list_checkpoint_times(&workspace.get_path("out/nodes/validator-0/data")).unwrap().into_iter();
+    let damage_time = list_times().max();
+    wait_until("a later checkpoint is complete", || list_times().min() > damage_time);
+    interrupt_run(&workspace, run);
+    interrupt_run(&workspace, workspace.spawn("resume out"));
+    assert_no_row_has_changed(&workspace, &[]);
 }
 
 #[test]

@@ -180,7 +180,13 @@ impl Catalog {
     pub fn save_state(&mut self) -> io::Result<SavedCatalog> {
         let (file_length, SavedState { root, shared_values }) =
             (self.file.write_buffer()?, SavedState::new(&self.index));
-        Ok(SavedCatalog { root, shared_values, file_name: self.file.name.clone(), file_length })
+        Ok(SavedCatalog {
+            root,
+            shared_values,
+            file_name: self.file.name.clone(),
+            file_length,
+            file_hash: self.file.hasher.digest(),
+        })
     }
 }
 
@@ -190,7 +196,8 @@ pub struct SavedCatalog {
     root: Bytes,
     shared_values: Vec<Bytes>,
     pub(crate) file_name: String,
-    file_length: u64,
+    pub(crate) file_length: u64,
+    pub(crate) file_hash: u64,
 }
 
 impl SavedCatalog {

@@ -2,10 +2,10 @@
 
 use slotsim_state::Saveable;
 use std::fs::File;
-use std::io;
+use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -16,6 +16,13 @@ pub struct Location {
     pub hash: u64,
 }
 
+/// Returns the hash of the first `length` bytes of the file at `path`.
+pub fn hash_file(path: &Path, length: u64) -> io::Result<u64> {
+    let mut hasher = Xxh3Default::new();
+    io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, File::open(path)?.take(length)), &mut hasher)?;
+    Ok(hasher.digest())
+}
+
 pub struct EntryFile {
     /// Relative to the run directory.
     pub name: String,
@@ -23,6 +30,8 @@ pub struct EntryFile {
     written_length: u64,
     /// The bytes after `written_length`. They stay here while the disk is full.
     buffer: Vec<u8>,
+    /// Of the bytes as they were appended.
+    pub hasher: Xxh3Default,
     /// Whether a read has failed.
     pub is_damaged: bool,
 }
@@ -31,12 +40,20 @@ impl EntryFile {
     pub fn open(run_directory: &Path, name: String) -> io::Result<EntryFile> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(run_directory.join(&name))?;
-        Ok(EntryFile { name, written_length: file.metadata()?.len(), file, buffer: Vec::new(), is_damaged: false })
+        Ok(EntryFile {
+            name,
+            written_length: file.metadata()?.len(),
+            file,
+            buffer: Vec::new(),
+            hasher: Xxh3Default::new(),
+            is_damaged: false,
+        })
     }
 
     pub fn append_entry(&mut self, bytes: &[u8]) -> Location {
         let offset = self.written_length + self.buffer.len() as u64;
         self.buffer.extend_from_slice(bytes);
+        self.hasher.update(bytes);
         if self.buffer.len() >= BUFFER_BYTES {
             // The next checkpoint reports an error that lasts.
             _ = self.write_buffer();

@@ -2,7 +2,7 @@
 
 use crate::catalog::{Catalog, CatalogIndex, SavedCatalog};
 use crate::decoder::Decoder;
-use crate::entry_file::EntryFile;
+use crate::entry_file::{EntryFile, hash_file};
 use crate::host_files::HostFiles;
 use crate::hosts::Hosts;
 use crate::messages::{DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
@@ -112,6 +112,21 @@ impl Rebuilder {
     /// The clock must hold at the checkpoint.
     pub fn save_catalog(&self) -> io::Result<SavedCatalog> {
         self.shared.lock_state().catalog.save_state()
+    }
+
+    /// Fails unless the file of `catalog` is intact. Call it after the checkpoint has hashed that file.
+    pub fn verify_catalog(&self, catalog: &SavedCatalog) -> Result<()> {
+        let path = self.run_directory.join(&catalog.file_name);
+        let is_intact = hash_file(&path, catalog.file_length).is_ok_and(|hash| hash == catalog.file_hash);
+        let file = &mut self.shared.lock_state().catalog.file;
+        file.is_damaged |= !is_intact && file.name == catalog.file_name;
+        ensure!(is_intact, "{} is corrupt or unreadable", path.display());
+        Ok(())
+    }
+
+    /// Returns whether a replay must restore the catalog from the checkpoint.
+    pub fn is_catalog_damaged(&self) -> bool {
+        self.shared.lock_state().catalog.file.is_damaged
     }
 
     /// Rewinds the catalog to the checkpoint of `parts`, or to genesis if there are none. No store is written until

@@ -44,10 +44,12 @@ impl JobContext {
             sync_checkpoint(&self.layout.get_node_arguments(&self.config, node).data_directory)
         })?;
         let (owner, state) = (Party::Host(self.host_index), SavedState::new(&part));
-        let file_lengths = vec![part.catalog.get_file_length()];
-        drop(part);
+        let HostPart { nodes, catalog } = part;
+        drop(nodes);
         let mut encoder = PartEncoder::new(self.layout.get_root(), compute_identity(&self.config)?);
-        let part = &encoder.encode_part(create_part_id(plan.id, owner), state, file_lengths)?;
+        let result = encoder.encode_part(create_part_id(plan.id, owner), state, vec![catalog.get_file_length()]);
+        self.get_rebuilder()?.verify_catalog(&catalog)?;
+        let part = &result?;
         thread::scope(|scope| {
             for mut client in self.iter_peer_clients(plan.holders.get(&owner)) {
                 scope.spawn(move || token.retry_operation(|| send_part(&mut client, part)));

@@ -21,6 +21,12 @@ impl Agent {
         if self.get_running_time().is_none() {
             return;
         }
+        if !self.is_halted
+            && self.replay.is_none()
+            && self.context.rebuilder.get().is_some_and(Rebuilder::is_catalog_damaged)
+        {
+            self.request_recovery();
+        }
         if !self.is_halted {
             self.nodes.values_mut().for_each(|node| node.update_attachment(&clock.switch));
             if self.replay.is_none() {
