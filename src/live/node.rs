@@ -5,6 +5,7 @@ use std::process::ExitCode;
 pub use slotsim_node::NodeArguments as Arguments;
 
 pub fn execute(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    slotsim_live::bind_to_parent()?;
     Ok(slotsim_node::run_node(&arguments).map_or_else(
         |error| {
             eprintln!("error: {error}");

@@ -1,31 +1,35 @@
 //! Starts processes that cannot outlive their parent.
 
-use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use anyhow::{Result, ensure};
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::Signal;
 use nix::unistd::{Pid, getppid};
 use slotsim_clock::ClockMode;
 
+const PARENT_VARIABLE: &str = "SLOTSIM_PARENT_PID";
+
 /// Returns a command that runs `slotsim <subcommand>`.
 ///
-/// The kernel sends SIGKILL to the child, even a stopped one, when the *thread* that spawned it ends. The child has its
-/// own process group, so that Ctrl-C reaches the coordinator alone.
+/// After [`bind_to_parent`], the kernel sends SIGKILL to the child, even a stopped one, when the *thread* that spawned it
+/// ends. The child has its own process group, so that Ctrl-C reaches the coordinator alone.
 pub fn create_child_command(subcommand: &str) -> Command {
     // This path still names the running program after a rebuild has replaced its file.
     let mut command = Command::new("/proc/self/exe");
     command.arg0(std::env::args_os().next().unwrap_or_else(|| "slotsim".into())).arg(subcommand).process_group(0);
-    let parent = Pid::this();
-    let bind_to_parent = move || {
-        set_pdeathsig(Signal::SIGKILL)?;
-        // The parent may have ended before the signal was configured.
-        if getppid() == parent { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
-    };
-    // SAFETY: the closure makes two async-signal-safe system calls and does not allocate.
-    unsafe { command.pre_exec(bind_to_parent) };
+    // A `pre_exec` hook would replace `posix_spawn` by `fork`, which copies the page tables of the agent for every node.
+    command.env(PARENT_VARIABLE, Pid::this().to_string());
     command
+}
+
+/// In a child of [`create_child_command`]: makes the end of the parent kill this process. Call it on the main thread.
+pub fn bind_to_parent() -> Result<()> {
+    let Ok(parent_pid) = std::env::var(PARENT_VARIABLE) else { return Ok(()) };
+    set_pdeathsig(Signal::SIGKILL)?;
+    ensure!(getppid().to_string() == parent_pid, "the parent process {parent_pid} has ended");
+    Ok(())
 }
 
 /// On the wall clock, lowers the priority of the calling thread, and of the threads that it starts later, below that of the nodes.

@@ -39,6 +39,7 @@ pub use slotsim_clock::ClockMode;
 pub use slotsim_control::job_control::install_job_control;
 use slotsim_control::layout::{Layout, read_json};
 use slotsim_control::plan::Plan;
+pub use slotsim_control::process::bind_to_parent;
 use slotsim_node::Genesis;
 pub use slotsim_preflight::limit_allocator_arenas;
 pub use slotsim_results::LIVE_ENGINE_NAME as ENGINE_NAME;

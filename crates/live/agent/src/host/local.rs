@@ -7,12 +7,14 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::{Plan, PlanUpdate};
+use slotsim_control::process::bind_to_parent;
 use slotsim_node::Genesis;
 
 use super::process::HostProcess;
 
 /// Runs the nodes of the run in `directory` until the run ends.
 pub fn run_local_host(directory: &Path) -> Result<()> {
+    bind_to_parent()?;
     let layout = Layout::new(directory)?;
     let genesis = Genesis::read_file(&layout.get_genesis_path())?;
     ensure!(
