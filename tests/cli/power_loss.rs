@@ -12,7 +12,7 @@ use slotsim_results::RunDirectory;
 
 use crate::cluster::{Process, Workspace, assert_output, get_parent_pid, get_text, reserve_cores, wait_until};
 use crate::engine_agreement::NODE_FAULTS;
-use crate::hosts::FREQUENT_CHECKPOINTS;
+use crate::hosts::{FREQUENT_CHECKPOINTS, create_host_options, kill_process, spawn_host};
 use crate::store_damage::{OPTIONS, interrupt_run, read_disk_loss_counts};
 
 /// A file system at `disk`. `out` is a link to a directory on it.
@@ -289,5 +289,24 @@ fn disk_that_is_full_for_a_moment_changes_no_row_also_during_a_recovery() {
              for i in $(seq 30); do fill; sleep 0.1; done; rm disk/filler"
         ));
     }
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn host_that_restarts_on_a_full_disk_waits_for_space() {
+    let (workspace, (options, _ports)) = (Workspace::new(10, ""), create_host_options());
+    let disk = Disk::create(&workspace);
+    disk.execute_script("rm out");
+    let run = workspace.spawn(&format!("run small.toml --output out {options} {FREQUENT_CHECKPOINTS}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    let spawn_last_host = || workspace.spawn("host out/bundle.json --index 4 --directory disk");
+    let (_hosts, last_host) = ([0, 1, 2, 3].map(|index| spawn_host(&workspace, index)), spawn_last_host());
+    workspace.wait_for_saved_slot(0, 4);
+    kill_process(last_host);
+    disk.execute_script("cat /dev/zero >disk/filler || :");
+    let last_host = spawn_last_host();
+    disk.execute_script("sleep 4; rm disk/filler");
+    assert_output(&last_host.wait_for_output(), 0, "");
     workspace.assert_run_is_undisturbed(&run.wait_for_output());
 }

@@ -235,10 +235,19 @@ fn host_that_returns_after_its_nodes_have_moved_ends_them() {
 }
 
 #[test]
+fn run_survives_the_loss_of_two_of_four_hosts_at_once() {
+    let (_workspace, mut trial) = start_trial(60, "", "--hosts 4 --failover-timeout 3s --host-timeout 8s");
+    trial
+        .inject_failure("loss of two hosts", 20, |cluster| cluster.kill_hosts(&[2, 3]).map(|()| Reaction::Restart))
+        .unwrap();
+    assert_eq!(list_failed_nodes(&assert_trial_passes(trial).summary, FailureKind::HostLost), [2, 3, 6, 7, 10, 11]);
+}
+
+#[test]
 fn run_that_loses_too_many_hosts_stops_and_resumes() {
     let (_workspace, mut trial) = start_trial(60, "", "--hosts 4 --failover-timeout 3s --host-timeout 8s");
     let lose_hosts = |cluster: &mut Cluster| {
-        cluster.kill_hosts(&[2, 3])?;
+        cluster.kill_hosts(&[1, 2, 3])?;
         assert_eq!(cluster.wait_for_exit()?, 3);
         let log = cluster.read_log();
         assert!(
@@ -246,7 +255,7 @@ fn run_that_loses_too_many_hosts_stops_and_resumes() {
             "{log}"
         );
         assert_ne!(cluster.open_run()?.read_manifest()?.state, RunState::Complete);
-        cluster.kill_hosts(&[0, 1])?;
+        cluster.kill_hosts(&[0])?;
         (0..4).try_for_each(|host| cluster.start_host(host))?;
         cluster.resume_run().map(|()| Reaction::Restart)
     };

@@ -70,7 +70,7 @@ pub struct Requirement {
 }
 
 impl Requirement {
-    fn is_met(&self) -> bool {
+    pub fn is_met(&self) -> bool {
         self.needed <= self.available
     }
 }

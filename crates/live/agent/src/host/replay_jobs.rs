@@ -68,7 +68,7 @@ impl JobContext {
         let (checkpoint, node_hosts) = (replay.checkpoint.id, lineage.list_node_hosts_at(replay.checkpoint.id));
         let (mut parts, mut catalogs) = (BTreeMap::new(), Vec::new());
         let owners = BTreeSet::from_iter(nodes.iter().map(|node| Party::Host(node_hosts[node.as_usize()])));
-        for owner in owners.into_iter().filter(|_| checkpoint != CheckpointId::GENESIS) {
+        for &owner in owners.iter().filter(|_| checkpoint != CheckpointId::GENESIS) {
             if !self.fetch_missing_part(replay, owner) {
                 return Ok(Preparation::PartUnavailable);
             }
@@ -89,6 +89,9 @@ impl JobContext {
         {
             if is_caused_by_full_disk(&error) {
                 return Err(error);
+            }
+            if !catalogs.is_empty() && !owners.iter().all(|&owner| self.has_part(&replay.checkpoint, owner)) {
+                return Ok(Preparation::PartUnavailable);
             }
             return Ok(Preparation::Failed(Failure::ReplayFailed(format!("{error:#}"))));
         }
