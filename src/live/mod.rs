@@ -26,7 +26,7 @@ pub enum Command {
     /// Run one machine's nodes of a live run over several machines
     Host(host::Arguments),
     #[command(hide = true)]
-    Node(node::Arguments),
+    Node(Box<node::Arguments>),
 }
 
 impl Command {
@@ -38,7 +38,7 @@ impl Command {
         match self {
             Self::Fault(arguments) => fault::execute(arguments),
             Self::Host(arguments) => host::execute(arguments),
-            Self::Node(arguments) => node::execute(arguments),
+            Self::Node(arguments) => node::execute(*arguments),
         }
     }
 }

@@ -155,6 +155,36 @@ fn power_loss_erases_no_checked_slot_from_the_evidence_and_no_record_of_a_disk_f
 
 #[test]
 #[ignore = "needs root"]
+fn served_records_survive_a_power_loss_without_a_replay() {
+    let workspace = Workspace::new(5000, "protocol.custody_retention_slots = 8");
+    let disk = Disk::create(&workspace);
+    let options = format!("{OPTIONS} --checkpoint-interval 100ms");
+    let (mut run, mut slot) = (workspace.spawn(&format!("run small.toml --output disk/out {options}")), 0);
+    // The ring is trimmed about every 25 slots.
+    for slot_count in [70, 20, 33] {
+        workspace.wait_for_saved_slot(0, slot + slot_count);
+        slot = workspace.fetch_json(0, "/v1/status").unwrap()["saved_slot"].as_u64().unwrap();
+        let path = format!("/v1/slots/{slot}");
+        let expected = workspace.fetch_json(0, &path).unwrap();
+        disk.inject_power_loss(Some(run));
+        disk.execute_script("rm -r out/hosts/0/checkpoints");
+        run = workspace.spawn("resume disk/out");
+        workspace.wait_for_saved_slot(1, slot + 1);
+        let record = workspace.fetch_json(1, &path).unwrap();
+        assert!(
+            ["block_id", "outcome", "post_state"].iter().all(|key| record[key] == expected[key]),
+            "{record}, {expected}"
+        );
+        slot = workspace.fetch_json(1, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+    }
+    interrupt_run(&workspace, run);
+    assert!(workspace.open_run().read_summary().unwrap().disturbed_from_slot.is_some());
+    assert_eq!(read_disk_loss_counts(&workspace), [0; 9]);
+    assert!(!workspace.get_path("out/hosts/0/journal").exists());
+}
+
+#[test]
+#[ignore = "needs root"]
 fn failed_writeback_of_every_archive_loses_nothing_at_a_later_reboot() {
     let workspace = Workspace::new(1000, "");
     let disk = Disk::create(&workspace);

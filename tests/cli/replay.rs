@@ -127,6 +127,31 @@ fn killed_agent_and_kills_during_its_recovery_change_no_row() {
     observed.assert_undisturbed(&run.wait_for_output(), FailureKind::HostRestart);
 }
 
+#[test]
+#[ignore = "runs in real time"]
+fn damage_to_the_store_of_a_crashed_node_changes_no_row() {
+    for (role, disk_mode, options, pattern) in [
+        ("builder", "keep", "--checkpoint-interval 30s", "snapshot"),
+        ("builder", "stale", "--checkpoint-interval 30s", "snapshot"),
+        ("validator", "stale", "--checkpoint-interval 30s", ""),
+        ("validator", "keep", FREQUENT_CHECKPOINTS, "log-"),
+    ] {
+        let settings = format!(
+            "protocol.custody_retention_slots = 8\n\
+             faults = [{{ kind = 'crash', {role}s = '0', slots = '36-54', disk = '{disk_mode}' }}]"
+        );
+        let mut observed = ObservedRun { workspace: Workspace::new(60, &settings), records: Vec::new() };
+        let run = observed.spawn_run(&format!("{options} --set timing.slot=120ms"));
+        // Builder 0 writes its first snapshot in slot 32.
+        observed.wait_for_record(38);
+        let entries = fs::read_dir(observed.workspace.get_path(&format!("out/nodes/{role}-0/data"))).unwrap().flatten();
+        for entry in entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(pattern)) {
+            _ = fs::remove_file(entry.path());
+        }
+        observed.assert_undisturbed(&run.wait_for_output(), FailureKind::NodeExit);
+    }
+}
+
 /// Kills the last `lost_count` hosts once `slot` is saved, and deletes their directories.
 fn assert_lost_hosts_change_no_row(host_count: usize, lost_count: usize, slot: usize) {
     let (mut observed, (options, _ports)) = (ObservedRun::new(), create_host_options());

@@ -209,7 +209,9 @@ impl DataService {
         let (slot_end, started_at) = (self.config.get_slot_start(self.config.get_slot_at(time) + 1), Instant::now());
         table.set_checker_limit(checker_limit);
         loop {
-            if table.get_watermark() >= slot_end.min(checker_limit) || started_at.elapsed() >= MAX_RESPONSE_DELAY {
+            if table.get_durable_watermark() >= slot_end.min(checker_limit)
+                || started_at.elapsed() >= MAX_RESPONSE_DELAY
+            {
                 return;
             }
             sleep(MIN_POLL_INTERVAL.max(started_at.elapsed() / 2));
@@ -240,7 +242,7 @@ impl DataService {
             Some(_) if report.0.state.phase == HostPhase::Stopped && plan.has_ended(&self.config, &self.scenario) => {
                 cursor.time.max(time) + SECOND
             }
-            Some(table) => table.get_watermark(),
+            Some(table) => table.get_durable_watermark(),
             None => time - LOG_WRITE_DELAY,
         });
         let end_time = now.min(cursor.time.max(0).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);

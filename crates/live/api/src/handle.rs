@@ -11,6 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use slotsim_backend::PublicKeys;
+use slotsim_journal::HostJournal;
 use slotsim_store::{Reader, StoreError};
 use slotsim_types::{Backend, Bitmap, Config, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status, Transfer};
 use std::{
@@ -52,6 +53,8 @@ pub struct ApiOptions {
     pub reader: Reader,
     /// Unlike `reader`, it must not tell the store of a missing shard, because that would start a repair.
     pub shard_reader: Reader,
+    /// It is synced before each answer, which may depend on any flush of the host.
+    pub journal: Option<Arc<HostJournal>>,
     /// Called when a reader fails, before the request is answered with `disk_error`.
     pub on_read_failure: fn(&StoreError),
     /// Where the payloads of slow downloads are kept, in files without a name.
@@ -117,6 +120,8 @@ pub(crate) struct Shared {
     pub submissions: mpsc::Sender<Submission>,
     /// The start and the result of the latest call of [`ApiOptions::synchronize_log`]. It is locked during a call.
     pub last_barrier: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
+    /// The requests that wait for it share the next sync of the journal.
+    journal_lock: tokio::sync::Mutex<()>,
     /// Each download holds a receiver.
     pub is_stopping: watch::Sender<bool>,
     pub counters: Counters,
@@ -134,6 +139,7 @@ impl Shared {
         Shared {
             payloads: PayloadCache::new(options.spill_directory.clone(), &options.config, jobs),
             options,
+            journal_lock: Default::default(),
             progress: watch::Sender::default(),
             is_paused: watch::Sender::default(),
             ledger: Mutex::default(),
@@ -146,6 +152,18 @@ impl Shared {
             genesis_body: OnceLock::new(),
             generations: Mutex::default(),
         }
+    }
+
+    /// Returns once everything that the node has shown so far is durable.
+    pub async fn sync_journal(&self) -> Result<(), ApiError> {
+        let Some(journal) = self.options.journal.clone() else { return Ok(()) };
+        let (ticket, _guard) = (journal.create_ticket(), self.journal_lock.lock().await);
+        if journal.is_durable(ticket) {
+            return Ok(());
+        }
+        let result = tokio::task::spawn_blocking(move || journal.sync_ticket(ticket)).await;
+        (result.unwrap_or_else(|error| Err(error.into())))
+            .map_err(|error| ApiError::new(ErrorCode::DiskError, format!("cannot sync the host journal: {error}")))
     }
 
     pub fn get_progress(&self) -> Progress {

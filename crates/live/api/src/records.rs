@@ -251,6 +251,7 @@ mod tests {
             list_shard_sources: Box::new(|_| Default::default()),
             list_api_addresses: Box::new(Arc::default),
             reader: store.get_reader(),
+            journal: None,
             on_read_failure: |error| panic!("{error}"),
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(|| unreachable!()),

@@ -11,7 +11,13 @@ use crate::{
     shard_service::{self, serve_shard},
     submissions::{MAX_BATCH_SIZE, commit_submissions, follow_saved_slots},
 };
-use axum::{Router, http::header::CONTENT_TYPE, middleware::map_response, response::Response, routing::get};
+use axum::{
+    Router,
+    http::header::CONTENT_TYPE,
+    middleware::map_response,
+    response::{IntoResponse, Response},
+    routing::get,
+};
 use hyper::{
     body::Incoming,
     server::conn::http1,
@@ -154,7 +160,10 @@ async fn serve_connection(
         }
         // The response to HEAD has the headers of an event stream, but ends with them.
         let has_body = request.method() != hyper::Method::HEAD;
-        let mut handler = pin!(TowerToHyperService::new(get_router()).call(request));
+        let mut handler = pin!(async {
+            let response = TowerToHyperService::new(get_router()).call(request).await;
+            shared.sync_journal().await.map_or_else(|error| Ok(error.into_response()), |()| response)
+        });
         let response = tokio::select! {
             biased;
             response = &mut handler => response,

@@ -9,6 +9,7 @@ use mock_validators::{MockResponse, MockValidators};
 use serde_json::{Value, json};
 use slotsim_api::{ApiHandle, ApiOptions, MAX_PENDING_TRANSFERS, start_server};
 use slotsim_backend::{GENESIS_BALANCE, KeySet, RealBackend};
+use slotsim_journal::HostJournal;
 use slotsim_store::Store;
 use slotsim_types::{Write, *};
 use std::{
@@ -80,6 +81,7 @@ impl TestNode {
             node,
             backend: backend.clone(),
             reader: store.get_reader(),
+            journal: None,
             on_read_failure: |error| panic!("{error}"),
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(move || public_keys.clone()),
@@ -964,4 +966,23 @@ fn transfer_is_unknown_only_after_a_read_barrier_that_started_after_the_request(
     // The last request needs a barrier only if it has arrived before the transfer.
     results.send(true).unwrap();
     assert_eq!(read_json(client).0, 200);
+}
+
+#[test]
+fn response_and_streamed_event_follow_a_sync_of_the_host_journal() {
+    let (directory, owner) = (tempfile::tempdir().unwrap(), HostJournal::create(1).unwrap());
+    owner.create_file(&directory.path().join("journal"), 7, 4096).unwrap();
+    let journal = Arc::new(HostJournal::open(&owner.get_table_path(), 0).unwrap());
+    let node = TestNode::start_with(BUILDER, |options| options.journal = Some(journal.clone()));
+    let append_record = || journal.write_record(journal.reserve_record(0).unwrap(), &[]).unwrap();
+    node.publish_status(true, 4);
+    let ticket = append_record();
+    let mut stream = node.send_request("GET", "/v1/events?from=5", "", "");
+    assert_stream_head(&mut stream);
+    assert!(owner.is_durable(ticket));
+
+    let ticket = append_record();
+    node.publish_status(true, 5);
+    assert!(stream.lines().any(|line| line.unwrap() == "id: 5"));
+    assert!(owner.is_durable(ticket));
 }

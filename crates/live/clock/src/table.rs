@@ -16,6 +16,7 @@ const SLOT_HISTORY_LENGTH: usize = 256;
 struct Fields {
     time: AtomicI64,
     watermark: AtomicI64,
+    durable_watermark: AtomicI64,
     /// The time of the next fault that the host agent must apply.
     barrier: AtomicI64,
     checker_limit: AtomicI64,
@@ -83,6 +84,15 @@ impl ClockTable {
 
     pub fn raise_watermark(&self, time: Nanos) {
         self.get_fields().watermark.fetch_max(time, SeqCst);
+    }
+
+    /// Returns a watermark before which every flush is durable too, so that the events may leave the host.
+    pub fn get_durable_watermark(&self) -> Nanos {
+        self.get_fields().durable_watermark.load(SeqCst)
+    }
+
+    pub fn raise_durable_watermark(&self, time: Nanos) {
+        self.get_fields().durable_watermark.fetch_max(time, SeqCst);
     }
 
     /// Returns the latest reading that the barrier, the checker and the durable bound allow.

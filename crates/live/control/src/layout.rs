@@ -122,6 +122,7 @@ impl Layout {
             id: node.0,
             genesis: self.get_genesis_path(),
             genesis_cache: None,
+            journal_table: None,
             clock_table: None,
             audited_slot_file: Some(self.get_audited_slot_path()),
             flush_position_file: Some(self.get_flush_position_directory().join(node.0.to_string())),

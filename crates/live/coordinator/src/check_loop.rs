@@ -67,7 +67,7 @@ impl CheckLoop<'_> {
                 return Ok(true);
             }
             let has_entries = match &plan.clock_table {
-                Some(table) if cluster_client.is_none() => table.get_watermark() >= slot_end,
+                Some(table) if cluster_client.is_none() => table.get_durable_watermark() >= slot_end,
                 Some(_) => check.has_entries_until(slot_end),
                 None => {
                     plan.get_time() >= Some(slot_end + wall_lag) && check.has_entries_until(slot_end + MIN_CHECK_LAG)

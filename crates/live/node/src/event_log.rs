@@ -13,6 +13,7 @@ mod codec;
 mod suffix;
 
 pub(crate) use suffix::LogSuffix;
+pub use suffix::remove_uncommitted_events;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use codec::EntryCodec;
@@ -387,6 +388,10 @@ impl EventLogWriter {
             Ok(true) => Err(EventLogError::Missing { path: self.path.clone() }),
             Err(source) => Err(EventLogError::Io { path: self.path.clone(), source }),
         }
+    }
+
+    pub(crate) fn is_sync_requested(&self) -> bool {
+        self.is_sync_requested
     }
 
     /// Returns whether the path names another file, or a truncation just before a write has erased the header. A reader

@@ -11,6 +11,7 @@ use crate::event_log::EventLogError;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use slotsim_api::GenerationStart;
+use slotsim_journal::HostJournal;
 use slotsim_rebuild::RebuildClient;
 use slotsim_scenario::FaultCommand;
 use slotsim_state::LoadError;
@@ -47,6 +48,9 @@ pub struct NodeArguments {
     /// The host's protocol clock, to use instead of the wall clock
     #[arg(long, hide = true)]
     pub clock_table: Option<PathBuf>,
+    /// The host's journal, to which flushes go instead of a sync
+    #[arg(long, hide = true)]
+    pub journal_table: Option<PathBuf>,
     /// The host's copy of the input log, without which a builder gets no transfers
     #[arg(long, hide = true)]
     pub input_log: Option<PathBuf>,
@@ -86,7 +90,7 @@ impl NodeArguments {
         ExternalPaths {
             audited_slot: self.audited_slot_file.clone(),
             flush_position: self.flush_position_file.clone(),
-            backup: None,
+            ..ExternalPaths::default()
         }
     }
 
@@ -94,6 +98,11 @@ impl NodeArguments {
     pub(crate) fn connect_backup(&self) -> anyhow::Result<Option<Arc<BackupLink>>> {
         let connect = |_| RebuildClient::connect(&self.genesis.with_file_name("."))?.into_backup(NodeId(self.id));
         self.clock_table.as_ref().map(connect).transpose().context("cannot connect to the host's rebuilder")
+    }
+
+    pub(crate) fn open_journal(&self) -> anyhow::Result<Option<Arc<HostJournal>>> {
+        let open_journal = |path| HostJournal::open(path, self.id as usize).map(Arc::new);
+        self.journal_table.as_deref().map(open_journal).transpose().context("cannot open the host journal")
     }
 
     /// Returns the arguments that follow `slotsim node`.
@@ -108,6 +117,7 @@ impl NodeArguments {
         let optional_paths = [
             ("--genesis-cache", &self.genesis_cache),
             ("--clock-table", &self.clock_table),
+            ("--journal-table", &self.journal_table),
             ("--input-log", &self.input_log),
             ("--audited-slot-file", &self.audited_slot_file),
             ("--flush-position-file", &self.flush_position_file),

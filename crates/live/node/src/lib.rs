@@ -26,7 +26,7 @@ mod transfer_socket;
 mod wall;
 
 pub use api_addresses::write_api_addresses;
-pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem};
+pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem, remove_uncommitted_events};
 pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
 pub use genesis_cache::DecodedGenesis;
 pub use launch::{

@@ -11,6 +11,7 @@ use crate::{Command, DecodedGenesis, EventLogWriter, NodeArguments, NodeError, S
 use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_backend::RealBackend;
+use slotsim_journal::HostJournal;
 use slotsim_state::Saveable;
 use slotsim_store::Reader;
 use slotsim_types::{Backend, Config, MILLISECOND, Nanos, Node, NodeId, Slot, Status};
@@ -52,6 +53,7 @@ pub struct Process {
     pub clock: Clock,
     pub api: Arc<ApiHandle>,
     pub notifier: Arc<Notifier>,
+    pub journal: Option<Arc<HostJournal>>,
     pub log: EventLogWriter,
     /// Whether the node is one of the [`SYNCED_LOG_COUNT`].
     pub is_log_synced: bool,
@@ -74,6 +76,7 @@ impl Process {
         (genesis, secrets): (DecodedGenesis, Secrets),
         listener: TcpListener,
         reader: Reader,
+        journal: Option<Arc<HostJournal>>,
         clock: &Clock,
     ) -> Result<Process> {
         let (id, config) = (NodeId(arguments.id), genesis.config.clone());
@@ -98,6 +101,7 @@ impl Process {
             backend: backend.clone(),
             reader,
             shard_reader: Reader::open(&arguments.data_directory, config.clone(), id).attach_backup(backup.clone()),
+            journal: journal.clone(),
             on_read_failure: exit_after_read_failure,
             spill_directory: arguments.data_directory.clone(),
             get_public_keys: Box::new(move || keys.to_public_keys()),
@@ -117,6 +121,7 @@ impl Process {
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
         Ok(Process {
             backup,
+            journal,
             clock: clock.clone(),
             arguments: arguments.clone(),
             replayed_log: None,

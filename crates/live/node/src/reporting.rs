@@ -3,6 +3,7 @@
 use crate::clock::Clock;
 use crate::process::Process;
 use crate::{LogEntry, LogItem, NodeError};
+use anyhow::Context;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
 use slotsim_types::{Event, Nanos, Node, Outcome};
@@ -59,6 +60,9 @@ impl Process {
         {
             self.incarnation.is_caught_up = true;
             self.log_measurement(time, Measurement::CaughtUp { node: self.id, saved_slot: status.saved_slot });
+        }
+        if let Some(journal) = self.journal.as_ref().filter(|_| self.log.is_sync_requested()) {
+            journal.sync_records().context("cannot sync the host journal").map_err(NodeError::Disk)?;
         }
         match &self.replayed_log {
             Some(log) => log.check_events(),

@@ -44,13 +44,13 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     }
     // The listener is first: it fails if this node is already running, before its files are touched.
     let listener = TcpListener::bind(api_address).with_context(|| format!("cannot listen on {api_address}"))?;
-    let backup = arguments.connect_backup()?;
+    let (backup, journal) = (arguments.connect_backup()?, arguments.open_journal()?);
     let open_store = || {
         Store::open_in_generation(
             &arguments.data_directory,
             config.clone(),
             id,
-            ExternalPaths { backup: backup.clone(), ..arguments.get_external_store_paths() },
+            ExternalPaths { backup: backup.clone(), journal: journal.clone(), ..arguments.get_external_store_paths() },
             arguments.generation,
         )
     };
@@ -62,7 +62,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         Some((store, _)) => store.get_reader(),
         None => Reader::open(&arguments.data_directory, config.clone(), id).attach_backup(backup),
     };
-    let mut process = Process::create(arguments, (genesis, secrets), listener, reader, &clock)?;
+    let mut process = Process::create(arguments, (genesis, secrets), listener, reader, journal, &clock)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
     let result = match wall_loop {
         Some(mut wall_loop) => wall_loop.run_node(&mut process, opened_store.context("--replay needs --clock-table")?),

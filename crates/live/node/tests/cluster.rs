@@ -98,6 +98,7 @@ impl Cluster {
             id,
             genesis,
             genesis_cache: None,
+            journal_table: None,
             clock_table: None,
             audited_slot_file: None,
             flush_position_file: None,

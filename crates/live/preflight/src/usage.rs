@@ -145,8 +145,15 @@ impl HostWorkload {
         };
         let supervisor_thread_count = SUPERVISOR_THREAD_COUNT + worker_count as f64;
         let memory = MemoryEstimate::new(scenario, &config);
-        let disk_bytes =
-            estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes + result_bytes + traced_entry_bytes;
+        let host_count = (config.get_node_count() as f64 / node_count).round() as usize;
+        let journal_bytes = match clock {
+            ClockMode::Wall => 0.0,
+            _ => slotsim_store::select_journal_capacity(&config, host_count) as f64,
+        };
+        let disk_bytes = estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
+            + journal_bytes
+            + result_bytes
+            + traced_entry_bytes;
         let file_memory_bytes = if self.are_files_in_memory { disk_bytes } else { 0.0 };
         UsageEstimate {
             cores,

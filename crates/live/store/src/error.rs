@@ -28,8 +28,8 @@ pub enum StoreError {
     InvalidCommit { tip_slot: Slot },
     #[error("a replay that ended after {replayed_count} writes has not reproduced the {stored_count} writes in {}", path.display())]
     ReplayMismatch { path: PathBuf, stored_count: u64, replayed_count: u64 },
-    #[error("the log or a snapshot in {} has changed since a fault stopped its node", path.display())]
-    BrokenSeal { path: PathBuf },
+    #[error("the log or a snapshot in {} has changed since a fault stopped node {node}", path.display())]
+    BrokenSeal { path: PathBuf, node: NodeId },
     #[error("the store is closed")]
     Closed,
 }

@@ -43,6 +43,13 @@ pub fn estimate_reserve_bytes(config: &Config, node: NodeId, slot_count: u64, me
     if config.is_validator(node) { extra_slots * get_shard_entry_bytes(config, mean_payload_bytes) } else { 0 }
 }
 
+/// Returns the capacity of the journal of each of `host_count` hosts. It is trimmed about as often as a log rotates.
+pub fn select_journal_capacity(config: &Config, host_count: usize) -> u64 {
+    const MAX_CAPACITY: u64 = 1 << 30;
+    let log_bytes: u64 = (0..config.get_node_count() as u32).map(|id| get_log_capacity(config, NodeId(id))).sum();
+    log_bytes.div_ceil(host_count as u64).min(MAX_CAPACITY)
+}
+
 fn get_shard_entry_bytes(config: &Config, payload_bytes: u32) -> u64 {
     let payload = PayloadId { slot: Slot::GENESIS, commitment: Digest::default(), length: payload_bytes };
     ENTRY_OVERHEAD_BYTES + Fragment { payload, index: 0, data: Blob::default() }.get_shard_wire_size(config) as u64

@@ -4,13 +4,14 @@ use crate::{
     bad_sector::{PAGE_BYTES, PagedFile, write_range},
     error::{IoContext, Result, StoreError},
     layout::{Layout, encode, get_log_capacity, open_writable},
-    log::{LogPosition, encode_frame},
+    log::{FlushRecord, FlushTag, LogPosition, compute_rotation_id, encode_frame},
     loss::FlushPositionFile,
     state::State,
 };
 use parking_lot::Mutex;
+use slotsim_journal::{HostJournal, Ticket};
 use slotsim_types::{Write, derive_index};
-use std::{fs::File, io, ops::Range, sync::Arc};
+use std::{collections::VecDeque, fs::File, io, ops::Range, sync::Arc};
 
 /// The end of the log. Its lock is never held during I/O.
 #[derive(Default)]
@@ -19,6 +20,11 @@ struct Tail {
     end: LogPosition,
     /// The frames that end at `end` and that no flush has taken yet.
     buffer: Vec<u8>,
+    /// The offset of the placeholder for the [`FlushTag`] in `buffer`.
+    tag_offset: Option<u64>,
+    rotation_id: u64,
+    flushed_length: u64,
+    /// It lags `flushed_length` until the host journal is synced.
     synced_length: u64,
     /// The offset from which a new rotation may start.
     rotation_offset: u64,
@@ -32,11 +38,25 @@ struct LogFile {
     length: u64,
 }
 
+/// The frames that one flush has taken.
+struct Batch {
+    record: FlushRecord,
+    file_index: usize,
+    end: LogPosition,
+    tag_offset: Option<u64>,
+}
+
+struct Output {
+    files: [LogFile; 2],
+    /// The ends of the flushes that are in the host journal and may not be durable.
+    journaled_ends: VecDeque<(Ticket, LogPosition)>,
+}
+
 struct Shared {
     layout: Arc<Layout>,
     tail: Mutex<Tail>,
     /// Held for the whole of a flush.
-    files: Mutex<[LogFile; 2]>,
+    output: Mutex<Output>,
     position_file: Option<FlushPositionFile>,
 }
 
@@ -50,31 +70,86 @@ impl Flusher {
     pub(crate) fn open(layout: &Arc<Layout>, rotation: u64, file_index: usize) -> Result<Flusher> {
         let files = [LogFile::open(layout, 0)?, LogFile::open(layout, 1)?];
         let tail = Tail { file_index, end: LogPosition { rotation, offset: 0 }, ..Tail::default() };
-        let (tail, files, position_file) = (Mutex::new(tail), Mutex::new(files), FlushPositionFile::open(layout)?);
-        Ok(Flusher(Arc::new(Shared { layout: layout.clone(), tail, files, position_file })))
+        let output = Mutex::new(Output { files, journaled_ends: VecDeque::new() });
+        let (tail, position_file) = (Mutex::new(tail), FlushPositionFile::open(layout)?);
+        Ok(Flusher(Arc::new(Shared { layout: layout.clone(), tail, output, position_file })))
     }
 
-    /// Blocks until every write appended before this call is durable. After an error every later call fails too.
+    /// Blocks until every write appended before this call is durable, or is in the host journal. After an error every
+    /// later call fails too.
     pub fn flush(&self) -> Result<()> {
-        let mut files = self.0.files.lock();
-        let (buffer, end, file_index) = {
+        let mut output = self.0.output.lock();
+        let batch = {
             let mut tail = self.0.tail.lock();
             self.check_writable(&mut tail)?;
-            (std::mem::take(&mut tail.buffer), tail.end, tail.file_index)
+            let (frames, Tail { file_index, end, rotation_id, .. }) = (std::mem::take(&mut tail.buffer), &*tail);
+            let (node, offset) = (self.0.layout.node, end.offset - frames.len() as u64);
+            let record = FlushRecord { node, rotation_id: *rotation_id, offset, frames };
+            Batch { record, file_index: *file_index, end: *end, tag_offset: tail.tag_offset.take() }
         };
-        if buffer.is_empty() {
+        if batch.record.frames.is_empty() {
             return Ok(());
         }
-        let log = &mut files[file_index];
-        let (layout, offset) = (&self.0.layout, end.offset - buffer.len() as u64);
-        (if offset == 0 { log.shrink_to_capacity(layout) } else { Ok(()) })
-            .and_then(|()| log.ensure_length(end.offset))
-            .and_then(|()| write_range(&log.file, &buffer, offset))
-            .and_then(|()| log.file.sync_data())
-            .or_else(|error| Err(error).add_context("write and sync", &layout.get_log_path(file_index)))
-            .and_then(|()| self.0.position_file.iter().try_for_each(|file| file.write_position(end)))
-            .inspect_err(|error| self.record_failure(error))?;
-        self.0.tail.lock().synced_length = end.offset;
+        self.write_batch(&mut output, batch).inspect_err(|error| self.record_failure(error))
+    }
+
+    fn write_batch(&self, output: &mut Output, Batch { mut record, file_index, end, tag_offset }: Batch) -> Result<()> {
+        let (layout, log, mut reservation) = (&self.0.layout, &mut output.files[file_index], None);
+        if let Some((journal, tag_offset)) = self.get_journal().zip(tag_offset) {
+            // Recovery applies a record only to a rotation whose checkpoint is in the file.
+            let length = borsh::object_length(&record).expect("counting bytes cannot fail");
+            reservation = (record.offset > 0).then(|| journal.reserve_record(length)).flatten();
+            let tag = FlushTag {
+                journal_id: journal.get_id(),
+                journal_boundary: journal.get_boundary(),
+                journal_offsets: reservation.as_ref().map_or(0..0, |reservation| reservation.offsets.clone()),
+                end_offset: end.offset,
+            };
+            let mut frame = Vec::new();
+            encode_frame(layout.seed, LogPosition { offset: tag_offset, ..end }, 0, &tag.encode_body(), &mut frame);
+            record.frames[(tag_offset - record.offset) as usize..][..frame.len()].copy_from_slice(&frame);
+        }
+        let add_context = |result: io::Result<()>, operation| {
+            result.or_else(|error| Err(error).add_context(operation, &layout.get_log_path(file_index)))
+        };
+        match self.get_journal().zip(reservation) {
+            Some((journal, reservation)) => {
+                add_context(log.write_frames(layout, &record), "write")?;
+                let ticket = journal.write_record(reservation, &encode(&record));
+                output
+                    .journaled_ends
+                    .push_back((ticket.add_context("write the host journal for", &layout.directory)?, end));
+                self.record_journaled_end(output)?;
+            }
+            None => {
+                layout.sync_journal()?;
+                add_context(log.write_frames(layout, &record).and_then(|()| log.file.sync_data()), "write and sync")?;
+                output.journaled_ends.clear();
+                self.record_durable_end(end)?;
+            }
+        }
+        self.0.tail.lock().flushed_length = end.offset;
+        Ok(())
+    }
+
+    fn get_journal(&self) -> Option<&HostJournal> {
+        self.0.layout.external_paths.journal.as_deref()
+    }
+
+    /// Records the latest flush that a sync of the host journal has covered.
+    fn record_journaled_end(&self, Output { journaled_ends, .. }: &mut Output) -> Result<()> {
+        let is_durable =
+            |&(ticket, _): &(Ticket, _)| self.get_journal().is_some_and(|journal| journal.is_durable(ticket));
+        let durable_count = journaled_ends.partition_point(is_durable);
+        journaled_ends.drain(..durable_count).next_back().map_or(Ok(()), |(_, end)| self.record_durable_end(end))
+    }
+
+    fn record_durable_end(&self, end: LogPosition) -> Result<()> {
+        self.0.position_file.iter().try_for_each(|file| file.write_position(end))?;
+        let mut tail = self.0.tail.lock();
+        if tail.end.rotation == end.rotation {
+            tail.synced_length = end.offset;
+        }
         Ok(())
     }
 
@@ -90,7 +165,9 @@ impl Flusher {
     /// Fails every later flush and waits for a running one, so that the files can be opened again.
     pub(crate) fn close(&self) {
         self.record_failure(&StoreError::Closed);
-        drop(self.0.files.lock());
+        let mut output = self.0.output.lock();
+        // An earlier position is still a true bound.
+        _ = self.0.layout.sync_journal().and_then(|()| self.record_journaled_end(&mut output));
     }
 
     pub(crate) fn ensure_writable(&self) -> Result<()> {
@@ -101,24 +178,29 @@ impl Flusher {
         let body = encode(write);
         let mut tail = self.0.tail.lock();
         self.check_writable(&mut tail)?;
+        if self.get_journal().is_some() && tail.tag_offset.is_none() {
+            tail.tag_offset = Some(tail.end.offset);
+            self.append_frame(&mut tail, &FlushTag::default().encode_body());
+        }
         self.append_frame(&mut tail, &body);
         Ok(())
     }
 
-    /// Returns whether the current rotation is long enough to end, and wholly durable.
+    /// Returns whether the current rotation is long enough to end, and wholly flushed.
     pub(crate) fn is_rotation_due(&self) -> bool {
         let tail = self.0.tail.lock();
-        tail.end.offset >= tail.rotation_offset && tail.synced_length == tail.end.offset
+        tail.end.offset >= tail.rotation_offset && tail.flushed_length == tail.end.offset
     }
 
     /// Starts a rotation in the other file with a checkpoint of `state`. The caller ensures that the current
-    /// rotation is durable, and so is everything that the overwritten one put in the archive.
+    /// rotation is flushed, and that everything that the overwritten one put in the archive is durable.
     pub(crate) fn start_rotation(&self, state: &State) {
         let (checkpoint, layout) = (encode(state), &self.0.layout);
         let mut tail = self.0.tail.lock();
         tail.file_index ^= 1;
         tail.end = LogPosition { rotation: tail.end.rotation + 1, offset: 0 };
-        tail.synced_length = 0;
+        (tail.flushed_length, tail.synced_length) = (0, 0);
+        tail.rotation_id = compute_rotation_id(tail.end.rotation, &checkpoint);
         self.append_frame(&mut tail, &checkpoint);
         // The random part spreads the checkpoints of a cluster over slots. The lower bound amortizes large ones.
         let capacity = get_log_capacity(&layout.config, layout.node);
@@ -151,6 +233,14 @@ impl LogFile {
         write_zeros(&file, length..capacity).add_context("write", &path)?;
         file.sync_data().add_context("sync", &path)?;
         Ok(LogFile { file, length: length.max(capacity) })
+    }
+
+    fn write_frames(&mut self, layout: &Layout, FlushRecord { offset, frames, .. }: &FlushRecord) -> io::Result<()> {
+        if *offset == 0 {
+            self.shrink_to_capacity(layout)?;
+        }
+        self.ensure_length(offset + frames.len() as u64)?;
+        write_range(&self.file, frames, *offset)
     }
 
     /// Doubles a log that must reach `end_offset`. While finality stalls the log outgrows its capacity, and a journal

@@ -7,6 +7,7 @@ use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::overlay::Overlay;
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_files::retry_while_full;
+use slotsim_journal::HostJournal;
 use slotsim_types::{Config, Digest, Fragment, NodeId, PayloadId, Slot};
 use std::{
     fs::{self, File},
@@ -28,7 +29,6 @@ const MIN_FORMAT_VERSION: u32 = 1;
 pub const STAMP_FILE_PREFIX: &str = "generation-";
 /// Begins the name of the marker of a checkpoint, which no disk fault damages either.
 pub(crate) const MARKER_FILE_PREFIX: &str = "checkpoint-";
-pub(crate) const SEAL_FILE_NAME: &str = "seal";
 pub(crate) const CHECKSUM_BYTES: usize = 8;
 
 /// Returns whether validators may have dropped their shards of `slot` once `saved_slot` is saved.
@@ -40,6 +40,10 @@ pub fn is_custody_expired(config: &Config, slot: Slot, saved_slot: Slot) -> bool
 pub(crate) fn get_log_capacity(config: &Config, node: NodeId) -> u64 {
     let shard_bytes = if config.is_validator(node) { config.get_shard_length(config.max_payload_bytes) } else { 0 };
     (4 * u64::from(shard_bytes)).clamp(256 << 10, 8 << 20).next_multiple_of(PAGE_BYTES)
+}
+
+pub(crate) fn get_log_path(directory: &Path, file_index: usize) -> PathBuf {
+    directory.join(format!("log-{file_index}"))
 }
 
 pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
@@ -97,6 +101,8 @@ pub struct ExternalPaths {
     pub flush_position: Option<PathBuf>,
     /// Supplies the archive entries that the files have lost. Without it, the node sees such a loss and repairs it.
     pub backup: Option<Arc<BackupLink>>,
+    /// Gets each flush, which is then durable only after a sync of this journal.
+    pub journal: Option<Arc<HostJournal>>,
 }
 
 /// Where one node's store is.
@@ -155,6 +161,13 @@ impl Layout {
             + 1
     }
 
+    /// Makes the flushes of all nodes of the host durable. It precedes each change that recovery could not undo if one of
+    /// them were lost.
+    pub fn sync_journal(&self) -> Result<()> {
+        let result = self.external_paths.journal.iter().try_for_each(|journal| journal.sync_records());
+        result.add_context("sync the host journal for", &self.directory)
+    }
+
     pub fn get_backup(&self) -> Option<&BackupLink> {
         self.external_paths.backup.as_deref()
     }
@@ -175,7 +188,7 @@ impl Layout {
     }
 
     pub fn get_log_path(&self, file_index: usize) -> PathBuf {
-        self.directory.join(format!("log-{file_index}"))
+        get_log_path(&self.directory, file_index)
     }
 
     pub fn get_damage_hint_path(&self) -> PathBuf {

@@ -6,11 +6,12 @@
 use crate::{
     bad_sector::read_file,
     error::Result,
-    layout::{CHECKSUM_BYTES, Layout, decode_checked, encode_checked},
+    layout::{CHECKSUM_BYTES, Layout, decode_checked, encode, encode_checked},
     state::State,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{Write, derive_random};
+use slotsim_types::{NodeId, Write, derive_random};
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Starts every frame, so that the decoder finds the next one after corrupt bytes.
@@ -42,11 +43,46 @@ impl LogPosition {
     }
 }
 
+/// Starts the body of a [`FlushTag`], and that of no [`Write`].
+const TAG_DISCRIMINANT: u8 = u8::MAX;
+
+/// The frame before the first write of each flush of a store that has a host journal.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FlushTag {
+    pub journal_id: u64,
+    pub journal_boundary: u64,
+    /// Empty if the flush has synced the log instead.
+    pub journal_offsets: Range<u64>,
+    /// The end of the flush in the log file.
+    pub end_offset: u64,
+}
+
+impl FlushTag {
+    pub fn encode_body(&self) -> Vec<u8> {
+        encode(&(TAG_DISCRIMINANT, self))
+    }
+}
+
+/// A flush in the host journal.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct FlushRecord {
+    pub node: NodeId,
+    pub rotation_id: u64,
+    pub offset: u64,
+    pub frames: Vec<u8>,
+}
+
+/// Tells apart the rotations with one `number` in different timelines.
+pub(crate) fn compute_rotation_id(number: u64, checkpoint: &[u8]) -> u64 {
+    xxh3_64_with_seed(checkpoint, number)
+}
+
 fn get_frame_seed(seed: u64, offset: u64) -> u64 {
     derive_random(seed, "log", &[offset])
 }
 
-/// Appends to `output` the frame at `position`. `body` is a [`State`] at offset 0 and a [`Write`] elsewhere.
+/// Appends to `output` the frame at `position`. `body` is a [`State`] at offset 0 and a [`Write`] or a [`FlushTag`]
+/// elsewhere.
 pub(crate) fn encode_frame(seed: u64, position: LogPosition, synced_length: u64, body: &[u8], output: &mut Vec<u8>) {
     let header = FrameHeader { rotation: position.rotation, synced_length, body_length: body.len() as u64 };
     let seed = get_frame_seed(seed, position.offset);
@@ -94,7 +130,11 @@ pub(crate) struct Rotation {
     /// The offset that follows the last frame that was kept.
     end_offset: u64,
     pub checkpoint: Option<State>,
+    /// `None` without a checkpoint.
+    pub id: Option<u64>,
     pub writes: Vec<Write>,
+    /// With the offsets of their frames.
+    pub tags: Vec<(u64, FlushTag)>,
     /// Whether durable frames were lost before later ones that were kept.
     pub has_gap: bool,
 }
@@ -120,8 +160,14 @@ impl Rotation {
                 rotation.has_gap = true;
             }
             expected_start = frame.end;
-            match frame.start {
-                0 => rotation.checkpoint = borsh::from_slice(frame.body).ok(),
+            match (frame.start as u64, frame.body) {
+                (0, body) => {
+                    (rotation.checkpoint, rotation.id) =
+                        (borsh::from_slice(body).ok(), Some(compute_rotation_id(number, body)))
+                }
+                (start, [TAG_DISCRIMINANT, body @ ..]) => {
+                    rotation.tags.extend(borsh::from_slice(body).map(|tag| (start, tag)))
+                }
                 _ => rotation.writes.extend(borsh::from_slice::<Write>(frame.body).ok()),
             }
         }
@@ -145,7 +191,6 @@ pub(crate) fn read_rotations(layout: &Layout) -> Result<[(usize, Rotation); 2]> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::layout::encode;
     use slotsim_types::{SafetyState, Slot, derive_index};
 
     fn create_write(index: u64) -> Write {

@@ -50,6 +50,10 @@ impl Recovery {
         recovery.find_missing_shards()?;
         if !recovery.loss_causes.is_empty() {
             remove_dangling_items(&mut recovery.state.working_set);
+        } else if layout.external_paths.journal.is_some() {
+            // A power loss may have kept these blocks, and lost the locks of their voters.
+            let table = &mut recovery.archive.chain.table;
+            table.remove_values(table.list_file_slots(recovery.state.get_tip_slot() + 1)?)?;
         }
         Ok(recovery)
     }

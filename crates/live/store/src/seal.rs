@@ -5,14 +5,17 @@
 use crate::{
     bad_sector::read_file,
     error::{IoContext, Result, StoreError},
-    layout::{Layout, SEAL_FILE_NAME, delete_file, encode},
+    layout::{Layout, delete_file, encode},
     recovery::Recovery,
     snapshot::read_snapshot,
     state::State,
 };
 use slotsim_files::{Durability, replace_file};
 use slotsim_types::{Blob, Slot, SnapshotCustody};
+use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
+
+const SEAL_FILE_NAME: &str = "seal";
 
 fn compute_seal(state: &State, snapshot: Option<(Slot, Blob)>, custody: &SnapshotCustody) -> [u8; 8] {
     xxh3_64(&encode(&(state, snapshot, &custody.certificate, &custody.shards))).to_le_bytes()
@@ -36,7 +39,7 @@ pub(crate) fn verify_seal(recovery: &mut Recovery) -> Result<()> {
         Some(seal)
             if seal != compute_seal(state, read_snapshot(&archive.layout)?, &archive.snapshots.read_custody()?) =>
         {
-            Err(StoreError::BrokenSeal { path: archive.layout.directory.clone() })
+            Err(StoreError::BrokenSeal { path: archive.layout.directory.clone(), node: archive.layout.node })
         }
         _ => Ok(()),
     }
@@ -45,5 +48,10 @@ pub(crate) fn verify_seal(recovery: &mut Recovery) -> Result<()> {
 /// Verifies and deletes the seal, before the store is changed.
 pub(crate) fn remove_seal(recovery: &mut Recovery) -> Result<()> {
     verify_seal(recovery)?;
-    delete_file(&recovery.archive.layout.directory.join(SEAL_FILE_NAME))
+    discard_seal(&recovery.archive.layout.directory)
+}
+
+/// Lets the store in `directory` open whatever it has lost.
+pub fn discard_seal(directory: &Path) -> Result<()> {
+    delete_file(&directory.join(SEAL_FILE_NAME))
 }

@@ -30,6 +30,7 @@ impl BuilderSnapshot {
 
 /// Replaces the snapshot atomically. A crash leaves the old one or the new one.
 pub(crate) fn write_snapshot(layout: &Layout, slot: Slot, state: Blob) -> Result<()> {
+    layout.sync_journal()?;
     let path = layout.get_snapshot_path();
     let bytes = encode_checked(layout.seed, &(slot, state));
     replace_file(&path, &bytes, Durability::Synced).add_context("replace", &path)

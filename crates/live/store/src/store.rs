@@ -208,7 +208,7 @@ impl Store {
         let tip_slot = self.state.get_tip_slot();
         self.staged_commits.retain(|segment| segment.blocks.last().is_some_and(|block| block.slot > tip_slot));
         match self.replay {
-            Some(_) => self.compare_history(),
+            Some(_) => self.compare_history()?,
             None => self.monitor.set_tip_slot(tip_slot),
         }
         self.found_shards.extend(found_shards);
@@ -217,9 +217,13 @@ impl Store {
 
     fn append_to_log(&mut self, write: &Write) -> Result<()> {
         if self.flusher.is_rotation_due() && !self.maintenance.is_archive_sync_pending() {
+            self.archive.layout.sync_journal()?;
             self.flusher.start_rotation(&self.state);
             let (tip_slot, snapshot_slot) = (self.state.get_tip_slot(), self.archive.layout.get_snapshot_slot());
             self.maintenance.request_archive_sync(self.archive.take_unsynced_paths(), tip_slot, snapshot_slot);
+        }
+        if matches!(write, Write::Snapshot(_)) {
+            self.archive.layout.sync_journal()?;
         }
         self.flusher.append(write)
     }
@@ -252,6 +256,7 @@ impl Store {
     /// Closes the flushed store of a node that a fault has stopped. Unless it then stays intact or is replayed, its next
     /// use fails with [`crate::StoreError::BrokenSeal`].
     pub fn close_sealed(self) -> Result<()> {
+        self.archive.layout.sync_journal()?;
         let snapshot = self.snapshot.as_ref().map(BuilderSnapshot::encode);
         write_seal(&self.archive.layout, &self.state, snapshot, &self.snapshot_custody)
     }

@@ -185,11 +185,22 @@ impl Table {
         overlay: &Overlay,
         missing_slots: impl Iterator<Item = Slot>,
     ) -> Result<()> {
-        let (base_end, mut slots) = (overlay.get_base_end(self.kind), BTreeSet::from_iter(missing_slots));
+        let mut slots = self.list_file_slots(overlay.get_base_end(self.kind))?;
+        slots.extend(missing_slots);
+        self.remove_values(&slots - &overlay.list_written_slots(self.kind))
+    }
+
+    /// Returns the slots from `min_slot` on that an existing file covers.
+    pub fn list_file_slots(&self, min_slot: Slot) -> Result<BTreeSet<Slot>> {
+        let mut slots = BTreeSet::new();
         for first_slot in self.layout.list_files()?.iter().filter_map(|path| self.kind.parse_first_slot(path)) {
-            slots.extend((first_slot.max(base_end).0..first_slot.0 + self.slots_per_file).map(Slot));
+            slots.extend((first_slot.max(min_slot).0..first_slot.0 + self.slots_per_file).map(Slot));
         }
-        let slots = Vec::from_iter(&slots - &overlay.list_written_slots(self.kind));
+        Ok(slots)
+    }
+
+    pub fn remove_values(&mut self, slots: BTreeSet<Slot>) -> Result<()> {
+        let slots = Vec::from_iter(slots);
         let mut flagged_slots = self.read_index(&slots)?.into_iter().zip(slots);
         flagged_slots.try_for_each(|(is_present, slot)| if is_present { self.remove(slot) } else { Ok(()) })
     }

@@ -6,7 +6,7 @@
 use crate::{
     bad_sector::read_range,
     error::{IoContext, Result, allow_missing},
-    layout::{Layout, MARKER_FILE_PREFIX, SEAL_FILE_NAME, delete_file, list_directory, open_writable, sync_path},
+    layout::{Layout, MARKER_FILE_PREFIX, delete_file, list_directory, open_writable, sync_path},
     table_kind::TableKind,
 };
 use slotsim_files::retry_while_full;
@@ -53,11 +53,7 @@ pub fn sync_checkpoint(directory: &Path) -> Result<()> {
 }
 
 /// Deletes what the store in `directory` keeps for the checkpoints before `time`. Its node may be running.
-/// `Nanos::MAX` rules out any replay, so the store must then open whatever it has lost.
 pub fn discard_undo_data(directory: &Path, time: Nanos) -> Result<()> {
-    if time == Nanos::MAX {
-        delete_file(&directory.join(SEAL_FILE_NAME))?;
-    }
     let paths = list_directory(directory)?;
     for path in paths.iter().filter(|path| parse_marker(path).is_some_and(|marker| marker.0 < time)) {
         delete_file(path)?;

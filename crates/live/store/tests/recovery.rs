@@ -5,6 +5,8 @@ mod common;
 mod damage;
 #[path = "recovery/disk_faults.rs"]
 mod disk_faults;
+#[path = "recovery/host_journal.rs"]
+mod host_journal;
 #[path = "recovery/loss.rs"]
 mod loss;
 #[path = "recovery/replay.rs"]

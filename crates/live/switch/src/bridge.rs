@@ -41,6 +41,9 @@ pub fn count_round_hops(host_count: usize) -> u32 {
 pub trait RemoteHosts: Send {
     /// Sends the concatenation of `parts`, without blocking.
     fn send_frame(&self, host_index: usize, parts: Vec<Bytes>);
+
+    /// Blocks until the flushes of this host's nodes are durable. It precedes each frame with packets.
+    fn sync_flushes(&self) {}
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -240,6 +243,9 @@ impl HostBridge {
         }
         for (host_index, message) in mem::take(&mut self.cache.messages) {
             self.queue_item(host_index, Item::Data(message));
+        }
+        if self.outgoing.values().any(|(_, packets)| !packets.is_empty()) {
+            self.remote_hosts.sync_flushes();
         }
         for (host_index, (items, packets)) in mem::take(&mut self.outgoing) {
             self.remote_hosts.send_frame(host_index, encode_frame(&(generation_number, items), &packets));

@@ -20,6 +20,7 @@ const ALTERING_NODE: NodeId = NodeId(7);
 struct Network {
     switches: OnceLock<Vec<Arc<Switch>>>,
     received_bytes: [AtomicUsize; HOST_COUNT],
+    sync_counts: [AtomicUsize; HOST_COUNT],
     /// Set once the first frame with data is queued at the host.
     first_deliveries: [OnceLock<()>; HOST_COUNT],
 }
@@ -27,10 +28,16 @@ struct Network {
 struct Link(usize, Arc<Network>);
 
 impl RemoteHosts for Link {
+    fn sync_flushes(&self) {
+        self.1.sync_counts[self.0].fetch_add(1, Ordering::SeqCst);
+    }
+
     fn send_frame(&self, host_index: usize, parts: Vec<Bytes>) {
         let frame = parts.concat();
         self.1.received_bytes[host_index].fetch_add(frame.len(), Ordering::SeqCst);
         let has_data = frame.len() >= DATA_BYTES;
+        // The other hosts also relay data of host 0, which is durable there.
+        assert!(!has_data || self.1.sync_counts[0].load(Ordering::SeqCst) > 0, "data left before a sync");
         self.1.switches.wait()[host_index].handle_frame(self.0, frame.into());
         if has_data {
             self.1.first_deliveries[host_index].get_or_init(|| ());

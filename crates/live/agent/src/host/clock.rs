@@ -11,6 +11,7 @@ use slotsim_clock::{ClockMode, ClockTable, Window};
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::layout::iter_nodes;
 use slotsim_control::plan::Plan;
+use slotsim_journal::HostJournal;
 use slotsim_scenario::Scenario;
 use slotsim_switch::{RemoteHosts, Switch, SwitchSettings};
 use slotsim_types::{Config, Nanos};
@@ -19,15 +20,23 @@ use slotsim_types::{Config, Nanos};
 pub struct ProtocolClock {
     pub table: Arc<ClockTable>,
     pub switch: Arc<Switch>,
+    pub journal: Arc<HostJournal>,
     /// `None` in a run on one machine.
     pub mesh: Option<(Arc<Mesh>, ClusterSettings)>,
 }
 
-struct MeshSender(Arc<Mesh>);
+struct MeshSender(Arc<Mesh>, Arc<HostJournal>);
 
 impl RemoteHosts for MeshSender {
     fn send_frame(&self, host_index: usize, parts: Vec<Bytes>) {
         self.0.send_frame(host_index, parts);
+    }
+
+    fn sync_flushes(&self) {
+        // The thread that commits the watermark sees the failure too, and ends the process.
+        while self.1.sync_records().is_err() {
+            thread::park();
+        }
     }
 }
 
@@ -58,6 +67,7 @@ impl ProtocolClock {
             table: table.clone(),
             on_barrier,
         };
+        let journal = Arc::new(HostJournal::create(config.get_node_count())?);
         let receiver = Arc::new(OnceLock::<Arc<Switch>>::new());
         let start_mesh = |cluster: &ClusterSettings| {
             let receiver = receiver.clone();
@@ -67,9 +77,12 @@ impl ProtocolClock {
             mesh.map(|mesh| (mesh, cluster.clone()))
         };
         let mesh = cluster.map(start_mesh).transpose()?;
-        let switch = Switch::start(settings, mesh.as_ref().map(|(mesh, _)| Box::new(MeshSender(mesh.clone())) as _))?;
+        let switch = Switch::start(
+            settings,
+            mesh.as_ref().map(|(mesh, _)| Box::new(MeshSender(mesh.clone(), journal.clone())) as _),
+        )?;
         receiver.get_or_init(|| switch.clone());
-        Ok(Some(ProtocolClock { table, switch, mesh }))
+        Ok(Some(ProtocolClock { table, switch, journal, mesh }))
     }
 
     /// Returns the time before which every node has finished its inputs. Unlike that of the table, a replay lowers it.

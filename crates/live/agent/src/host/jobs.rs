@@ -26,7 +26,7 @@ use slotsim_rebuild::{RebuildClient, Rebuilder};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_scenario::TimedNodeAction;
-use slotsim_store::{DamagePlanFile, DiskFault, apply_disk_fault};
+use slotsim_store::{DamagePlanFile, DiskFault, StoreError, apply_disk_fault};
 use slotsim_supervisor::{LossCause, Party};
 use slotsim_switch::Switch;
 use slotsim_types::{Config, Nanos, NodeId};
@@ -218,6 +218,7 @@ impl JobContext {
         let mut arguments = self.layout.get_node_arguments(&self.config, node);
         arguments.genesis_cache = Some(self.layout.get_genesis_cache_path(self.host_index));
         arguments.input_log = Some(self.input_log.get_path());
+        arguments.journal_table = self.clock.as_ref().map(|clock| clock.journal.get_table_path());
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
         let _guard = slotsim_control::job_control::defer_suspension();
         (arguments.api_address, arguments.is_replay) = (api_address, is_replay);
@@ -252,8 +253,9 @@ impl JobContext {
         ];
         self.log_measurements(node, time, measurements.into_iter().flatten())?;
         if let Some(report) = self.stores.get_report(node).filter(|_| is_data_lost) {
-            // The fault makes the store count as lost in any case, so a loss that precedes it needs no generation.
             if let Some(cause) = self.validate_store(node) {
+                ensure!(self.clock.is_none(), StoreError::BrokenSeal { path: arguments.data_directory, node });
+                // The fault makes the store count as lost in any case, so a loss that precedes it needs no generation.
                 self.stores.isolate_store(node, cause, report.version.generation)?;
             }
             self.stores.mark_unrepaired(node, report.version.generation)?;
@@ -297,6 +299,14 @@ impl JobContext {
         let bytes = fs::read(self.layout.get_stderr_path(&self.config, node)).unwrap_or_default();
         let offset = bytes.len().saturating_sub(STDERR_EXCERPT_BYTES).max(stderr_offset);
         String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).trim().to_owned()
+    }
+}
+
+/// Returns the node whose store has failed `result`, because it has changed while a fault had the node down.
+pub fn find_broken_seal<T>(result: &Result<T>) -> Option<NodeId> {
+    match result.as_ref().err()?.downcast_ref()? {
+        &StoreError::BrokenSeal { node, .. } => Some(node),
+        _ => None,
     }
 }
 

@@ -11,6 +11,7 @@ mod clock;
 mod directory;
 mod inventory;
 mod jobs;
+mod journal;
 mod local;
 mod member;
 mod migration;

@@ -1,9 +1,9 @@
 //! Reads and replaces the entries from some time on. The cost depends on their segments, and not on the log's length.
 
 use super::codec::EntryCodec;
-use super::{EventLogError, EventLogReader, EventLogWriter, FrameDecoder, LogEntry, create_empty_frame};
+use super::{EventLogError, EventLogReader, EventLogWriter, FrameDecoder, LogEntry, LogItem, create_empty_frame};
 use slotsim_store::read_range;
-use slotsim_types::Nanos;
+use slotsim_types::{Event, Nanos, Slot, StatementKind};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -79,4 +79,20 @@ impl LogSuffix {
         self.earlier_entries.iter().chain(entries).for_each(|entry| writer.append_entry(entry));
         writer.write_frames().map(|()| writer)
     }
+}
+
+/// Durably cuts the log at `path` at the first event from `time` on that shows a block above `tip_slot` to be final.
+pub fn remove_uncommitted_events(path: &Path, time: Nanos, tip_slot: Slot) -> Result<(), EventLogError> {
+    let is_uncommitted = |entry: &LogEntry| match &entry.item {
+        LogItem::Event(Event::Saved(record)) => record.slot >= tip_slot,
+        LogItem::Event(Event::CertificateFormed(certificate)) => {
+            certificate.statement.kind == StatementKind::Vote && certificate.statement.slot > tip_slot
+        }
+        _ => false,
+    };
+    let suffix = LogSuffix::read_file(path, time)?;
+    let Some(index) = suffix.entries.iter().position(is_uncommitted) else { return Ok(()) };
+    let mut writer = suffix.replace_entries(&suffix.entries[..index])?;
+    writer.request_sync();
+    writer.write_frames()
 }

@@ -223,7 +223,7 @@ impl<'a> ModelDriver<'a> {
         process.api.set_paused(true);
         process.write_log(now, None)?;
         connection.report_wait()?;
-        drop(store);
+        store.close_sealed()?;
         let (next_time, has_failed_write) = (now.max(process.replay_end_time), machine.has_failed_write());
         Ok((process, connection, NodeReport { next_time, has_failed_write, ..NodeReport::default() }))
     }

@@ -170,7 +170,6 @@ impl Storage for LiveEngine<'_> {
                     .log_measurement(self.state.log_time, Measurement::ShardWritten { node: self.process.id, payload });
             }
         }
-        self.connection.report_wait()?;
         self.process.api.get_counters().flushes.inc_by(1);
         Ok(self.store.get_flusher().flush()?)
     }

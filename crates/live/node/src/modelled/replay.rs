@@ -65,8 +65,11 @@ impl<'a> ModelDriver<'a> {
         let store = match open_store {
             Some(mut store) => store.rewind(checkpoint).map(|()| store)?,
             None => {
-                let external_paths =
-                    ExternalPaths { backup: process.backup.clone(), ..arguments.get_external_store_paths() };
+                let external_paths = ExternalPaths {
+                    backup: process.backup.clone(),
+                    journal: process.journal.clone(),
+                    ..arguments.get_external_store_paths()
+                };
                 Store::open_for_replay(&arguments.data_directory, config, process.id, external_paths, checkpoint)?
             }
         };

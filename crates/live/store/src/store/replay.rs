@@ -7,12 +7,13 @@ use crate::{
     archive::{Archive, sync_archive},
     checkpoint::StoreCheckpoint,
     error::{IoContext, Result, StoreError},
-    layout::{ExternalPaths, Layout, SEAL_FILE_NAME, delete_file, sync_path},
+    layout::{ExternalPaths, Layout, delete_file, sync_path},
     loss::delete_loss,
     maintenance::Maintenance,
     overlay::{BaseExtent, Overlay},
     recovery::{Recovery, rewrite_unsynced_files},
     removal::Removal,
+    seal::discard_seal,
     snapshot::{BuilderSnapshot, read_snapshot, write_snapshot},
     state::{History, RunGeneration, State},
     undo::{find_undo_directory, preserve_archive},
@@ -23,10 +24,12 @@ use std::{mem, path::Path, sync::Arc};
 
 pub(super) struct Replay {
     pub durable_archive: Archive,
-    /// `None` if the log is corrupt or ends before the checkpoint.
+    /// `None` if the log ends before the checkpoint.
     durable_history: Option<History>,
     /// The replay has reached `durable_history`.
     is_verified: bool,
+    /// A fault may have emptied the store between the checkpoint and `durable_history`.
+    may_reset_count: bool,
     /// The time of the first replayed disk fault.
     damage_time: Option<Nanos>,
 }
@@ -61,9 +64,11 @@ impl Store {
         let (flusher, has_corrupt_log) = (recovery.open_flusher()?, recovery.has_corrupt_log);
         sync_path(&directory.join(".."))?;
         let mut store = Store::start(recovery, flusher, lock)?;
-        store.rewind(checkpoint)?;
-        store.get_replay().durable_history.take_if(|_| has_corrupt_log);
-        Ok(store)
+        if has_corrupt_log {
+            // The hash of the remaining writes is that of no history.
+            store.state.history = checkpoint.map(|checkpoint| checkpoint.state.history).unwrap_or_default();
+        }
+        store.rewind(checkpoint).map(|()| store)
     }
 
     /// Starts a replay from `checkpoint`, or from genesis. The store then answers as of that time, while its files and
@@ -72,11 +77,12 @@ impl Store {
         let (layout, genesis) = (self.get_durable_layout().clone(), StoreCheckpoint::default());
         self.restart_maintenance()?;
         checkpoint.iter().try_for_each(|checkpoint| checkpoint.create_marker(&layout))?;
-        let checkpoint = checkpoint.unwrap_or(&genesis);
+        let (is_genesis, checkpoint) = (checkpoint.is_none(), checkpoint.unwrap_or(&genesis));
         let undo_directory = find_undo_directory(&layout.directory, checkpoint.time)?;
+        let may_reset_count = is_genesis || undo_directory.is_some();
         // Only the `empty` mode lowers the count. Any other log that ends before the checkpoint has nothing to verify.
         let is_verifiable =
-            |history: &History| undo_directory.is_some() || history.write_count >= checkpoint.state.history.write_count;
+            |history: &History| may_reset_count || history.write_count >= checkpoint.state.history.write_count;
         let history = Some(self.state.history).filter(is_verifiable);
         let base = BaseExtent {
             tip_slot: checkpoint.state.get_tip_slot(),
@@ -90,7 +96,8 @@ impl Store {
             Some(replay) => (replay.durable_archive, replay.durable_history),
             None => (archive, history),
         };
-        self.replay = Some(Replay { durable_archive, durable_history, is_verified: false, damage_time: None });
+        self.replay =
+            Some(Replay { durable_archive, durable_history, is_verified: false, may_reset_count, damage_time: None });
 
         self.state = checkpoint.state.clone();
         self.snapshot = checkpoint.snapshot.clone().map(BuilderSnapshot::Encoded);
@@ -100,7 +107,7 @@ impl Store {
         (self.lost_snapshot, self.loss_description, self.lost_shard_slot) = (None, None, None);
         (self.staged_snapshot_slot, self.found_shards, self.is_custody_verified) =
             (Default::default(), Vec::new(), true);
-        self.compare_history();
+        self.compare_history()?;
         self.archive.layout.set_snapshot_slot(self.snapshot_custody.get_certified_slot());
         self.state.report_extent(&self.archive.layout)?;
         self.initialize_archive()
@@ -118,7 +125,7 @@ impl Store {
         self.archive = Archive::new(&self.archive.layout);
         self.snapshot.take_if(|snapshot| removal.is_builder_snapshot_lost(snapshot.get_slot()));
         self.snapshot_custody = self.archive.snapshots.read_custody()?;
-        self.compare_history();
+        self.compare_history()?;
         self.state.report_extent(&self.archive.layout)
     }
 
@@ -126,12 +133,7 @@ impl Store {
     /// replay has made exactly the writes that the durable store has.
     pub fn finish_replay(&mut self, generation: Option<RunGeneration>) -> Result<()> {
         let layout = self.get_durable_layout().clone();
-        if let Replay { durable_history: Some(History { write_count, .. }), is_verified: false, .. } =
-            *self.get_replay()
-        {
-            let (path, replayed_count) = (layout.directory.clone(), self.state.history.write_count);
-            return Err(StoreError::ReplayMismatch { path, stored_count: write_count, replayed_count });
-        }
+        self.ensure_verified()?;
         self.state.generation = generation;
         self.write_replayed_store(&layout).inspect_err(|error| self.flusher.record_failure(error))
     }
@@ -162,7 +164,7 @@ impl Store {
         durable_archive
             .remove_obsolete_values(overlay, self.state.missing_shards.iter().map(|payload| payload.slot))?;
         delete_file(&layout.get_damage_hint_path())?;
-        delete_file(&layout.directory.join(SEAL_FILE_NAME))?;
+        discard_seal(&layout.directory)?;
         sync_archive(layout, &durable_archive.take_unsynced_paths())?;
         delete_loss(layout)?;
         self.initialize_archive()
@@ -180,10 +182,21 @@ impl Store {
         self.flusher.ensure_writable()
     }
 
-    pub(super) fn compare_history(&mut self) {
-        if let Some(replay) = &mut self.replay {
-            replay.is_verified |= replay.durable_history == Some(self.state.history);
-        }
+    /// Fails at the write that should have reached the durable history, so that no other node finishes the replay.
+    pub(super) fn compare_history(&mut self) -> Result<()> {
+        let history = self.state.history;
+        let replay = self.get_replay();
+        replay.is_verified |= replay.durable_history == Some(history);
+        let is_reached = replay.durable_history.is_some_and(|durable| durable.write_count == history.write_count);
+        if is_reached && !replay.may_reset_count { self.ensure_verified() } else { Ok(()) }
+    }
+
+    fn ensure_verified(&mut self) -> Result<()> {
+        let Replay { durable_history: Some(durable), is_verified: false, .. } = *self.get_replay() else {
+            return Ok(());
+        };
+        let (path, replayed_count) = (self.archive.layout.directory.clone(), self.state.history.write_count);
+        Err(StoreError::ReplayMismatch { path, stored_count: durable.write_count, replayed_count })
     }
 
     fn get_replay(&mut self) -> &mut Replay {

@@ -271,7 +271,12 @@ fn replay_that_differs_or_ends_early_replaces_nothing() {
 
         store.rewind(Some(&checkpoint)).unwrap();
         write_durably(&mut store, create_lease(if is_complete { 4 } else { 3 }));
-        write_slots(&disk, &mut store, &chain[2..if is_complete { 6 } else { 5 }]);
+        write_slots(&disk, &mut store, &chain[2..5]);
+        if is_complete {
+            let result =
+                create_slot_writes(&disk.config, &chain[5]).into_iter().flatten().try_for_each(|it| store.append(it));
+            assert!(result.unwrap_err().is_replay_mismatch());
+        }
         assert!(store.finish_replay(None).unwrap_err().is_replay_mismatch());
         drop(store);
         assert!(read_tree(disk.directory.path()) == expected_files);
@@ -318,7 +323,7 @@ fn checkpoint_alone_creates_a_store_without_its_archive() {
 }
 
 #[test]
-fn damaged_sealed_store_opens_only_after_a_replay_or_without_checkpoints() {
+fn damaged_sealed_store_opens_only_after_a_replay_or_without_its_seal() {
     for (prefix, is_replayed) in [("log-", true), ("snapshot-shard-", true), ("snapshot", true), ("log-", false)] {
         let disk = Disk::new(Some(8));
         disk.write_proven_history(300, 1000);
@@ -339,8 +344,25 @@ fn damaged_sealed_store_opens_only_after_a_replay_or_without_checkpoints() {
         );
         match is_replayed {
             true => disk.open_for_replay(Some(&checkpoint)).finish_replay(None).unwrap(),
-            false => discard_undo_data(directory, Nanos::MAX).unwrap(),
+            false => slotsim_store::discard_seal(directory).unwrap(),
         }
         assert_eq!(disk.open_store().1 == expected, is_replayed, "{prefix}");
+    }
+}
+
+#[test]
+fn retention_deletes_no_shard_of_a_kept_checkpoint() {
+    let disk = Disk::new(Some(8));
+    let (mut store, chain) = (disk.open_store().0, create_proven_chain(&disk.config, 40, 1000));
+    write_slots(&disk, &mut store, &chain[..4]);
+    let checkpoint = store.save_checkpoint(10).unwrap();
+    write_slots(&disk, &mut store, &chain[4..]);
+    write_durably(&mut store, create_snapshot_writes(&disk.config, Slot(36)).map(Write::Snapshot));
+    drop(store);
+    for (oldest_time, expected) in [(10, true), (11, false)] {
+        discard_undo_data(disk.directory.path(), oldest_time).unwrap();
+        drop(disk.open_store());
+        let result = disk.open_for_replay(Some(&checkpoint)).read(Read::Shard(chain[0].get_payload_id()));
+        assert_eq!(matches!(result, Ok(ReadResult::Shard(Some(_)))), expected);
     }
 }

@@ -9,6 +9,7 @@ use slotsim_types::Nanos;
 use super::{Agent, AgentEvent};
 use crate::host::checkpoint_jobs::CheckpointNodes;
 use crate::host::clock::ProtocolClock;
+use crate::host::jobs::find_broken_seal;
 use crate::host::node::{HostedNode, RestartBlocker};
 use crate::part_transfer::get_checkpoint_id;
 
@@ -49,6 +50,7 @@ impl Agent {
         thread::spawn(move || {
             let started_at = Instant::now();
             let part = context.save_nodes(&switch, &nodes, plan.id.time);
+            find_broken_seal(&part).into_iter().for_each(|node| _ = events.send(AgentEvent::StoreDamaged(node)));
             _ = events.send(AgentEvent::NodesSaved(plan.id, started_at.elapsed()));
             if part.and_then(|part| context.store_part(&plan, part, &token)).is_err() {
                 context.supervisor.send_input(Input::AbandonCheckpoint(plan.id));

@@ -12,7 +12,7 @@ use slotsim_supervisor::{GenerationId, Input, Inventory, Lineage, Output, Start,
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{Nanos, NodeId};
 
-use super::{Agent, PendingFence, ReplayPhase, STARTUP_TIMEOUT};
+use super::{Agent, AgentEvent, PendingFence, ReplayPhase, STARTUP_TIMEOUT};
 use crate::host::bound::start_bound_requests;
 use crate::host::inventory::read_stores;
 use crate::host::migration::{read_latest_proofs, restore_views};
@@ -70,6 +70,7 @@ impl Agent {
             Some(_) => self.list_store_reports(),
             None => {
                 self.context.check_directory()?;
+                self.context.apply_previous_journal()?;
                 let stores = read_stores(&self.context, &self.scenario, &self.plan)?;
                 self.state.unrepaired_nodes =
                     stores.iter().filter(|(_, it)| it.is_unrepaired).map(|(&node, _)| node).collect();
@@ -105,7 +106,10 @@ impl Agent {
         (self.start_time, self.is_halted) = (wall_time.map_or(start.time, |time| time.max(0)), false);
         if self.state.generation.is_none() {
             (self.started_at, self.startup_deadline) = (Instant::now(), self.stopwatch.read_time() + STARTUP_TIMEOUT);
+            let (previous_journal, events) = (context.apply_previous_journal()?, self.event_sender.clone());
             context.claim_directory()?;
+            context
+                .start_journal(previous_journal, start.time, move |error| _ = events.send(AgentEvent::Failed(error)))?;
         }
         match start.get_replay() {
             Some(_) if self.is_exit_requested => {}
@@ -151,6 +155,9 @@ impl Agent {
             (self.nodes, self.replay) = Default::default();
         }
         let new_nodes = self.list_new_nodes(lineage);
+        for &node in &new_nodes {
+            slotsim_store::discard_seal(&context.layout.get_node_arguments(&context.config, node).data_directory)?;
+        }
         if is_admission {
             let proofs =
                 [read_latest_proofs(&context.layout, &context.config), self.plan.latest_proofs.clone()].concat();

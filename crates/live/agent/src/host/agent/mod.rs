@@ -34,7 +34,7 @@ use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
 use super::cancellation::CancellationGuard;
-use super::jobs::{JobContext, NodeProcess};
+use super::jobs::{JobContext, NodeProcess, find_broken_seal};
 use super::node::{ActiveFaults, HostedNode, NodeState, RestartBlocker, RunningNode};
 use super::replay_jobs::Preparation;
 use super::reporter::Report;
@@ -51,6 +51,8 @@ pub enum AgentEvent {
     Spawned(NodeId, Result<NodeProcess>),
     /// The node was not started, because its store has failed the validation.
     StoreLost(NodeId),
+    /// The store of a node that is down has failed a checkpoint.
+    StoreDamaged(NodeId),
     Listening(NodeId),
     OutageRecorded(NodeId, Result<()>),
     Supervisor(Output),
@@ -363,7 +365,10 @@ impl Agent {
                 }
             }
             AgentEvent::OutageRecorded(id, result) => {
-                result.with_context(|| format!("cannot record the outage of node {id}"))?;
+                match find_broken_seal(&result) {
+                    Some(id) => self.report_damaged_store(id),
+                    None => result.with_context(|| format!("cannot record the outage of node {id}"))?,
+                }
                 self.nodes.entry(id).and_modify(|node| node.state = NodeState::Down);
             }
             AgentEvent::StoreLost(id) => {
@@ -371,6 +376,7 @@ impl Agent {
                 (node.state, node.restart_blocker) = (NodeState::Down, Some(RestartBlocker::Recovery));
                 self.request_recovery();
             }
+            AgentEvent::StoreDamaged(id) => self.report_damaged_store(id),
             AgentEvent::NodesSaved(id, duration) => {
                 self.saving_checkpoint.take_if(|saving| *saving == id);
                 self.total_saving_duration += duration;
@@ -384,6 +390,13 @@ impl Agent {
             AgentEvent::Failed(error) => return Err(error),
         }
         Ok(())
+    }
+
+    /// Starts the replay that restores the store of `id`, which is down.
+    fn report_damaged_store(&mut self, id: NodeId) {
+        if self.stop_requested_at.is_none() {
+            self.report_failure(slotsim_supervisor::Failure::NodeKilled(id));
+        }
     }
 
     fn update_phase(&mut self) -> Result<()> {
@@ -409,6 +422,7 @@ impl Agent {
         let is_rebuilding = has_ended && self.context.rebuilder.get().is_some_and(|rebuilder| !rebuilder.is_complete());
         if self.state.phase == HostPhase::Stopping && !is_rebuilding && self.nodes.values().all(HostedNode::is_idle) {
             self.context.sync_node_files(&Vec::from_iter(self.nodes.keys().copied()))?;
+            self.context.delete_journal();
             self.state.phase = HostPhase::Stopped;
         }
         self.is_report_due |= self.state.phase != previous_phase;

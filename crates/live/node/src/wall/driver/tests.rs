@@ -45,6 +45,7 @@ fn create_arguments(directory: &Path, id: u32) -> NodeArguments {
         ["genesis", "secrets", "data", "events"].map(|name| directory.join(name));
     let (genesis_cache, clock_table, audited_slot_file, api_address) = Default::default();
     NodeArguments {
+        journal_table: None,
         generation: None,
         is_replay: false,
         input_log: None,
@@ -92,7 +93,7 @@ fn create_process(arguments: &NodeArguments, clock: &Clock) -> (Process, Store) 
     let genesis =
         Genesis { config, scenario: SCENARIO.into(), calibrated_scenario: None, public_keys, addresses: Vec::new() };
     let (genesis, listener) = (DecodedGenesis::decode(genesis).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    (Process::create(arguments, (genesis, secrets), listener, store.get_reader(), clock).unwrap(), store)
+    (Process::create(arguments, (genesis, secrets), listener, store.get_reader(), None, clock).unwrap(), store)
 }
 
 /// Makes every later `fdatasync` of the calling thread fail with `EIO`.

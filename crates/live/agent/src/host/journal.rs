@@ -1,0 +1,139 @@
+//! The agent's duties for the host journal: it recovers the previous one, commits the watermark and trims the ring.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use slotsim_channel::generate_random_bytes;
+use slotsim_clock::ClockTable;
+use slotsim_control::layout::iter_nodes;
+use slotsim_journal::{HostJournal, JournalContents};
+use slotsim_node::remove_uncommitted_events;
+use slotsim_store::{SectorReader, apply_journal, read_store_progress, select_journal_capacity, sync_log};
+use slotsim_types::{Nanos, NodeId};
+
+use super::clock::ProtocolClock;
+use super::directory::lock_directory;
+use super::jobs::JobContext;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Within a slot, the durable watermark follows the watermark this often.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
+const TRIM_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A device serves concurrent syncs faster than consecutive ones.
+const SYNC_THREAD_COUNT: usize = 8;
+
+impl JobContext {
+    fn get_journal_path(&self) -> PathBuf {
+        self.layout.get_host_directory(self.host_index).join("journal")
+    }
+
+    fn list_store_directories(&self) -> BTreeMap<NodeId, PathBuf> {
+        let get_entry = |node| (node, self.layout.get_node_arguments(&self.config, node).data_directory);
+        iter_nodes(&self.config).map(get_entry).filter(|(_, directory)| directory.is_dir()).collect()
+    }
+
+    /// Gives the stores the flushes in the journal of an earlier process, if there is one. It must precede any read of them.
+    pub fn apply_previous_journal(&self) -> Result<Option<JournalContents>> {
+        let path = self.get_journal_path();
+        if self.lock.get().is_some() || !path.exists() {
+            return Ok(None);
+        }
+        let _lock = lock_directory(&self.layout, self.host_index)?;
+        let contents = File::open(&path).and_then(|file| JournalContents::read(SectorReader(file)));
+        let contents = contents.with_context(|| format!("cannot read {}", path.display()))?;
+        contents
+            .iter()
+            .try_for_each(|contents| apply_journal(contents, &self.config, &self.list_store_directories()))?;
+        Ok(contents)
+    }
+
+    /// Replaces the `previous` journal, and starts the threads of the new one. The directory must be locked.
+    pub fn start_journal(
+        self: &Arc<Self>,
+        previous: Option<JournalContents>,
+        start_time: Nanos,
+        on_failure: impl FnOnce(anyhow::Error) + Send + 'static,
+    ) -> Result<()> {
+        let Some(ProtocolClock { journal, table, .. }) = self.clock.clone() else { return Ok(()) };
+        previous.iter().try_for_each(|previous| self.finish_journal_recovery(previous.durable_time))?;
+        let host_count = self.bundle.as_ref().map_or(1, |bundle| bundle.plan.get_host_count());
+        let (path, id) = (self.get_journal_path(), u64::from_le_bytes(generate_random_bytes()?));
+        (journal.create_file(&path, id, select_journal_capacity(&self.config, host_count)))
+            .and_then(|()| journal.write_durable_time(start_time))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        let (context, committed_journal) = (self.clone(), journal.clone());
+        thread::spawn(move || {
+            let Err(error) = context.commit_watermarks(&committed_journal, &table);
+            on_failure(anyhow::Error::new(error).context(format!("cannot sync {}", path.display())));
+        });
+        let context = self.clone();
+        thread::spawn(move || context.trim_journal(&journal));
+        Ok(())
+    }
+
+    /// A restart from disk may replace a block that no store has committed, so the checker must not read that it was final.
+    fn finish_journal_recovery(&self, durable_time: Nanos) -> Result<()> {
+        let directories = self.list_store_directories();
+        let progress =
+            directories.par_iter().filter_map(|(&node, path)| read_store_progress(path, &self.config, node).ok());
+        let tip_slot = progress.map(|progress| progress.tip_slot).max().unwrap_or_default();
+        directories.par_iter().try_for_each(|(&node, directory)| {
+            // The node syncs its log again when it starts, and fails alone.
+            _ = sync_log(directory);
+            let path = self.layout.get_node_arguments(&self.config, node).event_log;
+            Ok(remove_uncommitted_events(&path, durable_time, tip_slot)?)
+        })
+    }
+
+    fn commit_watermarks(&self, journal: &HostJournal, table: &ClockTable) -> io::Result<std::convert::Infallible> {
+        let mut committed_at = Instant::now();
+        loop {
+            let (watermark, durable_watermark) = (table.get_watermark(), table.get_durable_watermark());
+            let is_new_slot = self.config.get_slot_at(watermark) > self.config.get_slot_at(durable_watermark);
+            if is_new_slot || (watermark > durable_watermark && committed_at.elapsed() >= COMMIT_INTERVAL) {
+                journal.sync_records()?;
+                journal.write_durable_time(watermark)?;
+                table.raise_durable_watermark(watermark);
+                committed_at = Instant::now();
+            } else {
+                journal.check_failure()?;
+                thread::sleep(POLL_INTERVAL);
+            }
+        }
+    }
+
+    /// While trimming fails, the ring fills, and each node then syncs its own log and meets the error itself.
+    fn trim_journal(&self, journal: &HostJournal) {
+        loop {
+            thread::sleep(TRIM_POLL_INTERVAL);
+            if journal.is_half_full() {
+                _ = journal.trim_records(|| self.sync_logs());
+            }
+        }
+    }
+
+    fn sync_logs(&self) -> io::Result<()> {
+        let directories = Vec::from_iter(self.list_store_directories().into_values());
+        thread::scope(|scope| {
+            let chunks = directories.chunks(directories.len() / SYNC_THREAD_COUNT + 1);
+            let threads =
+                Vec::from_iter(chunks.map(|chunk| scope.spawn(|| chunk.iter().try_for_each(|it| sync_log(it)))));
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
+        })
+    }
+
+    /// Deletes this process's journal after its nodes have ended. If that fails, the next process applies it.
+    pub fn delete_journal(&self) {
+        if let Some(ProtocolClock { journal, .. }) = self.clock.as_ref().filter(|_| self.lock.get().is_some()) {
+            let result = self.sync_logs().and_then(|()| journal.write_durable_time(Nanos::MAX));
+            _ = result.and_then(|()| fs::remove_file(self.get_journal_path()));
+        }
+    }
+}
