@@ -70,7 +70,7 @@ fn post_states_of_two_payloads_are_equal_on_both_backends_or_on_neither() {
     let config = std::sync::Arc::new(Config::new_uniform(4, 2));
     let list_equalities = |backend: &dyn Backend| {
         let state = backend.create_genesis_state();
-        let roots = [(1, 4, 1000), (2, 5, 1000), (1, 4, 1001), (1, 4, 2000), (1, 4, 0), (2, 5, 50)].map(
+        let roots = [(1, 4, 1000), (2, 5, 1000), (1, 5, 1001), (2, 4, 1000), (1, 4, 2000), (1, 4, 0), (2, 5, 50)].map(
             |(slot, builder, length)| {
                 state
                     .execute(&backend.build_payload(&*state, Slot(slot), NodeId(builder), length, &[]).get_payload())

@@ -85,3 +85,23 @@ fn transfer_reaches_the_builders_at_its_true_time() {
         assert_eq!(slot, Some(Slot(expected_slot)), "clock_offset {clock_offset}, lead_time {lead_time}");
     }
 }
+
+/// If that payload and the next one gave the same state without transfers, only transfers would make the builder fetch the second.
+#[test]
+fn transfers_change_no_model_column_if_a_builder_misses_the_payload_after_its_noop() {
+    let settings = r#"
+        slots = 24
+        seed = 1
+        faults = [
+            { kind = "withhold-proof", slots = "2", every = 4 },
+            { kind = "partition", slots = "3", every = 4, groups = [{ builders = "0" }] },
+        ]"#;
+    let create_entry = |slot: u32| InputEntry {
+        time: Nanos::from(slot) * SLOT_DURATION,
+        input: LoggedInput::Transfers([create_transfer(slot, 0)].into()),
+    };
+    let (run, _) = run_with_entries(settings, (1..=20).map(create_entry).collect());
+    let (expected, _) = run_with_entries(settings, Vec::new());
+    assert_ne!(run.summary.digest, expected.summary.digest);
+    assert_eq!(run.summary.model_digest.unwrap(), expected.summary.model_digest.unwrap());
+}

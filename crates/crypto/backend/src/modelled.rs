@@ -3,7 +3,7 @@
 //! Signatures are checksums: they reject whatever a built-in fault or a bug produces, but anyone can compute them.
 //! Fragments carry no data, and any data makes them invalid.
 
-use crate::real::{MIN_TRANSFER_PAYLOAD_BYTES, TRANSFER_BYTES};
+use crate::real::MIN_TRANSFER_PAYLOAD_BYTES;
 use bytes::Bytes;
 use slotsim_state::{LoadResult, Loader, Saveable};
 use slotsim_types::{
@@ -285,8 +285,7 @@ impl ExecutionState for ModelledState {
         if (payload.id.length as usize) < MIN_TRANSFER_PAYLOAD_BYTES {
             return Arc::new(ModelledState { root: self.root });
         }
-        let transfer_count = 1 + (payload.id.length as usize - MIN_TRANSFER_PAYLOAD_BYTES) / TRANSFER_BYTES;
-        Arc::new(ModelledState { root: Digest::compute("slotsim/modelled/state", &(self.root, transfer_count as u64)) })
+        Arc::new(ModelledState { root: Digest::compute("slotsim/modelled/state", &(self.root, payload.id.commitment)) })
     }
 
     fn encode_snapshot(&self) -> Blob {

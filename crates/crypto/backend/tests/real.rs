@@ -112,8 +112,16 @@ fn generated_transfers_are_skewed_and_each_executes_once() {
 
     // If slot 1 is a no-op, another builder includes its transfers again. If it is proven, they have no second effect.
     let repeated = build_payload(&backend, &*genesis, 2, 3000, &[]);
-    assert_eq!(list_transfers(&backend, &repeated), transfers[..3000]);
-    assert_eq!(state.execute(&repeated).get_root(), state.get_root());
+    let mut repeated_transfers = list_transfers(&backend, &repeated);
+    // Only the last transfer is that of the bid itself.
+    let Transfer { from, to, amount, nonce } = repeated_transfers.pop().unwrap();
+    assert!(repeated_transfers == transfers[..2999]);
+    if expected[from as usize].nonce == nonce {
+        expected[from as usize].nonce += 1;
+        expected[from as usize].balance -= amount;
+        expected[to as usize].balance += amount;
+    }
+    assert!(list_accounts(&*state.execute(&repeated)) == expected);
 }
 
 #[test]

@@ -230,7 +230,7 @@ impl Backend for RealBackend {
         transfers: &[Transfer],
     ) -> Arc<dyn EncodedPayload> {
         let state = (state as &dyn Any).downcast_ref().expect("`state` must come from a RealBackend");
-        let bytes = transfers::generate_payload(self.config.seed, state, builder, length as usize, transfers);
+        let bytes = transfers::generate_payload(self.config.seed, state, (slot, builder), length as usize, transfers);
         Arc::new(RealPayload::encode(self.config.clone(), self.code.clone(), slot, bytes))
     }
 }

@@ -3,7 +3,7 @@
 //! A payload is the builder's 4-byte node id, as many transfers as fit, and zeros.
 
 use super::state::{self, ACCOUNT_COUNT, AccountState, CLIENT_ACCOUNT_COUNT};
-use slotsim_types::{ExecutionState, NodeId, Transfer, derive_random, mix_bits};
+use slotsim_types::{ExecutionState, NodeId, Slot, Transfer, derive_random, mix_bits};
 
 /// The encoded size of a transfer: its fields, and pseudo-random bytes with the size of a signature and fee fields.
 pub const TRANSFER_BYTES: usize = 104;
@@ -109,11 +109,28 @@ fn generate_transfers(seed: u64, state: &AccountState) -> impl Iterator<Item = T
     })
 }
 
+/// Returns the last transfer of a payload. It gives each bid a post-state of its own. Builders find states by their roots,
+/// so a run's timing would depend on clients if their transfers decided whether two roots are equal.
+fn generate_last_transfer(
+    seed: u64,
+    state: &AccountState,
+    (slot, builder): (Slot, NodeId),
+    earlier_transfers: &[Transfer],
+) -> Transfer {
+    let draw = |index, bound: u64| derive_random(seed, "last-transfer", &[slot.0, builder.0.into(), index]) % bound;
+    let range = u64::from(ACCOUNT_COUNT - CLIENT_ACCOUNT_COUNT);
+    let [from, to] =
+        [0, 1 + draw(0, range - 1)].map(|offset| CLIENT_ACCOUNT_COUNT + ((draw(1, range) + offset) % range) as u32);
+    let sent_count = earlier_transfers.iter().filter(|transfer| transfer.from == from).count() as u64;
+    let nonce = state::decode_account(&state.get_accounts()[from as usize]).nonce.wrapping_add(sent_count);
+    Transfer { from, to, amount: 1 + draw(2, MAX_GENERATED_AMOUNT), nonce }
+}
+
 /// Returns a payload of `length` bytes with the executable `submitted` transfers first, and generated ones after them.
 pub fn generate_payload(
     seed: u64,
     state: &AccountState,
-    builder: NodeId,
+    (slot, builder): (Slot, NodeId),
     length: usize,
     submitted: &[Transfer],
 ) -> Vec<u8> {
@@ -121,9 +138,12 @@ pub fn generate_payload(
     let (header, body) = bytes.split_at_mut(HEADER_BYTES.min(length));
     header.copy_from_slice(&builder.0.to_le_bytes()[..header.len()]);
     let outputs = body.as_chunks_mut().0;
-    let mut transfers = select_client_transfers(state, submitted, outputs.len());
+    let Some(last_index) = outputs.len().checked_sub(1) else { return bytes };
+    let mut transfers = select_client_transfers(state, submitted, last_index);
+    transfers.reserve_exact(outputs.len() - transfers.len());
     // Generating in a short loop of its own lets the CPU overlap the cache misses of many accounts.
-    transfers.extend(generate_transfers(seed, state).take(outputs.len() - transfers.len()));
+    transfers.extend(generate_transfers(seed, state).take(last_index - transfers.len()));
+    transfers.push(generate_last_transfer(seed, state, (slot, builder), &transfers));
     for (output, transfer) in outputs.iter_mut().zip(transfers) {
         encode_transfer(&transfer, output);
     }

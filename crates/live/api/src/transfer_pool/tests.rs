@@ -64,7 +64,7 @@ impl TestPool {
     fn execute_transfers(&mut self, transfers: &[Transfer]) {
         for batch in transfers.chunks(MAX_PENDING_TRANSFERS) {
             let Snapshot { slot, state } = &self.saved;
-            let length = ((batch.len() + 1) * TRANSFER_BYTES) as u32;
+            let length = ((batch.len() + 2) * TRANSFER_BYTES) as u32;
             let payload = self.backend.build_payload(&**state, *slot, NodeId(4), length, batch).get_payload();
             self.saved = Snapshot { slot: *slot + 1, state: state.execute(&payload) };
         }
