@@ -1,15 +1,24 @@
 //! Runs one case on both engines, and compares their results.
 
 use crate::check::{Failure, reject_case, run_scenario};
+use crate::process_kills::kill_node_processes;
 use slotsim_results::{RunDirectory, SlotRow, Summary, is_model_column};
+use slotsim_types::derive_index;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::thread;
+
+const CHECKPOINT_INTERVALS: [&str; 3] = ["100ms", "300ms", "2s"];
 
 /// Runs the scenario in `text` on the virtual engine, and on the live engine of the `slotsim` program at `executable`.
+/// The live run takes frequent checkpoints, and loses node processes.
 /// Fails unless their rows, their `model_digest` and their exit statuses are equal.
 pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure> {
-    let (_, expected) = run_scenario(text)?;
-    let (summary, rows) = run_live(text, executable)?;
+    let (scenario, expected) = run_scenario(text)?;
+    let (summary, rows) = run_live(text, executable, scenario.get_settings().seed, expected.rows.len())?;
+    if summary.disturbed_from_slot.is_some() {
+        return Err(Failure::LiveRun(format!("a replay has failed:\n{summary}")));
+    }
     let describe_totals = |summary: &Summary| {
         format!("model_digest {:?} and exit status {}", summary.model_digest, summary.get_exit_status())
     };
@@ -23,13 +32,20 @@ pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure
     }
 }
 
-fn run_live(text: &str, executable: &Path) -> Result<(Summary, Vec<SlotRow>), Failure> {
+fn run_live(text: &str, executable: &Path, seed: u64, slot_count: usize) -> Result<(Summary, Vec<SlotRow>), Failure> {
     let directory = tempfile::Builder::new().prefix("slotsim-fuzz-").tempdir().map_err(reject_case)?;
-    let [case_path, output_directory] = ["case.toml", "run"].map(|name| directory.path().join(name));
+    let path = directory.path().canonicalize().map_err(reject_case)?;
+    let [case_path, output_directory] = ["case.toml", "run"].map(|name| path.join(name));
     std::fs::write(&case_path, text).map_err(reject_case)?;
     let mut command = Command::new(executable);
     command.arg("run").arg(case_path).args(["--engine", "live", "--clock", "fast", "--output"]).arg(&output_directory);
-    let output = command.stdin(Stdio::null()).output().map_err(reject_case)?;
+    let interval = CHECKPOINT_INTERVALS[derive_index(seed, "checkpoint-interval", &[], CHECKPOINT_INTERVALS.len())];
+    command.args(["--checkpoint-interval", interval]).stdin(Stdio::null());
+    let output = thread::scope(|scope| {
+        let run = scope.spawn(|| command.output());
+        kill_node_processes(&output_directory, seed, slot_count, || run.is_finished());
+        run.join().expect("`Command::output` does not panic").map_err(reject_case)
+    })?;
     let results = RunDirectory::open(&output_directory).and_then(|run| Ok((run.read_summary()?, run.read_rows()?)));
     results
         .map_err(|_| Failure::LiveRun(format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim())))

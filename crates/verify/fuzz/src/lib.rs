@@ -13,6 +13,7 @@ mod engines;
 mod generator;
 mod honest_blocks;
 mod other_strategy;
+mod process_kills;
 mod reload;
 mod requirement;
 mod shrink;

@@ -1,0 +1,61 @@
+//! Kills node processes of a live run in seeded slots. No fault asks for that, so it must change no row.
+
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use serde::Deserialize;
+use slotsim_types::derive_index;
+use std::os::unix::ffi::OsStrExt;
+use std::{fs, path::Path, thread, time::Duration};
+
+const MAX_KILL_COUNT: usize = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The limit on the wall time between a kill's slot, or the previous kill, and that kill.
+const MAX_DELAY_MILLISECONDS: usize = 300;
+
+#[derive(Deserialize)]
+struct Endpoint {
+    pid: Option<i32>,
+}
+
+/// Kills processes of the run in `run_directory` until `has_ended`. Half of the kills follow another one at once, so that they
+/// interrupt its recovery. A quarter hit every node.
+pub fn kill_node_processes(run_directory: &Path, seed: u64, slot_count: usize, has_ended: impl Fn() -> bool) {
+    let draw = |stream, index: usize, bound| derive_index(seed, stream, &[index as u64], bound);
+    let kill_count = draw("kill-count", 0, MAX_KILL_COUNT + 1);
+    let mut slots = Vec::from_iter((0..kill_count).map(|index| 1 + draw("kill-slot", index, slot_count.max(1))));
+    slots.sort_unstable();
+    for (index, slot) in slots.into_iter().enumerate() {
+        let is_overlapping = index > 0 && draw("kill-overlap", index, 2) == 0;
+        while !is_overlapping && count_rows(run_directory) < slot && !has_ended() {
+            thread::sleep(POLL_INTERVAL);
+        }
+        if has_ended() {
+            return;
+        }
+        thread::sleep(Duration::from_millis(draw("kill-delay", index, MAX_DELAY_MILLISECONDS) as u64));
+        let mut pids = read_pids(run_directory);
+        if !pids.is_empty() && draw("kill-all", index, 4) != 0 {
+            pids = vec![pids[draw("kill-node", index, pids.len())]];
+        }
+        pids.into_iter().for_each(|pid| kill_process_of_run(run_directory, pid));
+    }
+}
+
+fn count_rows(run_directory: &Path) -> usize {
+    fs::read_to_string(run_directory.join("slots.csv")).map_or(0, |text| text.lines().skip(1).count())
+}
+
+fn read_pids(run_directory: &Path) -> Vec<Pid> {
+    let bytes = fs::read(run_directory.join("endpoints.json")).unwrap_or_default();
+    let endpoints: Vec<Endpoint> = serde_json::from_slice(&bytes).unwrap_or_default();
+    endpoints.into_iter().filter_map(|endpoint| Pid::from_raw(endpoint.pid?)).collect()
+}
+
+/// Does nothing if the process has ended, also if another one has got its `pid`.
+fn kill_process_of_run(run_directory: &Path, pid: Pid) {
+    let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { return };
+    let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    if command_line.split(|&byte| byte == 0).any(|argument| argument.starts_with(run_directory.as_os_str().as_bytes()))
+    {
+        _ = pidfd_send_signal(process, Signal::KILL);
+    }
+}
