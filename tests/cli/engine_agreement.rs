@@ -1,10 +1,10 @@
 //! A live run has the same rows as a virtual one.
 
-use crate::cluster::{Workspace, assert_output};
+use crate::cluster::{Workspace, assert_output, wait_until};
 use crate::hosts::{create_host_options, spawn_cluster};
 use slotsim_fuzz::find_row_difference;
 use slotsim_results::RunDirectory;
-use std::process::Output;
+use std::{fs, process::Output};
 
 /// Every node fault and disk mode, most of them beginning while the slot's block is voted on.
 pub const NODE_FAULTS: &str = r#"protocol.custody_retention_slots = 8
@@ -185,4 +185,24 @@ fn messages_after_the_deadline_count_toward_their_own_slot() {
             assert_eq!(row.messages, send_count as u64, "messages of slot {} with {option}", row.slot);
         }
     }
+}
+
+/// A bid takes the builders' cores several slots, and their handlers run that far ahead of the clock.
+#[test]
+fn fault_command_takes_effect_after_the_work_that_nodes_have_begun() {
+    let workspace = Workspace::new(40, "virtual.work_time_factor = 300");
+    let scenario = fs::read_to_string(workspace.get_path("small.toml")).unwrap();
+    let scenario = scenario.replace("500ms", "150ms").replace(r#"{ uniform = ["1kB", "20kB"] }"#, "'1MB'");
+    fs::write(workspace.get_path("small.toml"), scenario).unwrap();
+    let run = workspace.spawn_run();
+    wait_until("slot 3 has begun", || {
+        workspace.fetch_json(0, "/v1/status").is_some_and(|it| it["slot"].as_u64() >= Some(3))
+    });
+    assert_output(&workspace.execute("fault out crash --builders all --duration 500ms"), 0, "accepted");
+    run.wait_for_output();
+    workspace.execute("fork out --slot 1 --output virtual");
+    let [digest, expected] = ["out", "virtual"].map(|name| {
+        RunDirectory::open(&workspace.get_path(name)).unwrap().read_summary().unwrap().model_digest.unwrap()
+    });
+    assert_eq!(digest, expected);
 }

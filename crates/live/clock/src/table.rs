@@ -21,6 +21,7 @@ struct Fields {
     barrier: AtomicI64,
     checker_limit: AtomicI64,
     durable_bound: AtomicI64,
+    awaited_bound: AtomicI64,
     /// The `CLOCK_BOOTTIME` from which the run may have gone on without this host; 0 if it never can.
     lease_end: AtomicI64,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
@@ -123,6 +124,20 @@ impl ClockTable {
     /// Lets the clock run until `time`, after which the host would continue if it lost power.
     pub fn set_durable_bound(&self, time: Nanos) {
         self.get_fields().durable_bound.store(time, SeqCst);
+    }
+
+    /// The nodes have been sent every fault command up to this time.
+    pub fn get_durable_bound(&self) -> Nanos {
+        self.get_fields().durable_bound.load(SeqCst)
+    }
+
+    /// Asks the agent for a durable bound of at least `time`, which the work of a node has reached.
+    pub fn raise_awaited_bound(&self, time: Nanos) {
+        self.get_fields().awaited_bound.fetch_max(time, SeqCst);
+    }
+
+    pub fn get_awaited_bound(&self) -> Nanos {
+        self.get_fields().awaited_bound.load(SeqCst)
     }
 
     /// Sets the positive `CLOCK_BOOTTIME` from which the run may have gone on without this host.

@@ -19,6 +19,8 @@ use std::sync::atomic::{AtomicI64, Ordering};
 pub struct Environment {
     /// Multiplies CPU and disk time in the model.
     pub work_time_factor: f64,
+    /// No fault command takes effect after this time.
+    pub max_command_time: Nanos,
     node: NodeId,
     node_constructor: NodeConstructor,
     max_input_time: Arc<AtomicI64>,
@@ -64,6 +66,7 @@ impl Environment {
         });
         Ok(Environment {
             work_time_factor: scenario.get_settings().get_work_time_factor(),
+            max_command_time: config.get_slot_start(scenario.get_final_slot() + 1) - 1,
             node,
             node_constructor,
             max_input_time,

@@ -7,8 +7,8 @@ use slotsim_types::{Nanos, NodeId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-/// A cache over a fault schedule. It holds no state of the run: after a fault command, or to continue from saved machines,
-/// an engine creates a new one. The [`EventKind::Fault`] events of the old one do no harm.
+/// A cache over a fault schedule. It holds no state of the run: to continue from saved machines, an engine creates a new
+/// one. The [`EventKind::Fault`] events of an old calendar or schedule do no harm.
 #[derive(Clone)]
 pub struct FaultCalendar {
     schedule: Arc<FaultSchedule>,
@@ -27,6 +27,14 @@ impl FaultCalendar {
         cursor.take_actions(applied_time).for_each(drop);
         let (pending_actions, network_conditions) = Default::default();
         FaultCalendar { schedule, cursor, horizon: applied_time, pending_actions, network_conditions }
+    }
+
+    /// Continues with `schedule`, which equals the previous one up to and including `time`. Later actions must be loaded again.
+    pub fn replace_schedule(&mut self, schedule: Arc<FaultSchedule>, time: Nanos) {
+        let mut pending_actions = std::mem::take(&mut self.pending_actions);
+        pending_actions.values_mut().for_each(|actions| actions.retain(|action| action.time <= time));
+        pending_actions.retain(|_, actions| !actions.is_empty());
+        *self = FaultCalendar { pending_actions, ..FaultCalendar::new(schedule, time.min(self.horizon)) };
     }
 
     pub fn get_schedule(&self) -> &Arc<FaultSchedule> {

@@ -80,6 +80,13 @@ pub trait Engine: Storage {
     /// Calls [`FaultCalendar::load_actions`] for at least `time`, and queues the resulting events.
     fn load_fault_actions(&mut self, time: Nanos);
 
+    /// Waits until no further fault command can take effect by `time`, which a busy core reaches ahead of the clock. Returns
+    /// whether the calendar has changed.
+    #[inline(always)]
+    fn wait_for_fault_commands(&mut self, _time: Nanos) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
+
     /// Returns the node for a start of the machine `id`.
     fn create_node(&mut self, id: NodeId) -> Box<dyn Node>;
 

@@ -29,6 +29,7 @@ pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, fi
             let bound = match &clock {
                 // During a replay the table already reads its end, and a failed replay must not have raised the bound.
                 Some(clock) => compute_bound(clock.switch.read_scheduler(|scheduler| scheduler.get_input_time()))
+                    .max((table.get_awaited_bound() / slot_duration + 1) * slot_duration - 1)
                     .min(final_time.max(table.get_checker_limit()).max(table.get_time())),
                 None => compute_bound(table.get_time()),
             };

@@ -2,11 +2,11 @@
 
 use crate::Command;
 use crate::encoding::{create_proof_padding, get_fragment_data};
-use crate::recovery::requests::{Request, Response, decode_values, encode_values};
+use crate::recovery::requests::{Replay, Request, Response, decode_values, encode_values};
 use crate::sys::Notifier;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use slotsim_clock::Grant;
 use slotsim_state::Saveable;
@@ -17,7 +17,7 @@ use slotsim_types::{Availability, Config, GossipMessage, Message};
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 pub enum Frame {
     Command(Command),
@@ -32,12 +32,22 @@ pub struct SwitchConnection {
     delivered_bodies: DeliveredBodies,
     proof_padding: Bytes,
     availability: Availability,
+    /// What has cancelled the current grant: a replay, or with `Some(None)` the end of the input.
+    pub cancellation: Option<Option<Box<Replay>>>,
 }
 
 impl SwitchConnection {
     pub fn new(socket: OwnedFd, config: &Config) -> SwitchConnection {
         let ((reader, writer, delivered_bodies), proof_padding) = (Default::default(), create_proof_padding(config));
-        SwitchConnection { socket, reader, writer, delivered_bodies, proof_padding, availability: config.availability }
+        SwitchConnection {
+            socket,
+            reader,
+            writer,
+            delivered_bodies,
+            proof_padding,
+            availability: config.availability,
+            cancellation: None,
+        }
     }
 
     /// Blocks until the next frame, and returns `None` at the end of the input.
@@ -56,6 +66,27 @@ impl SwitchConnection {
                 decode_values(Packet::unwrap_values(packets)).context("cannot decode a request of the agent")?,
             ),
         }))
+    }
+
+    /// During a grant: returns the next command, if one arrives within `timeout`. It fails after setting `cancellation`.
+    pub fn poll_command(&mut self, timeout: Duration) -> Result<Option<Command>> {
+        let timeout = Timespec::try_from(timeout)?;
+        while self.reader.has_buffered_bytes()
+            || retry_on_intr(|| poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&timeout)))? > 0
+        {
+            self.cancellation = Some(match self.read_frame()? {
+                Some(Frame::Command(command)) => return Ok(Some(command)),
+                Some(Frame::Grant(..)) => bail!("received a grant during another one"),
+                Some(Frame::Request(Request::StartReplay(replay))) => Some(replay),
+                Some(Frame::Request(request)) => {
+                    self.refuse_request(&request, "it has a grant")?;
+                    continue;
+                }
+                None => None,
+            });
+            bail!("the grant was cancelled");
+        }
+        Ok(None)
     }
 
     /// Answers the oldest open request.

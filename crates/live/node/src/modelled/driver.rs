@@ -6,7 +6,7 @@ use crate::process::{MAX_BATCH_DURATION, Process};
 use crate::{Command, NodeError};
 use anyhow::{Result, ensure};
 use slotsim_clock::get_monotonic_time;
-use slotsim_machine::{Engine, EventKind, FaultCalendar, Machine, Model, PendingEvent, iter_retrieval_events};
+use slotsim_machine::{Engine, EventKind, Machine, Model, PendingEvent, iter_retrieval_events};
 use slotsim_state::Saveable;
 use slotsim_store::Store;
 use slotsim_switch::{NodeReport, Packet, Route};
@@ -77,10 +77,7 @@ impl<'a> ModelDriver<'a> {
     }
 
     pub fn apply_command(&mut self, command: Command) -> Result<()> {
-        self.engine.process.apply_command(command)?;
-        let loaded_time = self.engine.calendar.get_horizon();
-        self.engine.calendar = FaultCalendar::new(self.engine.process.environment.get_schedule(), self.state.now);
-        self.engine.load_fault_actions(loaded_time);
+        self.engine.apply_command(command)?;
         self.state.machine.forget_crash_time();
         Ok(())
     }

@@ -3,9 +3,10 @@
 //! The clock waits for the host, so each operation blocks until it has really finished.
 
 use super::connection::SwitchConnection;
-use crate::NodeError;
+use crate::clock::Clock;
 use crate::process::{Incarnation, Process};
 use crate::prover::{Prover, select_thread_count};
+use crate::{Command, NodeError};
 use anyhow::Context;
 use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, NO_INPUT, PendingEvent, ScheduledEvent, Storage};
 use slotsim_results::Measurement;
@@ -22,6 +23,7 @@ use std::{mem, thread};
 
 /// A node that waits for its prover shows the switch this often that it is not stuck.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+const BOUND_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Saveable)]
 pub struct EngineState {
@@ -50,6 +52,9 @@ pub struct LiveEngine<'a> {
     state: EngineState,
     current_event: PendingEvent,
     current_order: u64,
+    current_time: Nanos,
+    /// The node has every fault command up to this time.
+    command_bound: Nanos,
     outputs: Vec<Output>,
     /// The messages that the switch has not got yet, each as an [`Input::Message`].
     pub outbox: Vec<(Route, Input)>,
@@ -80,6 +85,8 @@ impl<'a> LiveEngine<'a> {
             state,
             current_event: PendingEvent { input: NO_INPUT, kind: EventKind::Fault },
             current_order: 0,
+            current_time: applied_time,
+            command_bound: applied_time,
             outputs: Vec::new(),
             outbox: Vec::new(),
             proof_slot: Slot::GENESIS,
@@ -98,6 +105,8 @@ impl<'a> LiveEngine<'a> {
             calendar: _,
             current_event: _,
             current_order: _,
+            current_time: _,
+            command_bound: _,
             outputs: _,
             outbox: _,
             prover: _,
@@ -105,6 +114,15 @@ impl<'a> LiveEngine<'a> {
             finished_proofs: _,
         } = self;
         (process, store, state)
+    }
+
+    /// The machine must forget its crash time afterwards.
+    pub fn apply_command(&mut self, command: Command) -> anyhow::Result<()> {
+        self.process.apply_command(command)?;
+        let loaded_time = self.calendar.get_horizon();
+        self.calendar.replace_schedule(self.process.environment.get_schedule(), self.current_time);
+        self.load_fault_actions(loaded_time);
+        Ok(())
     }
 
     pub fn queue_event(&mut self, ScheduledEvent { time, order, kind, .. }: ScheduledEvent) {
@@ -119,7 +137,7 @@ impl<'a> LiveEngine<'a> {
     /// Makes the earliest event the current one, and returns its time and its order.
     pub fn pop_event(&mut self) -> Option<(Nanos, u64)> {
         let ((time, order, _), event) = self.state.events.pop_first()?;
-        (self.current_event, self.current_order) = (event, order);
+        (self.current_event, self.current_time, self.current_order) = (event, time, order);
         Some((time, order))
     }
 
@@ -254,6 +272,25 @@ impl Engine for LiveEngine<'_> {
     fn load_fault_actions(&mut self, time: Nanos) {
         let events = self.calendar.load_actions(time, |node| node == self.process.id);
         events.into_iter().for_each(|event| self.queue_event(event));
+    }
+
+    fn wait_for_fault_commands(&mut self, time: Nanos) -> Result<bool, NodeError> {
+        let (time, mut has_changed) = (time.min(self.process.environment.max_command_time), false);
+        while time > self.command_bound
+            && let Clock::Protocol(table) = &self.process.clock
+        {
+            table.raise_awaited_bound(time);
+            self.command_bound = table.get_durable_bound();
+            let timeout = if time > self.command_bound { BOUND_POLL_INTERVAL } else { Duration::ZERO };
+            if !timeout.is_zero() {
+                self.connection.report_wait()?;
+            }
+            while let Some(command) = self.connection.poll_command(timeout)? {
+                self.apply_command(command)?;
+                has_changed = true;
+            }
+        }
+        Ok(has_changed)
     }
 
     fn create_node(&mut self, _id: NodeId) -> Box<dyn Node> {

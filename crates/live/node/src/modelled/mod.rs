@@ -64,7 +64,11 @@ fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<Frame>) -> Res
         match frame {
             Frame::Command(command) => driver.apply_command(command)?,
             Frame::Grant(grant, packets) => {
-                driver.run_until(grant.horizon, &packets)?;
+                let result = driver.run_until(grant.horizon, &packets);
+                if let Some(replay) = driver.engine.connection.cancellation.take() {
+                    return Ok(replay.map(|replay| (replay, Some(driver.engine.store))));
+                }
+                result?;
                 if driver.is_stopped() {
                     let (process, connection, report) = driver.send_final_report()?;
                     if report.has_failed_write {

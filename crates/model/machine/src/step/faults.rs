@@ -7,6 +7,15 @@ use slotsim_scenario::{DiskMode, NodeAction};
 use slotsim_types::{Input, Nanos};
 
 impl<E: Engine> Step<'_, E> {
+    /// Must follow all work, because later outputs and handlers read the faults at the time that the core has reached.
+    #[inline(always)]
+    pub(super) fn wait_for_fault_commands(&mut self) -> Result<(), E::Error> {
+        if self.engine.wait_for_fault_commands(self.machine.busy_until)? {
+            self.machine.forget_crash_time();
+        }
+        Ok(())
+    }
+
     /// Returns whether the node crashes at or before `time`. Nothing that it would do from a crash on happens.
     #[cold]
     pub(super) fn has_crash_by(&mut self, time: Nanos) -> bool {

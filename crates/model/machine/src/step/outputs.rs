@@ -20,6 +20,7 @@ impl<E: Engine> Step<'_, E> {
             [Output::Work(work)] if machine.busy_until < machine.min_crash_time => {
                 machine.busy_until += self.model.get_work_duration(work);
                 std::mem::forget(outputs.pop());
+                self.wait_for_fault_commands()?;
             }
             _ => return self.apply_each_output(),
         }
@@ -48,6 +49,7 @@ impl<E: Engine> Step<'_, E> {
                 Output::Work(work) => {
                     machine.busy_until += model.get_work_duration(*work);
                     trivial_count += 1;
+                    self.wait_for_fault_commands()?;
                 }
                 Output::Send { to, message } => {
                     self.send_message(*to, message, |message| std::mem::replace(message, NO_MESSAGE));
