@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 /// In the host's run directory. Only its owner can enter it.
 const DIRECTORY_NAME: &str = "transfers";
-const SOCKET_NAME: &str = "commit.sock";
+const SOCKET_NAME: &str = "socket-path";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Each entry of the log costs a flush on every host.
@@ -30,8 +30,9 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns once `transfers` are committed. After an error they may still be.
 pub(crate) fn commit_transfers(run_directory: &Path, transfers: &[Transfer]) -> io::Result<()> {
-    let mut stream =
-        UnixStream::connect(SocketDirectory::open(&run_directory.join(DIRECTORY_NAME))?.get_socket_path(SOCKET_NAME))?;
+    let mut stream = UnixStream::connect(
+        SocketDirectory::open(&run_directory.join(DIRECTORY_NAME))?.read_unlinked_path(SOCKET_NAME)?,
+    )?;
     stream.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
     stream.write_all(&borsh::to_vec(transfers)?)?;
     stream.shutdown(Shutdown::Write)?;
@@ -93,7 +94,7 @@ fn spawn_batch_thread(
 }
 
 fn bind_listener(directory: &Path) -> io::Result<UnixListener> {
-    UnixListener::bind(SocketDirectory::create(directory)?.get_socket_path(SOCKET_NAME))
+    SocketDirectory::create(directory)?.bind_unlinked(SOCKET_NAME, UnixListener::bind)
 }
 
 fn read_request(stream: UnixStream) -> io::Result<Request> {
@@ -117,6 +118,8 @@ mod tests {
             Ok(sender.send(transfers)?)
         };
         serve_transfers(directory.path(), commit, || anyhow::bail!("no majority")).unwrap();
+        let mut entries = std::fs::read_dir(directory.path().join(DIRECTORY_NAME)).unwrap();
+        assert!(entries.all(|entry| entry.unwrap().file_type().unwrap().is_file()), "backup tools fail on a socket");
         assert!(synchronize_log(directory.path()).is_err());
         assert!(commit_transfers(directory.path(), &[refused]).is_err());
         assert!(commit_transfers(directory.path(), &[accepted; MAX_BATCH_SIZE + 1]).is_err());

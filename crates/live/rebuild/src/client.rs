@@ -27,7 +27,7 @@ impl RebuildClient {
     pub fn connect(run_directory: &Path) -> io::Result<RebuildClient> {
         let (directory, reports) =
             (SocketDirectory::open(&run_directory.join(DIRECTORY_NAME))?, UnixDatagram::unbound()?);
-        reports.connect(directory.get_socket_path(REPORT_SOCKET_NAME))?;
+        reports.connect(directory.read_unlinked_path(REPORT_SOCKET_NAME)?)?;
         let fingerprints = File::open(run_directory.join(DIRECTORY_NAME).join(FINGERPRINT_FILE_NAME))?;
         Ok(RebuildClient { directory, reports, fingerprints })
     }
@@ -49,7 +49,7 @@ impl RebuildClient {
 
     fn send_query<T: BorshDeserialize>(&self, query: &Query) -> io::Result<T> {
         let (mut stream, mut response) =
-            (UnixStream::connect(self.directory.get_socket_path(QUERY_SOCKET_NAME))?, Vec::new());
+            (UnixStream::connect(self.directory.read_unlinked_path(QUERY_SOCKET_NAME)?)?, Vec::new());
         stream.set_read_timeout(matches!(query, Query::Shard(..)).then_some(SHARD_TIMEOUT))?;
         stream.write_all(&borsh::to_vec(query)?)?;
         stream.shutdown(Shutdown::Write)?;

@@ -8,9 +8,9 @@ use std::time::Duration;
 /// In the host's run directory.
 pub const DIRECTORY_NAME: &str = "rebuild";
 /// Takes datagrams, each a `(NodeId, ArchiveReport)`.
-pub const REPORT_SOCKET_NAME: &str = "reports.sock";
+pub const REPORT_SOCKET_NAME: &str = "report-socket-path";
 /// A connection carries one [`Query`], and one `Result<Vec<u8>, String>` back. It sees every earlier report.
-pub const QUERY_SOCKET_NAME: &str = "queries.sock";
+pub const QUERY_SOCKET_NAME: &str = "query-socket-path";
 /// Holds a little-endian `u64` for each slot.
 pub const FINGERPRINT_FILE_NAME: &str = "fingerprints";
 /// After this time a node stops waiting for a shard, shows that it is not stuck, and asks again.

@@ -42,8 +42,8 @@ impl Rebuilder {
     /// Starts with an empty catalog. `files` are the stores of this host.
     pub fn start(run_directory: &Path, files: HostFiles, backend: Arc<RealBackend>) -> io::Result<Rebuilder> {
         let directory = SocketDirectory::create(&run_directory.join(DIRECTORY_NAME))?;
-        let listener = UnixListener::bind(directory.get_socket_path(QUERY_SOCKET_NAME))?;
-        let reports = UnixDatagram::bind(directory.get_socket_path(REPORT_SOCKET_NAME))?;
+        let listener = directory.bind_unlinked(QUERY_SOCKET_NAME, UnixListener::bind)?;
+        let reports = directory.bind_unlinked(REPORT_SOCKET_NAME, UnixDatagram::bind)?;
         reports.set_nonblocking(true)?;
         let fingerprints = fs::File::create(run_directory.join(DIRECTORY_NAME).join(FINGERPRINT_FILE_NAME))?;
         let file = create_entry_file(run_directory, 0)?;
