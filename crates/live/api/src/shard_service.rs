@@ -39,7 +39,7 @@ pub(crate) fn serve_shard(shared: &Shared, encoded_name: &str) -> Response {
 /// Returns `None` if this validator cannot tell whether it holds the shard.
 fn read_own_shard(shared: &Shared, payload: PayloadId) -> Option<Option<Fragment>> {
     let (reader, progress) = (&shared.options.shard_reader, shared.get_progress());
-    if !progress.is_started || payload.length > shared.options.config.max_payload_bytes {
+    if payload.length > shared.options.config.max_payload_bytes {
         return None;
     }
     let read_shard = || match reader.read_shard(payload)? {
@@ -49,7 +49,11 @@ fn read_own_shard(shared: &Shared, payload: PayloadId) -> Option<Option<Fragment
         }
         shard => Ok(shard),
     };
-    shared.check_read(read_shard()).ok()
+    match progress.is_started {
+        true => shared.check_read(read_shard()).ok(),
+        // Downloads need the shards of a new process during its replay, but its store may be incomplete until that ends.
+        false => read_shard().ok().filter(Option::is_some),
+    }
 }
 
 /// Gets and verifies the shard of `validator`, whose API is at `address`.

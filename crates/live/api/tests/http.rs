@@ -631,7 +631,9 @@ fn validator_serves_a_shard_of_its_log_only_to_its_own_chain_and_not_while_it_is
         let name = hex::encode(borsh::to_vec(&(chain_id, validator, payload)).unwrap());
         holder.send_request("GET", &format!("/internal/shards/{name}"), "", "")
     };
-    assert_eq!(read_response(request_shard(chain_id, 1, shard.payload)).0, 503);
+    // Before its first status, as during a replay, it denies no shard.
+    assert_eq!(read_response(request_shard(chain_id, 1, holder.payload.id)).0, 503);
+    assert_eq!(read_response(request_shard(chain_id, 1, shard.payload)), (200, borsh::to_vec(&Some(&shard)).unwrap()));
     holder.publish_status(true, 199);
     assert_eq!(read_response(request_shard(chain_id, 1, holder.payload.id)), (200, vec![0]));
     assert_eq!(read_response(request_shard(chain_id, 2, shard.payload)).0, 404);
