@@ -286,7 +286,7 @@ impl Attempt {
     fn prepare_restart(&mut self, replica: &mut Replica, cause: RestartCause) {
         self.assessment.plan_restart(cause);
         self.phase = Phase::AwaitingLeaseExpiry;
-        if self.assessment.needs_count() {
+        if self.assessment.needs_count(&replica.settings) {
             let get_input = |entry: &Entry| if let Entry::Input(input) = entry { Some(input.clone()) } else { None };
             let mut pending_inputs = std::mem::take(&mut self.pending_inputs);
             pending_inputs.extend(replica.iter_proposals().filter_map(get_input));

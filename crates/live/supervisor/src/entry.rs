@@ -92,6 +92,9 @@ pub enum LossCause {
     Mismatched,
     #[error("not rebuilt since an earlier loss")]
     Incomplete,
+    /// Only a refusal names it, because it is unknown which of these stores had more.
+    #[error("older than the last saved slot")]
+    Lagging,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

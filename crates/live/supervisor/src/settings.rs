@@ -64,6 +64,11 @@ impl Settings {
         self.validator_count.div_ceil(3) as usize
     }
 
+    /// Returns N - Q, the number of validators that need not have voted for a saved block.
+    pub(crate) fn get_max_lagging_count(&self) -> usize {
+        self.validator_count as usize / 3
+    }
+
     pub(crate) fn is_validator(&self, node: NodeId) -> bool {
         node.0 < self.validator_count
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, Slot};
 
 use crate::generation::GenerationId;
 
@@ -31,6 +31,9 @@ pub struct StoreReport {
     pub is_rebuilding: bool,
     /// A protocol time that the node is known to have reached.
     pub reached_time: Option<Nanos>,
+    /// The slots of the last saved block and of the lock. They matter only if no host has a running node.
+    pub saved_slot: Slot,
+    pub lock_slot: Slot,
 }
 
 /// A host's answer to [`Output::Fence`](crate::Output::Fence).

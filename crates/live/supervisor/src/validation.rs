@@ -52,6 +52,8 @@ pub(crate) struct Assessment {
     /// The nodes that may still lack what they had flushed before an earlier replay.
     incomplete_nodes: BTreeSet<NodeId>,
     rebuilding_nodes: BTreeSet<NodeId>,
+    /// If no node runs: those whose stores have neither the last block that any store has saved, nor a lock above it.
+    lagging_nodes: BTreeSet<NodeId>,
     members: BTreeSet<HostIndex>,
     restarted_hosts: BTreeSet<HostIndex>,
     unrepaired_nodes: BTreeSet<NodeId>,
@@ -93,7 +95,7 @@ impl Assessment {
         // The wall clock cannot wait for its bound.
         let max_time = previous_start_time.filter(|_| !settings.is_wall_clock).map(|time| time.max(state.bound));
         let is_past_bound = |time| max_time.is_some() && time > max_time;
-        let mut hosts_past_bound = BTreeSet::new();
+        let (mut hosts_past_bound, mut valid_stores) = (BTreeSet::new(), Vec::new());
         for (node, &host_index) in (0..).map(NodeId).zip(&state.lineage.node_hosts) {
             let Some(host) = hosts.get(&host_index) else {
                 if !is_wall_clock_running || declared_lost_hosts.contains(&host_index) {
@@ -116,6 +118,7 @@ impl Assessment {
                 assessment.outdated_nodes.extend(loss.map(|_| node));
                 assessment.incomplete_nodes.extend(is_incomplete.then_some(node));
                 assessment.rebuilding_nodes.extend(store.is_rebuilding.then_some(node));
+                valid_stores.push((node, store));
                 reached_time = reached_time.max(store.reached_time);
                 hosts_past_bound.extend(is_past_bound(store.reached_time).then_some(host_index));
                 assessment.unrepaired_nodes.extend(store.is_unrepaired.then_some(node));
@@ -123,6 +126,11 @@ impl Assessment {
             if is_wall_clock_running && (!host.is_running || host.inventory.unready_nodes.contains(&node)) {
                 assessment.returning_nodes.insert(node);
             }
+        }
+        if assessment.restarted_hosts == assessment.members {
+            let slot = valid_stores.iter().map(|(_, store)| store.saved_slot).max().unwrap_or_default();
+            valid_stores.retain(|(_, store)| store.saved_slot < slot && store.lock_slot <= slot);
+            assessment.lagging_nodes = valid_stores.into_iter().map(|(node, _)| node).collect();
         }
         // A quorum has flushed each saved slot, on any clock.
         let is_saved_slot_absent = assessment.restarted_hosts == assessment.members
@@ -240,8 +248,17 @@ impl Assessment {
     }
 
     /// Returns false if the verdict is `Restart` whichever validators are faulty.
-    pub fn needs_count(&self) -> bool {
-        !self.losses.is_empty() || !self.returning_nodes.is_empty() || self.must_stop_running_nodes()
+    pub fn needs_count(&self, settings: &Settings) -> bool {
+        !self.losses.is_empty()
+            || !self.returning_nodes.is_empty()
+            || self.count_unrecorded_losses(settings, &self.unrepaired_nodes) > 0
+            || self.must_stop_running_nodes()
+    }
+
+    /// A quorum has flushed a lock above each saved block. So some validators have lost it if too many lag.
+    fn count_unrecorded_losses(&self, settings: &Settings, ignored_nodes: &BTreeSet<NodeId>) -> usize {
+        let validators = self.lagging_nodes.difference(ignored_nodes).filter(|&&node| settings.is_validator(node));
+        validators.count().saturating_sub(settings.get_max_lagging_count())
     }
 
     fn must_stop_running_nodes(&self) -> bool {
@@ -253,18 +270,19 @@ impl Assessment {
         let mut unusable_nodes = faulty_validators | &self.unrepaired_nodes;
         unusable_nodes.extend(self.list_lost_nodes());
         let count_validators = |nodes: &BTreeSet<_>| nodes.iter().filter(|&&node| settings.is_validator(node)).count();
-        let (count, limit) = (count_validators(&unusable_nodes), settings.get_witness_threshold() - 1);
+        let unrecorded_count = self.count_unrecorded_losses(settings, &unusable_nodes);
+        let (count, limit) =
+            (count_validators(&unusable_nodes) + unrecorded_count, settings.get_witness_threshold() - 1);
         let has_lost_validator = self.losses.values().flatten().any(|(&node, _)| settings.is_validator(node));
         if let StartMode::Restart(cause) = &self.mode
-            && has_lost_validator
+            && (has_lost_validator || unrecorded_count > 0)
             && count > limit
         {
-            Verdict::Refuse(Cause::TooManyLosses {
-                count,
-                limit,
-                losses: self.losses.clone(),
-                restart_cause: cause.clone(),
-            })
+            let mut losses = self.losses.clone();
+            for &node in self.lagging_nodes.difference(&unusable_nodes).filter(|_| unrecorded_count > 0) {
+                losses.entry(self.node_hosts[node.as_usize()]).or_default().insert(node, LossCause::Lagging);
+            }
+            Verdict::Refuse(Cause::TooManyLosses { count, limit, losses, restart_cause: cause.clone() })
         } else if self.must_stop_running_nodes()
             || (!self.returning_nodes.is_empty()
                 && count_validators(&(&unusable_nodes | &self.returning_nodes)) > limit)

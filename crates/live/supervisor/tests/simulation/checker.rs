@@ -20,7 +20,8 @@ struct Fork<'a> {
 pub enum Excess {
     /// A committed entry is gone, because most voters were restored or declared lost and no member had it on its disk.
     LogLost,
-    /// Without a replay, W validators lack flushed data or are Byzantine, and nothing had recorded the flushes of some.
+    /// Without a replay, W validators lack flushed data or are Byzantine, nothing had recorded the flushes of
+    /// some, and no remaining store has the last record.
     UnrecordedFlushesLost,
     /// The run has continued from the data of a resumed copy, because the coordinator and most voters had that, or
     /// because no member had started a generation since the copy.
@@ -104,8 +105,6 @@ impl Checker {
         let input_count = count_common_items(&process.applied_inputs, &self.inputs);
         let kept = Knowledge { generation_count: common_count, input_count, ..knowledge };
         if generations.iter().any(|(it, _)| !self.attempts.contains_key(&it.id)) {
-            // A bound or a checkpoint is no promise to a client, and data beyond the adopted one is refused.
-            let kept = Knowledge { bound: Some(Nanos::MAX), checkpoint: known.checkpoint, ..kept };
             let has_diverged =
                 self.attempts[&generation.id].iter_snapshots().any(|it| !kept.includes(&it.disk.knowledge));
             let is_copy_resumed =

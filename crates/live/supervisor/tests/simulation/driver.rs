@@ -177,6 +177,9 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
 }
 
 fn send_message(world: &mut World, sender: usize, to: Address, message: Message) {
+    if world.lost_message_patterns.iter().any(|pattern| format!("{message:?}").contains(pattern)) {
+        return;
+    }
     let has_process = |machine: &Machine, id| machine.process.as_ref().is_some_and(|process| process.id == id);
     let (recipient, process) = match to {
         Address::Host(index) => (Some(index), None),
@@ -218,7 +221,7 @@ fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
     }
     let process = world.machines[index].process.as_ref().unwrap();
     let inventory = Inventory {
-        stores: snapshot.disk.stores.iter().map(|(&node, store)| (node, store.report)).collect(),
+        stores: snapshot.disk.stores.iter().map(|(&node, store)| (node, store.create_report())).collect(),
         unready_nodes: process.unready_nodes.clone(),
         clock_time: (process.generation.is_some() && !world.settings.is_wall_clock).then_some(process.time),
         build: Some(process.build.to_string()),

@@ -8,7 +8,7 @@ use slotsim_supervisor::{
     Address, Checkpoint, CheckpointId, CheckpointPlan, Failure, Generation, Input, InputEntry, Log, LogWrite, Output,
     PartDigest, Party, Replay, StoreReport, StoreVersions, StoredState, Supervisor,
 };
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, Slot};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Store {
@@ -24,6 +24,11 @@ pub struct Store {
 }
 
 impl Store {
+    pub fn create_report(&self) -> StoreReport {
+        let saved_slot = Slot(self.height as u64);
+        StoreReport { saved_slot, lock_slot: saved_slot + 1, ..self.report }
+    }
+
     pub fn can_rewind(&self, checkpoint: CheckpointId) -> bool {
         (self.oldest_checkpoint..=self.newest_checkpoint).contains(&checkpoint)
     }

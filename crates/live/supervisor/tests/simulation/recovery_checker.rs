@@ -195,7 +195,12 @@ impl RecoveryChecker {
         }
         let has_running_host = attempt.hosts.values().any(|snapshot| snapshot.is_running);
         assert!(settings.is_wall_clock || !has_running_host, "some nodes continue while the others restart");
+        let height = self.flushed_heights.values().max();
+        let is_loss_visible = (0..).map(NodeId).zip(&lineage.node_hosts).any(|(node, host)| {
+            let store = attempt.hosts.get(host).and_then(|snapshot| snapshot.disk.stores.get(&node));
+            !start.losses.contains_key(&node) && store.map(|store| &store.height) == height
+        });
         // Nothing excuses a host that joins a running wall clock.
-        !unnoticed.is_empty() && is_third(&(&known_faulty | &unnoticed)) && !has_running_host
+        !unnoticed.is_empty() && is_third(&(&known_faulty | &unnoticed)) && !has_running_host && !is_loss_visible
     }
 }

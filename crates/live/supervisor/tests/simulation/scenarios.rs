@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use slotsim_supervisor::{Cause, Input, LossCause};
 use slotsim_types::NodeId;
 
-use crate::driver::run_ticks;
+use crate::driver::{run_step, run_ticks};
 use crate::failures::{create_foreign_disks, replace_store};
 use crate::history::submit_input;
 use crate::machine::Disk;
@@ -196,16 +196,48 @@ fn logged_loss_stands_if_the_store_returns_before_its_host_has_emptied_it() {
 
 #[test]
 fn foreign_directory_is_lost_after_a_power_cut_at_the_start_of_a_generation() {
-    let mut world = start_run(Mode::Restart);
+    for mut world in start_runs_on_both_clocks() {
+        // A compaction would sync the log.
+        (0..COORDINATOR).for_each(|host| world.get_process(host).supervisor.set_compaction_threshold(usize::MAX));
+        pause_slots(&mut world);
+        let backup = world.copy_disks();
+        let foreign_disks = create_foreign_disks(&mut world, &backup);
+        world.start_process(COORDINATOR);
+        world.get_process(COORDINATOR).supervisor.set_compaction_threshold(usize::MAX);
+        run_ticks(&mut world, 10);
+        cut_power(&mut world);
+        restart_from_copies(&mut world, [1], &foreign_disks);
+        world.start_process(COORDINATOR);
+        assert_eq!(assert_running(&mut world).losses, list_losses(&[1, 5, 9], LossCause::Foreign));
+    }
+}
+
+#[test]
+fn committed_input_survives_a_power_cut_although_a_former_leader_has_a_longer_log() {
+    let mut world = start_run(Mode::Replay);
+    let input_count = world.checker.inputs.len();
     pause_slots(&mut world);
-    let backup = world.copy_disks();
-    let foreign_disks = create_foreign_disks(&mut world, &backup);
-    world.start_process(COORDINATOR);
-    run_ticks(&mut world, 10);
+    world.machines[COORDINATOR].process = None;
+    isolate_machines(&mut world, &[0]);
+    [0; 20].into_iter().chain([2]).for_each(|host| submit_input(&mut world, host));
+    run_until(&mut world, |world| world.checker.inputs.len() > input_count);
     cut_power(&mut world);
-    restart_from_copies(&mut world, [1], &foreign_disks);
+    isolate_machines(&mut world, &[]);
     world.start_process(COORDINATOR);
-    assert_eq!(assert_running(&mut world).losses, list_losses(&[1, 5, 9], LossCause::Foreign));
+    assert_running(&mut world);
+}
+
+#[test]
+fn quorum_of_copies_that_lack_an_unrecorded_flush_cannot_restart_beside_a_store_with_the_record() {
+    for mut world in start_runs_on_both_clocks() {
+        pause_slots(&mut world);
+        let copies = world.copy_disks();
+        run_slot(&mut world);
+        cut_power(&mut world);
+        restart_from_copies(&mut world, [0, 1, 2, COORDINATOR], &copies);
+        let Cause::TooManyLosses { losses, .. } = assert_refused(&mut world) else { panic!() };
+        assert_eq!(losses[&1], list_losses(&[1, 5, 9], LossCause::Lagging));
+    }
 }
 
 #[test]
@@ -372,4 +404,37 @@ fn only_a_generation_of_new_hosts_can_begin_another_history_on_the_wall_clock() 
     assert_running(&mut world);
     let times = world.checker.lineage.list_branch_times(true);
     assert!(matches!(times[..], [(_, Some(0)), (_, None), (_, time)] if time > published_time), "{times:?}");
+}
+
+/// Its acknowledgement could still arrive, and commit it.
+#[test]
+fn voter_keeps_an_accepted_input_when_it_adopts_a_snapshot() {
+    let mut world = World::new(1, 3, 12, Mode::WallClock);
+    assert_running(&mut world);
+    pause_slots(&mut world);
+    let input_count = world.checker.inputs.len();
+    for _ in 0..2 {
+        submit_input(&mut world, 0);
+        run_step(&mut world);
+    }
+    world.lost_message_patterns = &["Paxos", "Committed(Entries"];
+    world.get_process(0).supervisor.set_compaction_threshold(0);
+    run_until(&mut world, |world| world.machines[2].disk.archive.len() == input_count + 1);
+    let (_, inputs, _) = world.machines[2].disk.read_state().log.read_contents(&world.settings);
+    assert_eq!(inputs.len(), input_count + 2);
+}
+
+/// An open bug: no replay is possible, and nothing that remains shows the record.
+#[test]
+#[should_panic(expected = "has changed")]
+fn quorum_of_copies_that_lack_an_unrecorded_flush_changes_no_record_that_only_they_had() {
+    let mut world = World::with_node_hosts(1, [vec![0; 12], vec![1]].concat(), Mode::Restart);
+    assert_running(&mut world);
+    pause_slots(&mut world);
+    let copies = world.copy_disks();
+    run_slot(&mut world);
+    restart_from_copies(&mut world, [0], &copies);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    world.checker.excess = None;
+    assert_running(&mut world);
 }

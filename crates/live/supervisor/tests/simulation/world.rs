@@ -53,6 +53,8 @@ pub struct World {
     pub cut_until: Vec<Vec<u64>>,
     /// The probability that a message is lost, and that it is duplicated. Twice as many are delayed.
     pub loss_probability: f32,
+    /// A message is lost if its `Debug` form contains one of these.
+    pub lost_message_patterns: &'static [&'static str],
     /// The probability that the nodes run a slot in a tick.
     pub slot_probability: f32,
     /// The probability that an input is transient.
@@ -91,6 +93,7 @@ impl World {
             machines: (0..host_count + 4).map(|_| Machine::default()).collect(),
             cut_until: vec![vec![0; host_count + 4]; host_count + 4],
             loss_probability: 0.0,
+            lost_message_patterns: &[],
             slot_probability: 0.5,
             transient_probability: 0.0,
             cause: None,
