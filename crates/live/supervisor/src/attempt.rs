@@ -250,6 +250,7 @@ impl Attempt {
         self.assessment = Assessment::new(replica, &state, &self.sealed_hosts, settings).map_err(Abort::Refused)?;
         match self.assessment.select_checkpoint(&state, settings) {
             Ok(checkpoint) => {
+                self.assessment.check_timeline(&replica.settings).map_err(Abort::Refused)?;
                 self.checkpoint.clone_from(&checkpoint);
                 let generation = replica.generation;
                 replica.outputs.push(Output::VerifyCheckpoint { generation, checkpoint, nodes: BTreeSet::new() });

@@ -27,6 +27,8 @@ pub enum Cause {
         hosts = format_hosts(.0)
     )]
     OtherTimeline(BTreeSet<HostIndex>),
+    #[error("{}, or the run's log is an old copy; restore all files from one backup, or delete those stores", format_losses(.0))]
+    ForeignStores(HostLosses),
     #[error(
         "{count} validators would be lost, unrepaired, Byzantine or about to lose their disks, and the limit is {limit} \
          ({}); no replay is possible, because {restart_cause}; start each host with its latest directory, not an old copy",
@@ -54,7 +56,7 @@ impl Cause {
             | Cause::NoMajority(hosts)
             | Cause::OtherTimeline(hosts)
             | Cause::OutdatedLog(hosts) => hosts.clone(),
-            Cause::TooManyLosses { losses, .. } | Cause::TooFewShards { losses, .. } => {
+            Cause::TooManyLosses { losses, .. } | Cause::TooFewShards { losses, .. } | Cause::ForeignStores(losses) => {
                 losses.keys().copied().collect()
             }
             Cause::Replaced => BTreeSet::new(),

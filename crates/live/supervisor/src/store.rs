@@ -31,8 +31,8 @@ pub struct StoreReport {
     pub is_rebuilding: bool,
     /// A protocol time that the node is known to have reached.
     pub reached_time: Option<Nanos>,
-    /// The slots of the last saved block and of the lock. They matter only if no host has a running node.
-    pub saved_slot: Slot,
+    /// The slots of the last committed block and of the lock. They matter only if no host has a running node.
+    pub tip_slot: Slot,
     pub lock_slot: Slot,
 }
 

@@ -52,8 +52,10 @@ pub(crate) struct Assessment {
     /// The nodes that may still lack what they had flushed before an earlier replay.
     incomplete_nodes: BTreeSet<NodeId>,
     rebuilding_nodes: BTreeSet<NodeId>,
-    /// If no node runs: those whose stores have neither the last block that any store has saved, nor a lock above it.
+    /// If no node runs: those whose stores have neither the last block that any store has committed, nor a lock on it.
     lagging_nodes: BTreeSet<NodeId>,
+    /// Also those of other hosts' nodes, which may have moved in that timeline.
+    foreign_stores: HostLosses,
     members: BTreeSet<HostIndex>,
     restarted_hosts: BTreeSet<HostIndex>,
     unrepaired_nodes: BTreeSet<NodeId>,
@@ -127,9 +129,15 @@ impl Assessment {
                 assessment.returning_nodes.insert(node);
             }
         }
+        for (&index, host) in hosts {
+            for (&node, _) in host.inventory.stores.iter().filter(|(_, it)| !state.is_in_lineage(it.version.generation))
+            {
+                assessment.foreign_stores.entry(index).or_default().insert(node, LossCause::Foreign);
+            }
+        }
         if assessment.restarted_hosts == assessment.members {
-            let slot = valid_stores.iter().map(|(_, store)| store.saved_slot).max().unwrap_or_default();
-            valid_stores.retain(|(_, store)| store.saved_slot < slot && store.lock_slot <= slot);
+            let slot = valid_stores.iter().map(|(_, store)| store.tip_slot).max().unwrap_or_default();
+            valid_stores.retain(|(_, store)| store.tip_slot.max(store.lock_slot) < slot);
             assessment.lagging_nodes = valid_stores.into_iter().map(|(node, _)| node).collect();
         }
         // A quorum has flushed each saved slot, on any clock.
@@ -205,6 +213,17 @@ impl Assessment {
         state.checkpoint.clone().ok_or(RestartCause::NoCheckpoint)
     }
 
+    /// Fails if a third of the validators have run in unknown generations. Every log may then be an old copy, and a replay
+    /// would discard what the run has saved since.
+    pub fn check_timeline(&self, settings: &Settings) -> Result<(), Cause> {
+        let nodes = self.foreign_stores.values().flat_map(BTreeMap::keys);
+        let validators = BTreeSet::from_iter(nodes.filter(|&&node| settings.is_validator(node)));
+        if validators.len() < settings.get_witness_threshold() {
+            return Ok(());
+        }
+        Err(Cause::ForeignStores(self.foreign_stores.clone()))
+    }
+
     /// Returns who has each part of `checkpoint`. Returns `None`, and changes nothing, if nobody has that of some host.
     pub fn plan_replay(
         &mut self,
@@ -255,7 +274,7 @@ impl Assessment {
             || self.must_stop_running_nodes()
     }
 
-    /// A quorum has flushed a lock above each saved block. So some validators have lost it if too many lag.
+    /// A quorum has flushed a lock on each committed block. So some validators have lost it if too many lag.
     fn count_unrecorded_losses(&self, settings: &Settings, ignored_nodes: &BTreeSet<NodeId>) -> usize {
         let validators = self.lagging_nodes.difference(ignored_nodes).filter(|&&node| settings.is_validator(node));
         validators.count().saturating_sub(settings.get_max_lagging_count())

@@ -127,7 +127,7 @@ impl HostedStores {
             report.version.generation = GenerationId { number, id };
         }
         report.version.position = progress.log_end.unwrap_or_default();
-        (report.saved_slot, report.lock_slot) = (progress.tip_slot, progress.lock_slot);
+        (report.tip_slot, report.lock_slot) = (progress.tip_slot, progress.lock_slot);
         if !stamp.is_unrepaired {
             report.is_damaged = (progress.log_end.is_some() && !progress.is_intact)
                 || has_lost_flushed_data(directory, self.config.clone(), node, paths).unwrap_or(true);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use slotsim_supervisor::{Address, Generation, GenerationId, InputEntry, Lineage, Log, Settings, Start};
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, NodeId};
 
 use crate::machine::{Disk, Knowledge, Process};
 use crate::recovery_checker::{AttemptRecord, RecoveryChecker, Snapshot};
@@ -144,6 +144,8 @@ impl Checker {
                     })
                 });
                 assert!(!forks.is_empty(), "{violation}, although a member had it");
+                forks.retain(|fork| !self.shows_later_generation(fork, common_count));
+                assert!(!forks.is_empty(), "{violation}, although a third of the stores had run in a lost generation");
             }
             self.excess = Some(Excess::LogLost);
             return;
@@ -212,6 +214,16 @@ impl Checker {
             }
         }
         forks
+    }
+
+    fn shows_later_generation(&self, fork: &Fork, generation_count: usize) -> bool {
+        let later_ids = BTreeSet::from_iter(self.lineage.generations[generation_count..].iter().map(|(it, _)| it.id));
+        let is_later = |&(node, host): &(u32, &usize)| {
+            let store = fork.hosts.get(host).and_then(|it| it.disk.stores.get(&NodeId(node)));
+            store.is_some_and(|store| later_ids.contains(&store.report.version.generation))
+        };
+        let validator_count = self.settings.validator_count;
+        3 * (0..validator_count).zip(&self.lineage.node_hosts).filter(is_later).count() >= validator_count as usize
     }
 
     fn has_foreign_log(&self, disk: &Disk) -> bool {

@@ -25,8 +25,8 @@ pub struct Store {
 
 impl Store {
     pub fn create_report(&self) -> StoreReport {
-        let saved_slot = Slot(self.height as u64);
-        StoreReport { saved_slot, lock_slot: saved_slot + 1, ..self.report }
+        let tip_slot = Slot(self.height as u64);
+        StoreReport { tip_slot, lock_slot: tip_slot, ..self.report }
     }
 
     pub fn can_rewind(&self, checkpoint: CheckpointId) -> bool {

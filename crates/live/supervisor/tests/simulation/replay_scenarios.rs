@@ -6,7 +6,7 @@ use slotsim_supervisor::{Cause, CheckpointId, Failure, LossCause, Party, Restart
 use slotsim_types::NodeId;
 
 use crate::driver::run_ticks;
-use crate::failures::kill_node;
+use crate::failures::{create_foreign_disks, kill_node};
 use crate::history::submit_input;
 use crate::machine::Disk;
 use crate::nodes::run_slot;
@@ -194,4 +194,17 @@ fn size_of_the_log_does_not_grow_with_the_run() {
         writes.map(|write| format!("{write:?}").len()).sum::<usize>()
     });
     assert!(last_size < first_size * 3 / 2, "the logs have grown from {first_size} to {last_size} characters");
+}
+
+#[test]
+fn third_of_foreign_stores_is_refused_until_it_is_deleted() {
+    let mut world = start_run_with_checkpoint(3);
+    let backup = world.copy_disks();
+    world.machines[1].disk.stores = create_foreign_disks(&mut world, &backup)[1].stores.clone();
+    restart_machines(&mut world, 0..4);
+    let stores = [(1, list_losses(&[1, 4, 7, 10], LossCause::Foreign))];
+    assert_eq!(assert_refused(&mut world), Cause::ForeignStores(stores.into()));
+    world.machines[1].disk.stores.clear();
+    world.start_process(3);
+    assert_eq!(assert_running(&mut world).losses, list_losses(&[1, 4, 7, 10], LossCause::Absent));
 }
