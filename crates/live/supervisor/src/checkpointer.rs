@@ -9,12 +9,14 @@ use crate::message::HostStatus;
 use crate::replica::Replica;
 use crate::settings::{HostIndex, ReplaySettings, convert_to_ticks};
 
-/// A checkpoint that is still incomplete after this many ticks is replaced.
+/// A checkpoint that is still incomplete after this many ticks is replaced. Each such timeout doubles the next,
+/// because a large run on few cores may need longer for every checkpoint.
 const COMPLETION_TIMEOUT_TICKS: u64 = 600;
 
 #[derive(Default)]
 pub(crate) struct Checkpointer {
     begun_at: u64,
+    timeout_count: u32,
 }
 
 impl Checkpointer {
@@ -40,6 +42,7 @@ impl Checkpointer {
     ) -> Option<Entry> {
         let (state, elapsed_ticks) = (&replica.state, replica.tick - self.begun_at);
         let (generation, start) = state.lineage.generations.last()?;
+        let mut has_timed_out = false;
         if let Some(plan) = &state.pending_checkpoint {
             let reports = statuses.iter().map(|(&host, status)| (Party::Host(host), &status.stored_parts));
             let reports = BTreeMap::from_iter(reports.chain([(Party::Coordinator, &replica.stored_parts)]));
@@ -47,9 +50,10 @@ impl Checkpointer {
                 return Some(Entry::CompleteCheckpoint(Arc::new(checkpoint)));
             }
             let is_abandoned = reports.values().any(|report| report.id == plan.id && report.is_abandoned);
-            if !is_abandoned && elapsed_ticks < COMPLETION_TIMEOUT_TICKS {
+            if !is_abandoned && elapsed_ticks < COMPLETION_TIMEOUT_TICKS << self.timeout_count {
                 return None;
             }
+            has_timed_out = !is_abandoned;
         }
         let previous = state.last_begun_checkpoint;
         // After a recovery there is no checkpoint, or the next failure would repeat the same replay.
@@ -59,6 +63,7 @@ impl Checkpointer {
             return None;
         }
         self.begun_at = replica.tick;
+        self.timeout_count += u32::from(has_timed_out);
         let members = generation.members.keys().copied().collect();
         let owners = generation.members.keys().copied().map(Party::Host).chain([Party::Coordinator]);
         let holders = owners.map(|owner| (owner, select_holders(owner, &members, settings.is_directory_shared)));

@@ -208,3 +208,15 @@ fn third_of_foreign_stores_is_refused_until_it_is_deleted() {
     world.start_process(3);
     assert_eq!(assert_running(&mut world).losses, list_losses(&[1, 4, 7, 10], LossCause::Absent));
 }
+
+#[test]
+fn checkpoint_completes_in_a_run_whose_slots_take_longer_than_the_first_timeout() {
+    let mut world = start_run_with_checkpoint(1);
+    pause_slots(&mut world);
+    let previous = world.checker.recoveries.get_checkpoint();
+    for _ in 0..20 {
+        run_ticks(&mut world, 700);
+        run_slot(&mut world);
+    }
+    assert!(world.checker.recoveries.get_checkpoint() > previous);
+}
