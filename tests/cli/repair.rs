@@ -44,6 +44,26 @@ fn data_directory_that_the_operator_erases_changes_no_row() {
     workspace.assert_promises_hold(&workspace.execute("check out"));
 }
 
+#[test]
+fn validator_is_not_ready_while_its_store_is_marked_unrebuilt() {
+    let workspace = Workspace::new(5000, "");
+    let _run = workspace.spawn("run small.toml --output out --set timing.slot=100ms");
+    workspace.wait_for_saved_slot(0, 2);
+    assert_output(&workspace.execute("fault out crash --validators 0"), 0, "accepted");
+    wait_until("validator 0 is down", || workspace.read_pid(0).is_none());
+    let path = workspace.get_path("out/nodes/validator-0/data/unrebuilt");
+    fs::write(&path, "").unwrap();
+    assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
+    let get_status = || workspace.fetch_json(0, "/v1/status").unwrap_or_default();
+    wait_until("validator 0 has repaired its shards", || {
+        let status = get_status();
+        assert_ne!(status["ready"], true);
+        status["is_caught_up"] == true && status["missing_shard_count"] == 0
+    });
+    fs::remove_file(path).unwrap();
+    wait_until("validator 0 is ready", || get_status()["ready"] == true);
+}
+
 /// Interrupts a run once it has saved slot 4 and `is_due` holds, and erases the stores of five validators.
 fn erase_five_stores(options: &str, is_due: impl Fn(&Workspace) -> bool) -> Workspace {
     let workspace = Workspace::new(16, "");

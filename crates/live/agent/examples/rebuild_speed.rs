@@ -13,15 +13,18 @@ use slotsim_backend::RealBackend;
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_node::Genesis;
 use slotsim_rebuild::{HostFiles, Rebuilder, check_shard_counts, mark_unrebuilt};
-use slotsim_store::ArchiveFiles;
+use slotsim_store::{ArchiveFiles, Reader};
 use slotsim_types::{NodeId, Slot};
 
+fn read_cpu_time() -> Result<Duration> {
+    Ok(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?.into())
+}
+
 fn measure_step<T>(name: &str, run_step: impl FnOnce() -> Result<T>) -> Result<T> {
-    let read_cpu_time = || clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map(Duration::from);
     let (started_at, initial_cpu_time) = (Instant::now(), read_cpu_time()?);
     let value = run_step()?;
     println!(
-        "{name}: {:.1?} of wall time, {:.1?} of CPU time",
+        "{name}: {:.2?} of wall time, {:.2?} of CPU time",
         started_at.elapsed(),
         read_cpu_time()? - initial_cpu_time
     );
@@ -42,8 +45,8 @@ fn main() -> Result<()> {
         }
     });
     let hosts = Arc::new(RunHosts::new(files.clone(), None, &vec![0; config.get_node_count()], iter_nodes(&config)));
-    let rebuilder =
-        Rebuilder::start(directory.path(), files, Arc::new(RealBackend::new(config.clone(), &public_keys, [])?))?;
+    let backend = Arc::new(RealBackend::new(config.clone(), &public_keys, [])?);
+    let rebuilder = Rebuilder::start(directory.path(), files, backend.clone())?;
     let lost_nodes = Vec::from_iter(iter_nodes(&config).step_by(node_step));
     measure_step("read the catalog", || rebuilder.restart_from_stores(hosts.clone(), &lost_nodes))?;
     let catalog = measure_step("save the catalog", || Ok(rebuilder.save_catalog()?))?;
@@ -61,6 +64,18 @@ fn main() -> Result<()> {
         }
         Ok(())
     })?;
+
+    let open_reader = |node| Reader::open(&get_directories(node)[0], config.clone(), node);
+    let readers = Vec::from_iter(config.iter_validators().filter(|node| !lost_nodes.contains(node)).map(open_reader));
+    let mut decoding_time = Duration::ZERO;
+    for block in readers[0].iter_blocks(Slot::GENESIS) {
+        let payload = block?.get_payload_id();
+        let shards = readers.iter().filter_map(|reader| reader.read_shard(payload).ok()?);
+        let (shards, initial_time) = (Vec::from_iter(shards.take(config.get_witness_threshold())), read_cpu_time()?);
+        backend.rebuild_shards(payload, &shards);
+        decoding_time += read_cpu_time()? - initial_time;
+    }
+    println!("decoding, encoding and hashing alone: {decoding_time:.2?} of CPU time");
 
     let mut shard_bytes = 0;
     for &node in &lost_nodes {

@@ -32,11 +32,17 @@ pub struct Client {
     address: SocketAddr,
     key: ServiceKey,
     stream: Option<Box<ClientStream>>,
+    response_timeout: Duration,
 }
 
 impl Client {
     pub fn new(address: SocketAddr, key: ServiceKey) -> Client {
-        Client { address, key, stream: None }
+        Client { address, key, stream: None, response_timeout: IO_TIMEOUT }
+    }
+
+    /// For a request that takes its service long to answer.
+    pub fn with_response_timeout(self, response_timeout: Duration) -> Client {
+        Client { response_timeout, stream: None, ..self }
     }
 
     fn open_stream(&self) -> Result<Box<ClientStream>> {
@@ -45,6 +51,7 @@ impl Client {
         socket.write_all(&REQUEST_GREETING)?;
         let mut connection = ClientConnection::new(build_client_config(self.key), self.address.ip().into())?;
         connection.complete_io(&mut socket).context(HANDSHAKE_ERROR)?;
+        socket.set_read_timeout(Some(self.response_timeout))?;
         Ok(Box::new(StreamOwned::new(connection, socket)))
     }
 

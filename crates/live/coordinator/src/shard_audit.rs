@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use slotsim_agent::host_part::HostPart;
@@ -15,6 +16,9 @@ use slotsim_control::layout::Layout;
 use slotsim_rebuild::{check_shard_counts, list_unexpired_slots};
 use slotsim_supervisor::{HostIndex, Party, ShardQuery};
 use slotsim_types::{Bitmap, Config, NodeId, Slot};
+
+/// A host reads a whole part of the checkpoint, which can have gigabytes.
+const PART_READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct ShardAudit<'a> {
     pub config: &'a Arc<Config>,
@@ -47,7 +51,9 @@ impl ShardAudit<'_> {
             let store = PartStore::new(&self.layout.get_host_directory(host_index), compute_identity(self.config)?);
             return HostPart::read(&store, part)?.catalog.list_held_slots(self.config, &nodes);
         };
-        Client::new(cluster.host_addresses[host_index], cluster.key).send_request(&Request::HeldSlots { part, nodes })
+        Client::new(cluster.host_addresses[host_index], cluster.key)
+            .with_response_timeout(PART_READ_TIMEOUT)
+            .send_request(&Request::HeldSlots { part, nodes })
     }
 
     fn connect_hosts(&self, holders: &BTreeSet<NodeId>, node_hosts: &[HostIndex]) -> RunHosts {

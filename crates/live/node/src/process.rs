@@ -45,6 +45,8 @@ impl Incarnation {
 
 pub struct Process {
     pub arguments: NodeArguments,
+    /// False once the store was seen without the mark of an unfinished rebuild.
+    pub may_be_unrebuilt: bool,
     pub backup: Option<Arc<slotsim_store::BackupLink>>,
     pub id: NodeId,
     pub config: Arc<Config>,
@@ -121,6 +123,7 @@ impl Process {
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
         Ok(Process {
             backup,
+            may_be_unrebuilt: true,
             journal,
             clock: clock.clone(),
             arguments: arguments.clone(),

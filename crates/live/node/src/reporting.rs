@@ -47,8 +47,10 @@ impl Process {
     ) -> Result<(), NodeError> {
         self.write_log(time, changed_node)?;
         if let Some(node) = changed_node {
+            self.may_be_unrebuilt =
+                self.may_be_unrebuilt && slotsim_rebuild::is_unrebuilt(&self.arguments.data_directory);
             (self.published_status, self.published_time) =
-                (self.publish_state(node, store.is_custody_verified()), time);
+                (self.publish_state(node, store.is_custody_verified() && !self.may_be_unrebuilt), time);
         }
         Ok(())
     }
