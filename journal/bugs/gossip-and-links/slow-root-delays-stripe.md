@@ -39,7 +39,8 @@ Each cell has the no-ops in 20 runs of 40 slots, and the duplicate megabytes. Un
 The last two columns multiply the duplicates of runs without any failure, which would distort every study of traffic under delay.
 Our first version had no effect with 6 validators, because it counted builders, which are also children of the publisher, as roots.
 
-**Open.** With several regions, the first payload after a relay fails still needs the repair's four hops. Redundant pushes or a parity stripe could remove them, at a cost in every slot. We built neither.
+**Open.** With several regions or a single stripe, the first payload after a relay fails still needs the repair's four hops. Redundant pushes or a parity stripe could remove them, at a cost in every slot. We built neither.
 
 **Tests.** The original case is `late-repair-finds-no-parent`. `slow_root_of_a_stripe_makes_no_honest_block_a_noop` has seed 161 of it, and `failed_sole_root_makes_no_block_a_noop` has the first two rows.
 `failed_relays_of_several_regions_make_no_block_a_noop` has the fourth, and is expected to fail.
+The original case no longer needs the second fix, so `late-repair-of-sole-stripe` now catches the mutant `late-subscription`.
