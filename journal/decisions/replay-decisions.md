@@ -1,0 +1,55 @@
+# When the supervisor replays, restarts or stops
+
+**Problem.** [The supervisor](supervisor.md) could only restart nodes from their disks. That changes rows, and it refuses the loss of one host of three.
+
+| Question | Options | Choice |
+|---|---|---|
+| Does a new coordinator alone cause a replay? | Continue the nodes, or replay | Replay. It costs one interval of wall time, and leaves one path. |
+| Who verifies the checkpoint? | Each host in its answer to the seal, or in a later step | A later step. A sealed host may have an old log, and then does not know the checkpoint. |
+| The coordinator's part | Two copies, as a host's, or three | Three, because the coordinator may share a machine with a holder. A replay does not need it, because it can be computed again. |
+| An old copy that contains the checkpoint | Lost, or usable | Usable. Otherwise snapshots of all hosts from a second ago would leave no shards. It stays lost for a restart. |
+| When has a replay failed by itself? | A limit on the replays without progress, or on the exits of one node | One node: 2 crashes or 16 kills at the same bound. Independent kills during long replays would reach a common limit. Without any limit on kills, a lack of memory would repeat forever. |
+| A store that a replay has replaced | Trust its host, or track it in the log | The log, until the next checkpoint. A host can return from a copy. |
+| Who detects the loss of the coordinator? | The standby, or the hosts | The hosts. A standby that is only cut off from the coordinator would replace it. |
+| Two standbys | A lease, or the order of generations | The order. A seal restarts the hosts' timers, and the standby with the lower generation waits again. |
+
+The options were compared on paper. One consequence is unwelcome: if a third of the stores were replaced and that replay differs, the run can neither replay nor restart.
+
+## The simulation
+
+Each host now computes a hash of the slots and inputs, saves it in checkpoints and loads it again. A replayed slot must give the same hash. Each restart after time 0 needs a reason that the checker sees for itself.
+A history that draws only kills, power cuts, stalls, full disks, cuts and lost coordinators must not be disturbed, unless it loses more than two hosts.
+
+| Former excuse | Now |
+|---|---|
+| A third of the validators lose unrecorded flushes, on any clock. | Only without a replay, and only if no remaining store has the last record. [That is open](../bugs/restored-copies/copies-from-just-before-a-failure.md). |
+| Most voters are restored, and a member has the lost entry on disk without having applied it. | Only if every machine was restored. |
+| The stores show a lost generation. | Not for a third of the validators. [That was a bug](../bugs/restored-copies/replay-discards-later-stores.md). |
+| An attempt whose log was not adopted excuses a loss. | Removed |
+| The nodes of a silent host are skipped on the wall clock. | Removed |
+| Bounds are not compared when a copy is adopted. | Removed |
+| A history ends at its first excuse. | It is resumed, and the new timeline must keep the properties. It gets no further failures. |
+
+The guess that the supervisor drops an entry that an intact voter has only accepted was wrong. Only the checker had allowed it.
+A restore of most voters still loses an entry that nobody else has. No rule can detect that.
+
+Random histories found three bugs. [A generation could reuse a number](../bugs/failover/generation-number-from-stale-status.md). A host waited for a part that only the coordinator had, in 2 of 30,000.
+A standby waited without a timeout beside hosts that had lost the run.
+
+Three changes make the checker accept more, because the design does:
+
+- The limit on a wait applies to each wait, and at most 16 may follow one another. A crash that repeats takes three generations, and each standby has its own timeout.
+- A restart may discard a complete store if a replay has replaced it since the last checkpoint.
+- A run may stop if a host was lost and something then prevents its replay.
+
+## Changed scripted histories
+
+The earlier histories on the protocol clock now give each process another build, so they still test the restart with their old expectations. These run with replays instead:
+
+| History | Change |
+|---|---|
+| `quorum_of_copies_that_lack_an_unrecorded_flush_changes_no_record` | It was expected to fail, and passes. |
+| `coordinator_continues_if_its_successor_*`, `second_coordinator_replaces_the_first_*`, `empty_directories_of_most_voters_*` | None |
+| `majority_of_the_previous_generation_*` | It waits for the generation in the log instead of for any write. |
+
+The random histories draw six more kinds of failure, so each seed gives another history than before.
