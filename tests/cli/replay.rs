@@ -3,6 +3,8 @@
 
 use std::fs;
 use std::process::Output;
+use std::thread::sleep;
+use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -201,4 +203,27 @@ fn damaged_checkpoint_restarts_every_node_from_its_disk() {
     assert_output(&output, 3, "every copy of a part of the checkpoint is absent or damaged");
     workspace.assert_promises_hold_after_outage(&output);
     assert_eq!(workspace.open_run().read_summary().unwrap().promises.recovery.examined["restarts"], NODE_COUNT as u64);
+}
+
+#[test]
+fn damaged_or_replaced_event_log_that_is_not_checked_yet_changes_no_row() {
+    let invert_last_bytes: fn(&mut Vec<u8>) = |bytes| bytes.iter_mut().rev().take(8).for_each(|byte| *byte = !*byte);
+    for (host_count, damage_log) in [(1, Vec::clear as fn(&mut Vec<u8>)), (3, invert_last_bytes)] {
+        let mut observed = ObservedRun { workspace: Workspace::new(8, ""), records: Vec::new() };
+        let (options, _ports) = create_host_options();
+        let (run, _hosts) = match host_count {
+            1 => (observed.spawn_run(""), Vec::new()),
+            _ => observed.spawn_cluster(&options, host_count),
+        };
+        observed.wait_for_record(2);
+        run.send_signal(Signal::SIGSTOP);
+        let path = observed.workspace.read_endpoints()[0].data_directory.with_file_name("events.log");
+        sleep(Duration::from_secs(2));
+        let mut bytes = fs::read(&path).unwrap();
+        damage_log(&mut bytes);
+        fs::write(&path, bytes).unwrap();
+        run.send_signal(Signal::SIGCONT);
+        observed.workspace.assert_run_is_undisturbed(&run.wait_for_output());
+        assert!(observed.workspace.read_generation() > 1);
+    }
 }

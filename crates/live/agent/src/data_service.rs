@@ -16,7 +16,7 @@ use slotsim_control::layout::Layout;
 use slotsim_control::plan::Plan;
 use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
-use slotsim_supervisor::ProcessId;
+use slotsim_supervisor::{GenerationId, Input, ProcessId};
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use crate::audit::{LocalStores, Stores};
@@ -25,7 +25,7 @@ use crate::lease::start_lease_renewal;
 use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, Json, Request};
 use crate::part_transfer::answer_part_request;
 use crate::rebuild_hosts::open_host_files;
-use crate::tail::LogTail;
+use crate::tail::{LogTail, is_log_damaged};
 
 /// The longest time span of one batch of events.
 const MAX_BATCH_DURATION: Nanos = 3 * SECOND;
@@ -53,12 +53,16 @@ pub struct DataService {
     plan: Arc<Mutex<Plan>>,
     report: Arc<Mutex<HostReport>>,
     reader: Mutex<Option<EventReader>>,
+    /// Where a damaged log has last caused a replay.
+    failed_cursor: Mutex<Option<EventCursor>>,
     events_requested_at: Mutex<Instant>,
 }
 
 /// The position of the one reader of events, and its latest batch in case that response was lost.
 struct EventReader {
     tail: LogTail,
+    /// The generation in which `tail` was opened.
+    generation: GenerationId,
     cursor: EventCursor,
     batch: EventBatch,
 }
@@ -80,6 +84,7 @@ impl DataService {
             config: config.clone(),
             scenario: scenario.clone(),
             reader: Mutex::new(None),
+            failed_cursor: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
             supervisor: OnceLock::new(),
             host_index,
@@ -169,12 +174,33 @@ impl DataService {
             if self.is_admitted() {
                 self.wait_for_slot_end(from.time, checker_limit);
                 if self.report.lock().state.replay_time.is_none() {
-                    return self.read_events(from);
+                    match self.read_events(from) {
+                        Err(error) if is_log_damaged(&error) && self.request_log_replay(from) => {}
+                        result => return result,
+                    }
                 }
             }
         }
         let report = Json(self.report.lock().clone());
         Ok(EventBatch { report, entries: Vec::new(), end_time: from.time, has_later_entries: false, time: None })
+    }
+
+    /// Asks for a replay, which writes the damaged log at `cursor` again. Returns false if none can help.
+    fn request_log_replay(&self, cursor: EventCursor) -> bool {
+        let (plan, mut failed_cursor) = (self.plan.lock().clone(), self.failed_cursor.lock());
+        // The coordinator opens the logs again after each replay.
+        if plan.get_replay().is_some() && self.reader.lock().as_ref().is_some_and(|it| it.generation != plan.generation)
+        {
+            return true;
+        }
+        match *failed_cursor {
+            _ if !plan.can_replay() => false,
+            Some(earlier) if earlier.time >= cursor.time => earlier.reader_id == cursor.reader_id,
+            _ => {
+                *failed_cursor = Some(cursor);
+                self.supervisor.get().inspect(|it| it.send_input(Input::RequestRecovery)).is_some()
+            }
+        }
     }
 
     fn read_stores(&self, request: Request) -> Result<Vec<u8>> {
@@ -230,6 +256,7 @@ impl DataService {
         };
         // A reader stays after a failed read, because a new one would take a missing log for one that is not written yet.
         *reader = reader.take().filter(is_continued);
+        let generation = reader.as_ref().map_or(plan.generation, |reader| reader.generation);
         let known_nodes: HashSet<_> = reader.iter().flat_map(|reader| reader.tail.iter_nodes()).collect();
         let new_nodes =
             plan.list_host_nodes(&self.config, self.host_index).into_iter().filter(|node| !known_nodes.contains(node));
@@ -247,15 +274,14 @@ impl DataService {
         });
         let end_time = now.min(cursor.time.max(0).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
         let mut entries = Vec::new();
-        reader
-            .iter_mut()
-            .map(|reader| &mut reader.tail)
-            .chain([&mut tail])
-            .try_for_each(|tail| tail.read_until(end_time))?;
+        reader.iter_mut().map(|reader| &mut reader.tail).chain([&mut tail]).try_for_each(|tail| {
+            tail.is_replayable = plan.can_replay() && generation == plan.generation;
+            tail.read_until(end_time)
+        })?;
         reader.take().into_iter().for_each(|reader| tail.add_logs(reader.tail));
         let has_later_entries = tail.take_entries(end_time, |node, entry| entries.push((node, entry)));
         let batch = EventBatch { report, entries, end_time, has_later_entries, time };
-        *reader = Some(EventReader { tail, cursor, batch: batch.clone() });
+        *reader = Some(EventReader { tail, generation, cursor, batch: batch.clone() });
         Ok(batch)
     }
 }
@@ -284,6 +310,7 @@ mod tests {
             plan: Arc::default(),
             report: Arc::default(),
             reader: Mutex::new(None),
+            failed_cursor: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
         }
     }

@@ -60,7 +60,7 @@ impl NodeLog {
     ) -> Result<(), EventLogError> {
         loop {
             if self.pending.is_empty() {
-                self.read_entries()?;
+                self.read_entries(false)?;
             }
             match self.pending.pop_front_if(|entry| entry.time < watermark) {
                 Some(entry) => consume_entry(entry),
@@ -71,14 +71,14 @@ impl NodeLog {
 
     /// Appends the next entries to `pending`, and returns whether there were any. Fails if the log of a node that may
     /// be running stays unreadable, because the checker would take that for silence.
-    fn read_entries(&mut self) -> Result<bool, EventLogError> {
+    fn read_entries(&mut self, is_replayable: bool) -> Result<bool, EventLogError> {
         let read = || match self.reader.read_entries(READ_ENTRY_LIMIT) {
             Err(EventLogError::Missing { .. }) if self.is_down => Ok(Vec::new()),
             result => result,
         };
         let is_transient = |error: &_| matches!(error, EventLogError::Io { .. } | EventLogError::Missing { .. });
         let entries = match read.retry(READ_RETRIES).when(is_transient).call() {
-            Err(EventLogError::Discontinuity { .. }) => {
+            Err(EventLogError::Discontinuity { .. }) if !is_replayable => {
                 vec![LogEntry {
                     time: self.end_time,
                     item: LogItem::Measurement(Measurement::NodeUnobserved(self.node)),
@@ -98,6 +98,11 @@ impl NodeLog {
         self.pending.extend(entries);
         Ok(has_entries)
     }
+}
+
+/// Returns whether a [`LogTail`] has failed because of the file of one node.
+pub fn is_log_damaged(error: &anyhow::Error) -> bool {
+    error.is::<EventLogError>()
 }
 
 /// Where the checker gets the nodes' events.
@@ -141,6 +146,8 @@ impl EventSink {
 /// A read position in the event logs of some nodes.
 pub struct LogTail {
     logs: Vec<NodeLog>,
+    /// Makes a replaced log an error and no recorded loss, because a replay can restore it.
+    pub is_replayable: bool,
 }
 
 impl LogTail {
@@ -167,7 +174,8 @@ impl LogTail {
             }
             Ok(log)
         };
-        Ok(LogTail { logs: Vec::from_iter(nodes).into_par_iter().map(open_log).collect::<Result<_>>()? })
+        let logs = Vec::from_iter(nodes).into_par_iter().map(open_log).collect::<Result<_>>()?;
+        Ok(LogTail { logs, is_replayable: false })
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -188,7 +196,9 @@ impl LogTail {
     /// Reads the entries before `watermark` into memory.
     pub fn read_until(&mut self, watermark: Nanos) -> Result<()> {
         for log in &mut self.logs {
-            while log.pending.back().is_none_or(|entry| entry.time < watermark) && log.read_entries()? {}
+            while log.pending.back().is_none_or(|entry| entry.time < watermark)
+                && log.read_entries(self.is_replayable)?
+            {}
         }
         Ok(())
     }

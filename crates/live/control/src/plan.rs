@@ -196,6 +196,10 @@ impl Plan {
         self.log.is_some()
     }
 
+    pub fn can_replay(&self) -> bool {
+        self.clock != ClockMode::Wall && !self.is_stop_requested
+    }
+
     /// Returns the replay with which the current generation has started.
     pub fn get_replay(&self) -> Option<&Replay> {
         self.log.as_ref()?.lineage.generations.last()?.1.get_replay()

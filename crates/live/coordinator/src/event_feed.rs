@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use slotsim_agent::tail::{EventSink, EventSource, LogTail};
+use slotsim_agent::tail::{EventSink, EventSource, LogTail, is_log_damaged};
 use slotsim_control::host_state::HostState;
 use slotsim_control::layout::iter_nodes;
 use slotsim_results::{EventCollector, FailureKind, Measurement, Recorder};
@@ -37,6 +37,7 @@ impl EventSource for LocalEvents {
                 tail.insert(LogTail::open(&plan.layout, config, iter_nodes(config), *start_time, replay_start)?)
             }
         };
+        tail.is_replayable = plan.get_copy().can_replay();
         tail.consume_until(end_time, |node, entry| sink.record_entry(node, entry))
     }
 
@@ -55,6 +56,8 @@ pub struct EventFeed {
     generation: GenerationId,
     /// The latest reading of the clock outside a replay, and when it was first seen.
     clock_reading: (Nanos, Instant),
+    /// The end of the latest read that has caused a replay.
+    damage_time: Option<Nanos>,
 }
 
 impl EventFeed {
@@ -75,7 +78,7 @@ impl EventFeed {
         let age = Duration::from_nanos(HostState::measure_age(&plan.layout, host_index) as u64);
         let clock_reading = (time, Instant::now().checked_sub(age).unwrap_or_else(Instant::now));
         let (sink, generation) = (EventSink::new(recorder.create_collector()), GenerationId::default());
-        Ok(EventFeed { source, sink, plan, gate, generation, clock_reading })
+        Ok(EventFeed { source, sink, plan, gate, generation, clock_reading, damage_time: None })
     }
 
     pub fn get_collector(&mut self) -> &mut EventCollector {
@@ -95,6 +98,15 @@ impl EventFeed {
     /// which [`EventFeed::follow_replays`] discards the collected entries.
     pub fn collect_until(&mut self, end_time: Nanos) -> Result<Option<bool>> {
         let result = self.source.feed_until(end_time, &mut self.sink);
+        // A replay writes the unchecked part of every log again.
+        if result.as_ref().is_err_and(is_log_damaged)
+            && self.plan.get_copy().can_replay()
+            && self.is_current()
+            && self.damage_time < Some(end_time)
+        {
+            self.damage_time = Some(end_time);
+            self.gate.request_replay();
+        }
         if self.is_current() { result.map(Some) } else { Ok(None) }
     }
 

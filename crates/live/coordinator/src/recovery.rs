@@ -117,6 +117,7 @@ impl Recovery {
             plan.coordinator_id,
             transport,
         )?;
+        gate.supervisor.get_or_init(|| supervisor.clone());
         let (config, plan, faults) = (config.clone(), shared_plan.clone(), faults.clone());
         let recovery = Arc::new(Recovery {
             supervisor,

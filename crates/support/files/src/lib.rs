@@ -91,7 +91,7 @@ pub fn rewrite_pages(path: &Path, offsets: Range<u64>) -> io::Result<()> {
         let page = &mut buffer[..(length - offset).min(PAGE_BYTES as u64) as usize];
         match file.read_exact_at(page, offset) {
             Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {}
-            result => result.and_then(|()| file.write_all_at(page, offset))?,
+            result => result.and_then(|()| retry_while_full(|| file.write_all_at(page, offset)))?,
         }
     }
     Ok(())

@@ -1,13 +1,14 @@
 //! Keeps the check from reading event logs and stores while a replay changes them.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::sleep;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotsim_control::host_state::HostState;
-use slotsim_supervisor::GenerationId;
+use slotsim_replication::SupervisorHandle;
+use slotsim_supervisor::{GenerationId, Input};
 use slotsim_types::Nanos;
 
 use crate::remote::ClusterClient;
@@ -27,6 +28,7 @@ pub struct ReplayGate {
     clock_limits: Mutex<(Nanos, Nanos)>,
     interrupt: Arc<AtomicBool>,
     has_failed: AtomicBool,
+    pub supervisor: OnceLock<SupervisorHandle>,
 }
 
 impl ReplayGate {
@@ -36,7 +38,15 @@ impl ReplayGate {
         interrupt: Arc<AtomicBool>,
     ) -> Arc<ReplayGate> {
         let (state, clock_limits, has_failed) = Default::default();
-        Arc::new(ReplayGate { plan, cluster_client, state, clock_limits, interrupt, has_failed })
+        Arc::new(ReplayGate {
+            plan,
+            cluster_client,
+            state,
+            clock_limits,
+            interrupt,
+            has_failed,
+            supervisor: OnceLock::new(),
+        })
     }
 
     /// Call before any host can start a replay in `generation`.
@@ -57,12 +67,24 @@ impl ReplayGate {
     pub fn wait_until_open(&self) -> Option<GenerationId> {
         loop {
             let generation = self.get_open_generation();
-            if generation.is_some() || self.interrupt.load(Ordering::Relaxed) || self.has_failed.load(Ordering::Relaxed)
-            {
+            if generation.is_some() || self.has_run_ended() {
                 return generation;
             }
             sleep(POLL_INTERVAL);
         }
+    }
+
+    /// Returns once the next generation has started, or the run has ended.
+    pub fn request_replay(&self) {
+        let (Some(supervisor), generation) = (self.supervisor.get(), self.plan.get_copy().generation) else { return };
+        supervisor.send_input(Input::RequestRecovery);
+        while self.plan.get_copy().generation == generation && !self.has_run_ended() {
+            sleep(POLL_INTERVAL);
+        }
+    }
+
+    fn has_run_ended(&self) -> bool {
+        self.interrupt.load(Ordering::Relaxed) || self.has_failed.load(Ordering::Relaxed)
     }
 
     /// Ends the waits for a replay and for hosts, as an interruption does.

@@ -16,6 +16,8 @@ use crate::part_transfer::get_checkpoint_id;
 impl Agent {
     pub(super) fn plan_checkpoint(&mut self, plan: CheckpointPlan) {
         self.checkpoint_guard = Default::default();
+        // Every checkpoint in between was abandoned.
+        self.prune_checkpoints(self.complete_checkpoint, plan.id);
         self.planned_checkpoint = Some(plan);
     }
 
@@ -59,7 +61,8 @@ impl Agent {
     }
 
     /// Deletes what no replay from `oldest` needs, except the parts from `first_later` on.
-    pub(super) fn prune_checkpoints(&self, oldest: CheckpointId, first_later: CheckpointId) {
+    pub(super) fn prune_checkpoints(&mut self, oldest: CheckpointId, first_later: CheckpointId) {
+        self.complete_checkpoint = oldest;
         let (context, nodes) = (self.context.clone(), Vec::from_iter(self.nodes.keys().copied()));
         let is_kept = move |part| get_checkpoint_id(part) == oldest || get_checkpoint_id(part) >= first_later;
         self.pool.spawn_fifo(move || context.prune_checkpoints(is_kept, &nodes, oldest.time));

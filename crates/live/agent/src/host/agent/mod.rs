@@ -129,6 +129,7 @@ pub struct Agent {
     is_halted: bool,
     replay: Option<ActiveReplay>,
     failure_counts: BTreeMap<NodeId, FailureCount>,
+    complete_checkpoint: CheckpointId,
     planned_checkpoint: Option<CheckpointPlan>,
     /// The checkpoint for which a job is saving the nodes.
     saving_checkpoint: Option<CheckpointId>,
@@ -190,6 +191,7 @@ impl Agent {
             is_halted: false,
             replay: None,
             failure_counts: BTreeMap::new(),
+            complete_checkpoint: CheckpointId::GENESIS,
             planned_checkpoint: None,
             saving_checkpoint: None,
             total_saving_duration: Duration::ZERO,
