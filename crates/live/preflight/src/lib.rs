@@ -2,6 +2,7 @@
 
 mod advice;
 mod cgroup;
+mod checkpoints;
 pub mod duration;
 mod memory;
 mod shared_disk;

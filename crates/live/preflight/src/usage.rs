@@ -12,6 +12,7 @@ use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Work
 
 use super::Limit;
 use super::memory::MemoryEstimate;
+use crate::checkpoints::CheckpointEstimate;
 use crate::duration::SlotWork;
 
 // Unit costs, measured as described in journal/decisions/supervisor.md.
@@ -150,14 +151,21 @@ impl HostWorkload {
             ClockMode::Wall => 0.0,
             _ => slotsim_store::select_journal_capacity(&config, host_count) as f64,
         };
+        let checkpoints = match clock {
+            ClockMode::Wall => CheckpointEstimate::default(),
+            _ => CheckpointEstimate::new(scenario, &config, [validator_count, builder_count], payload_bytes),
+        };
         let disk_bytes = estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
             + journal_bytes
+            + checkpoints.disk_bytes
             + result_bytes
             + traced_entry_bytes;
         let file_memory_bytes = if self.are_files_in_memory { disk_bytes } else { 0.0 };
         UsageEstimate {
             cores,
-            memory_bytes: memory.get_total_bytes(validator_count, builder_count) + file_memory_bytes,
+            memory_bytes: memory.get_total_bytes(validator_count, builder_count)
+                + checkpoints.memory_bytes
+                + file_memory_bytes,
             address_space_bytes: memory
                 .get_address_space_bytes(node_count, supervisor_thread_count + pool_thread_count),
             disk_bytes,
@@ -195,7 +203,8 @@ mod tests {
             let (scenario, nodes) =
                 (slotsim_control::setup::parse_scenario(&text).unwrap(), Vec::from_iter((1..19).map(NodeId)));
             let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Fast, Slot::GENESIS).unwrap();
-            workload.estimate_usage(&scenario).disk_bytes
+            // The host also has a copy of the results, which include the trace.
+            workload.estimate_usage(&scenario).disk_bytes - slotsim_results::estimate_result_bytes(&scenario) as f64
         });
         assert!((1.15e6..2.3e6).contains(&(traced_bytes - untraced_bytes)), "{traced_bytes} - {untraced_bytes}");
     }

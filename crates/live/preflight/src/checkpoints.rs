@@ -1,0 +1,74 @@
+//! Estimates what checkpoints add to a host. `journal/decisions/check-across-replays.md` has the measurements.
+
+use slotsim_results::estimate_result_bytes;
+use slotsim_scenario::{FaultKind, Scenario};
+use slotsim_types::{Config, SECOND, SNAPSHOT_BYTES};
+
+/// The payloads in the nodes' buffers and working sets. A part holds each distinct one once.
+const SHARED_PAYLOAD_COUNT: f64 = 30.0;
+const BUILDER_PAYLOAD_COUNT: f64 = 2.0;
+/// The builders' states, and the shards of a snapshot.
+const SNAPSHOT_COUNT: f64 = 4.0;
+const NODE_BYTES: f64 = 40e3;
+/// The complete checkpoint, and the one that is being written.
+const STORED_CHECKPOINT_COUNT: f64 = 2.0;
+/// A host's own part, and its copies of those of other hosts.
+const MAX_HELD_PART_COUNT: f64 = 3.0;
+/// The nodes' states, their encoding, and the compressed objects.
+const MEMORY_COPY_COUNT: f64 = 3.0;
+/// The chain entries from which a lost store is rebuilt.
+const CATALOG_BYTES_PER_SLOT: f64 = 1500.0;
+/// A store keeps what it deletes or loses for up to two checkpoint intervals.
+const UNDO_SECONDS: f64 = 40.0;
+
+#[derive(Default)]
+pub struct CheckpointEstimate {
+    pub disk_bytes: f64,
+    pub memory_bytes: f64,
+}
+
+impl CheckpointEstimate {
+    /// The counts are those of the host, and `payload_bytes` is the mean.
+    pub fn new(
+        scenario: &Scenario,
+        config: &Config,
+        [validator_count, builder_count]: [f64; 2],
+        payload_bytes: f64,
+    ) -> Self {
+        let (node_count, slot_count) = (validator_count + builder_count, scenario.get_final_slot().0 as f64);
+        let part_bytes = (SHARED_PAYLOAD_COUNT + BUILDER_PAYLOAD_COUNT * builder_count) * payload_bytes
+            + SNAPSHOT_COUNT * f64::from(SNAPSHOT_BYTES)
+            + NODE_BYTES * node_count;
+        let part_count = (config.get_node_count() as f64 / node_count).ceil().min(MAX_HELD_PART_COUNT);
+        let result_copy_bytes = if part_count > 1.0 { estimate_result_bytes(scenario) as f64 } else { 0.0 };
+        let deletes_shards =
+            config.custody_retention_slots.is_some() || scenario.get_fault_schedule().has_fault(FaultKind::Crash);
+        let undo_slot_count = slot_count.min(UNDO_SECONDS * SECOND as f64 / config.timing.slot_duration as f64);
+        let undo_bytes = validator_count * undo_slot_count * f64::from(config.get_shard_length(payload_bytes as u32));
+        CheckpointEstimate {
+            disk_bytes: part_count * STORED_CHECKPOINT_COUNT * part_bytes
+                + (part_count + 1.0) * slot_count * CATALOG_BYTES_PER_SLOT
+                + result_copy_bytes
+                + if deletes_shards { undo_bytes } else { 0.0 },
+            memory_bytes: MEMORY_COPY_COUNT * part_bytes,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
+
+    use super::*;
+
+    #[test]
+    fn disk_estimate_covers_the_measured_checkpoints() {
+        for (counts @ [validator_count, builder_count], measured_bytes) in [([100, 4], 129e6), ([7, 20], 230e6)] {
+            let text = format!("slots = 40\nvalidators.count = {validator_count}\nbuilders.count = {builder_count}");
+            let scenario = parse_scenario(&text).unwrap();
+            let estimate =
+                CheckpointEstimate::new(&scenario, &create_unkeyed_config(&scenario), counts.map(f64::from), 2e6);
+            assert!((measured_bytes..1.5 * measured_bytes).contains(&estimate.disk_bytes), "{}", estimate.disk_bytes);
+        }
+    }
+}
