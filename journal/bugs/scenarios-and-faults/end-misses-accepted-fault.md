@@ -6,4 +6,4 @@
 
 **Cause.** The first command got a time after the bound. The coordinator validated the second one at the clock's time, which was earlier.
 
-**Fix.** A command is validated no earlier than the previous one entered the log. Test: `fault_that_was_accepted_while_the_clock_waits_can_be_ended`.
+**Fix.** `--end` is validated no earlier than the commands of its kind entered the log. Test: `fault_that_was_accepted_while_the_clock_waits_can_be_ended`.

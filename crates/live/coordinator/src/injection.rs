@@ -75,6 +75,12 @@ pub fn serve_fault_changes(
         let delivery_time = if plan.hosts.is_empty() { DELIVERY_TIME } else { REMOTE_DELIVERY_TIME };
         let delay = schedule.get_command_lookahead(&change);
         let min_time = (now + delivery_time).max(config.timing.slot_duration - delay);
+        // While the clock waits, earlier commands have times after the bound, and the log gives this one no earlier time.
+        let get_entry_time = |FaultCommand { time, change }: &FaultCommand| {
+            time - schedule.get_command_lookahead(change) - schedule.get_clock_lead(change, min_time)
+        };
+        let is_same_kind = |command: &&FaultCommand| matches!((&command.change, &change), (FaultChange::Add(settings), FaultChange::End(kind)) if settings.kind == *kind);
+        let min_time = plan.fault_commands.iter().filter(is_same_kind).map(get_entry_time).fold(min_time, Nanos::max);
         let clock_lead = schedule.get_clock_lead(&change, min_time);
         let mut command = FaultCommand { time: min_time + delay + clock_lead, change: change.clone() };
         let changed_schedule = Arc::new(schedule.apply_new_command(&command).map_err(|error| match clock_lead {

@@ -76,6 +76,16 @@ fn command_that_the_log_takes_too_late_is_not_reported_as_refused() {
 }
 
 #[test]
+fn fault_that_was_accepted_while_the_clock_waits_can_be_ended() {
+    let plan = Plan { genesis_monotonic_time: Some(0), ..Plan::default() };
+    let server = FaultServer::start_with_bound(plan, 12 * SECOND);
+    for (kind, options) in [("crash", "validators=0"), ("withhold-proof", "builders=0")] {
+        assert!(server.add_fault(kind, options).starts_with("accepted"));
+        send_fault_change(server.directory.path(), &FaultChange::parse_end(kind).unwrap()).unwrap().unwrap();
+    }
+}
+
+#[test]
 fn every_accepted_plan_fits_a_request_to_a_host() {
     let server = FaultServer::start(Plan::default());
     let slots: Vec<_> = (100_000..).step_by(2).take(120_000).map(|slot: u64| slot.to_string()).collect();
