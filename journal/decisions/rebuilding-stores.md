@@ -42,8 +42,10 @@ If each node fetched its own shards, a payload would be decoded once for each no
 A later `empty` fault could destroy the last real shards of a payload while the model still counts the unrebuilt ones. Counting again before each fault would
 be exact. Waiting for every host's rebuild is simpler, and costs only wall time. Retention waits in the same way.
 
-A node that has been down for longer than the retention holds shards that everyone else has deleted. Requiring them would stop the run at every loss of its host,
-and keeping them would let one dead node block retention. They are skipped, and the run stops only if the model reads one.
+A node that has been down for longer than the retention holds shards that everyone else has deleted. The first version skipped them, on the guess that nobody
+reads them. One crashed builder confirmed that. A builder that lost its disk on the minority side of a long partition disproved it, and the run stopped.
+Holding retention at the slowest node would let one dead node fill the disks. So hosts exchange the slots that their validators have in custody, now and in each
+kept checkpoint, and a store keeps the files that overlap those. A lagging group costs at most one more retention period of disk space, which the preflight does not count.
 
 ## Speed
 

@@ -159,3 +159,24 @@ fn replace_disks(history_slot_count: u64) {
     let output = run.wait_for_output();
     assert_eq!(workspace.open_run().read_summary().unwrap().lost_payload_count, 0, "{}", get_text(&output));
 }
+
+#[test]
+#[ignore = "takes 20 s"]
+fn lost_store_of_a_lagging_validator_gets_back_the_shards_that_have_expired_elsewhere() {
+    // The restarted builder requests old shards, which only the validators on its side still have in custody.
+    let settings = r#"protocol.custody_retention_slots = 8
+faults = [
+    { kind = "partition", groups = [{ validators = "5-6", builders = "0" }], slots = "13-150" },
+    { kind = "crash", builders = "0", slots = "140", disk = "empty" },
+]"#;
+    let workspace = Workspace::new(165, settings);
+    let options = "--clock fast --checkpoint-interval 200ms --set payload.size=100kB --set prover.cost=1ms";
+    let run = workspace.spawn(&format!("run small.toml --output out {options}"));
+    workspace.wait_for_saved_slot(0, 40);
+    let path = workspace.get_path("out/nodes/validator-0/data/shards-0000000032");
+    wait_until("retention has deleted later shards", || !path.exists());
+    run.send_signal(Signal::SIGINT);
+    assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+    fs::remove_dir_all(workspace.get_path("out/nodes/validator-6/data")).unwrap();
+    workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
+}

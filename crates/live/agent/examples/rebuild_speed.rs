@@ -37,7 +37,7 @@ fn main() -> Result<()> {
     let Genesis { config, public_keys, .. } = Genesis::read_file(&layout.get_genesis_path())?;
     let (directory, has_moved) = (tempfile::tempdir()?, Arc::new(AtomicBool::new(false)));
     let layouts = [layout, Layout::new(directory.path())?];
-    let files = HostFiles::new(config.clone(), {
+    let files = HostFiles::new(directory.path(), config.clone(), {
         let (layouts, config, has_moved) = (layouts.clone(), config.clone(), has_moved.clone());
         move |node: NodeId| {
             let is_moved = has_moved.load(Ordering::SeqCst) && node.as_usize().is_multiple_of(node_step);
@@ -46,10 +46,10 @@ fn main() -> Result<()> {
     });
     let hosts = Arc::new(RunHosts::new(files.clone(), None, &vec![0; config.get_node_count()], iter_nodes(&config)));
     let backend = Arc::new(RealBackend::new(config.clone(), &public_keys, [])?);
-    let rebuilder = Rebuilder::start(directory.path(), files, backend.clone())?;
+    let rebuilder = Rebuilder::start(files, backend.clone())?;
     let lost_nodes = Vec::from_iter(iter_nodes(&config).step_by(node_step));
     measure_step("read the catalog", || rebuilder.restart_from_stores(hosts.clone(), &lost_nodes))?;
-    let catalog = measure_step("save the catalog", || Ok(rebuilder.save_catalog()?))?;
+    let catalog = measure_step("save the catalog", || Ok(rebuilder.save_catalog(0)?))?;
     let slots = catalog.list_held_slots(&config, &lost_nodes.iter().copied().collect())?;
 
     has_moved.store(true, Ordering::SeqCst);

@@ -16,13 +16,15 @@ use slotsim_types::{Bitmap, Config, NodeId};
 use crate::messages::Request;
 
 pub fn open_host_files(layout: &Layout, config: &Arc<Config>) -> HostFiles {
-    let (layout, node_config) = (layout.clone(), config.clone());
-    HostFiles::new(config.clone(), move |node| layout.get_node_arguments(&node_config, node).data_directory)
+    let (node_layout, node_config) = (layout.clone(), config.clone());
+    HostFiles::new(layout.get_root(), config.clone(), move |node| {
+        node_layout.get_node_arguments(&node_config, node).data_directory
+    })
 }
 
 pub fn start_rebuilder(layout: &Layout, genesis: &DecodedGenesis) -> Result<Rebuilder> {
     let backend = RealBackend::from_key_table(genesis.config.clone(), genesis.keys.clone(), [])?;
-    Rebuilder::start(layout.get_root(), open_host_files(layout, &genesis.config), Arc::new(backend))
+    Rebuilder::start(open_host_files(layout, &genesis.config), Arc::new(backend))
         .with_context(|| format!("cannot start the rebuild service in {}", layout.get_root().display()))
 }
 

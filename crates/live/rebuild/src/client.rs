@@ -47,7 +47,7 @@ impl RebuildClient {
         self.send_query(&Query::IsReplaying)
     }
 
-    fn send_query<T: BorshDeserialize>(&self, query: &Query) -> io::Result<T> {
+    pub(crate) fn send_query<T: BorshDeserialize>(&self, query: &Query) -> io::Result<T> {
         let (mut stream, mut response) =
             (UnixStream::connect(self.directory.read_unlinked_path(QUERY_SOCKET_NAME)?)?, Vec::new());
         stream.set_read_timeout(matches!(query, Query::Shard(..)).then_some(SHARD_TIMEOUT))?;
@@ -86,6 +86,10 @@ impl ArchiveBackup for NodeBackup {
     fn fetch_blocks(&self, first_slot: Slot) -> io::Result<Vec<CommittedBlock>> {
         let blocks: Vec<Vec<u8>> = self.client.send_query(&Query::Blocks(self.node, first_slot))?;
         blocks.iter().map(|bytes| borsh::from_slice(bytes)).collect()
+    }
+
+    fn are_shards_retained(&self, first_slot: Slot, last_slot: Slot) -> io::Result<bool> {
+        self.client.send_query(&Query::AreShardsRetained(first_slot, last_slot))
     }
 
     fn fetch_shard(&self, payload: PayloadId) -> io::Result<Option<Fragment>> {

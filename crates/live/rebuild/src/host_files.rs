@@ -1,11 +1,14 @@
 //! Reads the stores of one host for a rebuild, whether their nodes are up or down.
 
+use crate::client::RebuildClient;
 use crate::marker::is_unrebuilt;
+use crate::messages::Query;
+use crate::retention::CustodyWindows;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_store::ArchiveFiles;
 use slotsim_types::{Bitmap, Config, Fragment, NodeId, PayloadId, Slot};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Concerns some nodes of the host that gets it.
@@ -22,27 +25,34 @@ pub enum HostRequest {
     FindCustodyStart,
     /// Returns a `bool`.
     HasUnrebuiltStore,
+    /// Returns the slots that the host's validators have in custody, now or in a checkpoint.
+    ListCustodyWindows,
 }
 
 impl HostRequest {
     /// Returns whether a count of shards needs it, which precedes the admission of a host.
     pub fn is_validation(&self) -> bool {
-        !matches!(self, HostRequest::ReadShards { .. } | HostRequest::HasUnrebuiltStore)
+        !matches!(
+            self,
+            HostRequest::ReadShards { .. } | HostRequest::HasUnrebuiltStore | HostRequest::ListCustodyWindows
+        )
     }
 }
 
 #[derive(Clone)]
 pub struct HostFiles {
+    pub(crate) run_directory: PathBuf,
     pub(crate) config: Arc<Config>,
     pub(crate) get_data_directory: Arc<dyn Fn(NodeId) -> PathBuf + Send + Sync>,
 }
 
 impl HostFiles {
     pub fn new(
+        run_directory: &Path,
         config: Arc<Config>,
         get_data_directory: impl Fn(NodeId) -> PathBuf + Send + Sync + 'static,
     ) -> HostFiles {
-        HostFiles { config, get_data_directory: Arc::new(get_data_directory) }
+        HostFiles { run_directory: run_directory.into(), config, get_data_directory: Arc::new(get_data_directory) }
     }
 
     pub(crate) fn open_archive(&self, node: NodeId) -> ArchiveFiles {
@@ -64,6 +74,9 @@ impl HostFiles {
             }
             HostRequest::ListBlocks { after_slot } => borsh::to_vec(&self.list_blocks(nodes, *after_slot)?),
             HostRequest::FindCustodyStart => borsh::to_vec(&self.find_custody_start(nodes)?),
+            HostRequest::ListCustodyWindows => borsh::to_vec(
+                &RebuildClient::connect(&self.run_directory)?.send_query::<CustodyWindows>(&Query::CustodyWindows)?,
+            ),
             HostRequest::HasUnrebuiltStore => borsh::to_vec(&nodes.iter().any(|node| self.is_unrebuilt(node))),
         }?)
     }

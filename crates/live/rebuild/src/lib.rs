@@ -21,6 +21,7 @@ mod hosts;
 mod marker;
 mod messages;
 mod rebuilder;
+mod retention;
 mod service;
 mod shared;
 mod writer;

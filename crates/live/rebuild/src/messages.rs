@@ -30,4 +30,8 @@ pub enum Query {
     Holders(Bitmap, PayloadId),
     /// Returns a `bool`.
     IsReplaying,
+    /// Returns the host's `CustodyWindows`.
+    CustodyWindows,
+    /// Returns a `bool` for the slots from the first to the second.
+    AreShardsRetained(Slot, Slot),
 }

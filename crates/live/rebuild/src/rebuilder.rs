@@ -6,14 +6,14 @@ use crate::entry_file::{EntryFile, hash_file};
 use crate::host_files::HostFiles;
 use crate::hosts::Hosts;
 use crate::messages::{DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
-use crate::service::{receive_reports, serve_queries};
+use crate::service::{poll_custody_windows, receive_reports, serve_queries};
 use crate::shared::{Backlog, Shared, State};
 use crate::writer::run_writer;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use slotsim_backend::RealBackend;
 use slotsim_files::SocketDirectory;
-use slotsim_types::{NodeId, Slot};
+use slotsim_types::{Nanos, NodeId, Slot};
 use std::os::unix::net::{UnixDatagram, UnixListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -40,7 +40,8 @@ fn create_entry_file(run_directory: &Path, epoch: u64) -> io::Result<EntryFile> 
 
 impl Rebuilder {
     /// Starts with an empty catalog. `files` are the stores of this host.
-    pub fn start(run_directory: &Path, files: HostFiles, backend: Arc<RealBackend>) -> io::Result<Rebuilder> {
+    pub fn start(files: HostFiles, backend: Arc<RealBackend>) -> io::Result<Rebuilder> {
+        let run_directory = &files.run_directory.clone();
         let directory = SocketDirectory::create(&run_directory.join(DIRECTORY_NAME))?;
         let listener = directory.bind_unlinked(QUERY_SOCKET_NAME, UnixListener::bind)?;
         let reports = directory.bind_unlinked(REPORT_SOCKET_NAME, UnixDatagram::bind)?;
@@ -56,21 +57,26 @@ impl Rebuilder {
             write_lock: Default::default(),
         });
         let create_thread = |name: &str| thread::Builder::new().name(format!("rebuild-{name}"));
-        let [receiver, server, writer] = [(); 3].map(|()| shared.clone());
+        let [receiver, server, writer, poller] = [(); 4].map(|()| shared.clone());
         create_thread("reports").spawn(move || receive_reports(&receiver))?;
         create_thread("queries").spawn(move || serve_queries(&server, &listener))?;
         create_thread("writer").spawn(move || run_writer(&writer))?;
+        if shared.files.config.custody_retention_slots.is_some() {
+            create_thread("windows").spawn(move || poll_custody_windows(&poller))?;
+        }
         Ok(Rebuilder { shared, backend, run_directory: run_directory.into() })
     }
 
     /// Replaces the catalog by what the stores of `nodes` hold, which restart from their disks.
     pub fn restart_from_stores(&self, hosts: Arc<dyn Hosts>, nodes: &[NodeId]) -> Result<()> {
-        self.reset_state(&mut self.shared.start_epoch(), hosts, nodes, false)?;
+        self.reset_state(&mut self.shared.start_epoch(), hosts, nodes)?;
         nodes.par_iter().for_each(|&node| {
             // A node fails by itself if its store is unreadable.
             _ = self.import_store(node);
         });
-        self.shared.lock_state().detached_nodes.clear();
+        let mut state = self.shared.lock_state();
+        state.detached_nodes.clear();
+        state.is_replaying = false;
         Ok(())
     }
 
@@ -89,15 +95,8 @@ impl Rebuilder {
     }
 
     /// Gives each of `nodes` an empty archive, and forgets the other nodes.
-    fn reset_state(
-        &self,
-        state: &mut State,
-        hosts: Arc<dyn Hosts>,
-        nodes: &[NodeId],
-        is_replaying: bool,
-    ) -> io::Result<()> {
-        (state.backlog, state.shortage, state.wait_cause, state.is_replaying) =
-            (Backlog::default(), None, None, is_replaying);
+    fn reset_state(&self, state: &mut State, hosts: Arc<dyn Hosts>, nodes: &[NodeId]) -> io::Result<()> {
+        (state.backlog, state.shortage, state.wait_cause, state.is_replaying) = (Backlog::default(), None, None, true);
         state.decoder =
             Some(Decoder { config: self.shared.files.config.clone(), backend: self.backend.clone(), hosts });
         if state.catalog.file.is_damaged {
@@ -109,9 +108,16 @@ impl Rebuilder {
         Ok(())
     }
 
-    /// The clock must hold at the checkpoint.
-    pub fn save_catalog(&self) -> io::Result<SavedCatalog> {
-        self.shared.lock_state().catalog.save_state()
+    /// The clock must hold at the checkpoint's `time`.
+    pub fn save_catalog(&self, time: Nanos) -> io::Result<SavedCatalog> {
+        let State { catalog, retention, .. } = &mut *self.shared.lock_state();
+        retention.add_checkpoint(time, &self.shared.files.config, &catalog.index);
+        catalog.save_state()
+    }
+
+    /// Lets retention delete the shards that only a replay from before `oldest_time` would need.
+    pub fn discard_checkpoints(&self, oldest_time: Nanos) {
+        self.shared.lock_state().retention.discard_checkpoints(oldest_time);
     }
 
     /// Fails unless the file of `catalog` is intact. Call it after the checkpoint has hashed that file.
@@ -133,7 +139,7 @@ impl Rebuilder {
     /// [`Rebuilder::finish_replay`]. `nodes` are all that the host runs from now on.
     pub fn start_replay(&self, hosts: Arc<dyn Hosts>, nodes: &[NodeId], parts: &[CatalogPart]) -> Result<()> {
         let (mut state, mut node_count) = (self.shared.start_epoch(), 0);
-        self.reset_state(&mut state, hosts, nodes, true)?;
+        self.reset_state(&mut state, hosts, nodes)?;
         let import_directory = self.run_directory.join(DIRECTORY_NAME).join("import");
         for CatalogPart { catalog, restore_files } in parts {
             let (mut index, mut file) = (catalog.load_index()?, None);
@@ -149,6 +155,9 @@ impl Rebuilder {
             })?;
             fs::remove_dir_all(&import_directory)?;
         }
+        // Any checkpoint that completes from now on replaces this one.
+        let State { catalog, retention, .. } = &mut *state;
+        retention.add_checkpoint(0, &self.shared.files.config, &catalog.index);
         ensure!(
             parts.is_empty() || node_count == nodes.len(),
             "the checkpoint describes the archives of {node_count} of the host's {} nodes",

@@ -1,9 +1,11 @@
-//! Takes the reports and answers the queries of a host's nodes.
+//! Takes the reports and answers the queries of a host's nodes, and polls the other hosts for what those need.
 
-use crate::hosts::ShardShortage;
+use crate::host_files::HostRequest;
+use crate::hosts::{ShardShortage, query_all_hosts};
 use crate::messages::{Query, SHARD_TIMEOUT};
+use crate::retention::CustodyWindows;
 use crate::shared::{Shared, State};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use slotsim_store::{ArchiveExtent, ArchiveReport};
 use slotsim_types::{Bitmap, Fragment, NodeId, PayloadId};
@@ -17,6 +19,21 @@ use std::time::Duration;
 /// One response serves the longest read of a node.
 const MAX_BLOCK_COUNT: usize = 129;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Times the number of hosts, so that a host's rate of requests is constant.
+const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Follows which shards the validators of every host hold.
+pub fn poll_custody_windows(shared: &Shared) {
+    loop {
+        let hosts = shared.lock_state().decoder.as_ref().map(|decoder| decoder.hosts.clone());
+        if let Some(hosts) = &hosts
+            && let Ok(lists) = query_all_hosts::<CustodyWindows>(&**hosts, &HostRequest::ListCustodyWindows)
+        {
+            shared.lock_state().retention.set_run_windows(lists.into_iter().flatten().collect());
+        }
+        thread::sleep(WINDOW_POLL_INTERVAL * hosts.map_or(1, |hosts| hosts.list_hosts().len() as u32));
+    }
+}
 
 pub fn receive_reports(shared: &Shared) {
     loop {
@@ -52,6 +69,14 @@ fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
         Query::Shard(node, payload) => borsh::to_vec(&fetch_shard(shared, node, payload)?),
         Query::Holders(validators, payload) => {
             borsh::to_vec(&filter_holders(shared, &mut shared.lock_state(), &validators, payload)?)
+        }
+        Query::CustodyWindows => {
+            let state = shared.lock_state();
+            ensure!(state.decoder.is_some() && !state.is_replaying, "the host is recovering");
+            borsh::to_vec(&state.retention.list_host_windows(&shared.files.config, &state.catalog.index))
+        }
+        Query::AreShardsRetained(first_slot, last_slot) => {
+            borsh::to_vec(&shared.lock_state().retention.is_in_custody(first_slot, last_slot))
         }
         Query::IsReplaying => borsh::to_vec(&shared.lock_state().is_replaying),
     }?)

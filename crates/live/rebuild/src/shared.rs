@@ -5,6 +5,7 @@ use crate::decoder::Decoder;
 use crate::demand::DemandDecoder;
 use crate::host_files::HostFiles;
 use crate::hosts::ShardShortage;
+use crate::retention::Retention;
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use slotsim_store::ArchiveReport;
@@ -48,6 +49,7 @@ impl Backlog {
 pub struct State {
     pub catalog: Catalog,
     pub backlog: Backlog,
+    pub retention: Retention,
     /// It has the hosts of the current generation. `None` only while the catalog has no nodes.
     pub decoder: Option<Decoder>,
     /// Increases whenever an archive shrinks, which invalidates what the background thread is about to write.
@@ -70,6 +72,7 @@ impl State {
         State {
             catalog,
             backlog: Backlog::default(),
+            retention: Retention::default(),
             decoder: None,
             epoch: 0,
             is_replaying: false,

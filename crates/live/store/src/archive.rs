@@ -205,7 +205,10 @@ pub(crate) fn delete_expired_shards(layout: &Layout, tip_slot: Slot, snapshot_sl
     let last_slot_offset = TableKind::Shards.get_slots_per_file(&layout.config) - 1;
     for path in layout.list_files()? {
         let first_slot = TableKind::Shards.parse_first_slot(&path);
-        if first_slot.is_some_and(|first_slot| first_slot + last_slot_offset < custody_start) {
+        let Some(first_slot) = first_slot.filter(|&slot| slot + last_slot_offset < custody_start) else { continue };
+        let result =
+            layout.get_backup().map(|link| link.backup.are_shards_retained(first_slot, first_slot + last_slot_offset));
+        if !result.unwrap_or(Ok(false)).add_context("query the retention of", &path)? {
             fs::remove_file(&path).add_context("delete", &path)?;
         }
     }

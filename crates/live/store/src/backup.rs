@@ -50,6 +50,9 @@ pub trait ArchiveBackup: Send + Sync + fmt::Debug {
     /// Returns some consecutive blocks, starting with the first one at or above `first_slot`; none above the tip.
     fn fetch_blocks(&self, first_slot: Slot) -> io::Result<Vec<CommittedBlock>>;
 
+    /// Returns whether the rebuild of another store could need a shard from `first_slot` to `last_slot`.
+    fn are_shards_retained(&self, first_slot: Slot, last_slot: Slot) -> io::Result<bool>;
+
     /// Returns `None` if the node holds no such shard. Fails with [`io::ErrorKind::WouldBlock`] while the payload is
     /// being decoded.
     fn fetch_shard(&self, payload: PayloadId) -> io::Result<Option<Fragment>>;

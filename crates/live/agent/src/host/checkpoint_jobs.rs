@@ -35,7 +35,7 @@ impl JobContext {
         };
         let mut parts = save_running_nodes(switch, &nodes.running, time)?;
         parts.extend(nodes.stopped.par_iter().map(save_node).collect::<Result<Vec<_>>>()?);
-        Ok(HostPart { nodes: parts, catalog: self.get_rebuilder()?.save_catalog()? })
+        Ok(HostPart { nodes: parts, catalog: self.get_rebuilder()?.save_catalog(time)? })
     }
 
     /// Makes `part` and what it refers to durable, and copies it to its other holders.
@@ -64,8 +64,11 @@ impl JobContext {
     /// only takes space, until the next call.
     pub fn prune_checkpoints(&self, is_kept: impl Fn(PartId) -> bool, nodes: &[NodeId], time: Nanos) {
         _ = self.parts.retain_parts(is_kept);
-        let are_shards_needed = self.are_shards_needed();
-        nodes.par_iter().filter(|_| !are_shards_needed).for_each(|&node| {
+        if self.are_shards_needed() {
+            return;
+        }
+        self.rebuilder.get().into_iter().for_each(|rebuilder| rebuilder.discard_checkpoints(time));
+        nodes.par_iter().for_each(|&node| {
             _ = discard_undo_data(&self.layout.get_node_arguments(&self.config, node).data_directory, time);
         });
     }

@@ -82,12 +82,9 @@ impl Cluster {
         let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let roots = directories.iter().map(|directory| directory.path().to_owned());
         let files = Vec::from_iter(
-            roots.clone().map(|root| HostFiles::new(config.clone(), move |node| root.join(node.to_string()))),
+            roots.map(|root| HostFiles::new(&root.clone(), config.clone(), move |node| root.join(node.to_string()))),
         );
-        let rebuilders = roots
-            .zip(&files)
-            .map(|(root, files)| Rebuilder::start(&root, files.clone(), backend.clone()).unwrap())
-            .collect();
+        let rebuilders = files.iter().map(|files| Rebuilder::start(files.clone(), backend.clone()).unwrap()).collect();
         let (stores, network) = Default::default();
         let mut cluster =
             Cluster { config, stores, rebuilders, network, chain, node_hosts: NODE_HOSTS, files, directories };
@@ -156,7 +153,7 @@ impl Cluster {
 
     /// Takes a checkpoint, loses host 2, and starts to replay its nodes on host 0.
     pub fn lose_host(&mut self) {
-        let catalogs = [0, 2].map(|host_index| self.rebuilders[host_index].save_catalog().unwrap());
+        let catalogs = [0, 2].map(|host_index| self.rebuilders[host_index].save_catalog(1).unwrap());
         let checkpoints = LOST_NODES.map(|node| self.stores.remove(&node).unwrap().save_checkpoint(1).unwrap());
         LOST_NODES.iter().for_each(|node| self.node_hosts[node.as_usize()] = 0);
         let name = catalogs[1].get_file_length().0;

@@ -162,7 +162,7 @@ fn catalog_that_a_restart_reads_from_the_stores_restores_them_exactly() {
 }
 
 #[test]
-fn shards_that_only_a_lagging_store_still_held_are_neither_counted_nor_rebuilt() {
+fn retention_keeps_only_the_expired_shards_that_a_lagging_store_needs() {
     let (mut cluster, lagging_node) = (Cluster::start(Some(16), 3000), LOST_NODES[0]);
     cluster.commit_everywhere(1..=20);
     let snapshot = common::create_payload_id(Slot(48), SNAPSHOT_BYTES);
@@ -171,26 +171,31 @@ fn shards_that_only_a_lagging_store_still_held_are_neither_counted_nor_rebuilt()
     for node in (0..7).map(NodeId).filter(|&node| node != lagging_node) {
         cluster.stores.get_mut(&node).unwrap().append(write.clone()).unwrap();
         cluster.commit_blocks(node, 21..=60);
-        // The openings delete the expired shards, from the log too.
+    }
+    for node in (0..4).map(NodeId) {
+        // An opening deletes the expired shards, and two remove them from the log.
         for _ in 0..2 {
-            cluster.stores.remove(&node);
-            cluster.open_store(node);
+            wait_until("expired shards are deleted", || {
+                cluster.stores.remove(&node);
+                cluster.open_store(node);
+                !cluster.get_directory(node).join("shards-0000000032").exists()
+            });
         }
     }
     let slots = cluster.rebuilders[2]
-        .save_catalog()
+        .save_catalog(1)
         .unwrap()
         .list_held_slots(&cluster.config, &Bitmap::from_iter(LOST_NODES))
         .unwrap();
     assert_eq!([1, 24, 58].map(|slot| slots.contains(&Slot(slot))), [true, false, true]);
     check_shard_counts(&cluster.config, &*cluster.create_hosts(0..4), &slots).unwrap();
 
-    let expected_reads = cluster.read_store(LOST_NODES[1]);
+    let expected_reads = cluster.read_store(lagging_node);
     cluster.lose_host();
     cluster.finish_replay();
     wait_for_rebuild(&cluster);
     cluster.network.is_partitioned.store(true, Ordering::SeqCst);
-    assert_eq!(cluster.read_store(LOST_NODES[1]), expected_reads);
+    assert_eq!(cluster.read_store(lagging_node), expected_reads);
 }
 
 #[test]
