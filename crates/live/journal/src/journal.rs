@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 /// Stands for the records that were complete at some time.
 #[derive(Clone, Copy, Debug)]
-pub struct Ticket(u64);
+pub struct Ticket(pub u64);
 
 /// The offsets of a record that is not written yet.
 #[must_use]

@@ -116,9 +116,12 @@ impl Flusher {
             Some((journal, reservation)) => {
                 add_context(log.write_frames(layout, &record), "write")?;
                 let ticket = journal.write_record(reservation, &encode(&record));
-                output
-                    .journaled_ends
-                    .push_back((ticket.add_context("write the host journal for", &layout.directory)?, end));
+                let ticket = ticket.add_context("write the host journal for", &layout.directory)?;
+                output.journaled_ends.push_back((ticket, end));
+                self.0
+                    .position_file
+                    .iter()
+                    .try_for_each(|file| file.write_journaled_position(end, journal.get_id(), ticket))?;
                 self.record_journaled_end(output)?;
             }
             None => {

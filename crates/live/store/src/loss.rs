@@ -3,16 +3,22 @@
 use crate::{
     bad_sector::{PagedFile, read_file},
     error::{IoContext, Result},
-    layout::{ExternalPaths, Layout, decode_checked, delete_file, encode_checked, open_writable, sync_path},
+    layout::{
+        CHECKSUM_BYTES, ExternalPaths, Layout, decode_checked, delete_file, encode_checked, open_writable, sync_path,
+    },
     log::{LogPosition, StorePosition, read_rotations},
 };
 use slotsim_files::{Durability, replace_file};
+use slotsim_journal::Ticket;
 use slotsim_types::{Config, NodeId};
 use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+/// The length of the durable position. That of the latest flush to the host journal may follow it.
+const POSITION_BYTES: usize = 16 + CHECKSUM_BYTES;
 
 /// Writes [`ExternalPaths::flush_position`]. It needs no sync, because an earlier position is still a true bound.
 pub(crate) struct FlushPositionFile {
@@ -32,6 +38,12 @@ impl FlushPositionFile {
         Ok(Some(FlushPositionFile { file, path, seed: layout.seed }))
     }
 
+    /// Notes a `position` that counts once `ticket` is durable in the host journal with `journal_id`.
+    pub fn write_journaled_position(&self, position: LogPosition, journal_id: u64, ticket: Ticket) -> Result<()> {
+        let bytes = encode_checked(self.seed ^ journal_id, &(position, ticket.0));
+        self.file.write_bytes(&bytes, POSITION_BYTES as u64).add_context("write", &self.path)
+    }
+
     pub fn write_position(&self, position: LogPosition) -> Result<()> {
         self.file.write_bytes(&encode_checked(self.seed, &position), 0).add_context("write", &self.path)
     }
@@ -40,7 +52,12 @@ impl FlushPositionFile {
 /// Returns a position up to which the log has been durable; the lowest one if the file is absent or corrupt.
 pub(crate) fn read_flush_position(layout: &Layout) -> Result<LogPosition> {
     let bytes = layout.external_paths.flush_position.as_deref().map(read_file).transpose()?.flatten();
-    Ok(bytes.and_then(|bytes| decode_checked(layout.seed, &bytes)).unwrap_or_default())
+    let (durable, journaled) = bytes.as_deref().and_then(|it| it.split_at_checked(POSITION_BYTES)).unwrap_or_default();
+    let journaled_position = layout.external_paths.journal.as_ref().and_then(|journal| {
+        let (position, ticket): (LogPosition, u64) = decode_checked(layout.seed ^ journal.get_id(), journaled)?;
+        journal.is_durable(Ticket(ticket)).then_some(position)
+    });
+    Ok(journaled_position.max(decode_checked(layout.seed, durable)).unwrap_or_default())
 }
 
 /// Returns the position in [`ExternalPaths::flush_position`]; `None` if it is absent, unreadable or being written.

@@ -23,7 +23,7 @@ use super::directory::lock_directory;
 use super::jobs::JobContext;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// Within a slot, the durable watermark follows the watermark this often.
+/// The journal is synced at each slot's end and at least this often, which keeps the stores' recorded versions recent.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 const TRIM_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A device serves concurrent syncs faster than consecutive ones.
@@ -97,7 +97,7 @@ impl JobContext {
         loop {
             let (watermark, durable_watermark) = (table.get_watermark(), table.get_durable_watermark());
             let is_new_slot = self.config.get_slot_at(watermark) > self.config.get_slot_at(durable_watermark);
-            if is_new_slot || (watermark > durable_watermark && committed_at.elapsed() >= COMMIT_INTERVAL) {
+            if is_new_slot || committed_at.elapsed() >= COMMIT_INTERVAL {
                 journal.sync_records()?;
                 journal.write_durable_time(watermark)?;
                 table.raise_durable_watermark(watermark);

@@ -161,7 +161,11 @@ impl HostProcess {
         forward_signals(event_sender.clone())?;
         let context = JobContext {
             config: genesis.config.clone(),
-            stores: HostedStores::new(layout.clone(), genesis.config.clone()),
+            stores: HostedStores::new(
+                layout.clone(),
+                genesis.config.clone(),
+                clock.as_ref().map(|it| it.journal.clone()),
+            ),
             ready_pipe: forward_ready_lines(event_sender.clone())?,
             layout: layout.clone(),
             genesis: genesis.clone(),

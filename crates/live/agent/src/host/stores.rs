@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use slotsim_control::layout::{
     Durability, Layout, create_directory, get_role_and_index, iter_nodes, read_json, sync_path, write_checked_json,
 };
+use slotsim_journal::HostJournal;
 use slotsim_store::{
-    RunGeneration, STAMP_FILE_PREFIX, StoreProgress, has_lost_flushed_data, read_latest_flush, read_store_progress,
+    ExternalPaths, RunGeneration, STAMP_FILE_PREFIX, StoreProgress, has_lost_flushed_data, read_latest_flush,
+    read_store_progress,
 };
 use slotsim_supervisor::{GenerationId, LossCause, StoreReport, StoreVersion, StoreVersions};
 use slotsim_types::{Config, NodeId};
@@ -52,13 +54,15 @@ struct HostedStore {
 pub struct HostedStores {
     layout: Layout,
     config: Arc<Config>,
+    /// `None` on the wall clock.
+    journal: Option<Arc<HostJournal>>,
     /// Indexed by node.
     stores: Vec<HostedStore>,
 }
 
 impl HostedStores {
-    pub fn new(layout: Layout, config: Arc<Config>) -> HostedStores {
-        HostedStores { stores: iter_nodes(&config).map(|_| HostedStore::default()).collect(), layout, config }
+    pub fn new(layout: Layout, config: Arc<Config>, journal: Option<Arc<HostJournal>>) -> HostedStores {
+        HostedStores { stores: iter_nodes(&config).map(|_| HostedStore::default()).collect(), layout, config, journal }
     }
 
     fn get_directory(&self, node: NodeId) -> PathBuf {
@@ -90,7 +94,12 @@ impl HostedStores {
 
     fn read_flush_position(&self, node: NodeId) -> Option<(u64, u64)> {
         let arguments = self.layout.get_node_arguments(&self.config, node);
-        read_latest_flush(&arguments.data_directory, self.config.clone(), node, arguments.get_external_store_paths())
+        read_latest_flush(
+            &arguments.data_directory,
+            self.config.clone(),
+            node,
+            ExternalPaths { journal: self.journal.clone(), ..arguments.get_external_store_paths() },
+        )
     }
 
     fn write_stamp(&self, node: NodeId, stamp: Stamp) -> Result<()> {
@@ -107,6 +116,8 @@ impl HostedStores {
             fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
         }
         let (store, mut stamped) = (&self.stores[node.as_usize()], stamp.create_report());
+        // The position would otherwise change with the next sync.
+        self.journal.iter().try_for_each(|journal| journal.sync_records()).context("cannot sync the host journal")?;
         let position = self.read_flush_position(node);
         *store.position_at_stamp.lock() = position;
         let mut report = store.report.lock();
@@ -121,7 +132,10 @@ impl HostedStores {
     /// Reads a store that no process has open; `None` if it is absent. Fails for the store of another node or run.
     pub fn read_store(&self, node: NodeId) -> Result<Option<(StoreReport, StoreProgress)>> {
         let (arguments, stamp) = (self.layout.get_node_arguments(&self.config, node), self.read_stamp(node));
-        let (directory, paths) = (&arguments.data_directory, arguments.get_external_store_paths());
+        let (directory, paths) = (
+            &arguments.data_directory,
+            ExternalPaths { journal: self.journal.clone(), ..arguments.get_external_store_paths() },
+        );
         let (mut report, progress) = (stamp.create_report(), read_store_progress(directory, &self.config, node)?);
         if let Some((number, id)) = progress.generation.filter(|_| progress.generation != stamp.inherited_generation) {
             report.version.generation = GenerationId { number, id };
@@ -247,7 +261,7 @@ mod tests {
 
     fn create_stores() -> (tempfile::TempDir, HostedStores) {
         let root = tempfile::tempdir().unwrap();
-        let stores = HostedStores::new(Layout::new(root.path()).unwrap(), Config::new_uniform(4, 1).into());
+        let stores = HostedStores::new(Layout::new(root.path()).unwrap(), Config::new_uniform(4, 1).into(), None);
         assert_eq!(stores.read_store(NODE).unwrap(), None);
         fs::create_dir(stores.layout.get_flush_position_directory()).unwrap();
         stores.adopt_store(NODE, GENERATION, false).unwrap();
@@ -325,7 +339,7 @@ mod tests {
             [(LossCause::Outdated, 2, true), (LossCause::Outdated, 3, false), (LossCause::Foreign, 1, false)]
         {
             let (_root, stores) = create_stores();
-            let stores = HostedStores::new(stores.layout, stores.config);
+            let stores = HostedStores::new(stores.layout, stores.config, None);
             stores.isolate_store(NODE, cause, GenerationId { number, ..GENERATION }).unwrap();
             assert_eq!(stores.has_files(NODE), expected, "{cause}, generation {number}");
             assert_eq!(stores.get_directory(NODE).with_extension("lost-1").exists(), !expected);

@@ -96,3 +96,24 @@ pub fn remove_uncommitted_events(path: &Path, time: Nanos, tip_slot: Slot) -> Re
     writer.request_sync();
     writer.write_frames()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::{Block, Config, Digest, Record};
+
+    #[test]
+    fn log_is_cut_at_the_first_record_that_is_neither_durable_nor_committed() {
+        let config = Config::new_uniform(4, 1);
+        let block = Block::new_genesis(&config, Digest::default());
+        let create_event = |slot| Event::Saved(Box::new(Record::derive(&config, Slot(slot as u64), &block, &block)));
+        let entries = Vec::from_iter((1..8).map(|time| LogEntry { time, item: LogItem::Event(create_event(time)) }));
+        for (durable_time, tip_slot, expected_count) in [(2, 5, 4), (6, 3, 5), (2, 8, 7)] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("events");
+            LogSuffix::read_file(&path, 0).unwrap().replace_entries(&entries).unwrap();
+            remove_uncommitted_events(&path, durable_time, Slot(tip_slot)).unwrap();
+            assert_eq!(EventLogReader::new(&path).read_entries(usize::MAX).unwrap(), entries[..expected_count]);
+        }
+    }
+}

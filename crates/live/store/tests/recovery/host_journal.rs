@@ -41,10 +41,12 @@ impl Host {
     }
 
     /// Returns the number of flushes that the stores have if their files are `files`. They must be a prefix of all.
-    fn recover_flushes(&self, files: &Files) -> u64 {
+    fn recover_flushes(mut self, files: &Files) -> u64 {
         files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         let contents = JournalContents::read(&files[&self.disk.get_path("journal")][..]).unwrap().unwrap();
         apply_journal(&contents, &self.disk.config, &self.directories).unwrap();
+        self.journal = HostJournal::create(NODE_COUNT as usize).unwrap();
+        self.journal.create_file(&self.disk.get_path("journal"), 8, PAGE_BYTES as u64).unwrap();
         let stores = self.open_stores();
         assert_eq!(stores.iter().find_map(Store::get_loss_description), None);
         let numbers = Vec::from_iter(stores.iter().map(|store| store.get_recovered().working_set.safety.lease_slot.0));
@@ -127,4 +129,19 @@ fn restart_removes_a_staged_commit_whose_votes_may_be_lost() {
     let Write::Commit(segment) = create_commit(config, &create_proven_chain(config, 2, 1000)) else { unreachable!() };
     host.open_stores()[0].stage_commit(&segment).unwrap();
     assert_eq!(host.open_stores()[0].get_reader().iter_blocks(Slot::GENESIS).count(), 0);
+}
+
+#[test]
+fn flush_position_advances_with_a_sync_while_its_node_is_idle() {
+    let host = Host::new(64 << 10);
+    let (mut stores, directory) = (host.open_stores(), &host.directories[&NODE]);
+    let journal = Some(Arc::new(HostJournal::open(&host.journal.get_table_path(), 1).unwrap()));
+    let paths =
+        ExternalPaths { journal, flush_position: Some(directory.with_extension("position")), ..Default::default() };
+    let read_position = || slotsim_store::read_latest_flush(directory, host.disk.config.clone(), NODE, paths.clone());
+    let old_position = read_position();
+    host.write_flush(&mut stores, 3);
+    assert_eq!(read_position(), old_position);
+    host.journal.sync_records().unwrap();
+    assert!(read_position() > old_position);
 }
