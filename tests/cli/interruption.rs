@@ -146,6 +146,12 @@ fn coordinator_whose_disk_is_full_for_a_moment_loses_no_row_or_command() {
     assert!(workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64() < Some(40), "the clock has not waited");
     fs::remove_file(workspace.get_path("out/filler")).unwrap();
     assert_output(&command.wait_for_output(), 0, "accepted");
+
+    kill_process(run);
+    execute_script("! cat /dev/zero >out/filler");
+    let run = workspace.spawn("resume out");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    fs::remove_file(workspace.get_path("out/filler")).unwrap();
     assert_eq!(workspace.assert_run_is_undisturbed(&run.wait_for_output())[54].fault, "withhold-proof");
     workspace.assert_promises_hold(&workspace.execute("check out"));
     execute_script("umount --lazy out");

@@ -15,7 +15,7 @@ use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_control::plan::Plan;
 use slotsim_control::setup::{parse_scenario, reserve_loopback_ports};
 use slotsim_node::{Genesis, PortReservation, Secrets};
-use slotsim_preflight::check_coordinator_disk;
+use slotsim_preflight::{Preflight, check_coordinator_disk, estimate_coordinator_disk, wait_for_disk_space};
 use slotsim_results::{Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_types::NodeId;
@@ -65,6 +65,9 @@ pub fn resume(
     }
     let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
     drop(read_timer);
+    if plan.clock != ClockMode::Wall {
+        slotsim_files::enable_full_disk_wait();
+    }
     if plan.is_setup_pending && !layout.get_host_directory(0).exists() {
         return prepare_unstarted_run(directory, &plan).map_err(StartError::from)?.run(directory, options);
     }
@@ -151,6 +154,10 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         let recorder = self.read_evidence()?;
         let time = HostState::read(&self.layout, 0).map_err(StartError::from)?.time.max(recorder.get_watermark());
         let (start_slot, root) = (config.get_slot_at(time) + 1, self.layout.get_root());
+        let nodes = Vec::from_iter(iter_nodes(&config));
+        wait_for_disk_space("resume", || {
+            Ok(Preflight::estimate(&self.scenario, &nodes, self.plan.clock, start_slot, root)?.requirements)
+        });
         check_local_host(&self.scenario, self.plan.clock, start_slot, root, self.plan.is_overload_allowed)
             .map_err(StartError::from)?;
         restore_builder_states(self.directory, &self.layout, &self.genesis)?;
@@ -283,6 +290,9 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         let recorder = resume_recorder(self.directory, options)?;
         if !self.plan.hosts.is_empty() {
             let first_slot = self.genesis.config.get_slot_at(recorder.get_watermark().max(0));
+            wait_for_disk_space("resume", || {
+                Ok([estimate_coordinator_disk(&self.scenario, first_slot, self.layout.get_root())?])
+            });
             check_coordinator_disk(&self.scenario, first_slot, self.layout.get_root())?;
         }
         Ok(recorder)

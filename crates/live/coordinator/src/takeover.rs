@@ -8,13 +8,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_agent::requests::create_transport;
 use slotsim_channel::generate_random_bytes;
+use slotsim_clock::ClockMode;
 use slotsim_control::bundle::Bundle;
 use slotsim_control::layout::Layout;
 use slotsim_control::setup::parse_scenario;
 use slotsim_node::Genesis;
+use slotsim_preflight::{check_coordinator_disk, estimate_coordinator_disk, wait_for_disk_space};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{MANIFEST_FILE, Recorder, RunDirectory};
 use slotsim_supervisor::{Cause, CoordinatorSettings, Output};
+use slotsim_types::Slot;
 
 use crate::checking::create_recorder_options;
 use crate::options::DeploymentChanges;
@@ -56,6 +59,11 @@ impl BundledRun {
         let Bundle { genesis, plan, manifest, .. } = &self.0;
         let Some(manifest) = manifest.as_ref().filter(|_| !path.join(MANIFEST_FILE).exists()) else { return Ok(()) };
         let scenario = parse_scenario(&genesis.get_effective_scenario())?;
+        if plan.clock != ClockMode::Wall {
+            slotsim_files::enable_full_disk_wait();
+        }
+        wait_for_disk_space("resume", || Ok([estimate_coordinator_disk(&scenario, Slot::GENESIS, path)?]));
+        check_coordinator_disk(&scenario, Slot::GENESIS, path)?;
         let options = create_recorder_options(&scenario, genesis, scenario.create_shared_fault_schedule())?;
         let directory = RunDirectory::create_with_manifest(Some(path), manifest, &genesis.scenario)?;
         let layout = Layout::new(path)?;

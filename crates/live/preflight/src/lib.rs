@@ -71,7 +71,7 @@ pub struct Requirement {
 }
 
 impl Requirement {
-    pub fn is_met(&self) -> bool {
+    fn is_met(&self) -> bool {
         self.needed <= self.available
     }
 }
@@ -213,15 +213,32 @@ impl Preflight {
 
 /// Fails unless `directory`, which need not exist, has space for the results of several hosts from `first_slot` on.
 pub fn check_coordinator_disk(scenario: &Scenario, first_slot: Slot, directory: &Path) -> Result<()> {
-    let requirement = Requirement {
+    let requirement = estimate_coordinator_disk(scenario, first_slot, directory)?;
+    ensure!(requirement.is_met(), "the results do not fit in {}:\n  {requirement}", directory.display());
+    Ok(())
+}
+
+pub fn estimate_coordinator_disk(scenario: &Scenario, first_slot: Slot, directory: &Path) -> Result<Requirement> {
+    Ok(Requirement {
         limit: Limit::DiskBytes,
         needed: estimate_remaining_bytes(scenario, first_slot, directory) as f64,
         available: get_available_disk_bytes(directory)? as f64,
         cgroup_path: None,
         fitting_options: Vec::new(),
-    };
-    ensure!(requirement.is_met(), "the results do not fit in {}:\n  {requirement}", directory.display());
-    Ok(())
+    })
+}
+
+/// Gives the disk of the process `name`, which returns to a run, as much time as any write gets. The caller then checks it.
+pub fn wait_for_disk_space<I: IntoIterator<Item = Requirement>>(name: &str, list_requirements: impl Fn() -> Result<I>) {
+    let mut has_printed_notice = false;
+    _ = slotsim_files::retry_while_full(|| {
+        let mut requirements = list_requirements().into_iter().flatten();
+        let Some(disk) = requirements.find(|it| it.limit == Limit::DiskBytes && !it.is_met()) else { return Ok(()) };
+        if !std::mem::replace(&mut has_printed_notice, true) {
+            slotsim_console::eprintln!("{name}: waiting for free space ({disk})");
+        }
+        Err(std::io::ErrorKind::StorageFull.into())
+    });
 }
 
 /// Raises the soft limits on open files and processes to the hard limits, which needs no privilege.

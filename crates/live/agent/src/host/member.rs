@@ -14,7 +14,7 @@ use slotsim_control::layout::{Durability, Layout, get_host_root, write_json};
 use slotsim_control::plan::Plan;
 use slotsim_control::stopwatch::{ChangeTimer, Stopwatch};
 use slotsim_node::wait_for_ports;
-use slotsim_preflight::{DiskRequirement, Limit, Preflight};
+use slotsim_preflight::{DiskRequirement, Preflight, wait_for_disk_space};
 
 use super::UnstampedData;
 use super::agent::AgentEvent;
@@ -79,19 +79,6 @@ fn list_node_ports(bundle: &Bundle, plan: &Plan, host_index: usize) -> Vec<Socke
     addresses
 }
 
-/// Gives the disk of a host that returns to a run as much time as any write gets.
-fn wait_for_disk_space(estimate_usage: impl Fn() -> Result<Preflight>, host_index: usize) {
-    let mut has_printed_notice = false;
-    _ = slotsim_files::retry_while_full(|| {
-        let mut requirements = estimate_usage().into_iter().flat_map(|preflight| preflight.requirements);
-        let Some(disk) = requirements.find(|it| it.limit == Limit::DiskBytes && !it.is_met()) else { return Ok(()) };
-        if !std::mem::replace(&mut has_printed_notice, true) {
-            eprintln!("host {host_index}: waiting for free space ({disk})");
-        }
-        Err(std::io::ErrorKind::StorageFull.into())
-    });
-}
-
 fn run_host(bundle: &Arc<Bundle>, host_index: usize, layout: Layout, linger_time: Duration) -> Result<()> {
     let Bundle { cluster, genesis, .. } = &**bundle;
     let (config, address) = (&genesis.config, cluster.host_addresses[host_index]);
@@ -131,7 +118,7 @@ fn run_host(bundle: &Arc<Bundle>, host_index: usize, layout: Layout, linger_time
     let nodes = plan.list_host_nodes(config, host_index);
     let estimate_usage = || Preflight::estimate(&host.scenario, &nodes, plan.clock, first_slot, layout.get_root());
     if plan.generation.number > 0 {
-        wait_for_disk_space(estimate_usage, host_index);
+        wait_for_disk_space(&format!("host {host_index}"), || Ok(estimate_usage()?.requirements));
     }
     let preflight = estimate_usage()?;
     preflight.check_requirements(plan.is_overload_allowed)?;
