@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::cluster::{Workspace, assert_output, wait_until};
@@ -55,9 +56,45 @@ fn acknowledged_transfer_survives_a_killed_run() {
     wait_for_transfer_status(&workspace, &path, "pending");
     submit_transfer(&workspace, 0);
     wait_for_transfer_status(&workspace, &path, "executed");
-    workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
     let log = slotsim_input_log::InputLog::read_directory(&workspace.get_path("out")).unwrap();
-    assert!(log.find_failure_time().is_some(), "{log:?}");
+    assert_eq!(log.find_failure_time(), None);
+}
+
+#[test]
+fn surviving_nodes_answer_during_a_replay_and_new_ones_give_them_shards() {
+    let workspace = Workspace::new(24, "");
+    let run = workspace.spawn("run small.toml --output out --failover-timeout 100s --checkpoint-interval 1h");
+    workspace.wait_for_saved_slot(BUILDER_INDICES[0], 6);
+    let executed_path = submit_transfer(&workspace, 0);
+    wait_for_transfer_status(&workspace, &executed_path, "executed");
+    let records = workspace.fetch_json(0, "/v1/slots").unwrap();
+
+    // The stopped validator holds the replay at genesis. W is 3, and only validator 0 survives besides it.
+    let pids = Vec::from_iter((0..7).map(|index| Pid::from_raw(workspace.read_pid(index).unwrap())));
+    kill(pids[6], Signal::SIGSTOP).unwrap();
+    pids[1..6].iter().for_each(|&pid| kill(pid, Signal::SIGKILL).unwrap());
+    wait_until("the new processes answer that they are not caught up", || {
+        (1..6).all(|index| workspace.fetch_json(index, "/v1/status").is_some_and(|it| it["is_caught_up"] == false))
+    });
+    assert_eq!(send_request(&workspace, 1, "/v1/slots/latest", None).unwrap().1["error"], "not_ready");
+    let replay_records = workspace.fetch_json(0, "/v1/slots").unwrap();
+    assert!(replay_records.as_array().unwrap().starts_with(records.as_array().unwrap()));
+    assert_eq!(workspace.fetch_json(0, "/v1/status").unwrap()["ready"], true);
+    for slot in 1..=5 {
+        assert_eq!(send_request(&workspace, 0, &format!("/v1/slots/{slot}/payload"), None).unwrap().0, 200);
+    }
+    assert_eq!(workspace.fetch_json(BUILDER_INDICES[1], &executed_path).unwrap()["status"], "executed");
+    let path = submit_transfer(&workspace, 1);
+
+    kill(pids[6], Signal::SIGCONT).unwrap();
+    let mut saved_slot = replay_records.as_array().unwrap().len() as u64;
+    wait_until("the second transfer has executed", || {
+        let status = workspace.fetch_json(0, "/v1/status").unwrap();
+        assert!(std::mem::replace(&mut saved_slot, status["saved_slot"].as_u64().unwrap()) <= saved_slot, "{status}");
+        workspace.fetch_json(BUILDER_INDICES[0], &path).unwrap()["status"] == "executed"
+    });
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
 }
 
 #[test]
