@@ -10,6 +10,7 @@ use super::{
     erasure::ErasureCode,
     merkle::{self, Hash, MerkleTree, TreeKind},
 };
+use bytes::Bytes;
 use slotsim_state::Saveable;
 use slotsim_types::{
     Blob, Config, Digest, EncodedPayload, Fragment, MAX_SNAPSHOT_EXTENSION_FACTOR, NodeId, Payload, PayloadId,
@@ -87,7 +88,7 @@ pub fn iter_chunk_contents<'a>(config: &'a Config, payload: &'a Payload) -> impl
     payload.chunks.iter().map_while(|chunk| Some(split_fragment(config, TreeKind::Chunks, chunk)?.contents))
 }
 
-/// A payload and both of its trees. At least one of `shards` and `chunks` is set, and each is derived from the other.
+/// A payload and both of its trees. At least one of `shard_prefix` and `chunks` is set.
 ///
 /// Most built payloads belong to a losing bid and never need chunks. A validator needs the chunks and only one shard.
 #[derive(Saveable)]
@@ -102,7 +103,10 @@ pub struct RealPayload {
     chunk_tree: MerkleTree,
     shard_tree: MerkleTree,
     /// The contents of all N shards, which start with the payload's bytes.
-    shards: OnceLock<Vec<u8>>,
+    #[saveable(cache)]
+    shards: OnceLock<Bytes>,
+    /// The start of `shards` from which the rest follows: the payload's bytes, or everything if the payload is miscoded.
+    shard_prefix: Option<Bytes>,
     chunks: OnceLock<Vec<Fragment>>,
     /// The first shard that was requested while `shards` was not set.
     #[saveable(cache)]
@@ -132,7 +136,8 @@ impl RealPayload {
     ) -> RealPayload {
         let content_length = bytes.len() as u32;
         let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, length, &bytes));
-        let shards = code.encode(content_length, [&bytes[..]]);
+        let shards = Bytes::from(code.encode(content_length, [&bytes[..]]));
+        let shard_prefix = Some(shards.slice(..bytes.len()));
         let shard_length = config.get_shard_length(content_length) as usize;
         let shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
         let commitment = compute_commitment(slot, length, chunk_tree.get_root(), shard_tree.get_root());
@@ -148,6 +153,7 @@ impl RealPayload {
             chunk_tree,
             shard_tree,
             shards,
+            shard_prefix,
             chunks,
             first_shard,
         }
@@ -157,19 +163,20 @@ impl RealPayload {
     pub fn miscode(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: Vec<u8>) -> RealPayload {
         let mut payload = RealPayload::encode(config, code, slot, bytes.clone());
         let RealPayload { config, id, chunk_tree, shard_tree, shards, .. } = &mut payload;
-        let shards = shards.get_mut().expect("`encode` sets `shards`");
+        let mut shards = shards.get().expect("`encode` sets `shards`").to_vec();
         let intact_length = shards.len() / 2;
         shards[intact_length..].iter_mut().for_each(|byte| *byte = !*byte);
         let shard_length = config.get_shard_length(id.length) as usize;
         *shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
         id.commitment = compute_commitment(slot, id.length, chunk_tree.get_root(), shard_tree.get_root());
-        RealPayload { chunks: payload.create_chunks(&bytes).into(), ..payload }
+        let (shards, chunks) = (Bytes::from(shards), payload.create_chunks(&bytes).into());
+        RealPayload { shard_prefix: Some(shards.clone()), shards: shards.into(), chunks, ..payload }
     }
 
     /// Replaces the shards by the chunks, which take a third of the memory.
     pub fn discard_shards(mut self) -> RealPayload {
         self.get_payload();
-        self.shards.take();
+        (self.shards, self.shard_prefix) = Default::default();
         self
     }
 
@@ -189,8 +196,11 @@ impl RealPayload {
         contents.map(|(index, contents)| self.create_fragment(TreeKind::Chunks, index, 0, contents)).collect()
     }
 
-    fn encode_chunks(&self) -> Vec<u8> {
-        self.code.encode(self.content_length, iter_chunk_contents(&self.config, &self.get_payload()))
+    fn derive_shards(&self) -> Bytes {
+        match &self.shard_prefix {
+            Some(shards) if self.id.commitment != self.codeword_commitment => shards.clone(),
+            _ => self.code.encode(self.content_length, iter_chunk_contents(&self.config, &self.get_payload())).into(),
+        }
     }
 }
 
@@ -208,7 +218,7 @@ impl EncodedPayload for RealPayload {
 
     fn get_payload(&self) -> Payload {
         let chunks = self.chunks.get_or_init(|| {
-            let shards = self.shards.get().expect("`discard_shards` sets `chunks` first");
+            let shards = self.shard_prefix.as_ref().expect("`discard_shards` sets `chunks` first");
             self.create_chunks(&shards[..self.content_length as usize])
         });
         Payload { id: self.id, chunks: chunks.clone() }
@@ -223,19 +233,19 @@ impl EncodedPayload for RealPayload {
         let create_shard =
             |shards: &[u8]| self.create_fragment(TreeKind::Shards, index, 0, &shards[index * length..][..length]);
         if self.shards.get().is_none() {
-            let first_shard = self.first_shard.get_or_init(|| create_shard(&self.encode_chunks()));
+            let first_shard = self.first_shard.get_or_init(|| create_shard(&self.derive_shards()));
             if first_shard.index == validator.0 {
                 return first_shard.clone();
             }
         }
-        create_shard(self.shards.get_or_init(|| self.encode_chunks()))
+        create_shard(self.shards.get_or_init(|| self.derive_shards()))
     }
 
     fn get_shard_range(&self, validator: NodeId) -> Fragment {
         let indices = self.config.get_shard_range(validator);
         let (index, length) = (indices.start as usize, self.config.get_shard_length(self.id.length) as usize);
         let depth = merkle::get_depth(self.config.get_shard_range_length() as usize);
-        let shards = self.shards.get_or_init(|| self.encode_chunks());
+        let shards = self.shards.get_or_init(|| self.derive_shards());
         self.create_fragment(TreeKind::Shards, index, depth, &shards[index * length..][..indices.len() * length])
     }
 }
@@ -244,6 +254,7 @@ impl EncodedPayload for RealPayload {
 mod tests {
     use super::*;
     use crate::RealBackend;
+    use slotsim_state::{Environment, SavedState};
     use slotsim_types::Backend;
 
     #[test]
@@ -258,6 +269,25 @@ mod tests {
                 assert_eq!(payload.get_shard(NodeId(validator)), expected.get_shard(NodeId(validator)));
                 assert_eq!(payload.shards.get().is_some(), has_shards);
             }
+        }
+    }
+
+    #[test]
+    fn saved_payload_has_recovery_shards_only_if_it_is_miscoded_and_loads_with_the_same_fragments() {
+        let config = Arc::new(Config::new_uniform(7, 1));
+        let code = Arc::new(ErasureCode::new(config.clone()).unwrap());
+        let bytes: Vec<u8> = (0..200_000).map(|index| (index % 251) as u8).collect();
+        for is_miscoded in [false, true] {
+            let encode = if is_miscoded { RealPayload::miscode } else { RealPayload::encode };
+            let expected = encode(config.clone(), code.clone(), Slot(1), bytes.clone());
+            let saved = SavedState::new(&expected);
+            assert_eq!(saved.to_bytes().len() > bytes.len() * 11 / 10, is_miscoded);
+            let payload: RealPayload = saved.load_root(&Environment::default().with_value(config.clone())).unwrap();
+            assert!(
+                config.iter_validators().all(|validator| payload.get_shard(validator) == expected.get_shard(validator))
+            );
+            assert!(payload.get_shard_range(NodeId(6)) == expected.get_shard_range(NodeId(6)));
+            assert!(payload.get_payload().chunks == expected.get_payload().chunks);
         }
     }
 
