@@ -24,7 +24,8 @@ fn quorum_of_copies_that_lack_one_flush_is_refused_until_the_originals_return() 
             assert_eq!(world.checker.published_count, published_count + 1);
             let originals = world.copy_disks();
             restart_from_copies(&mut world, (0..3).chain(is_coordinator_restored.then_some(COORDINATOR)), &copies);
-            assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { limit: 3, .. }));
+            let Cause::TooManyLosses { limit: 3, losses, .. } = assert_refused(&mut world) else { panic!() };
+            assert!(losses.values().flatten().all(|(_, cause)| *cause == LossCause::Outdated), "{losses:?}");
             restart_from_copies(&mut world, [0, 1, 2, COORDINATOR], &originals);
             assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
         }
