@@ -199,10 +199,21 @@ impl Recorder {
 
     /// Like [`Recorder::finish`], and also returns the rows that were not written to a file.
     pub fn finish_with_rows<'a>(
+        self,
+        collectors: impl IntoIterator<Item = &'a mut EventCollector>,
+        audit: &mut dyn Audit,
+        report: EngineReport,
+    ) -> Result<(Summary, Vec<SlotRow>)> {
+        self.finish_with_callback(collectors, audit, report, |_| Ok(()))
+    }
+
+    /// Like [`Recorder::finish_with_rows`]. If the run is complete, `on_audited` may add entries after the final audit.
+    pub fn finish_with_callback<'a>(
         mut self,
         collectors: impl IntoIterator<Item = &'a mut EventCollector>,
         audit: &mut dyn Audit,
         report: EngineReport,
+        on_audited: impl FnOnce(&mut Recorder) -> Result<()>,
     ) -> Result<(Summary, Vec<SlotRow>)> {
         self.open_files()?;
         let settings = self.options.scenario.get_settings();
@@ -218,6 +229,7 @@ impl Recorder {
                 self.check_next_batch(audit)?;
             }
             self.audit_final_disks(audit)?;
+            on_audited(&mut self)?;
         } else if let Some(files) = &mut self.files {
             files.write_checkpoint(&self.auditor.create_checkpoint())?;
         }

@@ -217,8 +217,12 @@ impl StreamingCheck {
             self.checkpoints.save_local_checkpoint(&self.recorder)?;
         }
         self.checkpoints.stop_writer();
-        match self.recorder.finish([&mut self.collector, self.events.get_collector()], &mut self.audit, report.clone())
-        {
+        self.collector.merge_from(self.events.get_collector());
+        // A host can fail after the last slot too.
+        let record_failures = |recorder: &mut _| self.events.record_failures(&self.events.plan.get_copy(), recorder);
+        let result =
+            self.recorder.finish_with_callback([&mut self.collector], &mut self.audit, report.clone(), record_failures);
+        match result.map(|(summary, _)| summary) {
             Err(error) if self.audit.stores.check_access().is_err() => {
                 report.failures.push(error.to_string());
                 finish_recording(&self.directory, self.options, &mut self.audit, report)

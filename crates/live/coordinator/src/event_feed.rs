@@ -7,6 +7,7 @@ use anyhow::Result;
 use slotsim_agent::tail::{EventSink, EventSource, LogTail, is_log_damaged};
 use slotsim_control::host_state::HostState;
 use slotsim_control::layout::iter_nodes;
+use slotsim_control::plan::Plan;
 use slotsim_results::{EventCollector, FailureKind, Measurement, Recorder};
 use slotsim_supervisor::GenerationId;
 use slotsim_types::{Config, Nanos, Slot};
@@ -50,7 +51,7 @@ impl EventSource for LocalEvents {
 pub struct EventFeed {
     source: Box<dyn EventSource + Send>,
     sink: EventSink,
-    plan: Arc<SharedPlan>,
+    pub plan: Arc<SharedPlan>,
     gate: Arc<ReplayGate>,
     /// The result of [`ReplayGate::get_open_generation`] under which `source` was opened.
     generation: GenerationId,
@@ -125,8 +126,7 @@ impl EventFeed {
             }
             return Ok(true);
         }
-        let (plan, (time, seen_at)) = (self.plan.get_copy(), self.clock_reading);
-        let outage = (time.max(recorder.get_watermark()), seen_at.elapsed().as_nanos() as Nanos);
+        let plan = self.plan.get_copy();
         self.generation = generation;
         let mismatch = self.find_mismatch(recorder, plan.get_replay_start());
         if !self.is_current() {
@@ -138,14 +138,19 @@ impl EventFeed {
             let failure = Measurement::UnplannedFailure { kind, node: None, host: None, wall_time_lost: 0 };
             self.sink.collector.record_measurement(time, failure);
         }
-        if let Some(log) = &plan.log {
-            let failures =
-                list_replayed_failures(&log.lineage, recorder.get_generation_number(), outage, !plan.hosts.is_empty());
-            recorder.add_replays(plan.generation.number, failures)?;
-            recorder.sync_recording()?;
-        }
+        self.record_failures(&plan, recorder)?;
         self.clock_reading.1 = Instant::now();
         Ok(true)
+    }
+
+    /// Lists the failures that the generations of `plan` have replayed, unless `recorder` has them.
+    pub fn record_failures(&self, plan: &Plan, recorder: &mut Recorder) -> slotsim_results::Result<()> {
+        let (Some(log), (time, seen_at)) = (&plan.log, self.clock_reading) else { return Ok(()) };
+        let outage = (time.max(recorder.get_watermark()), seen_at.elapsed().as_nanos() as Nanos);
+        let failures =
+            list_replayed_failures(&log.lineage, recorder.get_generation_number(), outage, !plan.hosts.is_empty());
+        recorder.add_replays(plan.generation.number, failures)?;
+        recorder.sync_recording()
     }
 
     /// Reads the logs again from `replay_start` to the watermark, and returns the first slot whose events have changed.

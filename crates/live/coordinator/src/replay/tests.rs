@@ -8,7 +8,7 @@ use slotsim_control::layout::{Durability, Layout, write_json};
 use slotsim_control::plan::{AppliedLog, Plan};
 use slotsim_control::setup::{create_genesis, parse_scenario};
 use slotsim_node::{EventLogWriter, LogEntry, LogItem};
-use slotsim_results::{EngineReport, FailureKind, Recorder, RunDirectory};
+use slotsim_results::{EngineReport, FailureKind, Recorder, RecorderOptions, RunDirectory};
 use slotsim_supervisor::{Failure, Generation, GenerationId, Lineage, Start, StartMode};
 use slotsim_types::{Bitmap, ChainSegment, Event, Fragment, Nanos, NodeId, PayloadId, SECOND, Slot};
 
@@ -45,19 +45,35 @@ fn write_event_log(path: &Path, byte_counts: [u32; 3]) {
     log.write_frames().unwrap();
 }
 
+fn create_run(root: &Path) -> (RunDirectory, RecorderOptions, Arc<SharedPlan>) {
+    let text = "slots = 5\ntiming.slot = '1s'\nvalidators.count = 4\nbuilders.count = 1\n[trace]";
+    let (directory, scenario) =
+        (RunDirectory::create(Some(root), "test", crate::ENGINE_NAME, text).unwrap(), parse_scenario(text).unwrap());
+    let (genesis, _) = create_genesis(&scenario, Vec::new()).unwrap();
+    let options = create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
+    (directory, options, SharedPlan::new(Layout::new(root).unwrap(), Plan::default()))
+}
+
+#[test]
+fn failure_after_the_last_slot_is_listed() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, options, plan) = create_run(root.path());
+    let recorder = Recorder::create(&directory, options).unwrap();
+    let check = StreamingCheck::open(&directory, recorder, &plan, None, Arc::default()).unwrap();
+    report_replay(&plan, None);
+    let summary = check.finish(EngineReport { is_complete: true, ..EngineReport::default() }).unwrap();
+    assert!(summary.unplanned_failures.iter().map(|failure| failure.kind).eq([FailureKind::NodeExit]), "{summary}");
+}
+
 #[test]
 fn check_takes_each_event_once_and_reports_a_replay_that_changes_a_checked_one() {
     for (replayed_counts, expected_slot) in [([11, 22, 44], None), ([11, 55, 44], Some(2))] {
-        let text = "slots = 5\ntiming.slot = '1s'\nvalidators.count = 4\nbuilders.count = 1\n[trace]";
-        let (root, scenario) = (tempfile::tempdir().unwrap(), parse_scenario(text).unwrap());
-        let directory = RunDirectory::create(Some(root.path()), "test", crate::ENGINE_NAME, text).unwrap();
-        let (genesis, _) = create_genesis(&scenario, Vec::new()).unwrap();
-        let options = create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
-        let plan = SharedPlan::new(Layout::new(root.path()).unwrap(), Plan::default());
+        let root = tempfile::tempdir().unwrap();
+        let (directory, options, plan) = create_run(root.path());
         let recorder = Recorder::create(&directory, options.clone()).unwrap();
         let mut check = StreamingCheck::open(&directory, recorder, &plan, None, Arc::default()).unwrap();
         check.start_checkpoints(&plan.get_copy(), None).unwrap();
-        let log_path = plan.layout.get_node_arguments(&genesis.config, NodeId(0)).event_log;
+        let log_path = plan.layout.get_node_arguments(&options.config, NodeId(0)).event_log;
         write_event_log(&log_path, [11, 22, 33]);
         (0..3).for_each(|_| assert!(check.check_open_slot().unwrap()));
         check.gate.close_before(REPLAY_GENERATION);
