@@ -147,12 +147,13 @@ def main() -> int:
     selected = [mutations[name] for name in arguments.only]
     seed_counts = dict.fromkeys(arguments.only, arguments.seeds)
     protocol_mutations = [replace(item, model_tests=[], cases=[]) for item in selected if item.tests]
+    supervisor_mutations = [item for item in selected if item.simulation_tests]
     # Each kind of test has its own build profile, so running them in parallel repeats no mutant's build.
     suites = {
         "tests-0": protocol_mutations[0::2],
         "tests-1": protocol_mutations[1::2],
         "models": [replace(item, tests=[], cases=[]) for item in selected if item.model_tests],
-        "simulations": [item for item in selected if item.simulation_tests],
+        **{f"simulations-{index}": supervisor_mutations[index::4] for index in range(4)},
         "cases": [replace(item, tests=[], model_tests=[]) for item in selected if item.cases],
     }
     if untested := set(seed_counts) - {item.name for items in suites.values() for item in items}:
