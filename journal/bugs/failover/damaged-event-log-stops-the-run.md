@@ -10,3 +10,6 @@
 that replay has rewritten the logs under it.
 
 **Test.** `damaged_or_replaced_event_log_that_is_not_checked_yet_changes_no_row`. The failure before the fix was seen with the independent test's script.
+
+**A regression.** The first fix also refused a gap from before a restart from disk, which no replay can fill. A run of 0.3.0 then did not resume after a
+power cut, as a reproduction of an old bug showed. Only a gap after the last such restart is an error now.

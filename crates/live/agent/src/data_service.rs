@@ -275,7 +275,7 @@ impl DataService {
         let end_time = now.min(cursor.time.max(0).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
         let mut entries = Vec::new();
         reader.iter_mut().map(|reader| &mut reader.tail).chain([&mut tail]).try_for_each(|tail| {
-            tail.is_replayable = plan.can_replay() && generation == plan.generation;
+            tail.replayable_after = plan.get_earliest_replay_time().filter(|_| generation == plan.generation);
             tail.read_until(end_time)
         })?;
         reader.take().into_iter().for_each(|reader| tail.add_logs(reader.tail));

@@ -146,8 +146,8 @@ impl EventSink {
 /// A read position in the event logs of some nodes.
 pub struct LogTail {
     logs: Vec<NodeLog>,
-    /// Makes a replaced log an error and no recorded loss, because a replay can restore it.
-    pub is_replayable: bool,
+    /// A gap after an entry that is later than this is an error and no recorded loss, because a replay can fill it.
+    pub replayable_after: Option<Nanos>,
 }
 
 impl LogTail {
@@ -175,7 +175,7 @@ impl LogTail {
             Ok(log)
         };
         let logs = Vec::from_iter(nodes).into_par_iter().map(open_log).collect::<Result<_>>()?;
-        Ok(LogTail { logs, is_replayable: false })
+        Ok(LogTail { logs, replayable_after: None })
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -197,7 +197,7 @@ impl LogTail {
     pub fn read_until(&mut self, watermark: Nanos) -> Result<()> {
         for log in &mut self.logs {
             while log.pending.back().is_none_or(|entry| entry.time < watermark)
-                && log.read_entries(self.is_replayable)?
+                && log.read_entries(self.replayable_after.is_some_and(|time| log.end_time > time))?
             {}
         }
         Ok(())
@@ -260,8 +260,9 @@ mod tests {
     }
 
     #[test]
-    fn missing_log_is_an_error_unless_its_node_is_down_and_a_replaced_one_is_a_recorded_loss() {
-        for is_down in [false, true] {
+    fn missing_log_is_an_error_unless_its_node_is_down_and_a_replaced_one_is_a_recorded_loss_unless_a_replay_can_restore_it()
+     {
+        for (is_down, replayable_after) in [(false, None), (true, None), (false, Some(20)), (false, Some(19))] {
             let (directory, config) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1));
             let layout = Layout::new(directory.path()).unwrap();
             std::fs::create_dir_all(layout.get_node_directory(&config, NODE)).unwrap();
@@ -279,7 +280,12 @@ mod tests {
             assert_eq!(tail.consume_until(40, |_, _| {}).is_ok(), is_down);
             append_entry(create_start(40));
             let mut entries = Vec::new();
-            tail.consume_until(50, |_, entry| entries.push(entry)).unwrap();
+            tail.replayable_after = replayable_after;
+            let result = tail.consume_until(50, |_, entry| entries.push(entry));
+            if replayable_after == Some(19) {
+                assert!(is_log_damaged(&result.unwrap_err()));
+                continue;
+            }
             assert_eq!(entries, [create_entry(20, Measurement::NodeUnobserved), create_start(40)]);
         }
     }

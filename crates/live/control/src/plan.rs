@@ -200,6 +200,12 @@ impl Plan {
         self.clock != ClockMode::Wall && !self.is_stop_requested
     }
 
+    /// Returns the time at which the nodes last started from their disks; `None` if no replay is possible.
+    pub fn get_earliest_replay_time(&self) -> Option<Nanos> {
+        let mut starts = self.log.as_ref()?.lineage.generations.iter().map(|(_, start)| start);
+        starts.rfind(|start| start.get_replay().is_none()).map(|start| start.time).filter(|_| self.can_replay())
+    }
+
     /// Returns the replay with which the current generation has started.
     pub fn get_replay(&self) -> Option<&Replay> {
         self.log.as_ref()?.lineage.generations.last()?.1.get_replay()

@@ -38,7 +38,7 @@ impl EventSource for LocalEvents {
                 tail.insert(LogTail::open(&plan.layout, config, iter_nodes(config), *start_time, replay_start)?)
             }
         };
-        tail.is_replayable = plan.get_copy().can_replay();
+        tail.replayable_after = plan.get_copy().get_earliest_replay_time();
         tail.consume_until(end_time, |node, entry| sink.record_entry(node, entry))
     }
 
