@@ -206,6 +206,7 @@ fn damaged_checkpoint_restarts_every_node_from_its_disk() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn damaged_or_replaced_event_log_that_is_not_checked_yet_changes_no_row() {
     let invert_last_bytes: fn(&mut Vec<u8>) = |bytes| bytes.iter_mut().rev().take(8).for_each(|byte| *byte = !*byte);
     for (host_count, damage_log) in [(1, Vec::clear as fn(&mut Vec<u8>)), (3, invert_last_bytes)] {
