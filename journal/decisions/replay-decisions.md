@@ -42,6 +42,29 @@ Three changes make the checker accept more, because the design does:
 - A restart may discard a complete store if a replay has replaced it since the last checkpoint.
 - A run may stop if a host was lost and something then prevents its replay.
 
+## A million histories
+
+`SEEDS=0..1000000` took 39 minutes on three shared cores, and **11 histories failed**. None of the first 100,000 did. Nine were traced.
+
+| Seeds | Failure | Cause, from the trace |
+|---|---|---|
+| 102732, 296217, 318236, 678216 and two more | A generation is lost although a third of the stores show it. | A bug. Every log was an old copy and the build had changed. Only a replay counted the foreign stores, and a restart counted too few after a move. |
+| 212075, 337254, 304835 | A wait does not end. | Probably the model. It runs a slot only if it draws a remaining host, so a long replay on the last one exceeds the limit. |
+| 417505 | Two generations start. | `--lost-hosts` named hosts that were running. The design allows that timeline, but the checker does not expect it to start first. |
+| 610854 | `resume` fails without a reason. | A failover was committed and no process saw it before the build changed, so the checker missed the lost host. |
+
+The last five are not fixed. The totals omit about 2,600 histories of the batches that failed.
+
+| Histories | Count |
+|---|---|
+| Continued | 841,702 |
+| Refused, after data was destroyed | 97,424 |
+| Most voters restored or declared lost, and an entry gone | 46,348 |
+| Continued as a resumed copy | 11,127 |
+| Unrecorded flushes lost without a replay | 771 |
+
+They had 750,086 replays, 553,563 checkpoints and 69,676 takeovers. All 68 mutants are caught. Three survived at first, and each needed a new or stricter scripted history.
+
 ## Changed scripted histories
 
 The earlier histories on the protocol clock now give each process another build, so they still test the restart with their old expectations. These run with replays instead:
