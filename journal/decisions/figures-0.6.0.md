@@ -34,7 +34,23 @@ The three plots of study 2 were exported again.
   A two-sided sign test gives p = 0.25, so the guide still does not claim that the attack adds lost slots. More seeds would settle it, at 2 minutes of CPU time each.
 - The 31st no-op under `view-merge` is an honest block: slot 28 of seed 102, with the reason `payload-late`.
 
-## What was not rerun
+## The other studies
+
+A later rerun followed the screening for late payloads, the fixes of the sync and of silent roots, and the wider intervals. Studies 1, 4 and 5 ran before e9c3a69c, which
+changes only runs in which consecutive payloads have equal sizes. Study 3 and seeds 101 to 103 of the overload ran after it.
+
+| Figures | Result |
+|---|---|
+| Study 1, with its `ideal` column and all nine rows of its sensitivity table | Every mean in the guide is the same. One interval moved by 0.1 points. |
+| Studies 4 and 5, and both tables of the overload | The same |
+| Study 3 under `whole` at 8 MB: p99 (ms) | 1,234 instead of 1,270 |
+| The same at 16 MB: p99, and proven blocks of an honest builder and of one that serves 20% | 2,547, 53% and 61% instead of 2,607, 51% and 58% |
+| The intervals of its p99 | Up to 13 times as wide. With 100 slots a run, their upper limit is close to the slowest arrival. |
+
+No conclusion changed, and all six plots were exported again. Seeds 104 to 110 of the overload were not run again.
+Study 3 took 120 minutes of CPU time on a development build, against the estimate of 45 below. About half went to the nine runs of `whole` at 16 MB, whose backlog a pilot of 6 slots does not show.
+
+## What the first rerun left out
 
 | Figures | Estimated CPU time | What is known |
 |---|---|---|

@@ -20,6 +20,7 @@ must fall, so the run ends. The fuzzer fails any case that needs those slots, so
 **Tests.** `long_syncs.rs` of the run directory, and `run_continues_until_a_long_sync_has_ended_or_has_stopped`.
 
 **Run.** `standard` with 330 of 1,000 validators down exited with 0 after 50,000 virtual slots. The slowest validator needed 9 slots to catch up.
+With 333 down it also exited with 0, both before and after the limit on sync requests, and the slowest needed 10 slots. A time limit interrupted the second run in slot 48,476, and `resume` finished it.
 
 **Wrong guess.** A sync later seemed to stall after a dropped message. The virtual engine had begun to discard the events after the extra slots.
 
