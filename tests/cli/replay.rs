@@ -69,6 +69,17 @@ impl ObservedRun {
         pid.unwrap()
     }
 
+    /// Waits for the end of the agent's nodes, so that the next failure cannot select one of them.
+    fn kill_agent(&self) {
+        let agent_pid = get_parent_pid(self.wait_for_pid(0));
+        // A stopped agent adds no pid to endpoints.json.
+        kill(Pid::from_raw(agent_pid), Signal::SIGSTOP).unwrap();
+        wait_until("the agent is stopped", || get_process_state(agent_pid) == Some('T'));
+        let pids = Vec::from_iter((0..NODE_COUNT).filter_map(|index| self.workspace.read_pid(index)));
+        kill_pid(agent_pid);
+        wait_until("its nodes have ended", || pids.iter().all(|&pid| get_process_state(pid).is_none()));
+    }
+
     /// Returns once the generation that `inject_failure` causes has begun, which is before its replay has ended.
     fn wait_for_recovery(&self, inject_failure: impl FnOnce()) {
         let generation = self.workspace.read_generation();
@@ -122,9 +133,9 @@ fn killed_agent_and_kills_during_its_recovery_change_no_row() {
     let run = observed.spawn_run("");
     for slot in [8, 13, 23, 30] {
         observed.wait_for_record(slot);
-        observed.wait_for_recovery(|| kill_pid(get_parent_pid(observed.wait_for_pid(0))));
+        observed.wait_for_recovery(|| observed.kill_agent());
         observed.wait_for_recovery(|| kill_pid(observed.wait_for_pid(0)));
-        observed.wait_for_recovery(|| kill_pid(get_parent_pid(observed.wait_for_pid(1))));
+        observed.wait_for_recovery(|| observed.kill_agent());
     }
     observed.assert_undisturbed(&run.wait_for_output(), FailureKind::HostRestart);
 }
