@@ -48,12 +48,12 @@ Three changes make the checker accept more, because the design does:
 
 | Seeds | Failure | Cause, from the trace |
 |---|---|---|
-| 102732, 296217, 318236, 678216 and two more | A generation is lost although a third of the stores show it. | A bug. Every log was an old copy and the build had changed. Only a replay counted the foreign stores, and a restart counted too few after a move. |
+| 102732, 296217, 318236, 678216 and two more | A generation is lost although a third of the stores show it. | A bug, since fixed. Every log was an old copy and the build had changed. Only a replay counted the foreign stores, and a restart counted too few after a move. |
 | 212075, 337254, 304835 | A wait does not end. | Probably the model. It runs a slot only if it draws a remaining host, so a long replay on the last one exceeds the limit. |
 | 417505 | Two generations start. | `--lost-hosts` named hosts that were running. The design allows that timeline, but the checker does not expect it to start first. |
 | 610854 | `resume` fails without a reason. | A failover was committed and no process saw it before the build changed, so the checker missed the lost host. |
 
-The last five are not fixed. The totals omit about 2,600 histories of the batches that failed.
+The last five are not fixed. After the fix, only the four named seeds and `0..30000` were run again. The totals omit about 2,600 histories of the batches that failed.
 
 | Histories | Count |
 |---|---|
@@ -76,3 +76,5 @@ The earlier histories on the protocol clock now give each process another build,
 | `majority_of_the_previous_generation_*` | It waits for the generation in the log instead of for any write. |
 
 The random histories draw six more kinds of failure, so each seed gives another history than before.
+
+The two process tests `quorum_of_foreign_stores_waits*` keep their failure, and expect the refusal of foreign stores instead of that for too few shards.

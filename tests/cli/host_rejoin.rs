@@ -526,7 +526,7 @@ fn assert_quorum_of_foreign_stores_waits(is_first_host_down: bool) {
 
     let hosts = [1, 2, 3, 4].map(|index| spawn_host_in(&workspace, index, "disks"));
     let _first_host = first_host.unwrap_or_else(|| spawn_host(&workspace, 0));
-    wait_for_refusal(&workspace, "run.txt", "2 shards of the payload of slot 1 would remain");
+    wait_for_refusal(&workspace, "run.txt", "or delete those stores");
     wait_for_refusal(&workspace, "run.txt", "1 store of host 4 is from another timeline");
     kill_hosts(&workspace, hosts);
     for validator in validators {

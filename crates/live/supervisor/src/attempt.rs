@@ -157,6 +157,7 @@ impl Attempt {
             _ => {}
         }
         if self.phase == Phase::AwaitingLeaseExpiry {
+            self.assessment.check_timeline(&replica.settings).map_err(Abort::Refused)?;
             let has_every_host = self.assessment.node_hosts.iter().all(|host| self.members.contains_key(host));
             if has_every_host || replica.tick - self.sealed_at > convert_to_ticks(settings.lease_duration) {
                 self.install_log(replica);

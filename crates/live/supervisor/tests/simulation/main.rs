@@ -62,3 +62,11 @@ fn random_histories_keep_every_property() {
     let running_count = totals.get(&format!("{:?}", Outcome::Running)).copied().unwrap_or(0);
     assert!(is_traced() || 2 * running_count > SEEDS.clone().count(), "most histories must recover");
 }
+
+/// Every log is an old copy from before a failover, and the build has changed.
+#[test]
+fn restart_counts_the_later_stores_of_moved_nodes() {
+    for seed in [102_732, 296_217, 318_236, 678_216] {
+        assert_eq!(run_history(seed).0, Outcome::Refused, "seed {seed}");
+    }
+}
