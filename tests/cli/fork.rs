@@ -6,7 +6,6 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use slotsim_input_log::{InputEntry, InputLog, LoggedInput};
 use slotsim_results::{RowOutcome, RunDirectory};
-use slotsim_types::NodeId;
 
 use crate::cluster::{Workspace, assert_output, get_text, wait_until};
 
@@ -133,18 +132,23 @@ fn commands_replay_equally_while_clocks_are_ten_slots_ahead() {
 }
 
 #[test]
-fn unplanned_exit_of_a_node_is_in_the_input_log_and_a_crash_fault_is_not() {
+fn restart_from_disk_is_in_the_input_log_and_neither_a_replayed_exit_nor_a_crash_fault_is() {
     let workspace = Workspace::new(24, "faults = [{ kind = 'crash', validators = '1', slots = '2' }]");
     let run = workspace.spawn_run();
     workspace.wait_for_saved_slot(3, 5);
     kill(Pid::from_raw(workspace.read_pid(3).unwrap()), Signal::SIGKILL).unwrap();
-    workspace.assert_promises_hold_after_outage(&run.wait_for_output());
+    crate::stale_state::interrupt_run(&workspace, run, 10);
+    assert_eq!(InputLog::read_directory(&workspace.get_path("out")).unwrap().entries, []);
+    assert_eq!(workspace.open_run().read_summary().unwrap().disturbed_from_slot, None);
+    workspace.switch_to_other_build();
+    workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
 
     let (log, directory) = (InputLog::read_directory(&workspace.get_path("out")).unwrap(), workspace.open_run());
     let time = log.find_failure_time().expect("the log has a failure");
-    assert_eq!(log.entries, [InputEntry { time, input: LoggedInput::NodeExit { node: NodeId(3), exit_time: time } }]);
+    assert_eq!(log.entries, [InputEntry { time, input: LoggedInput::Failure { lost_nodes: Default::default() } }]);
     let slot = directory.read_config().unwrap().get_slot_at(time).0;
-    assert_eq!(Some(slot), directory.read_summary().unwrap().disturbed_from_slot);
+    // The log has the restart at the bound, and the summary the slot in which the nodes stopped.
+    assert!((slot - 2..=slot).contains(&directory.read_summary().unwrap().disturbed_from_slot.unwrap()));
     // An unfinished run has no summary, so only the log shows the failure.
     fs::remove_file(workspace.get_path("out/summary.json")).unwrap();
     let expected = format!("cannot reproduce the run from slot {slot} on");

@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
-import { appendFileSync, copyFileSync, existsSync } from "node:fs";
+import { existsSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
+  createOtherBuild,
   directory,
   getReportUrl,
   inspectPage,
@@ -20,11 +21,7 @@ import {
 test("the report of a disturbed run names the failure, and its shares leave out the marked slots", async () => {
   writeScenario("resumed.toml", "slots = 60", 'prover.cost = "8ms"', 'payload.size = "1kB"');
   await stopRun("resumed.toml --clock fast", "resumed", "SIGKILL", 5);
-  // Another build cannot replay the run.
-  const otherBuild = join(directory, "other-build");
-  copyFileSync(process.env.SLOTSIM, otherBuild);
-  appendFileSync(otherBuild, "\n");
-  assert.equal(spawnSync(otherBuild, ["resume", "resumed"], { cwd: directory }).status, 3);
+  assert.equal(spawnSync(createOtherBuild(), ["resume", "resumed"], { cwd: directory }).status, 3);
   const markedCount = JSON.parse(readText("resumed/summary.json")).marked_slots.slot_count;
   await inspectPage(getReportUrl("resumed"), async (page) => {
     const verdict = await page.innerText(".verdict");

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, copyFileSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -43,13 +43,21 @@ export function runSlotsim(expectedStatus, command, ...moreArguments) {
   return result;
 }
 
+/** Returns the path of a build with another id, which cannot replay the runs of this one. */
+export function createOtherBuild() {
+  const path = join(directory, "other-build");
+  copyFileSync(process.env.SLOTSIM, path);
+  appendFileSync(path, "\n");
+  return path;
+}
+
 export function writeScenario(name, ...lines) {
   writeFileSync(join(directory, name), ["validators.count = 9", "builders.count = 2", ...lines].join("\n"));
 }
 
 /** Starts slotsim with the words of `command`, calls `inspect` with the process, and ends it. */
-export async function inspectProcess(command, inspect) {
-  const child = spawn(process.env.SLOTSIM, command.split(" "), { cwd: directory, stdio: ["ignore", "ignore", "pipe"] });
+export async function inspectProcess(command, inspect, program = process.env.SLOTSIM) {
+  const child = spawn(program, command.split(" "), { cwd: directory, stdio: ["ignore", "ignore", "pipe"] });
   const exit = once(child, "exit");
   try {
     await inspect(child, exit);
