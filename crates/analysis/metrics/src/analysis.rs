@@ -207,7 +207,7 @@ impl Analysis {
         self.pending_rows.add_late_saves(batch);
         self.statistics.add_batch(batch, &arrivals, &self.checker.run.chain);
 
-        for (slot, kind) in self.failure_log.update_outages(&mut self.checker.run) {
+        for (slot, kind) in self.failure_log.update_outages(&mut self.checker.run, self.pending_rows.get_first_slot()) {
             let activity = self.activities.slots.entry(slot).or_default();
             activity.failure_kinds.insert(kind);
             self.statistics.mark_slot(slot.0, activity.iter_histograms());

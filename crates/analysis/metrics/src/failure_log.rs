@@ -104,7 +104,15 @@ impl FailureLog {
     }
 
     /// Takes the reports of the current batch, whose actions `run` has. Returns the slots to mark, whose rows are not final.
-    pub fn update_outages(&mut self, run: &mut RunHistory) -> Vec<(Slot, FailureKind)> {
+    /// The rows from `first_pending_slot` on wait for saves, which a restart can prevent.
+    pub fn update_outages(
+        &mut self,
+        run: &mut RunHistory,
+        first_pending_slot: Option<Slot>,
+    ) -> Vec<(Slot, FailureKind)> {
+        if let Some(slot) = first_pending_slot.filter(|_| self.next_reports.iter().any(|it| it.kind.is_restart())) {
+            self.add_disturbance(slot);
+        }
         std::mem::take(&mut self.next_reports).into_iter().for_each(|report| self.add_report(run, report));
         let (slot, crashed) = (run.timeline.current_slot, self.next_crashed_nodes.take());
         let may_run = |node: NodeId| {

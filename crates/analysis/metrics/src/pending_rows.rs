@@ -54,6 +54,10 @@ impl PendingRows {
         self.0.insert(Slot(row.slot), PendingRow { row, save_times, wall_save_times });
     }
 
+    pub fn get_first_slot(&self) -> Option<Slot> {
+        self.0.keys().next().copied()
+    }
+
     pub fn add_late_saves(&mut self, batch: &SlotBatch) {
         for ((slot, kind), histogram) in &batch.samples {
             match (self.0.get_mut(slot), kind) {

@@ -30,7 +30,7 @@ pub struct Histograms {
     pub payload_arrival_ms: Vec<(f64, u64)>,
     pub proof_arrival_ms: Vec<(f64, u64)>,
     pub time_to_save_ms: Vec<(f64, u64)>,
-    /// The saves that running nodes still owed at the end of the run, or at their unplanned failure. They rank last.
+    /// The saves that running nodes still owed at the end of the run. They rank last.
     #[serde(default)]
     pub missing_save_count: u64,
     #[serde(default)]

@@ -61,3 +61,13 @@ fn late_report_lowers_the_first_disturbed_slot() {
     recorder.advance([&mut collector], get_time(20, 0), &mut run.disks).unwrap();
     assert_eq!(run.complete(recorder, 1).0.disturbed_from_slot, Some(4));
 }
+
+#[test]
+fn restart_of_a_paused_node_disturbs_the_rows_that_wait_for_its_saves() {
+    let faults = "faults = [{ kind = 'pause', validators = '3-3', slots = '6-20' }]";
+    let mut run = Run::with_scenario(10, &"p".repeat(30), faults, |_, _| {});
+    run.restart_node(3, 18, 21, 4, false);
+    run.alter_events(|slot, node, _| node != 3 || !(6..=20).contains(&slot));
+    run.add_measurement(get_time(18, 0), 3, create_failure(FailureKind::NodeExit));
+    assert_eq!(run.check().0.disturbed_from_slot, Some(5));
+}
