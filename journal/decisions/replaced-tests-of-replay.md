@@ -44,7 +44,8 @@ All are accepted. *Undisturbed* means exit status 0 and the model digest of a vi
 | `hosts::resumed_coordinator_finishes_without_a_lost_host`, `hosts_rejoin_on_the_protocol_clock`, `resume::coordinator_that_is_lost_during_the_final_check_*` | Undisturbed |
 | `host_failures::resume_names_the_cause_if_it_declares_too_many_hosts_dead` | The old workload is undisturbed. A longer one keeps the refusal. |
 | `host_rejoin::copy_from_during_a_repair_*` | Undisturbed. The copy no longer falls into a repair. |
-| The two `host_rejoin::quorum_of_foreign_stores_waits*` | The refusal names the shards. |
+| The two `host_rejoin::quorum_of_foreign_stores_waits*` | The same refusal, with another text |
+| `replay::killed_agent_and_kills_during_its_recovery_change_no_row` | Unchanged, but each kill now waits for the end of the agent's nodes. Before, the test could select a node that was already ending. The model did not run the original. |
 | `repair::data_directory_that_the_operator_erases_*`, `five_erased_data_directories_*` | Undisturbed. The second keeps a refusal after a checkpoint, and its old expectation on the wall clock. |
 | `resume::old_host_data_is_refused_*`, `refusal_on_several_hosts_*` | Another build refuses, and the run's own replays. |
 | `stale_state::store_that_is_restored_*`, `old_run_directory_that_lacks_*`, `host_that_is_lost_during_a_failover_*`, `power_loss_that_erases_*` | Undisturbed. The last keeps its verdicts under another build. |
@@ -53,7 +54,7 @@ All are accepted. *Undisturbed* means exit status 0 and the model digest of a vi
 | `unplanned::random_failures_*`, `overlapping_failures_*`, `node_that_is_killed_during_a_pause_*`, `builders_without_free_descriptors_*`, and the four unit tests of the trial's report | Every model column is equal. The trials now take a checkpoint every 2 s. |
 | `unplanned::run_that_loses_too_many_hosts_stops_and_resumes` | The old loss of two hosts is undisturbed. A loss of three keeps the stop. |
 | `restart_invalidates_the_timing_*`, `lost_datagram_is_logged_*`, `failure_lists_an_earlier_slot_*`, and seven tests of `results/failures.rs` | Only the outage is marked, and the exit status is 3. That is weaker, as the changelog says. The late report moved by one slot. |
-| `fork::unplanned_exit_of_a_node_is_in_the_input_log_*` | The same kill logs nothing. An added restart keeps the test of the entry. |
+| `fork::unplanned_exit_of_a_node_is_in_the_input_log_*` | The same kill logs nothing. An added restart keeps the test of the entry, which may now follow `disturbed_from_slot` by two slots. |
 | The two browser tests of `failures.test.mjs`, and one of `live-facts.test.mjs` | The kill marks nothing. Each resume uses another build, so that it still marks slots. |
 | The two unit tests of `shard_audit.rs` | Their author reports equivalents on real stores, which the model did not read. |
 | `validator_serves_a_shard_of_its_log_only_*` | A starting node serves a shard that it holds, and denies none. |
