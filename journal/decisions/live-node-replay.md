@@ -33,8 +33,8 @@ serves an intact log, a shortened one and a missing one. The part holds only the
 
 ## The switch
 
-Every generation now starts with a rewound clock. The bridge no longer carries messages or shared data into the next generation, and the rules for skipped
-generations and failed senders are gone. A node may still be in a grant of the old generation, so the switch numbers the grants' epochs and drops that report.
+Every generation now starts with a rewound clock. The bridge drops the frames of earlier generations. Its older rules for carrying messages
+into the next generation are now unused, and remain to be deleted. A node may still be in a grant of the old generation, so the switch numbers the grants' epochs and drops that report.
 
 ## Cost
 
@@ -79,5 +79,3 @@ socket after binding it, and clients reach it through the agent's descriptor in 
 | `acknowledged_transfer_survives_a_killed_run` | The input log records a failure. | The run is undisturbed. |
 | `validator_serves_a_shard_of_its_log_*` | No shard before the first status | No denial before the first status |
 | `generated_transfers_are_skewed_and_each_executes_once` | Every transfer of a no-op recurs. | [All but the last](../bugs/transfers/transfer-decides-equal-roots.md) recur. |
-| `message_that_is_sent_between_two_generations_*` | The moved node gets the message. | It does not, because the replay sends it again. |
-| `packet_of_a_skipped_generation_*` | It holds the clock if its host is still a member. | It never does. |

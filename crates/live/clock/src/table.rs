@@ -22,6 +22,7 @@ struct Fields {
     checker_limit: AtomicI64,
     durable_bound: AtomicI64,
     awaited_bound: AtomicI64,
+    reached_time: AtomicI64,
     /// The `CLOCK_BOOTTIME` from which the run may have gone on without this host; 0 if it never can.
     lease_end: AtomicI64,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
@@ -76,6 +77,17 @@ impl ClockTable {
 
     pub fn raise_time(&self, time: Nanos) {
         self.get_fields().time.fetch_max(time, SeqCst);
+    }
+
+    /// Returns the highest reading to which the hosts have advanced together. Unlike [`ClockTable::get_time`] it does not
+    /// jump at the start of a replay, which each host begins at another moment.
+    pub fn get_reached_time(&self) -> Nanos {
+        self.get_fields().reached_time.load(SeqCst)
+    }
+
+    pub fn raise_reached_time(&self, time: Nanos) {
+        self.raise_time(time);
+        self.get_fields().reached_time.fetch_max(time, SeqCst);
     }
 
     /// Returns the time before which every node has finished its inputs, and has written their events to its log.

@@ -32,6 +32,14 @@ impl Clock {
         }
     }
 
+    /// Like [`Clock::get_time`], but during a replay it does not read the end of that replay yet.
+    pub fn get_reached_time(&self) -> Nanos {
+        match self {
+            Clock::Wall => self.get_time(),
+            Clock::Protocol(table) => table.get_reached_time(),
+        }
+    }
+
     /// Returns false if the run may have gone on without this node's host.
     pub fn is_current(&self) -> bool {
         match self {

@@ -107,10 +107,14 @@ impl Process {
             on_read_failure: exit_after_read_failure,
             spill_directory: arguments.data_directory.clone(),
             get_public_keys: Box::new(move || keys.to_public_keys()),
-            get_time: Box::new(move || api_clock.get_time()),
+            get_time: Box::new(move || api_clock.get_reached_time()),
             get_clock_offset: Box::new(environment.create_clock_offset_reader()),
             is_time_current: Box::new(move || leased_clock.is_current()),
-            list_shard_sources: Box::new(environment.create_shard_source_reader()),
+            list_shard_sources: Box::new({
+                // During a replay, downloads follow the faults at its end.
+                let (list_sources, clock) = (environment.create_shard_source_reader(), clock.clone());
+                move |time| list_sources(time.max(clock.get_time()))
+            }),
             list_api_addresses: Box::new(move || read_api_addresses(cache_path.as_deref(), &addresses)),
             read_logged_transfers: Box::new(create_transfer_reader(arguments.input_log.as_deref())),
             synchronize_log: Box::new({

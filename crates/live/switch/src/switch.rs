@@ -265,7 +265,7 @@ impl Switch {
             table.record_slot_start(Slot((time / slot_duration) as u64), get_monotonic_time());
         }
         if time > previous_time {
-            table.raise_time(time);
+            table.raise_reached_time(time);
         }
         if watermark > previous_watermark {
             table.raise_watermark(watermark);

@@ -122,6 +122,8 @@ fn replay_gets_the_messages_of_the_checkpoint_and_none_that_the_old_generation_s
         switch.end_generation();
         switch.rewind_clock(CHECKPOINT_TIME, END_TIME);
     }
+    // Clients would see the time decrease between a host that has begun the replay and one that has not.
+    assert!(tables.iter().all(|table| table.get_time() == END_TIME - 1 && table.get_reached_time() < ARRIVAL));
     let old_frames = network.frames.lock().clone();
     saved_packets.into_iter().for_each(|(switch, packets)| switch.restore_packets(packets));
     let response = switches[0].send_request(NodeId(0), Vec::new());
