@@ -95,3 +95,63 @@ The same model read these changes. It ran none of the tests.
 | `slotsim-unplanned` in 341aedac | Accepted. It now compares every model column. Its limit for a failover rose from 15 s to the design's 60 s, which is weaker. |
 | `stale_state.rs` and `resume.rs` in c25052f2 | Accepted. The failures are unchanged, and the refusals in `resume.rs` are still tested under another build. |
 | `run_continues_until_a_long_sync_has_ended_or_has_stopped` in a64d275d | Accepted. Only a precondition changed. |
+
+## A second check, of 9ee37c2a
+
+Another model, which had also written none of the code, reviewed the checker and repeated the test. **The commits after 9ee37c2a were not checked,** and some change the live engine.
+No checked record showed a lost transfer, a changed record or an answer that went back in time. Two of the ten small trials did not finish, so their records are unchecked.
+
+| Runs | Failures | Overlapping | Acknowledged transfers | Accepted commands | Rows, all equal | Longest recovery |
+|---|---|---|---|---|---|---|
+| The 8 small trials that finished | 219 | 187 | 7,470 | 413 | 560 | 7.3 s |
+| 1,000 validators on 5 hosts, of which 2 were lost | 25 | 21 | 1,652 | 20 | 42 | 14.7 s |
+
+The small trials needed `resume --lost-hosts` four times for five losses. The recovery time omits a failover, because a loss of hosts ends only when their nodes have moved.
+The longest stall of the clock at 1,000 validators was 51.7 s. It included Ctrl-C, `resume` and a failover timeout of 30 s.
+The review also added two requirements: every requested slot has a row, and no row has `unplanned_failure`.
+
+### Open findings
+
+**A standby can fail to take over just after Ctrl-C and `resume`.** That ended both unfinished trials, which had five hosts. The hosts had just restarted when the coordinator failed.
+
+- In one, host 1 restarted again. After 60 s the standby exited with "no majority without the data of host 1", although that host was waiting for a coordinator.
+- In the other, two hosts were also lost. After 45 s the standby exited with "No host answers any more", although three were waiting.
+
+The cause is not traced, and no script repeats it. The harness then ran `resume` without `--bundle` in the standby's directory, which cannot work. Whether `resume --bundle` would have continued is unknown.
+
+**On one host, a power cut with widespread damage to the journal can end the run.** With a flipped bit in every page of the ring, `resume` refused in three runs, because too few shards would remain.
+Most stores counted as damaged or older than recorded, although the test had not damaged an archive or a checkpoint. The stated remedy, the latest directory, does not apply.
+One run with mixed kinds of damage passed. So did the runs with an intact journal, a damaged header, or up to 16 zeroed pages. An unreadable journal is thus survived where a partly readable one is not.
+Without checkpoints, a damaged header or an old journal also stops a run on one host, as the design requires.
+
+### Directed tests
+
+These passed on fcce3e2f or 5b53c12b, with 12 validators.
+
+| Test | Size |
+|---|---|
+| Power cuts of everything, without checkpoints, on one and three hosts | 16 cuts |
+| Power cuts after a random subset of the dirty pages was written back, without checkpoints or with another build | 17 cuts |
+| The same on four hosts without checkpoints, with a damaged, old or deleted journal on one | 9 cuts |
+| Compaction of the replicated log under random failures | 7,356 transfers, 18 failures |
+| Two validators lag for 57 slots under a retention of 12, and their stores or one host's directory are deleted | 2 runs, 6 losses |
+| A damaged end of an event log, `fault --end` while the clock waits, and a full disk at `resume` or during a `crash` | 1 run each |
+
+The last row tests the last four bugs above again. The script for the `crash` had never failed, so it does not prove that fix.
+
+| Figure of a virtual run | Result | Derived independently |
+|---|---|---|
+| No-ops of `fit-deadline` in 1,500 slots, with a margin of 20% and an `estimate_error` of 0.3 | 22.0% | 22.8%, with a standard error of 1.1 points |
+| `proven_bytes_per_second` and `proposer_revenue` in two runs | Equal | From the rows of `slots.csv` |
+| The p50 and p99 of the block, payload and proof of one slot | Equal | From `arrivals.parquet` |
+
+This model also read and accepted the changed tests in 5d720333, 10cafa6f and e9c3a69c. It did not check the replaced tests of failed hosts, of the rebuild or of the supervisor's simulation.
+
+### The tools
+
+They were Python scripts that shared no code with the product, and are not in the repository. They injected the failures and made the checks under [Method](#method).
+
+- A power cut stopped the machine's processes, called `EXT4_IOC_SHUTDOWN` without a log flush, disconnected and killed them, and mounted the disk again.
+  That discards all unsynced pages, so the partial writeback first called `sync_file_range` on random ones.
+- A full disk was a file that `posix_fallocate` grew. Packet loss was a neighbour entry with an unused MAC address.
+- The recorder wrote each request with its start, end and answer. It never repeated an acknowledged transfer, so that a lost one stayed visible.
