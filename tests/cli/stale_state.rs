@@ -143,7 +143,11 @@ fn replace_store_during_crash(workspace: &Workspace, index: usize, source: &str,
     // The clock continues once the host has recorded the crash. Until then it would erase a store that it finds absent.
     let slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
     workspace.wait_for_saved_slot(0, slot + 1);
-    copy_directory(workspace, source, store);
+    // The host rebuilds an absent archive file, which would make a copy in place fail.
+    copy_directory(workspace, source, "replacement");
+    let [store, replacement, replaced] = [store, "replacement", "replaced"].map(|name| workspace.get_path(name));
+    fs::rename(&store, &replaced).and_then(|()| fs::rename(replacement, &store)).unwrap();
+    fs::remove_dir_all(replaced).unwrap();
     assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
     let fetch_records = |index| workspace.fetch_json(index, &format!("/v1/slots?limit={slot}"));
     workspace.wait_for_saved_slot(0, slot);
