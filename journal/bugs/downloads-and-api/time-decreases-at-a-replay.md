@@ -7,4 +7,6 @@
 **Cause.** A replay sets its host's clock table to the bound, so that downloads follow the faults there. `/v1/status` reported that reading, and each host begins
 the replay at another moment.
 
-**State.** Open. The status should report the highest time to which the hosts have advanced together.
+**Fix.** The status reports the highest time to which the hosts have advanced together.
+
+**Test.** `replay_gets_the_messages_of_the_checkpoint_and_none_that_the_old_generation_sent_later` requires that a rewind does not raise that time.
