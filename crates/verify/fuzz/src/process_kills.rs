@@ -1,9 +1,8 @@
 //! Kills node processes of a live run in seeded slots. No fault asks for that, so it must change no row.
 
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::Pid;
 use serde::Deserialize;
 use slotsim_types::derive_index;
-use std::os::unix::ffi::OsStrExt;
 use std::{fs, path::Path, thread, time::Duration};
 
 const MAX_KILL_COUNT: usize = 4;
@@ -51,7 +50,11 @@ fn read_pids(run_directory: &Path) -> Vec<Pid> {
 }
 
 /// Does nothing if the process has ended, also if another one has got its `pid`.
+#[cfg(target_os = "linux")]
 fn kill_process_of_run(run_directory: &Path, pid: Pid) {
+    use rustix::process::{PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+    use std::os::unix::ffi::OsStrExt;
+
     let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { return };
     let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
     if command_line.split(|&byte| byte == 0).any(|argument| argument.starts_with(run_directory.as_os_str().as_bytes()))
@@ -59,3 +62,7 @@ fn kill_process_of_run(run_directory: &Path, pid: Pid) {
         _ = pidfd_send_signal(process, Signal::KILL);
     }
 }
+
+/// Other systems have no live engine, and so no node processes.
+#[cfg(not(target_os = "linux"))]
+fn kill_process_of_run(_run_directory: &Path, _pid: Pid) {}
