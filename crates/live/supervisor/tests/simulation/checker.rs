@@ -125,7 +125,7 @@ impl Checker {
         };
         if let Some(violation) = violation {
             assert!(is_new || knowledge.generation_count <= self.forked_generation_count, "{violation}");
-            if is_new {
+            if is_new && !self.is_declared_lost(generation, common_count) {
                 let mut forks = self.list_forks(&disk.read_state().log);
                 assert!(!forks.is_empty(), "{violation}");
                 forks.retain(|fork| {
@@ -214,6 +214,16 @@ impl Checker {
             }
         }
         forks
+    }
+
+    /// Returns whether the generation at `index` of the lineage has started without most voters of `generation`, because
+    /// `--lost-hosts` named them. Either of these two timelines may start first.
+    fn is_declared_lost(&self, generation: &Generation, index: usize) -> bool {
+        let Some((other, _)) = self.lineage.generations.get(index) else { return false };
+        let (voters, declared_lost_hosts) = (generation.list_voters(), &self.declared_lost_hosts[&other.coordinator]);
+        let hosts = voters.iter().filter_map(|voter| voter.get_host());
+        let lost_hosts = hosts.filter(|host| declared_lost_hosts.contains(host) && !other.members.contains_key(host));
+        2 * lost_hosts.count() > voters.len()
     }
 
     fn shows_later_generation(&self, fork: &Fork, generation_count: usize) -> bool {

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
-use slotsim_supervisor::{Cause, Input};
+use slotsim_supervisor::{Cause, Input, LossCause};
 use slotsim_types::NodeId;
 
 use crate::checker::{Checker, Excess};
 use crate::driver::{run_step, run_ticks};
 use crate::failures::{FAILURES, create_foreign_disks, inject_failure};
-use crate::machine::Disk;
+use crate::machine::{Disk, Machine};
 use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, Mode, STEPS_PER_TICK, World};
 
 /// Enough for a failover and a timeout to follow a timeout.
@@ -111,7 +111,8 @@ fn run_first_timeline(seed: u64) -> (Outcome, World) {
     assert!(!must_replay || world.checker.recoveries.last_restart.is_none(), "the run is disturbed");
     if outcome == Outcome::Refused {
         // A replay has discarded the stores of a lost host, and cannot end.
-        may_lack_data |= mode == Mode::Replay && !must_replay && lost_host_count > 0;
+        may_lack_data |=
+            mode == Mode::Replay && !must_replay && (lost_host_count > 0 || is_refusal_caused_by_failover(&world));
         let is_explained = may_lack_data && !matches!(world.cause, Some(Cause::SilentHosts(_) | Cause::Replaced));
         assert!(is_explained, "resume has failed without a reason: {:?}", world.cause);
     }
@@ -128,6 +129,17 @@ fn run_first_timeline(seed: u64) -> (Outcome, World) {
         assert_ne!(outcome, Outcome::Refused, "a failover has failed: {:?}", world.cause);
     }
     (outcome, world)
+}
+
+/// Returns whether the run has stopped only for the nodes of a failover that some voter has accepted. No process need have
+/// seen it committed, but the next generation cannot rule that out, because the other voters may be old copies.
+fn is_refusal_caused_by_failover(world: &World) -> bool {
+    let Some(Cause::TooManyLosses { losses, .. }) = &world.cause else { return false };
+    let read_lineage = |machine: &Machine| machine.disk.read_state().log.read_contents(&world.settings).0;
+    let mut starts = world.machines.iter().flat_map(|machine| read_lineage(machine).generations);
+    starts.any(|(_, start)| {
+        losses.values().flatten().all(|(node, _)| start.losses.get(node) == Some(&LossCause::HostSilent))
+    })
 }
 
 /// Makes one host of three or two of five fail for good, if the run must survive that. The coordinator's disk may be on
@@ -206,7 +218,7 @@ fn end_failures(world: &mut World) {
 /// Starts every host that is needed, and runs until no coordinator is left, or until one generation has published new
 /// records and committed every input of its processes.
 pub fn wait_for_outcome(world: &mut World) -> Outcome {
-    world.slot_probability = 1.0;
+    (world.slot_probability, world.is_awaiting_outcome) = (1.0, true);
     let mut goal = None;
     // A generation, a takeover or a stop ends a wait. A defect or a refusal may then begin the next one.
     let count_ended_waits = |world: &World| world.checker.lineage.generations.len() + world.takeover_count;

@@ -83,7 +83,10 @@ pub fn create_version_report(machine: &Machine) -> Input {
 
 /// Returns the hosts whose nodes run a slot together with those of a random host, and the time of that slot.
 fn begin_slot(world: &mut World) -> Option<(Vec<usize>, i64)> {
-    let first = world.rng.usize(..world.host_count);
+    let mut first = world.rng.usize(..world.host_count);
+    if world.is_awaiting_outcome && world.machines[first].process.is_none() {
+        first = world.checker.lineage.node_hosts[0];
+    }
     let get_process = |host: usize| -> Option<&Process> {
         let is_reachable = !world.is_cut(first, host) && !world.is_cut(host, first);
         world.machines[host]

@@ -57,6 +57,8 @@ pub struct World {
     pub lost_message_patterns: &'static [&'static str],
     /// The probability that the nodes run a slot in a tick.
     pub slot_probability: f32,
+    /// A timeout for progress runs, so hosts that have exited must not reduce the rate of slots.
+    pub is_awaiting_outcome: bool,
     /// The probability that an input is transient.
     pub transient_probability: f32,
     pub checker: Checker,
@@ -95,6 +97,7 @@ impl World {
             loss_probability: 0.0,
             lost_message_patterns: &[],
             slot_probability: 0.5,
+            is_awaiting_outcome: false,
             transient_probability: 0.0,
             cause: None,
             deliveries: VecDeque::new(),
