@@ -78,6 +78,8 @@ pub struct HostState {
     pub report_count: u64,
     /// What on this host holds the protocol clock.
     pub wait_cause: Option<String>,
+    /// The limit at which the protocol clock stands. Such a wait is normal, so only a timeout names it.
+    pub reached_limit: Option<String>,
     /// Increases while a node waits for its prover, and with each flush.
     pub blocked_answer_count: u64,
     /// How far the replay of `generation` has come; `None` once it has ended, or without one.

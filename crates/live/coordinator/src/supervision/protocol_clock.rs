@@ -121,8 +121,7 @@ impl StallMonitor {
         let idle_duration = self.progress_timer.measure_age(progress, now);
         let Some((host, cause)) = wait else { return reactions };
         let has_timed_out = idle_duration >= plan.host_timeout;
-        let Some(cause) = cause.or(has_timed_out.then(|| "its hosts, which all answer and report no cause".into()))
-        else {
+        let Some(cause) = cause.or_else(|| has_timed_out.then(|| describe_reached_limit(states, plan))) else {
             return reactions;
         };
         let wall_duration = self.moved_at.elapsed();
@@ -155,6 +154,12 @@ impl StallMonitor {
             (None, is_at_limit.then(|| "the checker".into()))
         }
     }
+}
+
+fn describe_reached_limit(states: &[HostState], plan: &Plan) -> String {
+    let describe_limit =
+        |index: usize| Some(format!("{} of {}", states[index].reached_limit.as_ref()?, plan.get_host_name(index)));
+    plan.iter_members().find_map(describe_limit).unwrap_or("its hosts, which all answer and report no cause".into())
 }
 
 #[cfg(test)]
@@ -197,6 +202,17 @@ mod tests {
             panic!("the stall is not recorded");
         };
         assert!(wall_time_lost >= 6 * slotsim_types::SECOND, "{wall_time_lost}");
+    }
+
+    #[test]
+    fn reached_limit_is_named_only_by_the_timeout() {
+        let ((mut monitor, plan), mut states) = (create_monitor(), vec![HostState::default(); HOST_COUNT]);
+        plan.clock_table.as_ref().unwrap().set_checker_limit(1);
+        states[2].reached_limit = Some("the replicated log".into());
+        let mut follow_stall = |duration| monitor.follow_stall(&states, &plan, 0, duration, duration);
+        assert!(follow_stall(Duration::ZERO).is_empty() && follow_stall(plan.host_timeout / 2).is_empty());
+        let reaction = follow_stall(plan.host_timeout).pop();
+        assert!(matches!(reaction, Some(Reaction::Stop(cause)) if cause.ends_with("the replicated log of host 2 ()")));
     }
 
     #[test]

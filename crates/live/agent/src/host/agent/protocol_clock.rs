@@ -112,7 +112,17 @@ impl Agent {
         self.state.wait_cause = wait_cause;
     }
 
+    fn find_reached_limit(&self, clock: &ProtocolClock) -> Option<String> {
+        let watermark = clock.get_watermark();
+        let limits = [
+            (self.get_checkpoint_time() == Some(watermark), "a checkpoint"),
+            (watermark > clock.table.get_durable_bound(), "the replicated log"),
+        ];
+        limits.into_iter().find_map(|(is_reached, name)| is_reached.then(|| name.into()))
+    }
+
     pub(super) fn update_clock_state(&mut self, clock: &ProtocolClock) {
+        self.state.reached_limit = self.find_reached_limit(clock);
         let reports = clock.switch.list_reports();
         let is_ready = |id: &NodeId| self.replay.is_none() && reports[id.as_usize()].is_some_and(|it| it.is_ready);
         self.record_repairs(self.nodes.keys().copied().filter(is_ready));
