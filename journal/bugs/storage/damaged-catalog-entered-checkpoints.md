@@ -10,3 +10,6 @@ damage got a valid checksum there, and the intact checkpoints were pruned.
 file for itself. On a mismatch the host abandons the checkpoint and requests a replay, which restores the catalog from the last one.
 
 **Test.** `store_damage::corrupt_catalog_enters_no_checkpoint`. Without the fix, the run is disturbed from slot 20.
+
+**A second window.** That test timed out once in CI, and in 4 of about 35 runs on tmpfs, but in none of 48 on a slow disk. If the damage came after the comparison and
+before the copy of the part, the copy failed and was retried until the checkpoint timed out after 60 s. A failed copy now compares the file again. 60 of 60 runs on tmpfs pass.

@@ -48,13 +48,18 @@ impl JobContext {
         drop(nodes);
         let mut encoder = PartEncoder::new(self.layout.get_root(), compute_identity(&self.config)?);
         let result = encoder.encode_part(create_part_id(plan.id, owner), state, vec![catalog.get_file_length()]);
-        self.get_rebuilder()?.verify_catalog(&catalog)?;
+        let rebuilder = self.get_rebuilder()?;
+        rebuilder.verify_catalog(&catalog)?;
         let part = &result?;
+        // A copy fails for ever if the catalog is damaged after this. The finding starts a recovery, which cancels `token`.
+        let retry_copy = |copy: &mut dyn FnMut() -> Result<()>| {
+            token.retry_operation(|| copy().inspect_err(|_| _ = rebuilder.verify_catalog(&catalog)))
+        };
         thread::scope(|scope| {
             for mut client in self.iter_peer_clients(plan.holders.get(&owner)) {
-                scope.spawn(move || token.retry_operation(|| send_part(&mut client, part)));
+                scope.spawn(move || retry_copy(&mut || send_part(&mut client, part)));
             }
-            token.retry_operation(|| Ok(self.parts.write_part(part)?))?;
+            retry_copy(&mut || Ok(self.parts.write_part(part)?))?;
             self.supervisor.send_input(Input::PartStored { checkpoint: plan.id, owner, digest: part.compute_digest() });
             Ok(())
         })
