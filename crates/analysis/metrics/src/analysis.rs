@@ -192,6 +192,7 @@ impl Analysis {
         let (reporters, arrivals) = (batch.group_reporters(), std::mem::take(&mut self.next_arrivals));
         self.checker.begin_batch(batch, &reporters);
         self.record_absences_at_start(batch.slot);
+        self.pending_rows.lost_saves.begin_batch(&self.checker.run, &self.failure_log);
 
         let previous_saved_slot = self.checker.run.chain.saved_slot;
         self.checker.apply_actions(batch, &reporters);
@@ -205,6 +206,7 @@ impl Analysis {
         self.record_absences_at_end(batch.slot, &paused);
         self.stalls.update_stalls(&self.checker.run, &self.activities, batch, &reporters, &paused);
         self.pending_rows.add_late_saves(batch);
+        self.pending_rows.lost_saves.end_batch(&self.checker.run, previous_saved_slot);
         self.statistics.add_batch(batch, &arrivals, &self.checker.run.chain);
 
         for (slot, kind) in self.failure_log.update_outages(&mut self.checker.run, self.pending_rows.get_first_slot()) {

@@ -97,6 +97,11 @@ impl FailureLog {
         self.open.iter().flat_map(|failure| failure.pending_nodes.iter()).collect()
     }
 
+    /// Iterates over the nodes whose processes an unplanned failure has ended during the next batch.
+    pub fn iter_restarted_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.next_reports.iter().filter_map(|report| report.node.filter(|_| report.kind.is_restart()))
+    }
+
     /// Iterates over the nodes without which the wall clock went on during the next batch.
     pub fn iter_stopped_nodes(&self) -> impl Iterator<Item = NodeId> {
         let is_stop = |kind| matches!(kind, FailureKind::NodeStopped | FailureKind::HostUnreachable);

@@ -13,6 +13,7 @@ mod column;
 mod delays;
 mod explanation;
 mod failure_log;
+mod lost_saves;
 mod pending_rows;
 mod reason;
 mod row;

@@ -2,6 +2,7 @@
 
 use crate::{
     activity::SlotActivity,
+    lost_saves::LostSaves,
     reason::RowOutcome,
     row::{SaveSamples, SlotRow},
 };
@@ -30,6 +31,10 @@ impl PendingRow {
         nodes.count() as u64
     }
 
+    fn count_lost_saves(&self, run: &RunHistory, lost_saves: &LostSaves) -> u64 {
+        self.row.block_id.as_ref().map_or(0, |_| lost_saves.count_saves(run, Slot(self.row.slot)))
+    }
+
     fn complete_row(&self, run: &RunHistory, missing_count: u64) -> SlotRow {
         // Any saves of such a slot belong to a chain that conflicts with the committed one.
         if self.row.outcome == RowOutcome::Unsaved {
@@ -45,22 +50,25 @@ impl PendingRow {
 }
 
 #[derive(Default, Saveable)]
-pub(crate) struct PendingRows(BTreeMap<Slot, PendingRow>);
+pub(crate) struct PendingRows {
+    rows: BTreeMap<Slot, PendingRow>,
+    pub lost_saves: LostSaves,
+}
 
 impl PendingRows {
     pub fn add_row(&mut self, row: SlotRow, activity: &SlotActivity) {
         let [save_times, wall_save_times] =
             [SampleKind::Saved, SampleKind::WallSaved].map(|kind| activity.samples[kind as usize].clone());
-        self.0.insert(Slot(row.slot), PendingRow { row, save_times, wall_save_times });
+        self.rows.insert(Slot(row.slot), PendingRow { row, save_times, wall_save_times });
     }
 
     pub fn get_first_slot(&self) -> Option<Slot> {
-        self.0.keys().next().copied()
+        self.rows.keys().next().copied()
     }
 
     pub fn add_late_saves(&mut self, batch: &SlotBatch) {
         for ((slot, kind), histogram) in &batch.samples {
-            match (self.0.get_mut(slot), kind) {
+            match (self.rows.get_mut(slot), kind) {
                 (Some(pending), SampleKind::Saved) => pending.save_times.merge(histogram),
                 (Some(pending), SampleKind::WallSaved) => pending.wall_save_times.merge(histogram),
                 _ => {}
@@ -71,16 +79,19 @@ impl PendingRows {
     /// Removes the first row, unless it still waits, and returns it with the number of saves that rank last in it.
     /// Once the run `has_ended`, none waits.
     pub fn take_next_row(&mut self, run: &RunHistory, has_ended: bool) -> Option<(SlotRow, u64)> {
-        let missing_count = self.0.first_key_value()?.1.count_missing_saves(run);
-        if missing_count > 0 && !has_ended && self.0.len() <= MAX_PENDING_ROW_COUNT {
+        let missing_count = self.rows.first_key_value()?.1.count_missing_saves(run);
+        if missing_count > 0 && !has_ended && self.rows.len() <= MAX_PENDING_ROW_COUNT {
             return None;
         }
-        let (_, pending) = self.0.pop_first()?;
+        let (slot, pending) = self.rows.pop_first()?;
+        let missing_count = missing_count + pending.count_lost_saves(run, &self.lost_saves);
+        self.lost_saves.release_slot(slot);
         Some((pending.complete_row(run, missing_count), missing_count))
     }
 
     /// Returns the waiting rows with the saves so far.
     pub fn list_rows(&self, run: &RunHistory) -> Vec<SlotRow> {
-        self.0.values().map(|pending| pending.complete_row(run, pending.count_missing_saves(run))).collect()
+        let count_saves = |row: &PendingRow| row.count_missing_saves(run) + row.count_lost_saves(run, &self.lost_saves);
+        self.rows.values().map(|pending| pending.complete_row(run, count_saves(pending))).collect()
     }
 }

@@ -17,6 +17,8 @@ pub(crate) struct NodeRole {
 pub struct NodeState {
     /// The node's next record must be for the following slot.
     pub saved_slot: Slot,
+    /// The last slot that it had reported before its latest start.
+    pub saved_slot_before_start: Slot,
     /// The slot of the validator's latest vote since its start.
     voted_slot: Option<Slot>,
     /// V5: the slots that the vote certificate of its latest vote decides, until it shows another flush.
@@ -136,7 +138,7 @@ impl NodeState {
             self.record_disk_loss(current_slot);
         }
         // A higher slot is no gap: a crash can fall between a record's flush and its report.
-        self.saved_slot = saved_slot;
+        self.saved_slot_before_start = std::mem::replace(&mut self.saved_slot, saved_slot);
         (self.unflushed_slots, self.voted_slot, self.is_disk_replaced) = Default::default();
         let kept_shard_slot = std::mem::take(&mut self.kept_shard_slot);
         if std::mem::take(&mut self.has_pending_disk_loss) {

@@ -9,6 +9,7 @@ mod files;
 mod late_audits;
 mod late_reports;
 mod long_syncs;
+mod lost_saves;
 mod model_digest;
 mod node_table;
 mod promises;
