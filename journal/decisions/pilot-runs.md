@@ -17,7 +17,25 @@ The sample draws payloads in proportion to their size, so that rare large ones a
 Our first version always repeated them, which took 96 slots instead of 34 at a constant size.
 The earlier estimate began at the smallest late payload. One small payload behind a large one would have lowered the chance of every block, so the step is now a least-squares fit.
 
-A largest payload that is late in a quarter of its slots passes the screening in one run of ten. Its chance is then 100% instead of 75%.
+## Payloads that are only sometimes late
+
+We had estimated that a payload which is late in a quarter of its slots passes the screening in one run of ten. That assumed independent slots.
+Under `whole` gossip the backlog grows for longer than 8 slots, so all 24 runs below passed. They have 22 validators, `time_scale = 3`, 200 slots and six seeds.
+
+| Payload | Proven | Chance before | Chance now |
+|---|---|---|---|
+| 5 MB | 92 to 96% | 98 to 99% | 92 to 99% |
+| 6 MB | 86 to 94% | 98 to 99% | 81 to 99% |
+| 7 MB | 70 to 83% | 98 to 99% | 68 to 81% |
+| 8 MB | 38 to 58% | 98 to 99% | 29 to 66% |
+
+| Option | Result |
+|---|---|
+| A longer screening for every run | Not built. 64 slots would cost each run of 1,000 validators about a second. |
+| **A second screening of 64 slots, if a payload or a proof used over half of its time in the first** | Chosen. Eight outcomes say little about a tail, but eight arrival times do. The payloads of `standard` use a sixth of their time. |
+
+A sample of payloads of one size needs no extra predecessors, so it now has 96 payloads in the same 98 slots. The error at 8 MB is still up to 18 points, because late slots come in bursts.
+A payload that is early in all 8 slots and far slower in a rare one, such as that of a builder on a slow link who seldom wins, still passes.
 
 ## Bounding the cost
 

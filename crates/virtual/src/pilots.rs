@@ -3,6 +3,7 @@
 use crate::{Error, Result, RunOptions, run_in_memory};
 use slotsim_results::{Reason, RowOutcome, SlotRow};
 use slotsim_scenario::{PilotOutcome, Scenario};
+use slotsim_types::MILLISECOND;
 use std::sync::atomic::Ordering;
 
 /// The product of slots and validators from which a pilot takes about a second of CPU time.
@@ -21,16 +22,25 @@ pub fn calibrate_bids(scenario: &Scenario, options: &mut RunOptions) -> Result<S
             on_long_pilot(format!("a pilot run of {slot_count} slots, which calibrates the bids"));
         }
         let rows = run_in_memory(pilot, RunOptions { thread_count, interrupt, ..RunOptions::default() })?.rows;
+        let timing = &pilot.get_settings().timing;
+        let deadline_ms = timing.observation_deadline.to_duration(timing.slot.0).0 as f64 / MILLISECOND as f64;
         match interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed)) {
             true => Err(Error::Interrupted),
-            false => Ok(rows.iter().map(get_pilot_outcome).collect()),
+            false => Ok(rows.iter().map(|row| get_pilot_outcome(row, deadline_ms)).collect()),
         }
     })
 }
 
-fn get_pilot_outcome(row: &SlotRow) -> PilotOutcome {
+fn get_pilot_outcome(row: &SlotRow, deadline_ms: f64) -> PilotOutcome {
+    let deliveries = [(row.payload_release_ms, row.payload_p90_ms), (row.proof_release_ms, row.proof_p99_ms)];
+    let has_margin = deliveries.into_iter().all(|(release_ms, arrival_ms)| {
+        release_ms
+            .zip(arrival_ms)
+            .is_some_and(|(release_ms, arrival_ms)| arrival_ms <= release_ms.midpoint(deadline_ms))
+    });
     match (row.outcome, row.reason) {
-        (RowOutcome::Proven, _) => PilotOutcome::Proven,
+        (RowOutcome::Proven, _) if has_margin => PilotOutcome::Proven,
+        (RowOutcome::Proven, _) => PilotOutcome::NarrowlyProven,
         (RowOutcome::Noop, Reason::PayloadLate | Reason::PayloadMissing) => PilotOutcome::PayloadLate,
         (RowOutcome::Noop, _) => PilotOutcome::ProofLate,
         (RowOutcome::Empty | RowOutcome::Unsaved, _) => PilotOutcome::Empty,

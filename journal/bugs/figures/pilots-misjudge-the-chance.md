@@ -17,5 +17,8 @@ Only leaving those slots out made the small blocks right and the large ones cert
 
 **Third cause.** With small, early proofs no pilot ran, so late payloads went unnoticed. Every run now has [a screening pilot](../../decisions/pilot-runs.md).
 
+**Fourth cause.** That screening had 8 slots, and missed a backlog that grows slowly: builders were certain of 8 MB blocks of which 38% were proven. A narrow margin now starts
+[a longer screening](../../decisions/pilot-runs.md#payloads-that-are-only-sometimes-late). `chances_match_outcomes_if_the_largest_payload_is_only_sometimes_late` covers it.
+
 **Tests.** `chances_match_outcomes_if_some_payloads_are_late` and `chances_match_outcomes_of_fast_provers_under_packet_loss` are unchanged, and must now pass.
 `chances_match_outcomes_of_fast_provers_if_some_payloads_are_late` and `chances_match_outcomes_if_late_payloads_are_rare` cover the third cause.

@@ -41,6 +41,10 @@ Our first version had no effect with 6 validators, because it counted builders, 
 
 **Open.** With several regions or a single stripe, the first payload after a relay fails still needs the repair's four hops. Redundant pushes or a parity stripe could remove them, at a cost in every slot. We built neither.
 
+A model that did not write this code checked whether the five no-ops of the fourth row are outside the delay bound, and so a limit. They are not. They are slot 10 of seeds 1, 3, 4, 11 and 17.
+In each, 32 honest validators are up against a quorum of 27, and the slowest three hops take 400 ms of the 420. All 32 have the block and the proof by 578 ms, against a deadline of 780 ms.
+The median payload arrives at 917 to 959 ms. Without the crash every slot is proven. The promises hold and the reason is true, so this is a loss of progress and no wrong answer.
+
 **Tests.** The original case is `late-repair-finds-no-parent`. `slow_root_of_a_stripe_makes_no_honest_block_a_noop` has seed 161 of it, and `failed_sole_root_makes_no_block_a_noop` has the first two rows.
 `failed_relays_of_several_regions_make_no_block_a_noop` has the fourth, and is expected to fail.
 The original case no longer needs the second fix, so `late-repair-of-sole-stripe` now catches the mutant `late-subscription`.

@@ -12,6 +12,9 @@ use std::f64::consts::FRAC_PI_2;
 
 /// The slots of the pilot that every run has. It tests whether the run's largest payload can be late.
 const SCREENING_SLOT_COUNT: PilotLength = PilotLength { min: 4, max: 8 };
+/// The slots of a second screening, if the first had a narrowly proven block. At its maximum length, a payload that is late
+/// in a tenth of its slots passes in one run of 850.
+const LONG_SCREENING_SLOT_COUNT: PilotLength = PilotLength { min: 16, max: 64 };
 
 /// Each pilot run narrows the range of proving times for the next. At its maximum length, the last leaves a standard
 /// error of about 7 points in a chance of 50%.
@@ -53,9 +56,17 @@ struct PilotBlock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PilotOutcome {
     Proven,
+    /// The block was proven, but the delivery of its payload or its proof took more than half of the time until the deadline.
+    NarrowlyProven,
     ProofLate,
     PayloadLate,
     Empty,
+}
+
+impl PilotOutcome {
+    fn is_proven(&self) -> bool {
+        matches!(self, PilotOutcome::Proven | PilotOutcome::NarrowlyProven)
+    }
 }
 
 impl Scenario {
@@ -107,8 +118,11 @@ fn measure_budget<E>(
         payload_bytes: sizes.iter().copied().max().unwrap_or(0),
         proving_time: if are_proofs_certain { max_time } else { 0.0 },
     };
-    let outcomes = run_blocks(&vec![largest_block; SCREENING_SLOT_COUNT.resolve_count(settings)])?;
-    let are_payloads_certain = outcomes.iter().all(|&outcome| outcome == PilotOutcome::Proven);
+    let mut outcomes = run_blocks(&vec![largest_block; SCREENING_SLOT_COUNT.resolve_count(settings)])?;
+    if outcomes.iter().all(PilotOutcome::is_proven) && outcomes.contains(&PilotOutcome::NarrowlyProven) {
+        outcomes = run_blocks(&vec![largest_block; LONG_SCREENING_SLOT_COUNT.resolve_count(settings)])?;
+    }
+    let are_payloads_certain = outcomes.iter().all(PilotOutcome::is_proven);
     if are_proofs_certain && are_payloads_certain {
         return Ok(None);
     }
@@ -152,7 +166,10 @@ fn measure_late_payloads<E>(
     run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
 ) -> Result<Option<LatePayloadSettings>, E> {
     let (mut pilot_sizes, mut sample_indices) = (Vec::new(), Vec::new());
-    for index in sample_by_size(sizes, PAYLOAD_SAMPLE_COUNT.resolve_count(settings)) {
+    // Payloads of one size are each other's predecessors, so the same number of slots holds a larger sample. A backlog
+    // also needs that time to reach its level.
+    let size_factor = if sizes.iter().all(|&size| size == sizes[0]) { 1 + PREDECESSOR_COUNT } else { 1 };
+    for index in sample_by_size(sizes, size_factor * PAYLOAD_SAMPLE_COUNT.resolve_count(settings)) {
         let predecessors = &sizes[index.saturating_sub(PREDECESSOR_COUNT)..index];
         if !pilot_sizes.ends_with(predecessors) {
             pilot_sizes.extend(predecessors);
@@ -213,7 +230,7 @@ fn estimate_threshold(outcomes: &[PilotOutcome], start: f64, step: f64) -> (f64,
     // A slot that says nothing about the proof repeats the previous outcome.
     let mut is_proven = true;
     let trials = Vec::from_iter(outcomes.iter().map(|&outcome| {
-        is_proven = outcome == PilotOutcome::Proven || (outcome != PilotOutcome::ProofLate && is_proven);
+        is_proven = outcome.is_proven() || (outcome != PilotOutcome::ProofLate && is_proven);
         is_proven
     }));
     let count_proven = |trials: &[bool]| trials.iter().filter(|&&is_proven| is_proven).count();
@@ -224,7 +241,7 @@ fn estimate_threshold(outcomes: &[PilotOutcome], start: f64, step: f64) -> (f64,
 
 /// Fits a step to the share of late payloads by least squares. `sample` has the sizes and outcomes of [`sample_by_size`].
 fn estimate_late_payloads(mut sample: Vec<(u32, PilotOutcome)>) -> Option<LatePayloadSettings> {
-    sample.retain(|(_, outcome)| matches!(outcome, PilotOutcome::Proven | PilotOutcome::PayloadLate));
+    sample.retain(|(_, outcome)| outcome.is_proven() || *outcome == PilotOutcome::PayloadLate);
     let (mut late_weight, mut total_weight, mut max_score, mut best_step) = (0.0, 0.0, 0.0, None);
     for group in sample.chunk_by(|left, right| left.0 == right.0).rev() {
         let (size, weight) = (group[0].0, 1.0 / get_sampling_weight(group[0].0) as f64);

@@ -92,7 +92,7 @@ fn assert_mean_chance_matches(settings: &str) {
     let blocks = list_chances(&format!("validators.count = 22\nbuilders.count = 3\n{settings}"));
     let chance = blocks.iter().map(|block| block.0).sum::<f64>() / blocks.len() as f64;
     let proven_share = blocks.iter().filter(|block| block.1).count() as f64 / blocks.len() as f64;
-    assert!((chance - proven_share).abs() < 0.2, "chance {chance} differs from the proven share {proven_share}");
+    assert!((chance - proven_share).abs() < 0.2, "chance {chance}, but proven share {proven_share} under {settings}");
 }
 
 #[test]
@@ -128,6 +128,17 @@ fn chances_match_outcomes_if_late_payloads_are_rare() {
     );
     assert_eq!(blocks.iter().filter(|(_, is_proven)| !is_proven).count(), 4);
     assert!(blocks.iter().all(|&(chance, is_proven)| (chance - f64::from(is_proven)).abs() < 0.2), "{blocks:?}");
+}
+
+/// The first blocks of these runs are proven. Later ones are late at random, or behind a backlog that grows slowly.
+#[test]
+fn chances_match_outcomes_if_the_largest_payload_is_only_sometimes_late() {
+    for (seed, size) in [(1, "7MB"), (6, "7MB"), (1, "8MB"), (2, "8MB")] {
+        assert_mean_chance_matches(&format!(
+            "seed = {seed}\nslots = 200\nnetwork = {{ gossip = 'whole', time_scale = 3 }}\nprover.cost = '172ms'
+             payload = {{ max_size = '16MB', size = '{size}' }}"
+        ));
+    }
 }
 
 /// Returns the slots of each pilot of a scenario in which a block is proven if its proof takes less than 800 ms.
