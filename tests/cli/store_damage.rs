@@ -127,7 +127,7 @@ fn each_corrupt_chain_entry_restarts_its_node_on_the_wall_clock() {
 fn erase_chain_entries(options: &str) -> Workspace {
     let workspace = Workspace::new(1000, "");
     let run = workspace.spawn(&format!("run small.toml --output out {options}"));
-    for slot in [3, 12] {
+    for (index, slot) in [3, 12].into_iter().enumerate() {
         workspace.wait_for_saved_slot(1, slot + 2);
         let path = format!("/v1/slots/{slot}");
         let expected = workspace.fetch_json(1, &path).unwrap();
@@ -135,6 +135,16 @@ fn erase_chain_entries(options: &str) -> Workspace {
         // Erases the slot's index entry.
         chain.unwrap().write_all_at(&[0; 12], 8 + 12 * slot).unwrap();
         wait_until("the record is served again", || workspace.fetch_json(1, &path).as_ref() == Some(&expected));
+        if options != WALL_OPTIONS {
+            // A host merges the findings of one report that concern one node.
+            wait_until("the host reports the damage", || {
+                let state = fs::read(workspace.get_path("out/hosts/0/state.json")).unwrap();
+                !serde_json::from_slice::<serde_json::Value>(&state).unwrap()["damaged_stores"][index].is_null()
+            });
+            let status = workspace.fetch_json(1, "/v1/status").unwrap();
+            workspace.wait_for_saved_slot(1, status["slot"].as_u64().unwrap() + 1);
+            wait_until("the store is rebuilt", || workspace.fetch_json(1, "/v1/status").unwrap()["ready"] == true);
+        }
     }
     interrupt_run(&workspace, run);
     workspace

@@ -67,6 +67,8 @@ pub struct ApiOptions {
     pub get_clock_offset: Box<dyn Fn(Nanos) -> Nanos + Send + Sync>,
     /// Returns false if the run may have gone on without this node's host.
     pub is_time_current: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Returns true while the node's host rebuilds damage of the store, which the node itself does not see.
+    pub has_pending_damage: Box<dyn Fn() -> bool + Send + Sync>,
     /// Returns the validators that the faults leave up and reachable at the given reading of the run's clock.
     pub list_shard_sources: Box<dyn Fn(Nanos) -> Bitmap + Send + Sync>,
     /// Returns the current address of each node's API, by node id.
@@ -168,6 +170,11 @@ impl Shared {
 
     pub fn get_progress(&self) -> Progress {
         *self.progress.borrow()
+    }
+
+    /// Returns the `ready` that clients see with `status`.
+    pub fn is_ready(&self, status: &Status) -> bool {
+        status.is_ready && !(self.options.has_pending_damage)()
     }
 
     /// Returns the run's time and the slot of the node's clock at that time. Both are 0 until the node has started.

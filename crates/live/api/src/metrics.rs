@@ -18,7 +18,7 @@ pub(crate) async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoR
     let mut registry = Registry::with_prefix("slotsim");
     for (name, help, value) in [
         ("caught_up", "1 unless the node is recovering its chain", i64::from(progress.status.is_caught_up)),
-        ("ready", "1 if the node is caught up and has repaired its shards", i64::from(progress.status.is_ready)),
+        ("ready", "1 if the node is caught up and has repaired its shards", shared.is_ready(&progress.status).into()),
         ("slot", "The slot of the node's clock", current_slot.0 as i64),
         ("saved_slot", "The highest slot with a durable record", progress.status.saved_slot.0 as i64),
         ("missing_shards", "Shards of proven blocks that await repair", progress.status.missing_shard_count as i64),

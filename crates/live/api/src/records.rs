@@ -147,7 +147,7 @@ pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<Status
     let (time, current_slot) = shared.read_clock();
     Json(StatusBody {
         is_caught_up: progress.status.is_caught_up,
-        ready: progress.status.is_ready,
+        ready: shared.is_ready(&progress.status),
         slot: current_slot.0,
         run_time_ms: (time >= shared.options.config.get_slot_start(Slot(1)) && (shared.options.is_time_current)())
             .then_some((time / MILLISECOND) as u64),
@@ -258,6 +258,7 @@ mod tests {
             get_time: Box::new(|| 0),
             get_clock_offset: Box::new(|_| 0),
             is_time_current: Box::new(|| true),
+            has_pending_damage: Box::new(|| false),
             synchronize_log: Box::new(|| false),
             commit_transfers: Box::new(|_| false),
             read_logged_transfers: Box::new(|| None),

@@ -88,6 +88,7 @@ impl TestNode {
             get_time: Box::new(|| 7_500_000_000),
             get_clock_offset: Box::new(|_| -SECOND),
             is_time_current: Box::new(|| true),
+            has_pending_damage: Box::new(|| false),
             list_shard_sources: Box::new(move |_| sources.clone()),
             list_api_addresses: Box::new(move || [validator_address; 5].into()),
             commit_transfers: Box::new(move |transfers| sender.send(transfers.to_vec()).is_ok()),
@@ -254,6 +255,15 @@ fn serves_only_saved_records_and_answers_not_ready_while_recovering() {
     node.publish_status(true, 4);
     unsaved_paths.iter().for_each(|path| node.assert_error(&format!("/v1/slots{path}"), 404, "not_saved"));
     assert_eq!(node.get_json("/v1/slots/latest").1, records[3]);
+}
+
+#[test]
+fn node_is_not_ready_while_its_store_has_pending_damage() {
+    for has_pending_damage in [false, true] {
+        let node = TestNode::start_with(NodeId(0), |it| it.has_pending_damage = Box::new(move || has_pending_damage));
+        node.api.publish_status(Status { is_caught_up: true, is_ready: true, ..Status::default() });
+        assert_eq!(node.get_json("/v1/status").1["ready"], !has_pending_damage);
+    }
 }
 
 #[test]

@@ -110,6 +110,10 @@ impl Process {
             get_time: Box::new(move || api_clock.get_reached_time()),
             get_clock_offset: Box::new(environment.create_clock_offset_reader()),
             is_time_current: Box::new(move || leased_clock.is_current()),
+            has_pending_damage: Box::new({
+                let backup = backup.clone();
+                move || backup.as_ref().is_some_and(|backup| backup.has_pending_damage())
+            }),
             list_shard_sources: Box::new({
                 // During a replay, downloads follow the faults at its end.
                 let (list_sources, clock) = (environment.create_shard_source_reader(), clock.clone());

@@ -1,7 +1,9 @@
 //! The connection of a node or of the audit to the rebuilder of its host.
 
+use crate::damage_flags::read_damage_flag;
 use crate::messages::{
-    DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, Query, REPORT_SOCKET_NAME, SHARD_TIMEOUT,
+    DAMAGE_FILE_NAME, DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, Query, REPORT_SOCKET_NAME,
+    SHARD_TIMEOUT,
 };
 use borsh::BorshDeserialize;
 use slotsim_files::SocketDirectory;
@@ -20,6 +22,7 @@ pub struct RebuildClient {
     directory: SocketDirectory,
     reports: UnixDatagram,
     fingerprints: File,
+    damage_flags: File,
 }
 
 impl RebuildClient {
@@ -28,8 +31,9 @@ impl RebuildClient {
         let (directory, reports) =
             (SocketDirectory::open(&run_directory.join(DIRECTORY_NAME))?, UnixDatagram::unbound()?);
         reports.connect(directory.read_unlinked_path(REPORT_SOCKET_NAME)?)?;
-        let fingerprints = File::open(run_directory.join(DIRECTORY_NAME).join(FINGERPRINT_FILE_NAME))?;
-        Ok(RebuildClient { directory, reports, fingerprints })
+        let open_file = |name| File::open(run_directory.join(DIRECTORY_NAME).join(name));
+        let (fingerprints, damage_flags) = (open_file(FINGERPRINT_FILE_NAME)?, open_file(DAMAGE_FILE_NAME)?);
+        Ok(RebuildClient { directory, reports, fingerprints, damage_flags })
     }
 
     /// Returns the backup of the store of `node`.
@@ -66,7 +70,16 @@ struct NodeBackup {
 
 impl ArchiveBackup for NodeBackup {
     fn send_report(&self, report: &ArchiveReport) -> io::Result<()> {
-        self.client.reports.send(&borsh::to_vec(&(self.node, report))?).map(drop)
+        self.client.reports.send(&borsh::to_vec(&(self.node, report))?)?;
+        if matches!(report, ArchiveReport::Suspect(_)) && !self.has_pending_damage() {
+            // Any query sees every earlier report, so the flag is set when it returns.
+            self.client.is_replaying()?;
+        }
+        Ok(())
+    }
+
+    fn has_pending_damage(&self) -> bool {
+        read_damage_flag(&self.client.damage_flags, self.node).unwrap_or(true)
     }
 
     fn set_extent(&self, extent: ArchiveExtent) -> io::Result<()> {

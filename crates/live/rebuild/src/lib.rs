@@ -13,6 +13,7 @@
 mod catalog;
 mod client;
 mod count;
+mod damage_flags;
 mod decoder;
 mod demand;
 mod entry_file;

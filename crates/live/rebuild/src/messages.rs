@@ -13,6 +13,8 @@ pub const REPORT_SOCKET_NAME: &str = "report-socket-path";
 pub const QUERY_SOCKET_NAME: &str = "query-socket-path";
 /// Holds a little-endian `u64` for each slot.
 pub const FINGERPRINT_FILE_NAME: &str = "fingerprints";
+/// See [`crate::damage_flags`].
+pub const DAMAGE_FILE_NAME: &str = "damage-flags";
 /// After this time a node stops waiting for a shard, shows that it is not stuck, and asks again.
 pub const SHARD_TIMEOUT: Duration = Duration::from_millis(200);
 

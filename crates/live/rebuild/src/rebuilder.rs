@@ -1,11 +1,12 @@
 //! What a host's agent calls.
 
 use crate::catalog::{Catalog, CatalogIndex, SavedCatalog};
+use crate::damage_flags::DamageFlags;
 use crate::decoder::Decoder;
 use crate::entry_file::{EntryFile, hash_file};
 use crate::host_files::HostFiles;
 use crate::hosts::Hosts;
-use crate::messages::{DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
+use crate::messages::{DAMAGE_FILE_NAME, DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
 use crate::service::{poll_custody_windows, receive_reports, serve_queries};
 use crate::shared::{Backlog, Shared, State};
 use crate::writer::run_writer;
@@ -48,11 +49,13 @@ impl Rebuilder {
         reports.set_nonblocking(true)?;
         let fingerprints = fs::File::create(run_directory.join(DIRECTORY_NAME).join(FINGERPRINT_FILE_NAME))?;
         let file = create_entry_file(run_directory, 0)?;
+        let damage_path = run_directory.join(DIRECTORY_NAME).join(DAMAGE_FILE_NAME);
+        let damage_flags = DamageFlags::create(&damage_path, files.config.get_node_count())?;
         let shared = Arc::new(Shared {
             files,
             demand: Default::default(),
             reports,
-            state: State::new(Catalog { index: CatalogIndex::default(), file, fingerprints }).into(),
+            state: State::new(Catalog { index: CatalogIndex::default(), file, fingerprints }, damage_flags).into(),
             backlog_condition: Default::default(),
             write_lock: Default::default(),
         });
@@ -77,7 +80,8 @@ impl Rebuilder {
         let mut state = self.shared.lock_state();
         state.detached_nodes.clear();
         state.is_replaying = false;
-        Ok(())
+        // The catalog now has the damage as missing shards, which the protocol repairs.
+        Ok(state.damage_flags.nodes.clone().into_iter().try_for_each(|node| state.release_damage_flag(node))?)
     }
 
     fn import_store(&self, node: NodeId) -> Result<()> {
@@ -139,7 +143,10 @@ impl Rebuilder {
     /// [`Rebuilder::finish_replay`]. `nodes` are all that the host runs from now on.
     pub fn start_replay(&self, hosts: Arc<dyn Hosts>, nodes: &[NodeId], parts: &[CatalogPart]) -> Result<()> {
         let (mut state, mut node_count) = (self.shared.start_epoch(), 0);
+        let mut backlog = std::mem::take(&mut state.backlog);
+        backlog.retain_nodes(|node| state.damage_flags.nodes.contains(node) && nodes.contains(node));
         self.reset_state(&mut state, hosts, nodes)?;
+        state.backlog = backlog;
         let import_directory = self.run_directory.join(DIRECTORY_NAME).join("import");
         for CatalogPart { catalog, restore_files } in parts {
             let (mut index, mut file) = (catalog.load_index()?, None);

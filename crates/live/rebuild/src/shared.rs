@@ -1,6 +1,7 @@
 //! What the threads of a rebuilder share.
 
 use crate::catalog::Catalog;
+use crate::damage_flags::DamageFlags;
 use crate::decoder::Decoder;
 use crate::demand::DemandDecoder;
 use crate::host_files::HostFiles;
@@ -11,6 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use slotsim_store::ArchiveReport;
 use slotsim_types::{NodeId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Range;
 use std::os::unix::net::UnixDatagram;
 
@@ -37,6 +39,13 @@ impl Backlog {
         slots.step_by(RANGE_SLOTS as usize).for_each(|start| _ = self.ranges.entry(start).or_default().insert(node));
     }
 
+    pub fn retain_nodes(&mut self, is_retained: impl Fn(&NodeId) -> bool) {
+        self.suspects.retain(|(_, node)| is_retained(node));
+        self.incomplete_nodes.retain(&is_retained);
+        self.ranges.values_mut().for_each(|nodes| nodes.retain(&is_retained));
+        self.ranges.retain(|_, nodes| !nodes.is_empty());
+    }
+
     pub fn has_slot(&self, node: NodeId, slot: Slot) -> bool {
         self.ranges.get(&(slot.0 - slot.0 % RANGE_SLOTS)).is_some_and(|nodes| nodes.contains(&node))
     }
@@ -60,6 +69,8 @@ pub struct State {
     pub detached_nodes: BTreeSet<NodeId>,
     /// The nodes whose files were found damaged, once for each finding.
     pub damaged_nodes: Vec<NodeId>,
+    /// Set from a node's first suspect until its files are verified, rebuilt and synced.
+    pub damage_flags: DamageFlags,
     pub shortage: Option<ShardShortage>,
     /// The error of the background thread's latest step, which it repeats.
     pub wait_cause: Option<String>,
@@ -68,7 +79,7 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(catalog: Catalog) -> State {
+    pub fn new(catalog: Catalog, damage_flags: DamageFlags) -> State {
         State {
             catalog,
             backlog: Backlog::default(),
@@ -78,6 +89,7 @@ impl State {
             is_replaying: false,
             detached_nodes: BTreeSet::new(),
             damaged_nodes: Vec::new(),
+            damage_flags,
             shortage: None,
             wait_cause: None,
             step_count: 0,
@@ -98,9 +110,20 @@ impl State {
             ArchiveReport::ShardRepaired(slot) => _ = archive.missing_slots.remove(&slot),
             ArchiveReport::SnapshotCertified(slot) => archive.snapshot_slot = slot,
             ArchiveReport::SnapshotRestored => self.damaged_nodes.push(node),
-            ArchiveReport::Suspect(slot) if self.is_replaying || self.backlog.has_slot(node, slot) => {}
-            ArchiveReport::Suspect(slot) => _ = self.backlog.suspects.insert((slot, node)),
+            ArchiveReport::Suspect(slot) if self.backlog.has_slot(node, slot) => {}
+            ArchiveReport::Suspect(slot) => {
+                self.backlog.suspects.insert((slot, node));
+                // The background thread repeats a failed write before it changes the store.
+                _ = self.damage_flags.set_flag(node, true);
+            }
         }
+    }
+
+    /// Clears the damage flag of `node` unless the backlog has work for it.
+    pub fn release_damage_flag(&mut self, node: NodeId) -> io::Result<()> {
+        let Backlog { suspects, incomplete_nodes, .. } = &self.backlog;
+        let has_work = incomplete_nodes.contains(&node) || suspects.iter().any(|suspect| suspect.1 == node);
+        if has_work { Ok(()) } else { self.damage_flags.set_flag(node, false) }
     }
 }
 

@@ -86,7 +86,9 @@ impl Step<'_> {
             let _guard = self.lock_writes()?;
             self.shared.files.open_archive(node).sync_files()?;
             remove_marker(&(self.shared.files.get_data_directory)(node))?;
-            self.lock_state()?.backlog.incomplete_nodes.remove(&node);
+            let mut state = self.lock_state()?;
+            state.backlog.incomplete_nodes.remove(&node);
+            state.release_damage_flag(node)?;
         } else {
             let flags = query_all_hosts::<bool>(&*self.decoder.hosts, &HostRequest::HasUnrebuiltStore)?;
             ensure!(!flags.contains(&true), "another host is rebuilding a store");
@@ -97,6 +99,7 @@ impl Step<'_> {
 
     /// Damage rarely affects one entry alone, so a finding has the whole file verified.
     fn verify_suspect(&self, slot: Slot, node: NodeId) -> Result<()> {
+        self.lock_state()?.damage_flags.set_flag(node, true)?;
         let is_scheduled = self.lock_state()?.backlog.has_slot(node, slot);
         let is_damaged = !is_scheduled && self.rebuild_slots(&[node].into(), slot.0..slot.0 + 1)?;
         let mut state = self.lock_state()?;
@@ -106,7 +109,7 @@ impl Step<'_> {
             state.backlog.add_slots(node, start..start + CHAIN_FILE_SLOTS);
             state.damaged_nodes.push(node);
         }
-        Ok(())
+        Ok(state.release_damage_flag(node)?)
     }
 
     /// Writes what the files of `nodes` lack in `slots`. Returns whether it wrote anything.

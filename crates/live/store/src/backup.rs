@@ -39,6 +39,9 @@ pub enum ArchiveReport {
 pub trait ArchiveBackup: Send + Sync + fmt::Debug {
     fn send_report(&self, report: &ArchiveReport) -> io::Result<()>;
 
+    /// Returns true from an [`ArchiveReport::Suspect`] until the store's files are verified and rebuilt.
+    fn has_pending_damage(&self) -> bool;
+
     fn set_extent(&self, extent: ArchiveExtent) -> io::Result<()>;
 
     fn fetch_tip(&self) -> io::Result<Option<BlockRef>>;
@@ -68,6 +71,11 @@ pub struct BackupLink {
 impl BackupLink {
     pub fn connect(backup: Arc<dyn ArchiveBackup>) -> io::Result<Arc<BackupLink>> {
         Ok(Arc::new(BackupLink { tip: backup.fetch_tip()?.into(), backup }))
+    }
+
+    /// See [`ArchiveBackup::has_pending_damage`].
+    pub fn has_pending_damage(&self) -> bool {
+        self.backup.has_pending_damage()
     }
 
     pub(crate) fn set_extent(&self, extent: ArchiveExtent) -> io::Result<()> {

@@ -8,8 +8,8 @@ use slotsim_store::{ExternalPaths, Reader, Store, StoreError};
 use slotsim_types::*;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 use tempfile::TempDir;
@@ -26,6 +26,8 @@ pub struct Network {
     pub is_partitioned: AtomicBool,
     /// The payloads whose shards host 1 was asked for.
     pub requested_payload_count: AtomicUsize,
+    /// While it is held, no host answers.
+    pub response_lock: Mutex<()>,
 }
 
 struct TestHosts {
@@ -40,6 +42,7 @@ impl Hosts for TestHosts {
     }
 
     fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>> {
+        drop(self.network.response_lock.lock());
         ensure!(host_index != 1 || !self.network.is_partitioned.load(Ordering::SeqCst), "no route");
         if let (1, HostRequest::ReadShards { payloads, .. }) = (host_index, request) {
             self.network.requested_payload_count.fetch_add(payloads.len(), Ordering::SeqCst);

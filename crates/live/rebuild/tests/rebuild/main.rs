@@ -127,6 +127,31 @@ fn scrub_has_damage_rebuilt_that_no_read_finds() {
 }
 
 #[test]
+fn damage_is_pending_from_its_detection_until_every_shard_is_rebuilt_also_across_a_replay() {
+    for has_replay in [false, true] {
+        let mut cluster = start_cluster(3000);
+        let (expected_files, network) = (cluster.read_files(NODE), cluster.network.clone());
+        let [backup, intact_backup] = [NODE, NodeId(0)].map(|node| cluster.connect_backup(node).backup.unwrap());
+        let response_guard = network.response_lock.lock();
+        fs::remove_file(cluster.get_directory(NODE).join(SHARD_FILE)).unwrap();
+        let payload = cluster.chain[0].1.get_id();
+        let client = RebuildClient::connect(cluster.get_root(NODE)).unwrap();
+        assert!(!client.filter_holders(Bitmap::from_iter([NODE]), payload).unwrap().is_empty());
+        assert!(backup.has_pending_damage() && !intact_backup.has_pending_damage());
+        if has_replay {
+            cluster.lose_host();
+            assert!(backup.has_pending_damage());
+            cluster.stores.remove(&NODE);
+            cluster.open_store(NODE);
+            cluster.finish_replay();
+        }
+        drop(response_guard);
+        wait_until("the damage is rebuilt", || !backup.has_pending_damage());
+        assert!(cluster.read_files(NODE) == expected_files, "has_replay: {has_replay}");
+    }
+}
+
+#[test]
 fn injected_damage_is_not_rebuilt_and_does_not_depend_on_real_damage() {
     for fault in [DiskFault::Empty, DiskFault::Stale { slot_count: 9 }, DiskFault::Corrupt { seed: 1 }] {
         let contents = [false, true].map(|is_damaged| {
