@@ -119,10 +119,7 @@ The review also added two requirements: every requested slot has a row, and no r
 
 The cause is not traced, and no script repeats it. The harness then ran `resume` without `--bundle` in the standby's directory, which cannot work. Whether `resume --bundle` would have continued is unknown.
 
-**On one host, a power cut with widespread damage to the journal can end the run.** With a flipped bit in every page of the ring, `resume` refused in three runs, because too few shards would remain.
-Most stores counted as damaged or older than recorded, although the test had not damaged an archive or a checkpoint. The stated remedy, the latest directory, does not apply.
-One run with mixed kinds of damage passed. So did the runs with an intact journal, a damaged header, or up to 16 zeroed pages. An unreadable journal is thus survived where a partly readable one is not.
-Without checkpoints, a damaged header or an old journal also stops a run on one host, as the design requires.
+A power cut with widespread damage to the journal of the only host [ended the run](../bugs/storage/damaged-journal-ends-the-run.md) too. That is fixed.
 
 ### Directed tests
 

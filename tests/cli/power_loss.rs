@@ -300,6 +300,25 @@ fn power_losses_during_node_faults_change_no_row() {
 
 #[test]
 #[ignore = "needs root"]
+fn power_losses_that_damage_or_erase_the_host_journal_change_no_row() {
+    let workspace = Workspace::new(30, "");
+    let disk = Disk::create(&workspace);
+    let options = "--set timing.slot=200ms --checkpoint-interval 1s";
+    let mut run = workspace.spawn(&format!("run small.toml --output disk/out {options}"));
+    for (slot, is_erased) in [(8, false), (18, true)] {
+        workspace.wait_for_saved_slot(0, slot);
+        disk.inject_power_loss(Some(run));
+        let path = workspace.get_path("out/hosts/0/journal");
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().step_by(4096).skip(2).for_each(|byte| *byte ^= 16);
+        fs::write(path, if is_erased { &[][..] } else { &bytes }).unwrap();
+        run = workspace.spawn("resume disk/out");
+    }
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
+}
+
+#[test]
+#[ignore = "needs root"]
 fn disk_that_is_full_for_a_moment_changes_no_row_also_during_a_recovery() {
     let workspace = Workspace::new(40, NODE_FAULTS);
     let disk = Disk::create(&workspace);

@@ -83,3 +83,11 @@ fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload()
         workspace.open_run().read_summary().unwrap().promises.validity.examined["executed_payloads"] >= proven_count
     );
 }
+
+#[test]
+fn fast_run_deletes_expired_shards_however_long_its_checkpoint_interval_is() {
+    let workspace = Workspace::new(230, "protocol.custody_retention_slots = 8");
+    let options = "--clock fast --checkpoint-interval 1h --set payload.size=30kB --set prover.cost=1ms";
+    workspace.assert_promises_hold(&workspace.execute(&format!("run small.toml --output out {options}")));
+    assert!(list_data_files(&workspace, "validator-0", "shards-0000000000").is_empty());
+}

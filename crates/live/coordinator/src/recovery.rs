@@ -19,8 +19,8 @@ use slotsim_replication::{SupervisorHandle, Transport};
 use slotsim_results::get_build_id;
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::{
-    Cause, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, GenerationId, HostIndex, Input, Lineage, LossCause,
-    Output, ReplaySettings, RestartCause, StartMode,
+    Cause, CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, GenerationId, HostIndex, Input,
+    Lineage, LossCause, Output, ReplaySettings, RestartCause, StartMode,
 };
 use slotsim_types::{Config, Nanos};
 
@@ -71,10 +71,11 @@ impl Drop for RecoveryGuard {
     }
 }
 
-pub fn create_coordinator_settings(plan: &Plan) -> Result<CoordinatorSettings> {
+pub fn create_coordinator_settings(plan: &Plan, config: &Config) -> Result<CoordinatorSettings> {
     let replay = ReplaySettings {
         build: get_build_id()?.to_string(),
         checkpoint_interval: plan.checkpoint_interval.unwrap_or(DEFAULT_CHECKPOINT_INTERVAL),
+        checkpoint_spacing: CheckpointSpacing::new(config),
         is_directory_shared: plan.hosts.is_empty(),
     };
     Ok(CoordinatorSettings {
@@ -101,7 +102,7 @@ impl Recovery {
     ) -> Result<RecoveryGuard> {
         let (plan, layout) = (shared_plan.get_copy(), &shared_plan.layout);
         let coordinator_settings =
-            CoordinatorSettings { is_start_manual, declared_lost_hosts, ..create_coordinator_settings(&plan)? };
+            CoordinatorSettings { is_start_manual, declared_lost_hosts, ..create_coordinator_settings(&plan, config)? };
         let transport = match &cluster_client {
             Some(client) => create_transport(client.cluster.clone()),
             None => Transport::Local(plan.get_supervisor_socket_name()),

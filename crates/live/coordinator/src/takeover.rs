@@ -81,7 +81,7 @@ impl BundledRun {
         let (supervisor, outputs) = SupervisorHandle::start_coordinator(
             log_directory.path(),
             plan.create_supervisor_settings(&self.0.genesis.config),
-            CoordinatorSettings { is_standby: true, ..create_coordinator_settings(&plan)? },
+            CoordinatorSettings { is_standby: true, ..create_coordinator_settings(&plan, &self.0.genesis.config)? },
             u64::from_le_bytes(generate_random_bytes()?).max(1),
             create_transport(self.0.cluster.clone()),
         )?;

@@ -1,7 +1,9 @@
 //! Estimates what checkpoints add to a host. `journal/decisions/check-across-replays.md` has the measurements.
 
+use slotsim_clock::ClockMode;
 use slotsim_results::estimate_result_bytes;
 use slotsim_scenario::{FaultKind, Scenario};
+use slotsim_supervisor::CheckpointSpacing;
 use slotsim_types::{Config, SECOND, SNAPSHOT_BYTES};
 
 /// The payloads in the nodes' buffers and working sets. A part holds each distinct one once.
@@ -31,7 +33,7 @@ impl CheckpointEstimate {
     /// The counts are those of the host, and `payload_bytes` is the mean.
     pub fn new(
         scenario: &Scenario,
-        config: &Config,
+        (config, clock): (&Config, ClockMode),
         [validator_count, builder_count]: [f64; 2],
         payload_bytes: f64,
     ) -> Self {
@@ -43,7 +45,11 @@ impl CheckpointEstimate {
         let result_copy_bytes = if part_count > 1.0 { estimate_result_bytes(scenario) as f64 } else { 0.0 };
         let deletes_shards =
             config.custody_retention_slots.is_some() || scenario.get_fault_schedule().has_fault(FaultKind::Crash);
-        let undo_slot_count = slot_count.min(UNDO_SECONDS * SECOND as f64 / config.timing.slot_duration as f64);
+        let undo_duration = match CheckpointSpacing::new(config).map(|spacing| 2.0 * spacing.max_duration as f64) {
+            Some(duration) if clock == ClockMode::Fast => duration,
+            duration => (UNDO_SECONDS * SECOND as f64).min(duration.unwrap_or(f64::MAX)),
+        };
+        let undo_slot_count = slot_count.min(undo_duration / config.timing.slot_duration as f64);
         let undo_bytes = validator_count * undo_slot_count * f64::from(config.get_shard_length(payload_bytes as u32));
         CheckpointEstimate {
             disk_bytes: part_count * STORED_CHECKPOINT_COUNT * part_bytes
@@ -62,12 +68,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn disk_estimate_of_the_fast_clock_counts_the_shards_of_two_checkpoint_spacings() {
+        let scenario = parse_scenario("slots = 900\nprotocol.custody_retention_slots = 191").unwrap();
+        let config = create_unkeyed_config(&scenario);
+        let [paced_bytes, fast_bytes] = [ClockMode::Paced, ClockMode::Fast]
+            .map(|clock| CheckpointEstimate::new(&scenario, (&config, clock), [1.0, 0.0], 2e6).disk_bytes);
+        let slot_count = (fast_bytes - paced_bytes) / f64::from(config.get_shard_length(2_000_000));
+        assert_eq!(slot_count.round(), 160.0 - 33.0);
+    }
+
+    #[test]
     fn disk_estimate_covers_the_measured_checkpoints() {
         for (counts @ [validator_count, builder_count], measured_bytes) in [([100, 4], 129e6), ([7, 20], 230e6)] {
             let text = format!("slots = 40\nvalidators.count = {validator_count}\nbuilders.count = {builder_count}");
             let scenario = parse_scenario(&text).unwrap();
-            let estimate =
-                CheckpointEstimate::new(&scenario, &create_unkeyed_config(&scenario), counts.map(f64::from), 2e6);
+            let config = create_unkeyed_config(&scenario);
+            let estimate = CheckpointEstimate::new(&scenario, (&config, ClockMode::Fast), counts.map(f64::from), 2e6);
             assert!((measured_bytes..1.5 * measured_bytes).contains(&estimate.disk_bytes), "{}", estimate.disk_bytes);
         }
     }

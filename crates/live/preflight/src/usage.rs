@@ -153,7 +153,7 @@ impl HostWorkload {
         };
         let checkpoints = match clock {
             ClockMode::Wall => CheckpointEstimate::default(),
-            _ => CheckpointEstimate::new(scenario, &config, [validator_count, builder_count], payload_bytes),
+            _ => CheckpointEstimate::new(scenario, (&config, clock), [validator_count, builder_count], payload_bytes),
         };
         let disk_bytes = estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
             + journal_bytes

@@ -2,8 +2,9 @@
 
 use crate::{
     archive::Archive,
-    error::Result,
-    layout::{ExternalPaths, Layout},
+    error::{IoContext, Result},
+    journal_recovery::sync_log,
+    layout::{ExternalPaths, Layout, sync_path},
     log::read_rotations,
     recovery::Recovery,
     seal::verify_seal,
@@ -58,6 +59,13 @@ pub fn save_closed_checkpoint(
         snapshot_custody: archive.snapshots.read_custody()?,
     };
     checkpoint.create_marker(&layout).map(|()| checkpoint)
+}
+
+/// Ensures that the store in `directory` can be rewound to its saved checkpoints also after a power loss, whatever that
+/// does to the host journal. The log holds every archive entry that is not synced.
+pub fn sync_checkpoint(directory: &Path) -> Result<()> {
+    sync_log(directory).add_context("sync the log in", directory)?;
+    sync_path(directory)
 }
 
 /// Returns whether the store of `node` in `directory` has reached `checkpoint` and has its undo data. It changes no file,

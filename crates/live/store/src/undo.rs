@@ -47,11 +47,6 @@ pub(crate) fn find_first_retained_slot(directory: &Path) -> Result<Slot> {
     Ok(iter_markers(directory)?.map(|(_, custody_start)| custody_start).min().unwrap_or(Slot(u64::MAX)))
 }
 
-/// Ensures that the store in `directory` can be rewound to its saved checkpoints also after a power loss.
-pub fn sync_checkpoint(directory: &Path) -> Result<()> {
-    sync_path(directory)
-}
-
 /// Deletes what the store in `directory` keeps for the checkpoints before `time`. Its node may be running.
 pub fn discard_undo_data(directory: &Path, time: Nanos) -> Result<()> {
     let paths = list_directory(directory)?;

@@ -59,7 +59,8 @@ impl Checkpointer {
         // After a recovery there is no checkpoint, or the next failure would repeat the same replay.
         let has_recovered = previous.generation != generation.id && start.time > 0;
         let is_due = elapsed_ticks >= convert_to_ticks(settings.checkpoint_interval) && state.bound >= previous.time;
-        if !(has_recovered || is_due) {
+        let is_far = settings.checkpoint_spacing.is_some_and(|it| state.bound >= previous.time + it.due_duration);
+        if !(has_recovered || is_due || is_far) {
             return None;
         }
         self.begun_at = replica.tick;

@@ -53,7 +53,7 @@ pub struct Replay {
     pub sources: PartHolders,
     /// Who must fetch and keep each part. That includes every host with a node of the part.
     pub holders: PartHolders,
-    /// Their stores are old copies that contain the checkpoint, so the replay alone completes them.
+    /// Their stores are old copies or have damaged logs, but contain the checkpoint. So the replay alone completes them.
     pub outdated_nodes: BTreeSet<NodeId>,
 }
 

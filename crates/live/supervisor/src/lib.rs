@@ -50,7 +50,8 @@ pub use crate::message::{Message, SnapshotMessage};
 pub use crate::output::{Output, ShardQuery};
 use crate::replica::Replica;
 pub use crate::settings::{
-    CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, ProcessId, ReplaySettings, Settings, TICK_INTERVAL,
+    CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, ProcessId, ReplaySettings,
+    Settings, TICK_INTERVAL,
 };
 pub use crate::store::{Inventory, StoreReport, StoreVersion, StoreVersions};
 

@@ -3,13 +3,32 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Config, Nanos, NodeId};
 
 /// The interval between two [`Input::Tick`](crate::Input::Tick).
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A replay repeats at most this much of the run, and the time that a checkpoint takes to complete.
 pub const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(20);
+
+/// Bounds the protocol time between two checkpoints of a run with retention, however fast it is. Stores keep their expired
+/// shards until a later checkpoint is complete.
+#[derive(Clone, Copy, Debug)]
+pub struct CheckpointSpacing {
+    /// A checkpoint is due this long after the previous one.
+    pub due_duration: Nanos,
+    /// The clock waits this long after a checkpoint until the next has begun, which follows the completion of the former.
+    pub max_duration: Nanos,
+}
+
+impl CheckpointSpacing {
+    pub fn new(config: &Config) -> Option<CheckpointSpacing> {
+        let slot_count = (config.custody_retention_slots? / 4).clamp(64, 512);
+        let [due_duration, max_duration] =
+            [slot_count, slot_count + slot_count / 4].map(|count| count as Nanos * config.timing.slot_duration);
+        Some(CheckpointSpacing { due_duration, max_duration })
+    }
+}
 
 /// The position of a host in `--hosts`.
 pub type HostIndex = usize;
@@ -54,6 +73,7 @@ pub struct ReplaySettings {
     /// Only the build that has run the nodes since a checkpoint can replay them.
     pub build: String,
     pub checkpoint_interval: Duration,
+    pub checkpoint_spacing: Option<CheckpointSpacing>,
     /// Whether the only host uses the run directory, so that a copy of the coordinator's part would gain nothing.
     pub is_directory_shared: bool,
 }

@@ -47,7 +47,7 @@ pub(crate) struct Assessment {
     failures: BTreeSet<Failure>,
     /// The host whose part of the last complete checkpoint has each node.
     part_owners: Vec<HostIndex>,
-    /// Those of `losses` that only end too early.
+    /// Those of `losses` whose logs only end too early or are damaged.
     outdated_nodes: BTreeSet<NodeId>,
     /// The nodes that may still lack what they had flushed before an earlier replay.
     incomplete_nodes: BTreeSet<NodeId>,
@@ -115,11 +115,16 @@ impl Assessment {
             if let Some(cause) = loss {
                 assessment.add_loss(node, cause);
             }
+            // A replay writes the log again, so it needs only the data of its checkpoint.
+            if let Some(store) = store.map(|&store| StoreReport { is_damaged: false, ..store })
+                && validate_store(state, &[], node, Some(&store)).is_none()
+            {
+                assessment.outdated_nodes.extend(loss.map(|_| node));
+                assessment.rebuilding_nodes.extend(store.is_rebuilding.then_some(node));
+            }
             if let Some(store) = store.filter(|_| validate_store(state, &[], node, store).is_none()) {
                 let is_incomplete = store.is_rebuilding || state.incomplete_nodes.contains(&node);
-                assessment.outdated_nodes.extend(loss.map(|_| node));
                 assessment.incomplete_nodes.extend(is_incomplete.then_some(node));
-                assessment.rebuilding_nodes.extend(store.is_rebuilding.then_some(node));
                 valid_stores.push((node, store));
                 reached_time = reached_time.max(store.reached_time);
                 hosts_past_bound.extend(is_past_bound(store.reached_time).then_some(host_index));

@@ -86,6 +86,7 @@ fn finish_replay(world: &mut World, index: usize) {
         let model = model_stores.get(&node).unwrap_or(store);
         (store.height, store.report.is_unrepaired, store.is_incomplete) =
             (model.height, model.report.is_unrepaired, false);
+        store.report.is_damaged = false;
         store.report.version.position.1 += 1;
     });
 }

@@ -142,7 +142,8 @@ impl RecoveryChecker {
             let is_outdated = !snapshot.is_running && records.any(|version| *version > store.report.version);
             let is_completed = replay.is_some_and(|replay| replay.outdated_nodes.contains(&node));
             assert!(!is_outdated || is_completed || start.time == 0, "node {node} starts before a recorded position");
-            assert!(!store.is_foreign && !store.report.is_damaged, "node {node} starts from an invalid store");
+            let is_damaged = store.report.is_damaged && !is_completed;
+            assert!(!store.is_foreign && !is_damaged, "node {node} starts from an invalid store");
             match replay {
                 Some(replay) => assert!(store.can_rewind(replay.checkpoint.id), "node {node} lacks the checkpoint"),
                 None => assert!(!store.is_incomplete && !store.report.is_rebuilding, "node {node} is not rebuilt"),

@@ -77,6 +77,22 @@ fn copies_that_contain_the_checkpoint_cost_no_store_unless_the_replay_differs() 
 }
 
 #[test]
+fn damaged_logs_of_stores_that_contain_the_checkpoint_cost_no_store_unless_the_replay_differs() {
+    for defect in [None, Some(Defect::ReplayDiffers(0))] {
+        let mut world = start_run_with_checkpoint(3);
+        let mut disks = world.copy_disks();
+        disks.iter_mut().flat_map(|disk| disk.stores.values_mut()).for_each(|store| store.report.is_damaged = true);
+        world.defect = defect;
+        restart_from_copies(&mut world, 0..3, &disks);
+        assert!(matches!(wait_for_generation(&mut world), StartMode::Replay(_)));
+        match defect {
+            None => assert_eq!(assert_running(&mut world).losses, BTreeMap::new()),
+            Some(_) => assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { count: 12, .. })),
+        }
+    }
+}
+
+#[test]
 fn too_few_shards_stop_the_run_and_change_no_file() {
     let mut world = start_run_with_checkpoint(4);
     cut_power(&mut world);

@@ -129,6 +129,7 @@ impl World {
                 replay: (!settings.is_wall_clock).then(|| ReplaySettings {
                     build: build.to_string(),
                     checkpoint_interval: TICK_INTERVAL * self.checkpoint_ticks,
+                    checkpoint_spacing: None,
                     is_directory_shared: false,
                 }),
                 is_standby,

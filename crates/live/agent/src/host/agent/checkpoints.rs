@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Instant;
 
-use slotsim_supervisor::{CheckpointId, CheckpointPlan, Input};
+use slotsim_supervisor::{CheckpointId, CheckpointPlan, CheckpointSpacing, Input};
 use slotsim_types::Nanos;
 
 use super::{Agent, AgentEvent};
@@ -18,7 +18,7 @@ impl Agent {
         self.checkpoint_guard = Default::default();
         // Every checkpoint in between was abandoned.
         self.prune_checkpoints(self.complete_checkpoint, plan.id);
-        self.planned_checkpoint = Some(plan);
+        (self.latest_checkpoint_time, self.planned_checkpoint) = (plan.id.time, Some(plan));
     }
 
     /// Abandons the planned checkpoint if its time `is_unusable`.
@@ -30,7 +30,14 @@ impl Agent {
 
     /// Returns the time at which a checkpoint needs the clock to hold.
     pub(super) fn get_checkpoint_time(&self) -> Option<Nanos> {
-        self.saving_checkpoint.or(self.planned_checkpoint.as_ref().map(|plan| plan.id)).map(|id| id.time)
+        let id = self.saving_checkpoint.or(self.planned_checkpoint.as_ref().map(|plan| plan.id));
+        id.map(|id| id.time).or(self.get_checkpoint_deadline())
+    }
+
+    /// Returns the time that the clock must not pass before the next checkpoint has begun.
+    pub(super) fn get_checkpoint_deadline(&self) -> Option<Nanos> {
+        let spacing = CheckpointSpacing::new(&self.context.config)?;
+        Some(self.latest_checkpoint_time.max(self.start_time + 1) + spacing.max_duration)
     }
 
     pub(super) fn take_due_checkpoint(&mut self, clock: &ProtocolClock) {

@@ -131,6 +131,7 @@ pub struct Agent {
     failure_counts: BTreeMap<NodeId, FailureCount>,
     complete_checkpoint: CheckpointId,
     planned_checkpoint: Option<CheckpointPlan>,
+    latest_checkpoint_time: Nanos,
     /// The checkpoint for which a job is saving the nodes.
     saving_checkpoint: Option<CheckpointId>,
     total_saving_duration: Duration,
@@ -193,6 +194,7 @@ impl Agent {
             failure_counts: BTreeMap::new(),
             complete_checkpoint: CheckpointId::GENESIS,
             planned_checkpoint: None,
+            latest_checkpoint_time: 0,
             saving_checkpoint: None,
             total_saving_duration: Duration::ZERO,
             checkpoint_guard: CancellationGuard::default(),

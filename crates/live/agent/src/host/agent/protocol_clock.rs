@@ -106,8 +106,10 @@ impl Agent {
         }
         let rebuild_cause = self.context.rebuilder.get().and_then(Rebuilder::get_wait_cause);
         let write_error = self.context.supervisor.get_write_error();
-        let wait_cause =
-            write_error.map(|error| format!("the disk ({error})")).or(diagnosis.wait_cause).or(rebuild_cause);
+        let is_at_deadline = self.get_checkpoint_deadline() == Some(clock.get_watermark());
+        let wait_cause = (write_error.map(|error| format!("the disk ({error})")).or(diagnosis.wait_cause))
+            .or(rebuild_cause)
+            .or(is_at_deadline.then(|| "the completion of a checkpoint".into()));
         self.is_report_due |= self.state.wait_cause.is_some() != wait_cause.is_some();
         self.state.wait_cause = wait_cause;
     }
