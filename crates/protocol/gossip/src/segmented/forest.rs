@@ -17,6 +17,11 @@ const MAX_FAN_OUT: u128 = 32;
 /// The builders of a region with fewer relays than this for each would overload them, so the publisher is their parent.
 const MIN_RELAYS_PER_BUILDER: usize = 4;
 
+/// More builders than this would overload the publisher. The relays are then their parents, unless the builders outnumber
+/// them and so have to serve each other.
+const MAX_DIRECT_BUILDER_COUNT: usize = 64;
+const BUILDER_FAN_OUT: usize = 16;
+
 #[derive(Saveable)]
 pub(crate) struct Forest {
     pub members: Members,
@@ -95,21 +100,32 @@ fn assign_parents(
 ) -> Vec<NodeId> {
     let mut parents = vec![PUBLISHER; config.get_node_count()];
     let mut roots = Vec::new();
-    for (region_index, relays) in regions.iter().enumerate() {
+    let mut non_relays = vec![Vec::new(); regions.len()];
+    for node in (members.relays.end..members.all.end).map(NodeId) {
+        let is_same_region = |relays: &&[NodeId]| get_region(config, relays[0]) == get_region(config, node);
+        non_relays[regions.iter().position(is_same_region).unwrap_or(0)].push(node);
+    }
+    let mut crowded_regions = Vec::from_iter(
+        (non_relays.iter_mut().zip(regions))
+            .filter(|(builders, relays)| builders.len() * MIN_RELAYS_PER_BUILDER > relays.len())
+            .map(|(builders, _)| builders),
+    );
+    let overloads_publisher = crowded_regions.iter().map(|it| it.len()).sum::<usize>() > MAX_DIRECT_BUILDER_COUNT;
+    if !overloads_publisher || config.has_builder_majority() {
+        let mut builders = Vec::from_iter(crowded_regions.iter_mut().flat_map(|builders| builders.drain(..)));
+        if overloads_publisher {
+            let rotation = stripe * builders.len() / stripe_count;
+            builders.rotate_left(rotation);
+            for (index, child) in builders.iter().skip(BUILDER_FAN_OUT).enumerate() {
+                parents[child.as_usize()] = builders[index / BUILDER_FAN_OUT];
+            }
+        }
+    }
+    for (relays, non_relays) in regions.iter().zip(non_relays) {
         // Breadth-first order: the relays that are interior in this stripe, then the others. The leaves that are not
         // relays (builders) go between the two, because the next block waits for them.
         let is_interior = |rank: &usize| rank % stripe_count == stripe % relays.len();
         let (interior_ranks, leaf_ranks): (Vec<usize>, Vec<usize>) = (0..relays.len()).partition(is_interior);
-        let mut non_relays: Vec<NodeId> = (members.relays.end..members.all.end)
-            .map(NodeId)
-            .filter(|&node| {
-                let is_same_region = |relays: &&[NodeId]| get_region(config, relays[0]) == get_region(config, node);
-                regions.iter().position(is_same_region).unwrap_or(0) == region_index
-            })
-            .collect();
-        if non_relays.len() * MIN_RELAYS_PER_BUILDER > relays.len() {
-            non_relays.clear();
-        }
         let get_relay = |&rank: &usize| relays[rank];
         let order: Vec<NodeId> =
             interior_ranks.iter().map(get_relay).chain(non_relays).chain(leaf_ranks.iter().map(get_relay)).collect();
@@ -156,6 +172,20 @@ fn get_mean_uplink(config: &Config, nodes: impl ExactSizeIterator<Item = NodeId>
 mod tests {
     use super::*;
     use slotsim_types::{Placement, derive_index};
+
+    #[test]
+    fn no_node_has_many_of_a_thousand_builders_as_children() {
+        for validator_count in [4, 100, 1000, 5000] {
+            let config = Config::new_uniform(validator_count, 1000);
+            for tree in Forest::new(&config).trees {
+                let parents = config.iter_validators().chain(config.iter_builders()).chain([PUBLISHER]);
+                assert!(parents.map(|node| tree.get_children(node).len()).max() <= Some(2 * BUILDER_FAN_OUT));
+                assert!(config.iter_builders().all(|builder| tree.count_hops(builder) <= 8));
+                let has_builder_parent = config.iter_builders().any(|builder| !tree.get_children(builder).is_empty());
+                assert_eq!(has_builder_parent, validator_count < 1000);
+            }
+        }
+    }
 
     #[test]
     fn every_node_descends_from_the_publisher_through_validators() {
