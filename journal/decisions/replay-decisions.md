@@ -22,7 +22,7 @@ A history that draws only kills, power cuts, stalls, full disks, cuts and lost c
 
 | Former excuse | Now |
 |---|---|
-| A third of the validators lose unrecorded flushes, on any clock. | Only without a replay, and only if no remaining store has the last record. [That is open](../bugs/restored-copies/copies-from-just-before-a-failure.md). |
+| A third of the validators lose unrecorded flushes, on any clock. | Only without a replay, and only if no remaining store has the last record. [That was open](../bugs/restored-copies/copies-from-just-before-a-failure.md). |
 | Most voters are restored, and a member has the lost entry on disk without having applied it. | Only if every machine was restored. |
 | The stores show a lost generation. | Not for a third of the validators. [That was a bug](../bugs/restored-copies/replay-discards-later-stores.md). |
 | An attempt whose log was not adopted excuses a loss. | Removed |

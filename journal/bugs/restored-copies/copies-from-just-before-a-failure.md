@@ -7,6 +7,7 @@
 The first version required a lock *above* the last committed block. The simulation passed, because its model of a store made the same wrong guess.
 Two process tests on the wall clock then refused intact hosts.
 
-**Still open.** If no replay is possible and only the restored hosts had the block, nothing shows the loss. To close that, each flush would have to reach a peer before its effects leave the host.
+**Second fix.** If no replay was possible and only the restored hosts had the block, nothing showed the loss. The guess was that each flush would have to reach a peer before its effects leave the host.
+Only the effects on clients matter, so [they now see a slot once every log has it](../../decisions/publication-of-saved-slots.md). On the wall clock this is outside the fault model.
 
-**Tests.** `quorum_of_copies_that_lack_an_unrecorded_flush_*`. The one for the open case is expected to fail.
+**Tests.** `quorum_of_copies_that_lack_an_unrecorded_flush_*`. `any_one_machine_shows_that_a_quorum_of_copies_lacks_a_published_record` and `saved_slot_is_visible_only_once_it_is_published` cover the second fix.

@@ -27,6 +27,7 @@ pub(crate) const PATH: &str = "/v1/events";
 const HEADERS: [(header::HeaderName, &str); 2] =
     [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const PUBLICATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -65,15 +66,29 @@ pub(crate) fn create_failed_stream(error: &ApiError) -> impl IntoResponse + Clon
 /// Returns the events from slot `from` on or a comment, and the slot with which the stream continues, if it does.
 async fn read_next_text(shared: &Shared, from: Slot) -> (String, Option<Slot>) {
     tokio::task::yield_now().await;
-    let mut progress = shared.progress.subscribe();
-    let until_saved = progress.wait_for(|progress| progress.status.saved_slot >= from);
-    if tokio::time::timeout(KEEP_ALIVE_INTERVAL, until_saved).await.is_err() {
+    if tokio::time::timeout(KEEP_ALIVE_INTERVAL, wait_until_visible(shared, from)).await.is_err() {
         return (":\n".into(), Some(from));
     }
     let result = shared.read_records(from, BATCH_RECORD_COUNT);
     match shared.sync_journal().await.and(result) {
         Ok(records) => (records.iter().map(format_event).collect(), Some(from + records.len() as u64)),
         Err(error) => (format_error_comment(&error), None),
+    }
+}
+
+/// Returns once the node has saved `slot` and may show it.
+async fn wait_until_visible(shared: &Shared, slot: Slot) {
+    let (mut progress, get_published_slot) = (shared.progress.subscribe(), &shared.options.get_published_slot);
+    loop {
+        drop(progress.wait_for(|progress| progress.status.saved_slot >= slot).await);
+        let published_slot = get_published_slot();
+        if published_slot >= slot {
+            return;
+        }
+        let _guard = shared.publication_lock.lock().await;
+        while get_published_slot() == published_slot {
+            tokio::time::sleep(PUBLICATION_POLL_INTERVAL).await;
+        }
     }
 }
 

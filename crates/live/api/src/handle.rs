@@ -79,6 +79,8 @@ pub struct ApiOptions {
     pub read_logged_transfers: Box<ReadTransfers>,
     /// Blocks until `read_logged_transfers` has every transfer that was committed before the call. Returns false if it fails.
     pub synchronize_log: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Returns the latest slot whose record clients may see. It never decreases.
+    pub get_published_slot: Box<dyn Fn() -> Slot + Send + Sync>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
     pub wake_node: Box<dyn Fn() + Send + Sync>,
 }
@@ -102,6 +104,8 @@ pub(crate) struct Progress {
     pub status: Status,
     /// Whether the node has published a status, and so has the run's clock.
     pub is_started: bool,
+    /// The saved slot with which the node caught up. Clients may have read it from another node.
+    caught_up_slot: Slot,
 }
 
 /// An admitted transfer on its way to the input log.
@@ -112,7 +116,7 @@ pub(crate) struct Submission {
 
 pub(crate) struct Shared {
     pub options: ApiOptions,
-    /// Notifies only when the saved slot changes.
+    /// Notifies only when the saved slot changes. That slot may not be published yet.
     pub progress: watch::Sender<Progress>,
     /// While it is true, the server handles no request.
     pub is_paused: watch::Sender<bool>,
@@ -124,6 +128,8 @@ pub(crate) struct Shared {
     pub last_barrier: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
     /// The requests that wait for it share the next sync of the journal.
     journal_lock: tokio::sync::Mutex<()>,
+    /// Its holder polls the published slot for all event streams.
+    pub publication_lock: tokio::sync::Mutex<()>,
     /// Each download holds a receiver.
     pub is_stopping: watch::Sender<bool>,
     pub counters: Counters,
@@ -142,6 +148,7 @@ impl Shared {
             payloads: PayloadCache::new(options.spill_directory.clone(), &options.config, jobs),
             options,
             journal_lock: Default::default(),
+            publication_lock: Default::default(),
             progress: watch::Sender::default(),
             is_paused: watch::Sender::default(),
             ledger: Mutex::default(),
@@ -168,8 +175,20 @@ impl Shared {
             .map_err(|error| ApiError::new(ErrorCode::DiskError, format!("cannot sync the host journal: {error}")))
     }
 
+    /// Returns the progress that clients may see.
     pub fn get_progress(&self) -> Progress {
-        *self.progress.borrow()
+        let (mut progress, published_slot) = (*self.progress.borrow(), (self.options.get_published_slot)());
+        let status = &mut progress.status;
+        status.saved_slot = status.saved_slot.min(published_slot);
+        if published_slot < progress.caught_up_slot {
+            (status.is_caught_up, status.is_ready) = (false, false);
+        }
+        progress
+    }
+
+    /// Returns the latest state of a builder that clients may see; `None` while the node or its state is behind.
+    pub fn get_published_state(&self) -> Option<Snapshot> {
+        self.ledger.lock().get_saved_state((self.options.get_published_slot)())
     }
 
     /// Returns the `ready` that clients see with `status`.
@@ -218,11 +237,14 @@ impl ApiHandle {
         *self.shared.generations.lock() = generations;
     }
 
-    /// Makes the records up to `status.saved_slot` visible. Until the first call the node is not caught up.
+    /// Makes the records up to `status.saved_slot` visible, each as soon as [`ApiOptions::get_published_slot`] reaches it.
+    /// Until the first call the node is not caught up.
     pub fn publish_status(&self, status: Status) {
-        self.shared.ledger.lock().update_status(status);
+        self.shared.ledger.lock().update_status(status, (self.shared.options.get_published_slot)());
         self.shared.progress.send_if_modified(|progress| {
-            std::mem::replace(progress, Progress { status, is_started: true }).status.saved_slot != status.saved_slot
+            let caught_up_slot = if progress.status.is_caught_up { progress.caught_up_slot } else { status.saved_slot };
+            let previous = std::mem::replace(progress, Progress { status, is_started: true, caught_up_slot });
+            previous.status.saved_slot != status.saved_slot
         });
     }
 
@@ -232,7 +254,7 @@ impl ApiHandle {
         self.shared.progress.send_replace(Progress::default());
     }
 
-    /// Sets a builder's state. Clients see it once every slot that it includes is saved.
+    /// Sets a builder's state. Clients see it once every slot that it includes is saved and published.
     pub fn publish_saved_state(&self, snapshot: Snapshot) {
         self.shared.ledger.lock().update_state(snapshot);
     }

@@ -16,35 +16,37 @@ pub(crate) struct Ledger {
     /// The tip when the node caught up. An older state may precede one that clients saw before a restart (R3).
     min_state_slot: Slot,
     saved_state: Option<Snapshot>,
-    /// A state that includes a slot which is not saved yet.
-    next_state: Option<Snapshot>,
+    /// The states that include a slot which is not saved or not published yet, oldest first.
+    next_states: VecDeque<Snapshot>,
     /// The times of the latest accepted submissions, the most recent first.
     submissions: VecDeque<Instant>,
 }
 
 impl Ledger {
-    pub fn update_status(&mut self, status: Status) {
+    pub fn update_status(&mut self, status: Status, published_slot: Slot) {
         if !self.status.is_caught_up {
             self.min_state_slot =
                 if status.saved_slot == Slot::GENESIS { Slot::GENESIS } else { status.saved_slot + 1 };
         }
         self.status = status;
-        self.promote_state();
+        self.promote_states(published_slot);
     }
 
     pub fn update_state(&mut self, snapshot: Snapshot) {
-        self.next_state = Some(snapshot);
-        self.promote_state();
+        self.next_states.retain(|earlier| earlier.slot < snapshot.slot);
+        self.next_states.push_back(snapshot);
     }
 
-    fn promote_state(&mut self) {
-        if let Some(snapshot) = self.next_state.take_if(|snapshot| snapshot.slot - 1 <= self.status.saved_slot) {
+    fn promote_states(&mut self, published_slot: Slot) {
+        let visible_slot = self.status.saved_slot.min(published_slot);
+        while let Some(snapshot) = self.next_states.pop_front_if(|snapshot| snapshot.slot - 1 <= visible_slot) {
             self.saved_state = Some(snapshot);
         }
     }
 
     /// Returns `None` while the node or its state is behind.
-    pub fn get_saved_state(&self) -> Option<Snapshot> {
+    pub fn get_saved_state(&mut self, published_slot: Slot) -> Option<Snapshot> {
+        self.promote_states(published_slot);
         self.saved_state.clone().filter(|snapshot| self.status.is_caught_up && snapshot.slot >= self.min_state_slot)
     }
 

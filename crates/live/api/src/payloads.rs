@@ -127,7 +127,7 @@ fn find_payload_id(shared: &Shared, slot: Slot) -> ApiResult<PayloadId> {
 
 fn check_custody(shared: &Shared, slot: Slot) -> ApiResult<()> {
     let config = &shared.options.config;
-    if is_custody_expired(config, slot, shared.get_progress().status.saved_slot) {
+    if is_custody_expired(config, slot, shared.progress.borrow().status.saved_slot) {
         let retention_slots = config.custody_retention_slots.unwrap_or_default();
         let message = format!("the payload of slot {slot} has expired: custody lasts {retention_slots} slots");
         return Err(ApiError::new(ErrorCode::PayloadExpired, message));

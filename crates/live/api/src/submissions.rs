@@ -37,7 +37,6 @@ pub(crate) async fn wait_for_read_barrier(shared: Arc<Shared>) -> bool {
 pub(crate) async fn follow_saved_slots(shared: Arc<Shared>) {
     let mut progress = shared.progress.subscribe();
     while progress.changed().await.is_ok() {
-        let saved_state = shared.ledger.lock().get_saved_state();
-        saved_state.iter().for_each(|saved| drop(shared.lock_transfer_pool(saved)));
+        shared.get_published_state().iter().for_each(|saved| drop(shared.lock_transfer_pool(saved)));
     }
 }

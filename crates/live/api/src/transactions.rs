@@ -78,7 +78,7 @@ fn get_saved_state(shared: &Shared) -> ApiResult<Snapshot> {
         let message = format!("validator {node} holds no accounts; ask a builder listed in endpoints.json");
         return Err(ApiError::new(ErrorCode::NotABuilder, message));
     }
-    shared.ledger.lock().get_saved_state().ok_or_else(|| create_not_ready_error("the latest state"))
+    shared.get_published_state().ok_or_else(|| create_not_ready_error("the latest state"))
 }
 
 fn find_account(snapshot: &Snapshot, account: u32, code: ErrorCode) -> ApiResult<Account> {

@@ -17,7 +17,7 @@ use std::{
     net::{SocketAddr, TcpListener, TcpStream},
     sync::{
         Arc,
-        atomic::{AtomicI64, Ordering},
+        atomic::{AtomicI64, AtomicU64, Ordering},
         mpsc,
     },
     time::{Duration, Instant},
@@ -94,6 +94,7 @@ impl TestNode {
             commit_transfers: Box::new(move |transfers| sender.send(transfers.to_vec()).is_ok()),
             read_logged_transfers: Box::new(move || log_reader.lock().try_recv().ok()),
             synchronize_log: Box::new(|| true),
+            get_published_slot: Box::new(|| Slot(u64::MAX)),
             wake_node: Box::new(|| {}),
         };
         edit_options(&mut options);
@@ -693,6 +694,38 @@ fn certificate_links_the_record_to_a_later_voted_block() {
     assert_eq!(node.get_json("/v1/genesis").1["public_keys"]["bls"].as_str().unwrap().len(), 4 * 192 * 2);
     assert_eq!(node.get_json("/v1/genesis").1["custody_retention_slots"], 100);
     assert_eq!(node.get_json("/openapi.json").1["paths"].as_object().unwrap().len(), 14);
+}
+
+#[test]
+fn saved_slot_is_visible_only_once_it_is_published() {
+    let published_slot = Arc::new(AtomicU64::new(1));
+    let node = TestNode::start_with(BUILDER, |options| {
+        let slot = published_slot.clone();
+        options.get_published_slot = Box::new(move || Slot(slot.load(Ordering::Relaxed)));
+    });
+    for slot in 2..=4 {
+        node.api.publish_saved_state(Snapshot { slot: Slot(slot + 1), state: node.backend.create_genesis_state() });
+        node.publish_status(true, slot);
+    }
+    // A client may have read slot 2, with which the node has caught up, from another host.
+    for path in ["/v1/slots/latest", "/v1/slots/2", "/v1/accounts/1"] {
+        node.assert_error(path, 503, "not_ready");
+    }
+    let mut stream = node.send_request("GET", "/v1/events?from=2", "", "");
+    assert_stream_head(&mut stream);
+    let mut ids = stream.lines().filter_map(|line| line.unwrap().strip_prefix("id: ")?.parse::<u64>().ok());
+    for slot in 2..=3 {
+        published_slot.store(slot, Ordering::Relaxed);
+        assert_eq!(ids.next(), Some(slot));
+        assert_eq!(node.get_json("/v1/status").1["saved_slot"], slot);
+        for path in ["/v1/slots/latest", "/v1/accounts/1"] {
+            assert_eq!(node.get_json(path).1["slot"], slot, "{path}");
+        }
+        assert_eq!(node.get_json("/v1/slots?from=2").1.as_array().unwrap().len() as u64, slot - 1);
+        for suffix in ["", "/payload", "/proof", "/certificate"] {
+            node.assert_error(&format!("/v1/slots/{}{suffix}", slot + 1), 404, "not_saved");
+        }
+    }
 }
 
 #[test]

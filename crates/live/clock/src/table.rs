@@ -23,6 +23,8 @@ struct Fields {
     durable_bound: AtomicI64,
     awaited_bound: AtomicI64,
     reached_time: AtomicI64,
+    saved_slot: AtomicU64,
+    published_slot: AtomicU64,
     /// The `CLOCK_BOOTTIME` from which the run may have gone on without this host; 0 if it never can.
     lease_end: AtomicI64,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
@@ -150,6 +152,31 @@ impl ClockTable {
 
     pub fn get_awaited_bound(&self) -> Nanos {
         self.get_fields().awaited_bound.load(SeqCst)
+    }
+
+    /// Returns the latest slot that a node of this host has saved since [`ClockTable::reset_saved_slot`].
+    pub fn get_saved_slot(&self) -> Slot {
+        Slot(self.get_fields().saved_slot.load(SeqCst))
+    }
+
+    pub fn raise_saved_slot(&self, slot: Slot) {
+        // Every node calls it for each grant, and a load leaves the cache line shared.
+        if slot > self.get_saved_slot() {
+            self.get_fields().saved_slot.fetch_max(slot.0, SeqCst);
+        }
+    }
+
+    pub fn reset_saved_slot(&self) {
+        self.get_fields().saved_slot.store(0, SeqCst);
+    }
+
+    /// Returns the latest slot whose record the nodes may show to clients.
+    pub fn get_published_slot(&self) -> Slot {
+        Slot(self.get_fields().published_slot.load(SeqCst))
+    }
+
+    pub fn raise_published_slot(&self, slot: Slot) {
+        self.get_fields().published_slot.fetch_max(slot.0, SeqCst);
     }
 
     /// Sets the positive `CLOCK_BOOTTIME` from which the run may have gone on without this host.

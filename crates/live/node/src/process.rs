@@ -126,6 +126,10 @@ impl Process {
                 move || synchronize_log(&run_directory).is_ok()
             }),
             commit_transfers: Box::new(move |transfers| commit_transfers(&run_directory, transfers).is_ok()),
+            get_published_slot: Box::new({
+                let clock = clock.clone();
+                move || clock.get_published_slot()
+            }),
             wake_node: Box::new(move || lookup_notifier.set_readable()),
         };
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
@@ -160,6 +164,9 @@ impl Process {
         let mut status = node.get_status();
         status.is_ready &= is_custody_verified;
         self.api.publish_status(status);
+        if let Clock::Protocol(table) = &self.clock {
+            table.raise_saved_slot(status.saved_slot);
+        }
         status
     }
 

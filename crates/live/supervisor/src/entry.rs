@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, Slot};
 
 use crate::checkpoint::{Checkpoint, CheckpointId, PartHolders};
 use crate::failure::Failure;
@@ -129,6 +129,8 @@ pub(crate) enum Entry {
         holders: Arc<PartHolders>,
     },
     CompleteCheckpoint(Arc<Checkpoint>),
+    /// A node has saved this slot, so a quorum has a durable lock on a later block.
+    SavedSlot(Slot),
 }
 
 impl Entry {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, Slot};
 
 use crate::checkpoint::{CheckpointId, PartDigest, Party};
 use crate::failure::Failure;
@@ -61,6 +61,9 @@ pub enum Input {
     },
     /// Host: the durable versions of its stores, which the coordinator and the voters record.
     StoreVersions(StoreVersions),
+    /// Host, on the protocol clock: a node has saved this slot, and the flushes on which that depends are durable. The next
+    /// generation forgets the report unless it is in the log.
+    ReportSavedSlot(Slot),
     /// Host: the members that its nodes' messages do not reach now.
     SilentPeers(BTreeSet<HostIndex>),
     /// Host: its directory has other contents than at its start, as after a late mount. A driver sends this only before the

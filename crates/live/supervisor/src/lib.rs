@@ -23,6 +23,7 @@ mod lineage;
 mod log;
 mod message;
 mod output;
+mod publication;
 mod quorum;
 mod replica;
 mod settings;
@@ -48,6 +49,7 @@ pub use crate::lineage::Lineage;
 pub use crate::log::{InvalidWrite, Log, LogWrite};
 pub use crate::message::{Message, SnapshotMessage};
 pub use crate::output::{Output, ShardQuery};
+use crate::publication::Publication;
 use crate::replica::Replica;
 pub use crate::settings::{
     CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, ProcessId, ReplaySettings,
@@ -58,6 +60,7 @@ pub use crate::store::{Inventory, StoreReport, StoreVersion, StoreVersions};
 pub struct Supervisor {
     replica: Replica,
     role: Role,
+    publication: Publication,
 }
 
 enum Role {
@@ -70,7 +73,7 @@ enum Role {
 impl Supervisor {
     pub fn create_host(settings: Settings, host: HostIndex, process: ProcessId, stored: StoredState) -> Supervisor {
         let replica = Replica::new(settings, Address::Host(host), process, stored.log, stored.recorded_versions);
-        Supervisor { replica, role: Role::Host(Host::default()) }
+        Supervisor { replica, role: Role::Host(Host::default()), publication: Publication::default() }
     }
 
     pub fn create_coordinator(
@@ -82,7 +85,7 @@ impl Supervisor {
         let address = Address::Coordinator(process);
         let replica = Replica::new(settings, address, process, stored.log, stored.recorded_versions);
         let role = Role::Coordinator(Box::new(Coordinator::new(&replica, coordinator_settings)));
-        Supervisor { replica, role }
+        Supervisor { replica, role, publication: Publication::default() }
     }
 
     /// Appends the effects of `input` to `outputs`. An input for the other role has none.
@@ -93,6 +96,9 @@ impl Supervisor {
         }
         if matches!(input, Input::Tick) {
             replica.handle_tick();
+            self.publication.handle_tick();
+        } else if let Input::Message(message) = &input {
+            self.publication.handle_message(replica, message);
         }
         match (input, &mut self.role) {
             (Input::SubmitInput { request_id, min_time: time, data, is_transient }, _) => {
@@ -104,7 +110,10 @@ impl Supervisor {
                     is_transient,
                 }));
             }
-            (Input::RequestBound(time), _) => replica.request_bound(time),
+            (Input::RequestBound(time), _) => replica.add_superseding_proposal(Entry::Bound(time)),
+            (Input::ReportSavedSlot(slot), _) if replica.is_started() => {
+                replica.add_superseding_proposal(Entry::SavedSlot(slot));
+            }
             (Input::RequestRecovery, _) => replica.needs_recovery |= replica.is_started(),
             (Input::ReportFailure { generation, failure }, _) => replica.record_failure(generation, failure),
             (Input::PartStored { checkpoint, owner, digest }, _) => {
@@ -121,6 +130,7 @@ impl Supervisor {
             self.role = Role::Ended;
         } else {
             replica.advance_session();
+            self.publication.advance_publication(replica);
         }
         // Every other output may depend on the write.
         outputs.extend(replica.log.take_write().map(Output::WriteLog));

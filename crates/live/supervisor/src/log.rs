@@ -312,7 +312,7 @@ impl Log {
         if (self.committed_length + 1..=self.get_length()).contains(&length) {
             let entries = self.get_entries(self.committed_length, length);
             // After a power cut, only the committed prefix keeps the log of another timeline from replacing this one.
-            self.needs_sync |= entries.iter().any(|entry| !matches!(entry, Entry::Bound(_)));
+            self.needs_sync |= entries.iter().any(|entry| !matches!(entry, Entry::Bound(_) | Entry::SavedSlot(_)));
             (self.committed_length, self.is_changed) = (length, true);
         }
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, Slot};
 
 use crate::checkpoint::{Checkpoint, StoredParts, Verification};
 use crate::consensus::PaxosMessage;
@@ -86,6 +86,10 @@ pub(crate) enum Body {
     Record(Arc<StoreVersions>),
     /// Asks a voter for a `Record` of every store.
     FetchVersions,
+    /// Tells the coordinator that the log on the sender's disk has this saved slot.
+    ConfirmSavedSlot(Slot),
+    /// Every process of the generation has this saved slot in its log.
+    PublishSlot(Slot),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, Slot};
 
 use crate::cause::Cause;
 use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan, PartHolders};
@@ -27,6 +27,8 @@ pub enum Output {
     ApplyInput(InputEntry),
     /// The nodes may run up to and including this time.
     RaiseBound(Nanos),
+    /// On the protocol clock, the nodes may show clients the records up to and including this slot.
+    RaisePublishedSlot(Slot),
     /// A generation with this process has started. A host empties the stores in `losses`, and starts each of its nodes that
     /// does not run. The parts of earlier generations may be deleted, except those of a replay's checkpoint.
     Start(Lineage),

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use slotsim_types::Nanos;
-
 use crate::checkpoint::{CheckpointId, StoredParts};
 use crate::consensus::Consensus;
 use crate::entry::{Entry, InputEntry};
@@ -142,10 +140,11 @@ impl Replica {
         self.proposals.push((entry, None));
     }
 
-    pub fn request_bound(&mut self, time: Nanos) {
-        if !self.iter_proposals().any(|entry| includes_entry(entry, &Entry::Bound(time))) {
-            self.proposals.retain(|(entry, _)| !matches!(entry, Entry::Bound(_)));
-            self.add_proposal(Entry::Bound(time));
+    /// Proposes `entry` instead of the proposals that it includes, unless one includes it.
+    pub fn add_superseding_proposal(&mut self, entry: Entry) {
+        if !self.iter_proposals().any(|proposal| includes_entry(proposal, &entry)) {
+            self.proposals.retain(|(proposal, _)| !includes_entry(&entry, proposal));
+            self.add_proposal(entry);
         }
     }
 
@@ -330,6 +329,7 @@ impl Replica {
 fn includes_entry(earlier: &Entry, entry: &Entry) -> bool {
     match (earlier, entry) {
         (Entry::Bound(earlier), Entry::Bound(time)) => time <= earlier,
+        (Entry::SavedSlot(earlier), Entry::SavedSlot(slot)) => slot <= earlier,
         (Entry::Start(_), _) => false,
         _ => earlier == entry,
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, Slot};
 
 use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan};
 use crate::entry::{Entry, InputEntry, Start};
@@ -24,6 +24,10 @@ pub(crate) struct LogState {
     /// Transient inputs do not count.
     pub input_count: usize,
     pub bound: Nanos,
+    /// No client has read the record of a later slot. It stays 0 on the wall clock.
+    pub saved_slot: Slot,
+    /// `saved_slot` at the last `Start`.
+    pub saved_slot_at_start: Slot,
     pub lineage: Lineage,
     /// The generation in which each node last lost its store.
     pub loss_generations: BTreeMap<NodeId, GenerationId>,
@@ -65,6 +69,8 @@ impl LogState {
             applied_length: 0,
             input_count: 0,
             bound: INITIAL_BOUND,
+            saved_slot: Slot::GENESIS,
+            saved_slot_at_start: Slot::GENESIS,
             lineage: Lineage { generations: Vec::new(), node_hosts: settings.node_hosts.clone() },
             loss_generations: BTreeMap::new(),
             checkpoint: Some(Checkpoint::default()),
@@ -102,6 +108,7 @@ impl LogState {
                 self.incomplete_nodes.clear();
             }
             Entry::Bound(time) => self.bound = *time,
+            Entry::SavedSlot(slot) => self.saved_slot = *slot,
             Entry::Input(input) => {
                 self.request_ids.entry(input.process).or_default().insert(input.request_id);
                 self.input_count += usize::from(!input.is_transient);
@@ -114,6 +121,7 @@ impl LogState {
 
     fn apply_start(&mut self, generation: Arc<Generation>, start: &Arc<Start>) {
         (self.bound, self.pending_checkpoint) = (self.bound.max(start.time - 1), None);
+        self.saved_slot_at_start = self.saved_slot;
         self.loss_generations.extend(start.losses.keys().map(|&node| (node, generation.id)));
         match start.get_replay() {
             _ if start.time == 0 => {}
@@ -131,6 +139,7 @@ impl LogState {
             Entry::BeginCheckpoint { previous, .. } => *previous != self.last_begun_checkpoint,
             Entry::CompleteCheckpoint(it) => self.pending_checkpoint.as_ref().is_none_or(|plan| plan.id != it.id),
             Entry::Bound(time) => *time <= self.bound,
+            Entry::SavedSlot(slot) => *slot <= self.saved_slot,
             Entry::Input(input) => {
                 self.request_ids.get(&input.process).is_some_and(|ids| ids.contains(input.request_id))
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, Slot};
 
 use crate::cause::{Cause, HostLosses};
 use crate::checkpoint::{Checkpoint, PartHolders, Party, Verification, select_holders};
@@ -52,7 +52,8 @@ pub(crate) struct Assessment {
     /// The nodes that may still lack what they had flushed before an earlier replay.
     incomplete_nodes: BTreeSet<NodeId>,
     rebuilding_nodes: BTreeSet<NodeId>,
-    /// If no node runs: those whose stores have neither the last block that any store has committed, nor a lock on it.
+    /// If no node runs: those whose stores have neither the last block that a store or the log shows as committed, nor
+    /// a lock on it.
     lagging_nodes: BTreeSet<NodeId>,
     /// Also those of other hosts' nodes, which may have moved in that timeline.
     foreign_stores: HostLosses,
@@ -141,7 +142,9 @@ impl Assessment {
             }
         }
         if assessment.restarted_hosts == assessment.members {
-            let slot = valid_stores.iter().map(|(_, store)| store.tip_slot).max().unwrap_or_default();
+            // The commit of a later block saves a slot.
+            let logged_tip_slot = if state.saved_slot > Slot::GENESIS { state.saved_slot + 1 } else { Slot::GENESIS };
+            let slot = valid_stores.iter().map(|(_, store)| store.tip_slot).fold(logged_tip_slot, Slot::max);
             valid_stores.retain(|(_, store)| store.tip_slot.max(store.lock_slot) < slot);
             assessment.lagging_nodes = valid_stores.into_iter().map(|(node, _)| node).collect();
         }

@@ -16,14 +16,15 @@ use slotsim_control::layout::iter_nodes;
 use slotsim_journal::{HostJournal, JournalContents};
 use slotsim_node::remove_uncommitted_events;
 use slotsim_store::{SectorReader, apply_journal, read_store_progress, select_journal_capacity, sync_log};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_supervisor::Input;
+use slotsim_types::{Nanos, NodeId, Slot};
 
 use super::clock::ProtocolClock;
 use super::directory::lock_directory;
 use super::jobs::JobContext;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// The journal is synced at each slot's end and at least this often, which keeps the stores' recorded versions recent.
+/// The journal is synced when a slot ends, when one is saved, and at least this often, which keeps the recorded versions recent.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 const TRIM_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A device serves concurrent syncs faster than consecutive ones.
@@ -93,15 +94,19 @@ impl JobContext {
     }
 
     fn commit_watermarks(&self, journal: &HostJournal, table: &ClockTable) -> io::Result<std::convert::Infallible> {
-        let mut committed_at = Instant::now();
+        let (mut committed_at, mut durable_saved_slot) = (Instant::now(), Slot::GENESIS);
         loop {
             let (watermark, durable_watermark) = (table.get_watermark(), table.get_durable_watermark());
             let is_new_slot = self.config.get_slot_at(watermark) > self.config.get_slot_at(durable_watermark);
-            if is_new_slot || committed_at.elapsed() >= COMMIT_INTERVAL {
+            let saved_slot = table.get_saved_slot();
+            if is_new_slot || saved_slot > durable_saved_slot || committed_at.elapsed() >= COMMIT_INTERVAL {
                 journal.sync_records()?;
                 journal.write_durable_time(watermark)?;
                 table.raise_durable_watermark(watermark);
-                committed_at = Instant::now();
+                if saved_slot > table.get_published_slot() {
+                    self.supervisor.send_input(Input::ReportSavedSlot(saved_slot));
+                }
+                (committed_at, durable_saved_slot) = (Instant::now(), saved_slot);
             } else {
                 journal.check_failure()?;
                 thread::sleep(POLL_INTERVAL);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use slotsim_supervisor::{Address, Generation, GenerationId, InputEntry, Lineage, Log, Settings, Start};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, Slot};
 
 use crate::machine::{Disk, Knowledge, Process};
 use crate::recovery_checker::{AttemptRecord, RecoveryChecker, Snapshot};
@@ -20,7 +20,7 @@ struct Fork<'a> {
 pub enum Excess {
     /// A committed entry is gone, because most voters were restored or declared lost and no member had it on its disk.
     LogLost,
-    /// Without a replay, W validators lack flushed data or are Byzantine, nothing had recorded the flushes of
+    /// On the wall clock, W validators lack flushed data or are Byzantine, nothing had recorded the flushes of
     /// some, and no remaining store has the last record.
     UnrecordedFlushesLost,
     /// The run has continued from the data of a resumed copy, because the coordinator and most voters had that, or
@@ -34,7 +34,10 @@ pub struct Checker {
     pub lineage: Lineage,
     pub inputs: Vec<InputEntry>,
     pub bound: Option<Nanos>,
+    /// The height of the last block, unless a restart has lost it before any client could read its record.
     pub published_count: usize,
+    /// The highest of any process.
+    pub published_slot: Slot,
     pub published_time: Option<Nanos>,
     /// The state after each slot.
     states: BTreeMap<Nanos, u64>,
@@ -59,6 +62,7 @@ impl Checker {
             inputs: Vec::new(),
             bound: None,
             published_count: 0,
+            published_slot: Slot::GENESIS,
             published_time: None,
             states: BTreeMap::new(),
             recoveries: RecoveryChecker::default(),
@@ -144,6 +148,10 @@ impl Checker {
                     })
                 });
                 assert!(!forks.is_empty(), "{violation}, although a member had it");
+                if knowledge.published_slot < known.published_slot {
+                    forks.retain(|fork| fork.hosts.values().all(|host| host.disk.is_restored));
+                    assert!(!forks.is_empty(), "a published slot is lost, although a member is no old copy");
+                }
                 forks.retain(|fork| !self.shows_later_generation(fork, common_count));
                 assert!(!forks.is_empty(), "{violation}, although a third of the stores had run in a lost generation");
             }
@@ -160,6 +168,7 @@ impl Checker {
             self.inputs.push(input.clone());
         }
         self.bound = self.bound.max(knowledge.bound);
+        self.published_slot = self.published_slot.max(knowledge.published_slot);
         if let Some(lineage) = lineage.filter(|_| is_new) {
             self.inherited.resize(lineage.generations.len() - 1, knowledge);
             let (_, branch_time) = *lineage.list_branch_times(self.settings.is_wall_clock).last().unwrap();
@@ -179,6 +188,7 @@ impl Checker {
             generation_count: self.lineage.generations.len(),
             input_count: self.inputs.len(),
             bound: self.bound,
+            published_slot: self.published_slot,
             checkpoint: self.recoveries.get_checkpoint().max(self.recoveries.last_restart.unwrap_or_default()),
         }
     }
@@ -263,8 +273,11 @@ impl Checker {
         );
         let lease_end = attempt.hosts.values().map(|snapshot| snapshot.step).max().unwrap() + self.lease_steps;
         assert!(start.moves.is_empty() || step >= lease_end, "nodes moved while their host may have had a lease");
-        if self.recoveries.check_start(&self.settings, &self.lineage, attempt, (generation, start)) {
-            self.excess = Some(Excess::UnrecordedFlushesLost);
+        match self.recoveries.check_start(&self.settings, &self.lineage, attempt, (generation, start)) {
+            true if self.settings.is_wall_clock => self.excess = Some(Excess::UnrecordedFlushesLost),
+            true if self.published_slot == Slot::GENESIS => self.published_count = 0,
+            true => self.published_count = self.published_slot.0 as usize + 1,
+            false => {}
         }
         for (_, later) in self.attempts.range_mut(generation.id..) {
             later.hosts.values_mut().for_each(|it| it.current_nodes.retain(|node| !start.losses.contains_key(node)));

@@ -81,7 +81,11 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
         }
         has_learned |= matches!(
             output,
-            Output::ApplyInput(_) | Output::RaiseBound(_) | Output::Start(_) | Output::CheckpointComplete(_)
+            Output::ApplyInput(_)
+                | Output::RaiseBound(_)
+                | Output::RaisePublishedSlot(_)
+                | Output::Start(_)
+                | Output::CheckpointComplete(_)
         );
         let id = Some(process.id);
         match output {
@@ -118,6 +122,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 process.knowledge.input_count += 1;
             }
             Output::RaiseBound(time) => process.knowledge.bound = Some(time),
+            Output::RaisePublishedSlot(slot) => process.knowledge.published_slot = slot,
             Output::Start(lineage) => {
                 let (generation, restart) = lineage.generations.last().unwrap();
                 assert!(id == generation.members.get(&index).copied() || id == Some(generation.coordinator));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use slotsim_supervisor::{Cause, Input, LossCause};
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, Slot};
 
 use crate::checker::{Checker, Excess};
 use crate::driver::{run_step, run_ticks};
@@ -23,8 +23,9 @@ pub enum Outcome {
     LeftFaultModel(Excess),
 }
 
-pub fn run_history(seed: u64) -> (Outcome, World) {
-    let (outcome, mut world) = run_first_timeline(seed);
+/// See [`World::has_clients`]. The messages for clients change every later draw.
+pub fn run_history(seed: u64, has_clients: bool) -> (Outcome, World) {
+    let (outcome, mut world) = run_first_timeline(seed, has_clients);
     if matches!(outcome, Outcome::LeftFaultModel(_)) {
         run_new_timeline(&mut world);
     }
@@ -50,7 +51,7 @@ fn run_new_timeline(world: &mut World) {
     world.checker = first_checker;
 }
 
-fn run_first_timeline(seed: u64) -> (Outcome, World) {
+fn run_first_timeline(seed: u64, has_clients: bool) -> (Outcome, World) {
     let mut rng = Rng::with_seed(seed);
     let host_count = rng.choice([1, 2, 3, 4, 4, 5, 5, 7]).unwrap();
     let mode = rng.choice([Mode::WallClock, Mode::Restart, Mode::Replay, Mode::Replay]).unwrap();
@@ -64,7 +65,7 @@ fn run_first_timeline(seed: u64) -> (Outcome, World) {
     world.loss_probability = rng.choice([0.0, 0.01, 0.05, 0.15]).unwrap();
     world.slot_probability = rng.choice([0.1, 0.4, 1.0]).unwrap();
     world.checker.recoveries.byzantine_validators.extend((rng.u8(..4) == 0).then_some(NodeId(3)));
-    world.transient_probability = 0.2;
+    (world.transient_probability, world.has_clients) = (0.2, has_clients);
     let mut failures = FAILURES;
     rng.shuffle(&mut failures);
     if mode == Mode::Replay && rng.u8(..3) == 0 {
@@ -215,6 +216,14 @@ fn end_failures(world: &mut World) {
     }
 }
 
+/// Returns whether the clients of every host can read the record that the block at `height` has saved.
+fn has_published(world: &World, height: usize) -> bool {
+    let mut processes = world.checker.lineage.node_hosts.iter().flat_map(|&host| &world.machines[host].process);
+    !world.has_clients
+        || world.settings.is_wall_clock
+        || processes.all(|process| process.knowledge.published_slot + 1 >= Slot(height as u64))
+}
+
 /// Starts every host that is needed, and runs until no coordinator is left, or until one generation has published new
 /// records and committed every input of its processes.
 pub fn wait_for_outcome(world: &mut World) -> Outcome {
@@ -258,7 +267,9 @@ pub fn wait_for_outcome(world: &mut World) -> Outcome {
         };
         if coordinators.clone().all(is_settled) && (0..).zip(&world.checker.lineage.node_hosts).all(is_running) {
             match goal {
-                Some(count) if world.checker.published_count >= count => return Outcome::Running,
+                Some(count) if world.checker.published_count >= count && has_published(world, count - 2) => {
+                    return Outcome::Running;
+                }
                 Some(_) => {}
                 None => {
                     goal = Some(world.checker.published_count + 3);

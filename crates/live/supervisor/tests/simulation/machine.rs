@@ -58,6 +58,8 @@ pub struct Knowledge {
     pub bound: Option<Nanos>,
     /// The last complete checkpoint, or the restart that has ended it.
     pub checkpoint: CheckpointId,
+    /// On the protocol clock, clients may have read the records up to it.
+    pub published_slot: Slot,
 }
 
 impl Knowledge {
@@ -66,6 +68,7 @@ impl Knowledge {
             && self.input_count >= other.input_count
             && self.bound >= other.bound
             && self.checkpoint >= other.checkpoint
+            && self.published_slot >= other.published_slot
     }
 }
 

@@ -38,7 +38,7 @@ fn is_traced() -> bool {
 #[test]
 fn random_histories_keep_every_property() {
     let run_seed = |seed| {
-        let (outcome, world) = std::panic::catch_unwind(|| run_history(seed)).map_err(|_| seed)?;
+        let (outcome, world) = std::panic::catch_unwind(|| run_history(seed, true)).map_err(|_| seed)?;
         let restarts = || world.checker.lineage.generations.iter().map(|(_, restart)| restart);
         Ok(BTreeMap::from([
             (format!("{outcome:?}"), 1),
@@ -68,24 +68,24 @@ fn random_histories_keep_every_property() {
 #[test]
 fn restart_counts_the_later_stores_of_moved_nodes() {
     for seed in [102_732, 296_217, 318_236, 678_216] {
-        assert_eq!(run_history(seed).0, Outcome::Refused, "seed {seed}");
+        assert_eq!(run_history(seed, false).0, Outcome::Refused, "seed {seed}");
     }
 }
 
 #[test]
 fn long_replay_on_the_last_host_ends_within_the_timeout() {
-    let outcomes = [212_075, 337_254, 304_835].map(|seed| run_history(seed).0);
+    let outcomes = [212_075, 337_254, 304_835].map(|seed| run_history(seed, false).0);
     assert_eq!(outcomes, [Outcome::Running, Outcome::Running, Outcome::Refused]);
 }
 
 /// `--lost-hosts` names two of three hosts, which run with another coordinator.
 #[test]
 fn timeline_without_the_declared_hosts_may_start_before_theirs() {
-    assert_eq!(run_history(417_505).0, Outcome::LeftFaultModel(Excess::LogLost));
+    assert_eq!(run_history(417_505, false).0, Outcome::LeftFaultModel(Excess::LogLost));
 }
 
 /// The build changes when one voter has accepted the failover.
 #[test]
 fn accepted_failover_counts_as_a_lost_host() {
-    assert_eq!(run_history(610_854).0, Outcome::Refused);
+    assert_eq!(run_history(610_854, false).0, Outcome::Refused);
 }

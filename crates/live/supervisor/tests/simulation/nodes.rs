@@ -2,7 +2,7 @@
 //! record, and the Byzantine ones claim to know none. A record thus changes as soon as too many have lost data.
 
 use slotsim_supervisor::{Failure, Input};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, Slot};
 
 use crate::machine::{Machine, Process};
 use crate::world::{Defect, World};
@@ -69,6 +69,10 @@ fn sign_record(world: &mut World, hosts: &[usize], time: Nanos) {
         machine.disk.saved_time = Some(time);
     }
     for &host in hosts {
+        if world.has_clients && !world.settings.is_wall_clock {
+            // The commit of a block saves its predecessor.
+            world.get_process(host).inputs.push_back(Input::ReportSavedSlot(Slot(height as u64) - 1));
+        }
         if world.draw_event(1.0 - 2.0 * world.loss_probability) {
             let input = create_version_report(&world.machines[host]);
             world.machines[host].process.as_mut().unwrap().inputs.push_back(input);

@@ -425,9 +425,8 @@ fn voter_keeps_an_accepted_input_when_it_adopts_a_snapshot() {
     assert_eq!(inputs.len(), input_count + 2);
 }
 
-/// An open bug: no replay is possible, and nothing that remains shows the record.
+/// No replay is possible, and nothing that remains shows the record, so no client must have read it.
 #[test]
-#[should_panic(expected = "has changed")]
 fn quorum_of_copies_that_lack_an_unrecorded_flush_changes_no_record_that_only_they_had() {
     let mut world = World::with_node_hosts(1, [vec![0; 12], vec![1]].concat(), Mode::Restart);
     assert_running(&mut world);
@@ -436,6 +435,48 @@ fn quorum_of_copies_that_lack_an_unrecorded_flush_changes_no_record_that_only_th
     run_slot(&mut world);
     restart_from_copies(&mut world, [0], &copies);
     run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
-    world.checker.excess = None;
     assert_running(&mut world);
+}
+
+/// Runs one slot, of which no process records the flushes, and returns the disks from before it.
+fn run_unrecorded_slot(world: &mut World) -> Vec<Disk> {
+    assert_running(world);
+    pause_slots(world);
+    run_ticks(world, 10);
+    let copies = world.copy_disks();
+    world.lost_message_patterns = &["Record("];
+    run_slot(world);
+    copies
+}
+
+#[test]
+fn any_one_machine_shows_that_a_quorum_of_copies_lacks_a_published_record() {
+    for intact_machine in 1..=6 {
+        let mut world = World::with_node_hosts(1, [vec![0; 18], (1..6).collect()].concat(), Mode::Restart);
+        let copies = run_unrecorded_slot(&mut world);
+        let slot = world.checker.published_slot;
+        run_until(&mut world, |world| world.checker.published_slot > slot);
+        cut_power(&mut world);
+        let restored_machines = (0..=6).filter(|&index| index != intact_machine);
+        // Only the log of the intact machine shows the record.
+        world.machines[intact_machine].disk.stores.clone_from(&copies[intact_machine].stores);
+        world.machines[intact_machine].disk.versions.clone_from(&copies[intact_machine].versions);
+        restart_from_copies(&mut world, restored_machines, &copies);
+        world.start_process(intact_machine);
+        assert!(matches!(assert_refused(&mut world), Cause::TooManyLosses { .. }), "machine {intact_machine}");
+    }
+}
+
+#[test]
+fn slot_is_published_only_once_every_machine_has_it_in_its_log() {
+    for stalled_machine in 0..=6 {
+        let mut world = World::new(1, 6, 12, Mode::Restart);
+        run_unrecorded_slot(&mut world);
+        let slot = world.checker.published_slot;
+        world.machines[stalled_machine].stalled_until = u64::MAX;
+        run_ticks(&mut world, FAILOVER_TICKS / 2);
+        assert_eq!(world.checker.published_slot, slot, "machine {stalled_machine}");
+        world.machines[stalled_machine].stalled_until = 0;
+        run_until(&mut world, |world| world.checker.published_slot > slot);
+    }
 }

@@ -59,6 +59,8 @@ pub struct World {
     pub slot_probability: f32,
     /// A timeout for progress runs, so hosts that have exited must not reduce the rate of slots.
     pub is_awaiting_outcome: bool,
+    /// Whether the hosts report saved slots on the protocol clock, without which no client reads a record.
+    pub has_clients: bool,
     /// The probability that an input is transient.
     pub transient_probability: f32,
     pub checker: Checker,
@@ -98,6 +100,7 @@ impl World {
             lost_message_patterns: &[],
             slot_probability: 0.5,
             is_awaiting_outcome: false,
+            has_clients: true,
             transient_probability: 0.0,
             cause: None,
             deliveries: VecDeque::new(),

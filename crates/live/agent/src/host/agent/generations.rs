@@ -25,6 +25,7 @@ impl Agent {
         self.reload_plan()?;
         match output {
             Output::RaiseBound(bound) => self.committed_bound = Some(bound),
+            Output::RaisePublishedSlot(slot) => self.clock_reading.raise_published_slot(slot),
             Output::Fence { generation, members, must_stop_nodes } => {
                 self.halt_clock();
                 self.context.clock.iter().for_each(|clock| clock.connect_members(&members, self.context.host_index));
@@ -66,6 +67,8 @@ impl Agent {
         let Some(PendingFence { generation, .. }) = self.pending_fence.take_if(is_done) else {
             return Ok(());
         };
+        // A restart from the disks may lose a slot that is not published.
+        self.clock_reading.reset_saved_slot();
         let mut stores = match self.state.generation {
             Some(_) => self.list_store_reports(),
             None => {
