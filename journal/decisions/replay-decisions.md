@@ -31,7 +31,7 @@ A history that draws only kills, power cuts, stalls, full disks, cuts and lost c
 | A history ends at its first excuse. | It is resumed, and the new timeline must keep the properties. It gets no further failures. |
 
 The guess that the supervisor drops an entry that an intact voter has only accepted was wrong. Only the checker had allowed it.
-A restore of most voters still loses an entry that nobody else has. No rule can detect that.
+A restore of most voters still loses an entry that nobody else has. No rule can detect that. ([Three cases](restores-of-most-voters.md) turned out to be detectable.)
 
 Random histories found three bugs. [A generation could reuse a number](../bugs/failover/generation-number-from-stale-status.md). A host waited for a part that only the coordinator had, in 2 of 30,000.
 A standby waited without a timeout beside hosts that had lost the run.

@@ -15,10 +15,13 @@ use crate::quorum::{Answer, Survey};
 use crate::replica::{RETRY_TICKS, Replica};
 use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
 use crate::validation::{Assessment, Verdict};
+use crate::witness::CommitPosition;
 
 pub(crate) struct Attempt {
     pub members: Arc<BTreeMap<HostIndex, ProcessId>>,
     pub phase: Phase,
+    /// Whether a running process has seen a committed entry that no sealed log has.
+    pub has_lost_entries: bool,
     /// The members that must end their nodes before they answer the seal.
     stopping_hosts: BTreeSet<HostIndex>,
     sealed_hosts: BTreeMap<HostIndex, Arc<SealedHost>>,
@@ -31,6 +34,8 @@ pub(crate) struct Attempt {
     /// The checkpoint from which the nodes would replay.
     checkpoint: Checkpoint,
     verifications: BTreeMap<Party, Verification>,
+    /// The latest that the coordinator had seen before the seal.
+    seen_position: Option<CommitPosition>,
     sealed_at: u64,
     requested_at: u64,
 }
@@ -64,11 +69,13 @@ impl Attempt {
         generation: GenerationId,
         members: BTreeMap<HostIndex, ProcessId>,
         stopping_hosts: BTreeSet<HostIndex>,
+        seen_position: Option<CommitPosition>,
     ) -> Attempt {
         replica.seal_log(generation);
         let mut attempt = Attempt {
             members: Arc::new(members),
             phase: Phase::Sealing,
+            has_lost_entries: false,
             stopping_hosts,
             sealed_hosts: BTreeMap::new(),
             installed_hosts: BTreeSet::new(),
@@ -77,6 +84,7 @@ impl Attempt {
             pending_inputs: Vec::new(),
             checkpoint: Checkpoint::default(),
             verifications: BTreeMap::new(),
+            seen_position,
             sealed_at: 0,
             requested_at: 0,
         };
@@ -211,6 +219,9 @@ impl Attempt {
             has_started: host.has_started,
         });
         let survey = Survey::new(replica.process, &own_log, hosts);
+        let mut positions = self.sealed_hosts.values().flat_map(|host| &host.seen_positions).chain(&self.seen_position);
+        self.has_lost_entries =
+            settings.declared_lost_hosts.is_empty() && positions.any(|it| it.is_after(survey.get_latest_log()));
         let (source, longest_log) = survey.get_longest_log();
         if self.log.get_committed_length() < longest_log.committed_length {
             self.enter_phase(replica, Phase::Fetching(source));
@@ -249,6 +260,9 @@ impl Attempt {
             }
         }
         self.assessment = Assessment::new(replica, &state, &self.sealed_hosts, settings).map_err(Abort::Refused)?;
+        if self.has_lost_entries {
+            return Err(Abort::Refused(Cause::LostEntries));
+        }
         match self.assessment.select_checkpoint(&state, settings) {
             Ok(checkpoint) => {
                 self.assessment.check_timeline(&replica.settings).map_err(Abort::Refused)?;

@@ -44,6 +44,11 @@ pub enum Cause {
         data = if .0.is_empty() { "the evidence is".into() } else { format!("stores of {} are", format_hosts(.0)) }
     )]
     OutdatedLog(BTreeSet<HostIndex>),
+    #[error(
+        "a running coordinator or standby has seen entries of the run's log that no host has, so the hosts are old copies; \
+         start each with its latest directory, or stop that process and resume without those entries"
+    )]
+    LostEntries,
     #[error("another coordinator has taken over the run")]
     Replaced,
 }
@@ -59,7 +64,7 @@ impl Cause {
             Cause::TooManyLosses { losses, .. } | Cause::TooFewShards { losses, .. } | Cause::ForeignStores(losses) => {
                 losses.keys().copied().collect()
             }
-            Cause::Replaced => BTreeSet::new(),
+            Cause::LostEntries | Cause::Replaced => BTreeSet::new(),
         }
     }
 }

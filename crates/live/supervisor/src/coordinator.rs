@@ -14,6 +14,7 @@ use crate::quorum::{Answer, Survey};
 use crate::replica::Replica;
 use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
 use crate::summary::LogSummary;
+use crate::witness::CommitPosition;
 
 /// A refused attempt is repeated after this many ticks, because nodes get repaired and a read may have failed only once.
 const BACKOFF_TICKS: u64 = 20;
@@ -37,6 +38,8 @@ pub(crate) struct Coordinator {
     wait_cause: Option<Cause>,
     /// Why the statuses allow no attempt, and the tick since which they say so.
     unconfirmed_refusal: Option<(Cause, u64)>,
+    /// The latest in the log of any process that has started a generation.
+    seen_position: Option<CommitPosition>,
     checkpointer: Checkpointer,
     /// A standby that has not taken over.
     is_standing_by: bool,
@@ -58,6 +61,7 @@ impl Coordinator {
             progress_at: 0,
             wait_cause: None,
             unconfirmed_refusal: None,
+            seen_position: None,
         }
     }
 
@@ -73,11 +77,18 @@ impl Coordinator {
     }
 
     fn handle_tick(&mut self, replica: &mut Replica) -> Result<(), Cause> {
+        if replica.has_had_generation() {
+            self.seen_position = self.seen_position.max(CommitPosition::new(&replica.log.create_summary()));
+        }
         for host in replica.settings.hosts.clone() {
             if !replica.state.get_generation().is_some_and(|it| it.excluded_hosts.contains(&host)) {
                 replica.send_message(
                     Address::Host(host),
-                    Body::Poll { tick: replica.tick, is_standby: self.is_standing_by },
+                    Body::Poll {
+                        tick: replica.tick,
+                        is_standby: self.is_standing_by,
+                        seen_position: self.seen_position,
+                    },
                 );
             } else if replica.tick.is_multiple_of(EXCLUSION_INTERVAL_TICKS) {
                 replica.send_message(Address::Host(host), Body::Exclude);
@@ -96,6 +107,7 @@ impl Coordinator {
             return Ok(());
         }
         self.detector.record_answer(host, &status.silent_peers, replica.tick);
+        self.seen_position = self.seen_position.max(CommitPosition::new(&status.log).filter(|_| status.has_started));
         let process = status.process;
         if self.statuses.insert(host, status).is_some_and(|previous| previous.process == process) {
             return Ok(());
@@ -207,7 +219,7 @@ impl Coordinator {
         let cut_off_hosts = self.iter_statuses(replica).filter(|(host, _)| !members.contains_key(host));
         self.cut_off_processes = cut_off_hosts.map(|(_, status)| status.process).collect();
         self.unconfirmed_refusal = None;
-        self.attempt = Some(Attempt::begin(replica, generation, members, stopping_hosts));
+        self.attempt = Some(Attempt::begin(replica, generation, members, stopping_hosts, self.seen_position));
         Ok(())
     }
 
@@ -220,6 +232,10 @@ impl Coordinator {
         };
         let was_validated = attempt.phase > Phase::CheckingShards;
         let result = attempt.handle_input(replica, &self.settings, input);
+        // The process that takes over would not have this one's position.
+        if self.is_standing_by && attempt.has_lost_entries {
+            return Err(Cause::LostEntries);
+        }
         if attempt.is_sealed() && std::mem::take(&mut self.is_standing_by) {
             replica.outputs.insert(0, Output::TakeOver);
         }

@@ -13,6 +13,7 @@ use crate::replica::Replica;
 use crate::settings::HostIndex;
 use crate::store::StoreVersions;
 use crate::summary::LogSummary;
+use crate::witness::Witnesses;
 
 #[derive(Default)]
 pub(crate) struct Host {
@@ -31,6 +32,7 @@ pub(crate) struct Host {
     /// The tick of the latest seal, or poll of a coordinator that is no standby.
     coordinator_heard_at: u64,
     silent_peers: BTreeSet<HostIndex>,
+    witnesses: Witnesses,
 }
 
 impl Host {
@@ -46,6 +48,7 @@ impl Host {
                     inventory,
                     failures: replica.failure_record.failures.clone(),
                     recorded_versions: std::mem::take(&mut self.versions_at_seal),
+                    seen_positions: self.witnesses.list_positions(),
                 }));
                 self.answer_seal(replica);
             }
@@ -70,7 +73,8 @@ impl Host {
         let (from, generation) = (message.from, message.generation);
         let is_current = generation == replica.generation;
         match message.body {
-            Body::Poll { tick, is_standby } => {
+            Body::Poll { tick, is_standby, seen_position } => {
+                self.witnesses.record_poll(from, seen_position, replica.tick);
                 if !is_standby {
                     self.coordinator_heard_at = replica.tick;
                 }

@@ -32,6 +32,7 @@ mod state;
 mod store;
 mod summary;
 mod validation;
+mod witness;
 
 use slotsim_types::NodeId;
 

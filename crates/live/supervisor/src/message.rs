@@ -17,6 +17,7 @@ use crate::settings::{HostIndex, ProcessId};
 use crate::snapshot::{FetchPosition, SnapshotBatch};
 use crate::store::{Inventory, StoreVersions};
 use crate::summary::LogSummary;
+use crate::witness::CommitPosition;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
@@ -54,6 +55,8 @@ pub(crate) enum Body {
     Poll {
         tick: u64,
         is_standby: bool,
+        /// The latest that the sender has seen.
+        seen_position: Option<CommitPosition>,
     },
     Status(Box<HostStatus>),
     /// The coordinator asks a host to accept nothing more from older generations.
@@ -119,4 +122,6 @@ pub(crate) struct SealedHost {
     pub inventory: Inventory,
     pub failures: BTreeSet<Failure>,
     pub recorded_versions: StoreVersions,
+    /// Those of the coordinators and standbys that poll the host.
+    pub seen_positions: Vec<CommitPosition>,
 }

@@ -2,8 +2,9 @@
 
 use slotsim_supervisor::Cause;
 
+use crate::checker::Excess;
 use crate::driver::{run_step, run_ticks};
-use crate::history::submit_input;
+use crate::history::{Outcome, submit_input, wait_for_outcome};
 use crate::machine::Disk;
 use crate::scripting::*;
 use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, Mode, STEPS_PER_TICK, World};
@@ -67,6 +68,68 @@ fn standbys_stop_if_the_hosts_have_exited_or_lost_the_run() {
         run_until(&mut world, |world| STANDBYS.iter().all(|&index| world.machines[index].process.is_none()));
         assert_eq!(world.checker.attempts.len(), 1);
     }
+}
+
+/// Commits an input, which `witness` sees, and restores the hosts and the first coordinator from before that.
+fn restore_hosts_beside(witness: usize) -> World {
+    let mut world = start_run(Mode::Replay);
+    if witness != COORDINATOR {
+        world.start_process(witness);
+    }
+    pause_slots(&mut world);
+    let copies = world.copy_disks();
+    submit_input(&mut world, 0);
+    run_ticks(&mut world, 5);
+    if witness == COORDINATOR {
+        // Its polls arrive, but it gets no status with which it could begin an attempt.
+        (0..COORDINATOR).for_each(|host| world.cut_until[host][witness] = u64::MAX);
+        world.restore_disk(COORDINATOR + 1, &copies[COORDINATOR]);
+    } else {
+        world.restore_disk(COORDINATOR, &copies[COORDINATOR]);
+    }
+    restart_from_copies(&mut world, 0..COORDINATOR, &copies);
+    run_ticks(&mut world, 2);
+    world
+}
+
+#[test]
+fn standby_does_not_take_over_hosts_that_lack_an_entry_which_it_has_seen() {
+    let mut world = restore_hosts_beside(STANDBYS[0]);
+    assert_eq!(assert_refused(&mut world), Cause::LostEntries);
+    assert_eq!(world.takeover_count, 0);
+}
+
+#[test]
+fn resume_refuses_hosts_that_lack_an_entry_for_as_long_as_a_process_runs_that_has_seen_it() {
+    for (witness, coordinator) in [(STANDBYS[0], COORDINATOR), (COORDINATOR, COORDINATOR + 1)] {
+        let mut world = restore_hosts_beside(witness);
+        world.start_process(coordinator);
+        run_until(&mut world, |world| world.machines[coordinator].process.is_none());
+        assert_eq!(world.cause, Some(Cause::LostEntries));
+
+        world.machines[witness].process = None;
+        run_ticks(&mut world, FAILOVER_TICKS);
+        world.start_process(coordinator);
+        assert_eq!(wait_for_outcome(&mut world), Outcome::LeftFaultModel(Excess::LogLost));
+    }
+}
+
+/// The coordinator has no vote, and only the hosts' statuses have reached it.
+#[test]
+fn coordinator_waits_for_hosts_that_lack_an_entry_of_which_it_has_only_heard() {
+    let mut world = World::new(1, 3, 12, Mode::Replay);
+    assert_running(&mut world);
+    pause_slots(&mut world);
+    let copies = world.copy_disks();
+    world.lost_message_patterns = &["Committed("];
+    submit_input(&mut world, 0);
+    run_ticks(&mut world, 5);
+    let latest_disks = world.copy_disks();
+    restart_from_copies(&mut world, 0..3, &copies);
+    run_until(&mut world, |world| world.cause == Some(Cause::LostEntries));
+    world.lost_message_patterns = &[];
+    restart_from_copies(&mut world, [1], &latest_disks);
+    assert_running(&mut world);
 }
 
 /// Its first statuses predate the generation that the later ones show.
