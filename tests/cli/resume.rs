@@ -59,8 +59,8 @@ pub fn skip_to_time(workspace: &Workspace, time: i64) {
     loop {
         match outputs.recv_timeout(slotsim_live::DEFAULT_HOST_TIMEOUT).unwrap() {
             Output::Fence { generation, .. } => {
-                let stores =
-                    (0..9).map(|index| (NodeId(index), StoreReport { version, ..StoreReport::default() })).collect();
+                let store = StoreReport { version, tip_slot: slotsim_types::Slot(u64::MAX), ..StoreReport::default() };
+                let stores = (0..9).map(|index| (NodeId(index), store)).collect();
                 host.send_input(Input::Fenced { generation, inventory: Inventory { stores, ..Inventory::default() } });
             }
             Output::Start(_) => host.send_input(Input::RequestBound(time - 1)),
