@@ -5,7 +5,7 @@ use slotsim_backend::{ModelledBackend, RealBackend};
 use slotsim_core::Protocol;
 use slotsim_machine::Model;
 use slotsim_results::RecorderOptions;
-use slotsim_scenario::{FaultKind, FaultSchedule, Scenario, SharedFaultSchedule};
+use slotsim_scenario::{FaultSchedule, Scenario, SharedFaultSchedule};
 use slotsim_state::Environment;
 use slotsim_types::{Backend, Config, Digest, Node, NodeConstructor, NodeId, Slot};
 use std::sync::Arc;
@@ -49,12 +49,9 @@ impl Setup {
 
     pub fn create_node(&self, id: NodeId) -> Box<dyn Node> {
         // No fault is injected into a virtual run, so an honest validator needs no wrapper, which would hide its state
-        // from the prefetcher. The wrapper also joins the parts of a `split-view` proof.
-        let needs_wrapper = self.model.config.is_builder(id)
-            || self.faults.is_byzantine_validator(id)
-            || self.faults.has_fault(FaultKind::SplitView);
-        let node = if needs_wrapper {
-            slotsim_faults::create_node(&self.protocol, &self.shared_faults, id)
+        // from the prefetcher.
+        let node = if self.faults.needs_wrapper(id) {
+            slotsim_machine::create_node_factory(&self.protocol, &self.shared_faults).create_node(id)
         } else {
             slotsim_core::create_node(&self.protocol, id)
         };
@@ -68,7 +65,7 @@ impl Setup {
     /// Returns the inputs that a saved state refers to.
     pub fn create_environment(&self) -> Environment {
         let setup = self.clone();
-        slotsim_faults::create_environment(&self.protocol, &self.shared_faults, self.model.backend.clone())
+        slotsim_machine::create_node_environment(&self.protocol, &self.shared_faults, self.model.backend.clone())
             .with_value::<NodeConstructor>(Arc::new(move |id| setup.create_node(id)))
     }
 

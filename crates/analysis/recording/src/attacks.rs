@@ -2,6 +2,7 @@
 
 use crate::batch::{MilestoneKind, SampleKind, SlotBatch};
 use borsh::{BorshDeserialize, BorshSerialize};
+use slotsim_scenario::kinds::Equivocate;
 use slotsim_scenario::{BuilderFaults, FaultSchedule, VanishPoint, Withholding};
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
@@ -47,7 +48,7 @@ pub fn list_attack_targets(
         let has_omission = config.iter_builders().any(|bidder| schedule.get_builder_faults(slot, bidder).omit_proof);
         let omission = has_omission.then_some(AttackTarget::OmitProof { has_won_auction: faults.omit_proof });
         let equivocations = (config.iter_proposer_candidates(slot))
-            .filter(|&candidate| schedule.get_validator_faults(slot, candidate).equivocate)
+            .filter(|&candidate| schedule.get_node_faults(slot, candidate).contains::<Equivocate>())
             .map(|candidate| AttackTarget::Equivocate { candidate });
         let block_targets = list_release_targets(config, &faults).into_iter().chain(omission).chain(equivocations);
         targets.extend(block_targets.map(|target| (milestone.block, target)));

@@ -5,9 +5,7 @@ use crate::{
     clocks::ClockHistory,
 };
 use slotsim_link::{NetworkEffect, NetworkRule};
-use slotsim_scenario::{
-    FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario, SharedFaultSchedule, ValidatorFaults,
-};
+use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario, SharedFaultSchedule};
 use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
 use std::{
@@ -23,10 +21,9 @@ const DISRUPTION_AFTERMATH_SLOTS: u64 = 2;
 
 /// Returns whether a fault that can hinder retrievals is active in `slot`, or has just ended.
 pub fn is_disrupted(schedule: &FaultSchedule, slot: Slot) -> bool {
-    use FaultKind::*;
     let slots = ((slot - DISRUPTION_AFTERMATH_SLOTS).0..=slot.0).map(Slot);
     let mut kinds = slots.flat_map(|slot| schedule.list_slot_faults(slot, None));
-    kinds.any(|kind| matches!(kind, Crash | Pause | DiskFull | Partition | Delay | Loss | FalseSync))
+    kinds.any(|kind| kind.get_definition().hinders_retrievals)
 }
 
 /// Upper bounds on the pending fsyncs of one disk under `slow-disk`.
@@ -92,16 +89,13 @@ impl ScheduleReader {
     /// Reads the schedule up to the end of `batch`. `early_builder` is the builder of the slot's block if it was
     /// proposed before the batch, as it is whenever the proposer's clock is ahead.
     pub fn describe_faults(&mut self, batch: &SlotBatch, early_builder: Option<NodeId>) -> SlotFaults {
-        use FaultKind::*;
         let (schedule, config) = (self.faults.load(), self.config.clone());
         let builder = batch.iter_proposals().find_map(|(block, builder)| (block.slot == batch.slot).then_some(builder));
         let builder = early_builder.or(builder);
         let kinds = schedule.list_slot_faults(batch.slot, builder);
-        let is_impairment =
-            |kind: &FaultKind| matches!(kind, Partition | Delay | Loss | Pause | SlowDisk | ClockOffset);
         let mut faults = SlotFaults {
             label: schedule.get_slot_label(batch.slot, builder),
-            is_communication_impaired: kinds.iter().any(is_impairment),
+            is_communication_impaired: kinds.iter().any(|kind| kind.get_definition().impairs_communication),
             ..SlotFaults::default()
         };
         if !self.described_schedule.as_ref().is_some_and(|described| Arc::ptr_eq(described, &schedule)) {
@@ -169,7 +163,7 @@ impl ScheduleReader {
         // A fault applies while the validator's own clock is in one of its slots.
         let is_dormant = |&node: &NodeId| {
             let mut slots = self.clocks.iter_shown_slots(&self.config, node, batch.slot);
-            slots.all(|slot| schedule.get_validator_faults(slot, node) == ValidatorFaults::default())
+            slots.all(|slot| schedule.get_node_faults(slot, node).is_empty())
         };
         SlotConditions {
             dormant_byzantine: self.byzantine.iter().filter(is_dormant).collect(),

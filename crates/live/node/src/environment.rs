@@ -53,7 +53,7 @@ impl Environment {
                 (protocol.clone(), shared_schedule.clone(), max_input_time.clone());
             let trace_filter = scenario.get_trace_filter().cloned();
             move |id| {
-                let node = slotsim_faults::create_node(&protocol, &schedule, id);
+                let node = slotsim_machine::create_node_factory(&protocol, &schedule).create_node(id);
                 let node = slotsim_results::add_message_tracing(node, id, trace_filter.as_ref());
                 match protocol.config.is_builder(id) {
                     true => add_transfer_feed(
@@ -87,7 +87,7 @@ impl Environment {
 
     /// Returns the inputs that a saved state refers to.
     pub fn create_load_environment(&self) -> slotsim_state::Environment {
-        slotsim_faults::create_environment(&self.protocol, &self.shared_schedule, self.model.backend.clone())
+        slotsim_machine::create_node_environment(&self.protocol, &self.shared_schedule, self.model.backend.clone())
             .with_value(self.node_constructor.clone())
     }
 

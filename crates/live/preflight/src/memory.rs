@@ -66,12 +66,7 @@ impl MemoryEstimate {
             Availability::Full => gossip_bytes + VALIDATOR_PAYLOAD_COUNT * payload_bytes,
             _ => (SAMPLING_TOTAL_PAYLOAD_COUNT * payload_bytes / f64::from(config.validator_count)).min(gossip_bytes),
         };
-        let has_outages = (scenario.get_settings().faults.iter()).any(|fault| {
-            matches!(
-                fault.kind,
-                FaultKind::Crash | FaultKind::Pause | FaultKind::Partition | FaultKind::Delay | FaultKind::Loss
-            )
-        });
+        let has_outages = scenario.get_settings().faults.iter().any(|fault| fault.kind.get_definition().causes_outage);
         let has_builder_crash = (scenario.get_settings().faults.iter())
             .any(|fault| fault.kind == FaultKind::Crash && fault.builders.is_some());
         let replayed_count = if has_builder_crash { REPLAYED_PAYLOAD_COUNT } else { 0.0 };

@@ -1,7 +1,8 @@
 //! Modified copies of protocol objects that more than one fault needs.
 
 use slotsim_types::{
-    Aggregate, Bid, Context, Digest, Hashed, Header, Proof, ProofClaim, SigningDomain, Statement, StatementKind, View,
+    Aggregate, Attestation, Bid, Context, Digest, Hashed, Header, Proof, ProofClaim, SigningDomain, Statement,
+    StatementKind, View,
 };
 use std::sync::Arc;
 
@@ -40,6 +41,15 @@ pub fn omit_parent_proof(header: &Header) -> Option<Header> {
     let evidence =
         header.evidence.as_ref().map(|evidence| replace_statement(evidence, invert_view(evidence.statement)));
     Some(Header { parent_proof: None, evidence, pre_state, ..header.clone() })
+}
+
+pub fn sign_attestation(context: &mut Context, statement: Statement) -> Attestation {
+    Attestation { statement, signature: context.sign_statement(&statement) }
+}
+
+/// Returns whether `statement` is an observation or an uncertified view, which faults treat alike.
+pub fn is_observation(statement: &Statement) -> bool {
+    statement.kind.get_view().is_some()
 }
 
 pub fn sign_bid(context: &mut Context, header: Header) -> Bid {

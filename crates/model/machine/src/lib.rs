@@ -19,6 +19,7 @@ mod event;
 mod journal;
 mod machine;
 mod model;
+mod nodes;
 mod retrievals;
 mod step;
 
@@ -29,4 +30,5 @@ pub use event::{EventClass, EventKind, NO_INPUT, PendingEvent, ScheduledEvent, f
 pub use journal::{Journal, append_commit};
 pub use machine::{Disk, Machine};
 pub use model::Model;
+pub use nodes::{create_node_environment, create_node_factory};
 pub use retrievals::iter_retrieval_events;

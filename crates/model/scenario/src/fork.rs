@@ -1,6 +1,5 @@
 //! Derives the scenario of a fork.
 
-use crate::error::LocateError;
 use crate::periods::{append_period, check_changes, list_periods};
 use crate::{FileCache, Overrides, Scenario, ScenarioError, Settings};
 use slotsim_values::error::{SettingError, check_range};

@@ -1,4 +1,4 @@
-//! Scenario files, built-in scenarios, workload draws and the fault schedule.
+//! Scenario files, built-in scenarios, and workload draws. It re-exports the fault schedule.
 //!
 //! [`Scenario::load`] reads and validates a scenario. An engine then takes from it:
 //!
@@ -20,12 +20,8 @@
 
 mod builtin;
 mod calibration;
-mod clock_skew;
 mod data_files;
 mod economics;
-mod error;
-mod fault_settings;
-mod faults;
 mod file_cache;
 mod fork;
 mod latency_matrix;
@@ -37,21 +33,21 @@ mod protocol;
 mod rule_parameters;
 mod scenario;
 pub mod settings;
-mod toml_tree;
 mod workload;
 
 pub use builtin::{BUILTIN_SCENARIOS, BuiltinScenario, find_builtin_scenario};
 pub use calibration::PilotOutcome;
 pub use economics::draw_base_value;
-pub use error::ScenarioError;
-pub use fault_settings::{CostBase, DiskMode, FaultKind, FaultSettings, VanishPoint};
-pub use faults::*;
 pub use file_cache::FileCache;
 pub use load::Overrides;
 pub use overlap::{Overlap, compute_overlap};
 pub use scenario::{Scenario, TraceFilter};
 pub use settings::{DataFile, Settings, generate_json_schema};
+pub use slotsim_faults::{
+    BuilderFaults, DiskMode, FaultKind, InjectedCost, VanishPoint, Withholding, kinds, schedule::*,
+};
 pub use slotsim_values::distribution::{Distribution, MixtureComponent, RandomDistribution};
+pub use slotsim_values::error::ScenarioError;
 pub use slotsim_values::selection::{
     IndexRanges, LabelKind, NodeGroup, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionSize,
 };

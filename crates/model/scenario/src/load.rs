@@ -1,12 +1,11 @@
 //! Reads scenario text, applies command-line overrides, and traces each error to its line or option.
 
 use crate::data_files::embed_data_files;
-use crate::error::LocateError;
 use crate::protocol::check_removed_settings;
-use crate::toml_tree::{apply_assignment, deserialize_value};
 use crate::{BUILTIN_SCENARIOS, FileCache, Scenario, ScenarioError, Settings, find_builtin_scenario};
 use slotsim_values::error::{SettingError, describe_unknown_name};
 use slotsim_values::selection::IndexRanges;
+use slotsim_values::tree::{apply_assignment, deserialize_value};
 use std::{io, path::Path};
 use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
@@ -103,7 +102,7 @@ impl Scenario {
             let message = format!("invalid TOML: {} ({})", error.message(), get_syntax_hint(text, offset.unwrap_or(0)));
             sources.locate_offset(SettingError::new("", message), offset)
         })?;
-        let mut settings: Settings = deserialize_value(table.into()).map_err(|error| sources.locate_error(error))?;
+        let mut settings: Settings = deserialize_settings(table.into()).map_err(|error| sources.locate_error(error))?;
         let file_slot_count = settings.slots;
         // The first option that sets a key which the rows of a workload file replace.
         let mut replaced_option = None;
@@ -126,7 +125,7 @@ impl Scenario {
                 }
                 sources.options.push((key, option));
             }
-            settings = deserialize_value(tree).map_err(|error| sources.locate_error(error))?;
+            settings = deserialize_settings(tree).map_err(|error| sources.locate_error(error))?;
         }
 
         let directory = Path::new(file_name).parent().unwrap_or(Path::new(""));
@@ -238,4 +237,29 @@ impl Sources<'_> {
         let source_line = self.text.lines().nth(line_index).and_then(|line| line.trim().split('\r').next());
         error.locate_at(format!("{}:{}", self.file_name, line_index + 1), source_line)
     }
+}
+
+fn deserialize_settings(tree: toml::Value) -> Result<Settings, SettingError> {
+    let mut settings: Settings = deserialize_value(tree, describe_key_location)?;
+    let earlier_faults = settings.before.iter_mut().enumerate();
+    let earlier_faults =
+        earlier_faults.filter_map(|(index, it)| Some((format!("before.{index}."), it.faults.as_mut()?)));
+    for (prefix, faults) in earlier_faults.chain([(String::new(), &mut settings.faults)]) {
+        for (index, fault) in faults.iter_mut().enumerate() {
+            let result = fault.normalize_parameters(describe_key_location);
+            result.map_err(|error| error.prefix_key(format!("{prefix}faults.{index}")))?;
+        }
+    }
+    Ok(settings)
+}
+
+/// Says where `key` is valid, if it is a key of the root or of a top-level table.
+fn describe_key_location(key: &str) -> Option<String> {
+    let defaults = serde_json::to_value(Settings::default()).ok()?;
+    if defaults.get(key).is_some_and(|value| value.is_number()) {
+        return Some(format!("; `{key}` is valid before the first table"));
+    }
+    let tables = defaults.as_object()?.iter().filter(|(_, table)| table.get(key).is_some());
+    let paths: Vec<String> = tables.map(|(table_name, _)| format!("`{table_name}.{key}`")).collect();
+    (!paths.is_empty()).then(|| format!("; it is valid as {}", paths.join(" or ")))
 }

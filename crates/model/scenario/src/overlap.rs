@@ -1,6 +1,6 @@
 //! How much of one `KEY=VALUE` assignment a later one replaces.
 
-use crate::toml_tree::{DISTRIBUTION_KEYS, normalize_key};
+use slotsim_values::tree::{DISTRIBUTION_KEYS, normalize_key};
 use toml::Value;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -46,7 +46,6 @@ fn resolve_value(config: &Config, parameters: &[Parameter], name: &str, value: S
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::error::LocateError;
 
     const PARAMETERS: &[Parameter] = &[
         Parameter { name: "deadline", unit: Unit::Time, default_percent: 50 },

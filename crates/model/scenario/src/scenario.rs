@@ -1,13 +1,12 @@
 //! A validated scenario, and what the engines take from it.
 
-use crate::clock_skew::draw_clock_skew;
 use crate::data_files::embed_data_files;
 use crate::economics::Economics;
-use crate::error::LocateError;
 use crate::periods::{check_changes, find_earlier_settings};
 use crate::settings::{FORMAT_VERSION, Settings, TraceSettings};
 use crate::workload::{SlotDistributions, get_size_distribution, get_win_shares, resolve_workload};
 use crate::{FaultSchedule, FileCache, ScenarioError, ScenarioWorkload, SharedFaultSchedule, network, protocol};
+use slotsim_faults::FaultContext;
 use slotsim_link::Topology;
 use slotsim_types::{Config, Digest, Nanos, NodeId, Slot, derive_random};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
@@ -80,12 +79,16 @@ impl Scenario {
             trace_filter: trace_filter.transpose().map_err(|error| error.prefix_key("trace"))?,
             economics: Arc::new(Economics::new(&settings, scope)?),
             faults: Arc::new(FaultSchedule::new(
-                &settings,
-                config.clone(),
-                labels,
-                distributions.median_cost,
-                topology.clone(),
-                max_clock_skew,
+                &settings.faults,
+                FaultContext {
+                    config: config.clone(),
+                    labels: Arc::new(labels),
+                    slot_count: settings.slots,
+                    median_cost: distributions.median_cost,
+                    scaled_real_world_slot: settings.get_scaled_real_world_slot(),
+                    topology: topology.clone(),
+                    max_clock_skew,
+                },
                 earlier.as_ref().map(|(slot, scenario)| (*slot, &*scenario.faults)),
             )?),
             settings: Arc::new(settings),
@@ -189,7 +192,7 @@ impl Scenario {
 
     /// Returns the constant by which the clock of `node` is ahead of true time. `clock-offset` faults add to it.
     pub fn get_clock_skew(&self, node: NodeId) -> Nanos {
-        draw_clock_skew(&self.config, self.max_clock_skew, node)
+        self.faults.get_clock_skew(node)
     }
 
     /// Returns `None` unless the scenario has a `[trace]` table.

@@ -1,20 +1,18 @@
 //! The keys of a scenario file and their defaults. The doc comments become the descriptions in the JSON Schema.
 
 use crate::FaultSettings;
-use crate::error::{LocateError, ScenarioError};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
-use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND, Nanos, SECOND};
+use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND, Nanos};
 use slotsim_values::distribution::{Distribution, RandomDistribution};
+use slotsim_values::error::ScenarioError;
 use slotsim_values::error::SettingError;
 use slotsim_values::selection::{IndexRanges, NodeSelection};
 use slotsim_values::units::{
     Bandwidth, Duration, MatrixEntry, Proportion, REAL_WORLD_SLOT, Share, Size, SlotTime, Speedup,
 };
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
-
-pub(crate) const COST_RANGE: RangeInclusive<Duration> = Duration(0)..=Duration(3600 * SECOND);
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The version of the scenario format that this program writes. It also reads the earlier ones.
 pub const FORMAT_VERSION: u32 = 5;

@@ -2,13 +2,14 @@
 
 use crate::data_files::{WorkloadRow, parse_workload_rows};
 use crate::economics::{Economics, ProvingBudget};
-use crate::settings::{COST_RANGE, RowOrder, Settings, Strategy};
+use crate::settings::{RowOrder, Settings, Strategy};
 use crate::{BuilderFaults, InjectedCost, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
 use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random};
 use slotsim_values::distribution::{Distribution, RandomDistribution, Sampler, convert_to_uniform, find_median};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
 use slotsim_values::selection::IndexRanges;
+use slotsim_values::units::COST_RANGE;
 use slotsim_values::units::{REAL_WORLD_SLOT, Share, Size, SlotTime};
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
-//! The error of an invalid setting, and the checks that produce it.
+//! The errors of an invalid setting and of a scenario, and the checks that produce them.
 
-use std::{fmt::Display, ops::RangeInclusive};
+use std::{fmt::Display, io, ops::RangeInclusive, path::PathBuf};
 
 /// Names at least this similar, by normalized Damerau-Levenshtein distance, are suggested.
 const MIN_SUGGESTION_SIMILARITY: f64 = 0.5;
@@ -20,11 +20,34 @@ impl SettingError {
         SettingError { key: key.to_string(), message: message.to_string() }
     }
 
+    /// Attributes the error to `location`, and quotes `source_line`.
+    pub fn locate_at(self, location: impl Display, source_line: Option<&str>) -> ScenarioError {
+        ScenarioError::Invalid {
+            location: location.to_string(),
+            message: if self.key.is_empty() { self.message } else { format!("{}: {}", self.key, self.message) },
+            source_line: source_line.map(str::to_owned),
+        }
+    }
+
     /// Makes the key relative to the table that contains `parent_key`.
     pub fn prefix_key(self, parent_key: impl Display) -> SettingError {
         let key = if self.key.is_empty() { parent_key.to_string() } else { format!("{parent_key}.{}", self.key) };
         SettingError { key, ..self }
     }
+}
+
+/// Why a scenario or a fault command was rejected. Every variant is invalid input.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error("cannot read scenario file {}: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("scenario file {} sets no key; for the standard run, name the built-in scenario `standard`", .0.display())]
+    Empty(PathBuf),
+    #[error("{0}")]
+    UnknownScenario(String),
+    /// `location` is `FILE:LINE`, a file name or a command-line option.
+    #[error("{location}: {message}{}", source_line.as_ref().map(|line| format!("\n    {line}")).unwrap_or_default())]
+    Invalid { location: String, message: String, source_line: Option<String> },
 }
 
 /// Returns `value` if it is in `range`.

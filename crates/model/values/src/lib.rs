@@ -7,4 +7,5 @@
 pub mod distribution;
 pub mod error;
 pub mod selection;
+pub mod tree;
 pub mod units;

@@ -3,6 +3,9 @@
 use slotsim_types::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use std::{fmt, str::FromStr};
 
+/// The valid proving costs.
+pub const COST_RANGE: std::ops::RangeInclusive<Duration> = Duration(0)..=Duration(3600 * slotsim_types::SECOND);
+
 /// The slot length in which real-world values, such as latencies and CPU times, apply unscaled.
 pub const REAL_WORLD_SLOT: Duration = Duration(12 * SECOND);
 

@@ -26,7 +26,6 @@ pub mod testing;
 mod uploads;
 mod validator;
 
-pub use aggregation::Tally;
 pub use payloads::scheduler::{CollectionResult, RequestPolicy, ShardRequest, ShardResponse, ShardScheduler};
 pub use protocol::{ConfigError, Protocol};
 pub use slotsim_spec::voting;

@@ -16,7 +16,13 @@ const FILES_PER_RUN: u64 = 12;
 /// Returns what lost disks add to the recording of `run`. A node that has lost its chain reports every record again.
 pub fn estimate_catch_up_bytes(grid: &Grid, run: Run) -> Result<u64> {
     let can_lose_chain = |mode| matches!(mode, DiskMode::Corrupt | DiskMode::Empty);
-    if !grid.get_point_settings(run.point_index).faults.iter().filter_map(|fault| fault.disk).any(can_lose_chain) {
+    if !grid
+        .get_point_settings(run.point_index)
+        .faults
+        .iter()
+        .filter_map(|fault| fault.find_disk_mode())
+        .any(can_lose_chain)
+    {
         return Ok(0);
     }
     let scenario = grid.create_scenario(run)?;

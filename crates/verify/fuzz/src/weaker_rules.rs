@@ -10,6 +10,7 @@ use crate::requirement::Requirement;
 use slotsim_core::voting::find_rule;
 use slotsim_results::{Reason, RowOutcome, SlotRow, ViolationKind};
 use slotsim_scenario::Scenario;
+use slotsim_scenario::kinds::{Equivocate, FalseObservation};
 use slotsim_types::{Digest, Slot, View};
 use slotsim_virtual::RunOutcome;
 
@@ -63,8 +64,9 @@ fn can_byzantine_observers_form_late_evidence(scenario: &Scenario, block_slot: S
     let config = scenario.create_config(Digest::default());
     let rule = find_rule(&config.voting_rule.name).expect("the scenario has run");
     let byzantine_observers = config.iter_validators().filter(|&validator| {
-        let faults = scenario.get_fault_schedule().get_validator_faults(slot, validator);
-        (faults.false_observation || faults.equivocate) && rule.is_observer(&config, block_slot, validator)
+        let faults = scenario.get_fault_schedule().get_node_faults(slot, validator);
+        (faults.contains::<FalseObservation>() || faults.contains::<Equivocate>())
+            && rule.is_observer(&config, block_slot, validator)
     });
     rule.get_evidence_threshold(&config, View::Late).is_some_and(|threshold| byzantine_observers.count() >= threshold)
 }

@@ -2,6 +2,7 @@
 
 use crate::Case;
 use slotsim_results::{ExcessCause, PromiseStatus, RowOutcome, SlotRow, Summary};
+use slotsim_scenario::kinds::Equivocate;
 use slotsim_scenario::{NodeAction, NodeActionCursor, Scenario};
 use slotsim_types::{Digest, NodeId, ProposerSelection, Slot};
 use std::{collections::BTreeMap, ops::RangeInclusive};
@@ -150,7 +151,7 @@ fn list_unexpected_empty_rows<'a>(case: &Case, scenario: &Scenario, rows: &'a [S
             |time| schedule.get_local_faults(proposer, time).clock_offset.abs() < config.timing.slot_duration;
         !row.proposer_down
             && times.into_iter().all(is_on_time)
-            && !schedule.get_validator_faults(Slot(row.slot), proposer).equivocate
+            && !schedule.get_node_faults(Slot(row.slot), proposer).contains::<Equivocate>()
             && config.iter_validators().filter(is_connected).count() >= config.get_quorum()
     };
     let is_exempt = |slot| contains_slot(case.no_quorum_slots, slot) || contains_slot(case.lossy_slots, slot);

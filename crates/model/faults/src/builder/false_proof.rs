@@ -2,8 +2,8 @@
 //!
 //! Each claims a wrong post-state, so a node that skips the check saves a state that the audit cannot reproduce.
 
+use crate::BuilderFaults;
 use crate::forgery::{alter_digest, alter_post_state};
-use slotsim_scenario::BuilderFaults;
 use slotsim_state::Saveable;
 use slotsim_types::{Context, Hashed, Header, Proof, ProofClaim, SigningDomain};
 use std::sync::Arc;

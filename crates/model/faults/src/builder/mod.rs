@@ -7,11 +7,12 @@ mod proof_release;
 mod rational;
 mod snapshot_release;
 
+use crate::BuilderFaults;
+use crate::schedule::SharedFaultSchedule;
 use crate::{delay::DelayedOutputs, forgery};
 use miscoding::MiscodingBackend;
 use payload_release::PayloadRelease;
 use proof_release::ProofRelease;
-use slotsim_scenario::{BuilderFaults, SharedFaultSchedule};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
     Aggregate, Announcement, Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload,

@@ -1,11 +1,12 @@
 //! `withhold-payload`, and `vanish` after the bid: who gets a payload, and when.
 
 use crate::delay::DelayedOutputs;
-use slotsim_scenario::{BuilderFaults, NodeSet, VanishPoint};
+use crate::{BuilderFaults, VanishPoint};
 use slotsim_state::Saveable;
 use slotsim_types::{
     Availability, Config, Context, GossipMessage, Input, Message, Nanos, Node, NodeId, Output, PayloadId, Slot,
 };
+use slotsim_values::selection::NodeSet;
 
 /// Recipients that get every chunk directly. A copy for each of hundreds would fill the uplink past the deadline, so
 /// the others get their shard directly and the chunks by gossip.

@@ -1,10 +1,12 @@
 //! `withhold-proof` and `split-view`: who gets a proof, and when. It also substitutes a false proof for the valid one.
 
 use super::false_proof::ProofForgery;
+use crate::BuilderFaults;
 use crate::delay::DelayedOutputs;
-use slotsim_scenario::{BuilderFaults, FaultSchedule, NodeSet};
+use crate::schedule::FaultSchedule;
 use slotsim_state::Saveable;
 use slotsim_types::{Announcement, BlockRef, Context, Event, Message, Nanos, NodeId, Output, Proof, Slot};
+use slotsim_values::selection::NodeSet;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The data of one TCP segment. `split-view` sends a larger proof in two parts.

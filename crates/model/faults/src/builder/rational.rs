@@ -1,7 +1,8 @@
 //! The `rational` strategy: the builder holds its proof until its decision, and releases it only if that pays.
 
-use slotsim_scenario::{BuilderFaults, NodeSet, Withholding};
+use crate::{BuilderFaults, Withholding};
 use slotsim_types::ProofOption;
+use slotsim_values::selection::NodeSet;
 
 /// Adds the withholding that carries out `option` to the `faults` of its block.
 pub fn apply_option(faults: &mut BuilderFaults, option: ProofOption) {

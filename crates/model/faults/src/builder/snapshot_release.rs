@@ -1,6 +1,6 @@
 //! `withhold-snapshot` and `false-snapshot`.
 
-use slotsim_scenario::BuilderFaults;
+use crate::BuilderFaults;
 use slotsim_types::{Blob, Context, Message, NodeId, SnapshotPage};
 
 /// Sends `page` to `recipient` as `faults` dictate. A false page is well-formed, and only its hash is wrong.

@@ -47,8 +47,14 @@ impl Fixture {
         };
         let protocol = Protocol::new(config.clone(), &*backend, Arc::new(RotatingWorkload(config))).unwrap();
         let schedule = scenario.create_shared_fault_schedule();
-        let node_schedule = schedule.clone();
-        let create_node = move |protocol: &_, node| slotsim_faults::create_node(protocol, &node_schedule, node);
+        let node_protocol = protocol.clone();
+        let factory = slotsim_faults::NodeFactory {
+            create_honest_node: Arc::new(move |node| slotsim_core::create_node(&node_protocol, node)),
+            schedule: schedule.clone(),
+            workload: protocol.workload.clone(),
+            genesis: protocol.genesis.get_ref(),
+        };
+        let create_node = move |_: &_, node| factory.create_node(node);
         let mut cluster = Cluster::with_nodes(protocol, backend.clone(), Box::new(create_node));
         let sent_messages = Rc::new(RefCell::new(Vec::new()));
         let log = sent_messages.clone();

@@ -37,13 +37,13 @@ fn create_end_command(time: Nanos, kind: &str) -> FaultCommand {
 #[test]
 fn every_kind_takes_effect_in_its_slots_only() {
     for kind in FaultKind::VARIANTS {
-        let keys = kind.get_parameter_keys();
+        let keys = kind.get_definition().list_key_names();
         let parameters = [("validators", "'1'"), ("amount", "'10%'"), ("groups", "[{ validators = '0-4' }]")]
             .map(|(key, value)| if keys.contains(&key) { format!(", {key} = {value}") } else { String::new() });
         let schedule = parse_faults(&format!("{{ kind = '{kind}', slots = 5{} }}", parameters.concat()));
         for slot in 4..=6 {
             let has_effect = schedule.get_builder_faults(Slot(slot), BUILDER) != BuilderFaults::default()
-                || schedule.get_validator_faults(Slot(slot), NodeId(1)) != ValidatorFaults::default()
+                || !schedule.get_node_faults(Slot(slot), NodeId(1)).is_empty()
                 || !schedule.get_network_conditions(slot as Nanos * SECOND).rules.is_empty()
                 || list_all_actions(&schedule).first().is_some_and(|action| action.time == slot as Nanos * SECOND);
             assert_eq!(has_effect, slot == 5, "{kind} in slot {slot}");

@@ -3,6 +3,7 @@
 mod data_files;
 mod diagnostics;
 mod economics;
+mod fault_queries;
 mod faults;
 mod fork;
 mod large_schedules;

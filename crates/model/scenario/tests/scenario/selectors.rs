@@ -1,6 +1,7 @@
 //! Node selectors, in every setting that takes one.
 
 use crate::{create_config, parse_scenario, try_parse_scenario};
+use slotsim_scenario::kinds::Equivocate;
 use slotsim_scenario::{NodeAction, NodeActionCursor, NodeSelection};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{MILLISECOND, NodeId, Slot};
@@ -121,7 +122,7 @@ fn proposers_are_selected_by_validator_faults_recipients_and_groups() {
             let is_proposer = |&slot: &Slot| validator == config.get_scheduled_proposer(slot);
             assert_eq!(groups[validator.as_usize()], u8::from(!is_proposer(&slot)));
             let is_faulty = is_proposer(&slot) && faulty_slots.contains(&slot);
-            assert_eq!(schedule.get_validator_faults(slot, validator).equivocate, is_faulty);
+            assert_eq!(schedule.get_node_faults(slot, validator).contains::<Equivocate>(), is_faulty);
             assert_eq!(schedule.is_byzantine_validator(validator), faulty_slots.iter().any(is_proposer));
         }
     }

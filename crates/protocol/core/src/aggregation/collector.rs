@@ -1,8 +1,8 @@
 //! A proposer's merging of the relays' aggregates of one round.
 
-use super::{Groups, tally::Tally};
+use super::Groups;
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Bitmap, Context, NodeId, Statement};
+use slotsim_types::{Aggregate, Bitmap, Context, NodeId, Statement, Tally};
 use std::sync::Arc;
 
 /// Bounds the aggregates that one relay can make a collector keep.

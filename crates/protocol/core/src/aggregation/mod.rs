@@ -8,10 +8,8 @@ mod batcher;
 mod broadcast;
 mod collector;
 mod groups;
-mod tally;
 
 pub use batcher::Batcher;
 pub use broadcast::{Broadcast, RELAY_GROWTH_FACTOR};
 pub use collector::Collector;
 pub use groups::Groups;
-pub use tally::Tally;

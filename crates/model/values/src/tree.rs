@@ -1,21 +1,20 @@
 //! Applies `KEY=VALUE` assignments to a TOML tree, and deserializes the tree.
 
-use crate::Settings;
+use crate::error::{SettingError, SettingResult, describe_unknown_name};
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
-use slotsim_values::error::{SettingError, SettingResult, describe_unknown_name};
 use toml::{Table, Value};
 
 /// The keys that name a distribution. A table holds one of them, so setting one removes the others.
-pub(crate) const DISTRIBUTION_KEYS: [&str; 4] = ["uniform", "lognormal", "pareto", "mixture"];
+pub const DISTRIBUTION_KEYS: [&str; 4] = ["uniform", "lognormal", "pareto", "mixture"];
 
 /// Turns `faults[0].slots` into `faults.0.slots`.
-pub(crate) fn normalize_key(key: &str) -> String {
+pub fn normalize_key(key: &str) -> String {
     key.trim().replace('[', ".").replace(']', "")
 }
 
 /// Applies `KEY=VALUE` to `tree`, and returns the key in dotted form.
-pub(crate) fn apply_assignment(tree: &mut Value, assignment: &str) -> SettingResult<String> {
+pub fn apply_assignment(tree: &mut Value, assignment: &str) -> SettingResult<String> {
     let (key, text) = assignment.split_once('=').ok_or_else(|| SettingError::new("", "expected KEY=VALUE"))?;
     let key = normalize_key(key);
     let mut node = tree;
@@ -51,8 +50,11 @@ pub(crate) fn apply_assignment(tree: &mut Value, assignment: &str) -> SettingRes
     Ok(key)
 }
 
+/// Says where else an unknown key is valid.
+pub type KeyLocator = fn(&str) -> Option<String>;
+
 /// Deserializes `value`. An error names the key, and suggests a replacement for an unknown key or name.
-pub(crate) fn deserialize_value<T: DeserializeOwned>(value: Value) -> SettingResult<T> {
+pub fn deserialize_value<T: DeserializeOwned>(value: Value, describe_key_location: KeyLocator) -> SettingResult<T> {
     serde_path_to_error::deserialize(value).map_err(|error| {
         let segments = error.path().iter().filter_map(|segment| match segment {
             Segment::Seq { index } => Some(index.to_string()),
@@ -78,15 +80,4 @@ pub(crate) fn deserialize_value<T: DeserializeOwned>(value: Value) -> SettingRes
         };
         SettingError::new(segments.collect::<Vec<_>>().join("."), message)
     })
-}
-
-/// Says where `key` is valid, if it is a key of the root or of a top-level table.
-fn describe_key_location(key: &str) -> Option<String> {
-    let defaults = serde_json::to_value(Settings::default()).ok()?;
-    if defaults.get(key).is_some_and(|value| value.is_number()) {
-        return Some(format!("; `{key}` is valid before the first table"));
-    }
-    let tables = defaults.as_object()?.iter().filter(|(_, table)| table.get(key).is_some());
-    let paths: Vec<String> = tables.map(|(table_name, _)| format!("`{table_name}.{key}`")).collect();
-    (!paths.is_empty()).then(|| format!("; it is valid as {}", paths.join(" or ")))
 }

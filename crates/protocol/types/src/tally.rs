@@ -1,7 +1,7 @@
 //! The relays' aggregates of one statement: the choice of disjoint ones, and the search for invalid ones.
 
+use crate::{Aggregate, Bitmap, BlsSignature, Context, NodeId, Statement};
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Bitmap, BlsSignature, Context, NodeId, Statement};
 use std::{cmp::Reverse, sync::Arc};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Saveable)]

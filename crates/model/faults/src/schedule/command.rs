@@ -1,12 +1,12 @@
 //! Adds faults to a running cluster, and ends them.
 
-use super::{FaultKind, FaultSchedule, FaultSettings};
-use crate::ScenarioError;
-use crate::error::LocateError;
-use crate::toml_tree::{apply_assignment, deserialize_value};
+use super::{FaultSchedule, FaultSettings};
+use crate::{FaultKind, definition::Scope};
 use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
 use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_values::error::ScenarioError;
+use slotsim_values::tree::{apply_assignment, deserialize_value};
 use std::{ops::Deref, sync::Arc};
 
 /// A change to a schedule. Processes that apply the same commands in the same order have the same schedule.
@@ -44,12 +44,16 @@ impl FaultChange {
         for option in options {
             apply_assignment(&mut tree, option).map_err(|error| error.locate_at(option, None))?;
         }
-        deserialize_value(tree).map(FaultChange::Add).map_err(|error| error.locate_at("fault", None))
+        let parse_settings = || {
+            let mut settings: Box<FaultSettings> = deserialize_value(tree, |_| None)?;
+            settings.normalize_parameters(|_| None).map(|()| FaultChange::Add(settings))
+        };
+        parse_settings().map_err(|error| error.locate_at("fault", None))
     }
 
     /// Parses the kind of fault to end.
     pub fn parse_end(kind: &str) -> Result<FaultChange, ScenarioError> {
-        deserialize_value(kind.into()).map(FaultChange::End).map_err(|error| error.locate_at("fault", None))
+        deserialize_value(kind.into(), |_| None).map(FaultChange::End).map_err(|error| error.locate_at("fault", None))
     }
 }
 
@@ -57,9 +61,12 @@ impl FaultSchedule {
     /// Returns how far ahead of true time a node without a `clock-offset` reads the faults that `change` changes.
     pub fn get_command_lookahead(&self, change: &FaultChange) -> Nanos {
         let timing = &self.context.config.timing;
-        // A builder reads the faults of a slot when it bids, and a proposer that equivocates throughout the slot before.
-        let lookahead =
-            if change.get_kind() == FaultKind::Equivocate { timing.slot_duration } else { timing.bid_cutoff };
+        // A builder reads the faults of a slot when it bids, and some layers throughout the slot before.
+        let lookahead = if change.get_kind().get_definition().reads_adjacent_slots {
+            timing.slot_duration
+        } else {
+            timing.bid_cutoff
+        };
         lookahead + self.context.max_clock_skew
     }
 
@@ -85,12 +92,10 @@ impl FaultSchedule {
 
 /// Returns the nodes that look up faults of `kind` by their own clocks. Node and network faults follow true time.
 fn list_reading_nodes(config: &Config, kind: FaultKind) -> Vec<NodeId> {
-    use FaultKind::*;
-    match kind {
-        SlowBuilder | ProverKiller | Vanish | WithholdPayload | WithholdProof | WithholdSnapshot | FalseSnapshot
-        | SplitView | InvalidProof | ReplayProof | BadEncoding | OmitProof => config.iter_builders().collect(),
-        Equivocate | FalseObservation | FalseSync | InvalidSignature => config.iter_validators().collect(),
-        Crash | Pause | DiskFull | ClockOffset | SlowDisk | Partition | Delay | Loss => Vec::new(),
+    match kind.get_definition().scope {
+        Scope::Builder => config.iter_builders().collect(),
+        Scope::Validator => config.iter_validators().collect(),
+        Scope::Node | Scope::Network => Vec::new(),
     }
 }
 
@@ -123,38 +128,5 @@ impl SharedFaultSchedule {
             }
         });
         result
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Overrides, Scenario};
-    use slotsim_types::{MILLISECOND, SECOND};
-
-    #[test]
-    fn command_waits_for_the_fastest_clock_and_for_the_lookahead_of_its_kind() {
-        let text = "slots = 10\nfaults = [{ kind = 'clock-offset', builders = '0', slots = '2', amount = '300ms' }]";
-        let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
-        let get_delay = |(kind, seconds): (_, Nanos)| {
-            let (schedule, change) = (scenario.get_fault_schedule(), FaultChange::End(kind));
-            (schedule.get_command_lookahead(&change) + schedule.get_clock_lead(&change, seconds * SECOND)) / MILLISECOND
-        };
-        let commands = [(FaultKind::OmitProof, 1), (FaultKind::OmitProof, 3), (FaultKind::Equivocate, 1)];
-        // The default skew adds 2 ms.
-        assert_eq!(commands.map(get_delay), [122, 422, 1202]);
-    }
-
-    #[test]
-    fn clock_lead_has_no_limit_and_outlasts_the_offset() {
-        let text = "slots = 99\nfaults = [{ kind = 'clock-offset', builders = '0', slots = '5-9', amount = '60s' }]";
-        let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
-        let get_lead = |kind, seconds: Nanos| {
-            scenario.get_fault_schedule().get_clock_lead(&FaultChange::End(kind), seconds * SECOND) / SECOND
-        };
-        // The offset applies from 6 s to 12 s.
-        let leads = [5, 6, 11, 22, 71, 80].map(|seconds| get_lead(FaultKind::OmitProof, seconds));
-        assert_eq!(leads, [0, 60, 60, 50, 1, 0]);
-        assert_eq!([FaultKind::ClockOffset, FaultKind::Equivocate].map(|kind| get_lead(kind, 11)), [0, 0]);
     }
 }

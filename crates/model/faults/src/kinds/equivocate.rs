@@ -3,14 +3,13 @@
 //! The honest proposer broadcasts the first block, and this module the second. It also collects the attestations of
 //! both, unsolicited ones included, so that a protocol which lets both reach a quorum has conflicting certificates.
 
-use super::attestations::{is_observation, sign_attestation};
-use crate::{delay::DelayedOutputs, forgery::invert_view};
-use slotsim_core::Tally;
+use super::prelude::*;
+use crate::delay::DelayedOutputs;
+use crate::forgery::{invert_view, is_observation, sign_attestation};
 use slotsim_spec::ProposerRules;
-use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId, Output, SigningDomain,
-    Statement, StatementKind,
+    Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Input, Message, NodeId, Output,
+    SigningDomain, Statement, StatementKind, Tally,
 };
 use std::sync::Arc;
 
@@ -19,8 +18,21 @@ const MAX_BID_COUNT: usize = 1024;
 /// The latest statements that are remembered, so that a repeated announcement is not signed again.
 const MAX_STATEMENT_COUNT: usize = 8;
 
+/// Bids arrive in the slot before the one in which the proposer equivocates.
+pub const DEFINITION: Definition =
+    Definition { reads_adjacent_slots: true, ..Definition::new(Scope::Validator, &[]).with_layer::<Equivocation>() };
+
+#[derive(Debug)]
+pub struct Equivocate;
+
+impl Fault for Equivocate {
+    fn resolve_keys(_: &Resolver) -> SettingResult<Self> {
+        Ok(Equivocate)
+    }
+}
+
 #[derive(Default, Saveable)]
-pub struct Equivocation {
+struct Equivocation {
     bids: Vec<Arc<Bid>>,
     signed_statements: Vec<Statement>,
     second_block: Option<Arc<Block>>,
@@ -33,8 +45,25 @@ fn is_in_second_half(validator: NodeId) -> bool {
     validator.0 % 2 == 1
 }
 
+impl Layer for Equivocation {
+    fn handle_input(&mut self, context: &mut Context, inner: &mut InnerNode, input: Input) {
+        if let Input::Message { message, .. } = &input {
+            self.record_bid(context, message);
+        }
+        if !inner.faults.contains::<Equivocate>() {
+            return inner.handle_input(context, input);
+        }
+        if let Input::Message { from, message, .. } = &input {
+            self.handle_message(context, *from, message);
+        }
+        for output in inner.collect_outputs_with_observation(context, input) {
+            self.rewrite_output(context, inner.delayed_outputs, output);
+        }
+    }
+}
+
 impl Equivocation {
-    pub fn record_bid(&mut self, context: &Context, message: &Message) {
+    fn record_bid(&mut self, context: &Context, message: &Message) {
         if let Message::Bid(bid) = message {
             self.bids.retain(|bid| bid.header.slot >= context.get_slot());
             if self.bids.len() < MAX_BID_COUNT {
@@ -43,7 +72,7 @@ impl Equivocation {
         }
     }
 
-    pub fn handle_message(&mut self, context: &mut Context, from: NodeId, message: &Message) {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, message: &Message) {
         match (message, message.get_announcement()) {
             (_, Some(Announcement::Block(block) | Announcement::BlockWithEvidence(block, _))) => {
                 self.attest_statement(context, Statement::new_prevote(block.get_ref()))
@@ -94,7 +123,7 @@ impl Equivocation {
         Some(())
     }
 
-    pub fn rewrite_output(&mut self, context: &mut Context, delayed_outputs: &mut DelayedOutputs, output: Output) {
+    fn rewrite_output(&mut self, context: &mut Context, delayed_outputs: &mut DelayedOutputs, output: Output) {
         match &output {
             Output::Report(Event::Proposed(block)) => {
                 context.outputs.push(output.clone());

@@ -1,17 +1,29 @@
 //! `false-sync`: wrong responses to requests for history, proofs, shards, chunks and repair.
 
+use super::prelude::*;
 use crate::forgery::{self, alter_digest, replace_statement};
-use slotsim_state::Saveable;
 use slotsim_types::{
-    Announcement, Blob, Block, ChainSegment, Context, Fragment, Header, Message, Output, RebuildStatus, RepairMessage,
-    SegmentState, Signature, SigningDomain, Statement,
+    Announcement, Blob, Block, ChainSegment, Context, Fragment, Header, Input, Message, Output, RebuildStatus,
+    RepairMessage, SegmentState, Signature, SigningDomain, Statement,
 };
 use std::{collections::VecDeque, sync::Arc};
 
 const MAX_ANNOUNCED_BLOCK_COUNT: usize = 64;
 
+pub const DEFINITION: Definition =
+    Definition { hinders_retrievals: true, ..Definition::new(Scope::Validator, &[]).with_layer::<ResponseForgery>() };
+
+#[derive(Debug)]
+pub struct FalseSync;
+
+impl Fault for FalseSync {
+    fn resolve_keys(_: &Resolver) -> SettingResult<Self> {
+        Ok(FalseSync)
+    }
+}
+
 #[derive(Default, Saveable)]
-pub struct FalseSync {
+struct ResponseForgery {
     response_count: u32,
     /// The first segment that this validator was to serve.
     stale_segment: Option<Arc<ChainSegment>>,
@@ -19,8 +31,22 @@ pub struct FalseSync {
     announced_blocks: VecDeque<Arc<Block>>,
 }
 
-impl FalseSync {
-    pub fn record_block(&mut self, message: &Message) {
+impl Layer for ResponseForgery {
+    fn handle_input(&mut self, context: &mut Context, inner: &mut InnerNode, input: Input) {
+        let mut is_proof_request = false;
+        if let Input::Message { message, .. } = &input {
+            self.record_block(message);
+            is_proof_request = matches!(message, Message::ProofRequest(_) | Message::ProofQuery(_));
+        }
+        for mut output in inner.collect_outputs(context, input) {
+            self.falsify_response(context, is_proof_request, &mut output);
+            context.outputs.push(output);
+        }
+    }
+}
+
+impl ResponseForgery {
+    fn record_block(&mut self, message: &Message) {
         if let Some(block) = message.get_announcement().and_then(Announcement::get_block) {
             self.announced_blocks.truncate(MAX_ANNOUNCED_BLOCK_COUNT - 1);
             self.announced_blocks.push_front(block.clone());
@@ -28,7 +54,7 @@ impl FalseSync {
     }
 
     /// `is_proof_request` tells a response from a proof that the validator forwards as a relay.
-    pub fn falsify_response(&mut self, context: &mut Context, is_proof_request: bool, output: &mut Output) {
+    fn falsify_response(&mut self, context: &mut Context, is_proof_request: bool, output: &mut Output) {
         let Output::Send { to, message } = output else { return };
         match message {
             _ if *to == context.node => {}

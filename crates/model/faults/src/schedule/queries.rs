@@ -1,20 +1,13 @@
 //! The faults of a run, and the queries that engines and wrappers make.
 
-use super::fault::{BuilderFault, Effect, Fault, FaultContext, Target};
-use super::node_actions::NodeFault;
+use super::entry::{Effect, FaultEntry};
 use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
-use super::{
-    BuilderFaults, FaultChange, FaultCommand, FaultKind, FaultSettings, LocalFaults, SplitView, ValidatorFaults,
-    Withholding,
-};
-use crate::clock_skew::draw_clock_skew;
-use crate::error::LocateError;
-use crate::{ScenarioError, Settings};
-use slotsim_link::{NetworkConditions, NetworkRule, Topology};
+use super::{FaultChange, FaultCommand, FaultSettings, LocalFaults};
+use crate::{ActiveFaults, BuilderFaults, FaultContext, FaultKind, definition::Scope, node_condition::NodeCondition};
+use slotsim_link::{NetworkConditions, NetworkRule};
 use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot, derive_random};
-use slotsim_values::distribution::convert_to_uniform;
-use slotsim_values::error::{SettingError, SettingResult};
-use slotsim_values::selection::{IndexRanges, NodeLabels, NodeSet};
+use slotsim_values::error::{ScenarioError, SettingError, SettingResult};
+use slotsim_values::selection::{IndexRanges, NodeLabels};
 use std::collections::{BTreeSet, HashMap};
 use std::{iter, ops::Range, sync::Arc};
 
@@ -26,7 +19,7 @@ const MAX_FAULT_COUNT: usize = 10_000;
 pub struct FaultSchedule {
     pub(super) context: FaultContext,
     /// Commands only append to this list.
-    pub(super) faults: Vec<Fault>,
+    pub(super) faults: Vec<FaultEntry>,
     /// Seeds the next injected fault. A fork does not change it.
     injection_counter: u64,
     /// [`FaultContext::median_cost`] before the slot of each fork.
@@ -36,28 +29,17 @@ pub struct FaultSchedule {
 }
 
 impl FaultSchedule {
-    pub(crate) fn new(
-        settings: &Settings,
-        config: Arc<Config>,
-        labels: NodeLabels,
-        median_cost: f64,
-        topology: Arc<Topology>,
-        max_clock_skew: Nanos,
+    /// `earlier` is the schedule before the slot of a fork.
+    pub fn new(
+        faults: &[FaultSettings],
+        context: FaultContext,
         earlier: Option<(Slot, &FaultSchedule)>,
     ) -> SettingResult<FaultSchedule> {
-        check_fault_count(settings.faults.len())?;
+        check_fault_count(faults.len())?;
         let mut schedule = FaultSchedule {
-            context: FaultContext {
-                config,
-                labels: Arc::new(labels),
-                slot_count: settings.slots,
-                median_cost,
-                scaled_real_world_slot: settings.get_scaled_real_world_slot(),
-                topology,
-                max_clock_skew,
-            },
-            faults: Vec::with_capacity(settings.faults.len()),
-            injection_counter: settings.faults.len() as u64,
+            context,
+            faults: Vec::with_capacity(faults.len()),
+            injection_counter: faults.len() as u64,
             earlier_median_costs: Vec::new(),
             byzantine_validators: Bitmap::default(),
             cache: SlotCache::default(),
@@ -65,10 +47,10 @@ impl FaultSchedule {
         // A fault's draws depend on its kind and first slot, not on its index, so that adding or removing another
         // fault leaves them unchanged.
         let mut ordinals = HashMap::new();
-        for (index, fault) in settings.faults.iter().enumerate() {
+        for (index, fault) in faults.iter().enumerate() {
             let first_slot = fault.slots.as_ref().map_or(1, IndexRanges::get_first);
             let ordinal = ordinals.entry((fault.kind, first_slot)).and_modify(|ordinal| *ordinal += 1).or_insert(0);
-            let seed = derive_random(settings.seed, fault.kind.into(), &[first_slot, *ordinal]);
+            let seed = derive_random(schedule.context.config.seed, fault.kind.into(), &[first_slot, *ordinal]);
             schedule.add_fault(fault, seed, 0).map_err(|error| error.prefix_key(format!("faults.{index}")))?;
         }
         if let Some((slot, earlier)) = earlier {
@@ -85,7 +67,7 @@ impl FaultSchedule {
             fault.timing.configured_slots.start =
                 index.map_or(slot.0, |index| removed_faults.remove(index).timing.configured_slots.start);
         }
-        for Fault { timing, .. } in &mut removed_faults {
+        for FaultEntry { timing, .. } in &mut removed_faults {
             timing.configured_slots.end = timing.configured_slots.end.min(slot.0).min(self.context.slot_count + 1);
         }
         self.faults.append(&mut removed_faults);
@@ -101,16 +83,16 @@ impl FaultSchedule {
         if let Some(&(_, cost)) = self.earlier_median_costs.iter().find(|(fork_slot, _)| injection_slot < *fork_slot) {
             context.median_cost = cost;
         }
-        let (fault, effect) = Fault::new(settings, &context, seed, injected_at)?;
+        let (fault, effect) = FaultEntry::new(settings, &context, seed, injected_at)?;
         if let Some(selection) = &settings.validators
             && selection.is_proposer()
-            && fault.target == Target::Validator
+            && fault.scope == Scope::Validator
         {
             let proposers =
                 fault.timing.iter_slots().filter_map(|slot| selection.find_proposer(&self.context.config, slot));
             self.byzantine_validators.union_with(&proposers.collect());
-        } else if let Effect::Validator { validators } = effect {
-            self.byzantine_validators.union_with(&validators.iter().collect());
+        } else if fault.scope == Scope::Validator {
+            self.byzantine_validators.union_with(&effect.iter_selected_nodes().collect());
         }
         self.faults.push(fault);
         Ok(())
@@ -138,7 +120,7 @@ impl FaultSchedule {
             // The scenario of a stored run may have a share that selects no node, but a new command may not.
             let labels = Arc::new(NodeLabels { is_new_run: true, ..NodeLabels::clone(&self.context.labels) });
             let seed = schedule.faults[self.faults.len()].timing.seed;
-            Fault::new(settings, &FaultContext { labels, ..self.context.clone() }, seed, command.time)
+            FaultEntry::new(settings, &FaultContext { labels, ..self.context.clone() }, seed, command.time)
                 .map_err(|error| error.locate_at("fault", None))?;
         }
         let slot = self.context.config.get_slot_at(command.time);
@@ -161,7 +143,7 @@ impl FaultSchedule {
                 self.add_fault(settings, seed, command.time)
             }
             FaultChange::End(kind) => {
-                let is_selected = |fault: &Fault| fault.kind == *kind && fault.timing.is_in_progress(command.time);
+                let is_selected = |fault: &FaultEntry| fault.kind == *kind && fault.timing.is_in_progress(command.time);
                 if !self.faults.iter().any(is_selected) {
                     return Err(SettingError::new("", format!("no `{kind}` fault is in progress")));
                 }
@@ -176,77 +158,57 @@ impl FaultSchedule {
     /// Returns the faults of the block that `builder` bids for `slot`. They take effect if the bid wins.
     pub fn get_builder_faults(&self, slot: Slot, builder: NodeId) -> BuilderFaults {
         let mut result = BuilderFaults::default();
-        for (Fault { timing, .. }, occurrence) in self.iter_occurrences(&self.resolve_slot(slot), Target::Builder) {
-            let Effect::Builder { builders, fault } = self.get_effect(occurrence) else { continue };
-            if builders.as_ref().is_some_and(|builders| !builders.contains(builder)) {
-                continue;
-            }
-            match fault {
-                BuilderFault::Slow { factor } => {
-                    merge_fault(&mut result.proving_time_factor, factor, |merged, new| *merged = merged.max(*new))
-                }
-                BuilderFault::ProverKiller { cost, spread, is_factor } => {
-                    let deviation = convert_to_uniform(derive_random(timing.seed, "cost", &[slot.0]));
-                    let cost = cost * (1.0 + spread * deviation);
-                    let merged = result.proving_cost.get_or_insert_default();
-                    if *is_factor {
-                        merged.drawn_cost_factor = merged.drawn_cost_factor.max(cost);
-                    } else {
-                        merged.fixed_cost = merged.fixed_cost.max(cost as Nanos);
-                    }
-                }
-                BuilderFault::Vanish(point) => {
-                    merge_fault(&mut result.vanish, point, |merged, new| *merged = *new.min(merged))
-                }
-                BuilderFault::WithholdPayload(withholding) => {
-                    merge_fault(&mut result.withhold_payload, withholding, Withholding::merge_with)
-                }
-                BuilderFault::WithholdProof(withholding) => {
-                    merge_fault(&mut result.withhold_proof, withholding, Withholding::merge_with)
-                }
-                BuilderFault::SplitView(split_view) => {
-                    merge_fault(&mut result.split_view, split_view, SplitView::merge_with)
-                }
-                BuilderFault::InvalidProof => result.invalid_proof = true,
-                BuilderFault::ReplayProof => result.replay_proof = true,
-                BuilderFault::BadEncoding => result.bad_encoding = true,
-                BuilderFault::OmitProof => result.omit_proof = true,
-                BuilderFault::WithholdSnapshot { recipients } => {
-                    merge_fault(&mut result.snapshot_recipients, recipients, NodeSet::intersect_with)
-                }
-                BuilderFault::FalseSnapshot => result.false_snapshot = true,
-            }
+        for (_, effect) in self.iter_node_effects(&self.resolve_slot(slot), builder) {
+            effect.fault.change_block(&mut result, slot);
         }
         result
     }
 
-    /// Returns how long before a time on the clock of `to` a small message must leave by the clock of `from`, without faults.
-    pub fn get_lead_time(&self, from: NodeId, to: NodeId) -> Nanos {
-        let get_skew = |node| draw_clock_skew(&self.context.config, self.context.max_clock_skew, node);
-        self.context.topology.get_max_latency(from, to) + get_skew(to) - get_skew(from)
-    }
-
-    pub fn get_validator_faults(&self, slot: Slot, validator: NodeId) -> ValidatorFaults {
-        if !self.is_byzantine_validator(validator) {
-            return ValidatorFaults::default();
+    /// Returns the faults that the wrapper of `node` carries out in `slot`.
+    pub fn get_node_faults(&self, slot: Slot, node: NodeId) -> ActiveFaults {
+        if !self.has_faulty_wrapper(node) {
+            return ActiveFaults::default();
         }
         let resolved = self.resolve_slot(slot);
-        resolved.validator_faults.get_or_init(|| self.list_validator_faults(&resolved))[validator.as_usize()]
+        ActiveFaults(self.iter_node_effects(&resolved, node).map(|(_, effect)| effect.fault.clone()).collect())
     }
 
-    fn list_validator_faults(&self, resolved: &ResolvedSlot) -> Vec<ValidatorFaults> {
-        let mut results = vec![ValidatorFaults::default(); self.context.config.validator_count as usize];
-        for (fault, occurrence) in self.iter_occurrences(resolved, Target::Validator) {
-            let Effect::Validator { validators } = self.get_effect(occurrence) else { continue };
-            for validator in validators.iter() {
-                let result = &mut results[validator.as_usize()];
-                result.equivocate |= fault.kind == FaultKind::Equivocate;
-                result.false_observation |= fault.kind == FaultKind::FalseObservation;
-                result.false_sync |= fault.kind == FaultKind::FalseSync;
-                result.invalid_signature |= fault.kind == FaultKind::InvalidSignature;
+    /// Returns the kinds whose layers need the inputs of `node` during `slot`.
+    pub(crate) fn list_layer_kinds(&self, slot: Slot, node: NodeId) -> Vec<FaultKind> {
+        let mut kinds = Vec::new();
+        for fault_slot in [slot - 1, slot, slot + 1].into_iter().filter(|_| self.has_faulty_wrapper(node)) {
+            for (kind, _) in self.iter_node_effects(&self.resolve_slot(fault_slot), node) {
+                let definition = kind.get_definition();
+                if definition.layer.is_some() && (fault_slot == slot || definition.reads_adjacent_slots) {
+                    kinds.push(kind);
+                }
             }
         }
-        results
+        kinds
+    }
+
+    fn iter_node_effects<'a>(
+        &'a self,
+        resolved: &'a ResolvedSlot,
+        node: NodeId,
+    ) -> impl Iterator<Item = (FaultKind, &'a Effect)> {
+        let scope = if self.context.config.is_builder(node) { Scope::Builder } else { Scope::Validator };
+        let effects = self.iter_occurrences(resolved, scope).map(|(fault, it)| (fault.kind, self.get_effect(it)));
+        effects.filter(move |(_, effect)| effect.applies_to(node))
+    }
+
+    fn has_faulty_wrapper(&self, node: NodeId) -> bool {
+        self.context.config.is_builder(node) || self.byzantine_validators.contains(node)
+    }
+
+    /// Returns whether `node` needs its wrapper, provided that no fault is injected later. The wrapper of every validator
+    /// joins the parts of a `split-view` proof.
+    pub fn needs_wrapper(&self, node: NodeId) -> bool {
+        self.has_faulty_wrapper(node) || self.has_fault(FaultKind::SplitView)
+    }
+
+    pub(crate) fn get_config(&self) -> &Config {
+        &self.context.config
     }
 
     /// Returns whether the schedule has a fault of `kind`, in any slot.
@@ -260,9 +222,12 @@ impl FaultSchedule {
             .faults
             .iter()
             .filter(|fault| fault.kind == FaultKind::ClockOffset && fault.timing.overlaps(&(0..end_slot.0)));
-        faults.fold(0, |bound, fault| match fault.resolve_effect(&self.context, 0) {
-            Ok(Effect::Node { fault: NodeFault::ClockOffset(offset @ 1..), .. }) => bound.saturating_add(offset),
-            _ => bound,
+        faults.fold(0, |bound, fault| {
+            let mut condition = NodeCondition::default();
+            if let Ok(effect) = fault.resolve_effect(&self.context, 0) {
+                effect.fault.change_node_condition(&mut condition, 1);
+            }
+            bound.saturating_add(condition.clock_offset.max(0))
         })
     }
 
@@ -273,21 +238,26 @@ impl FaultSchedule {
 
     /// Returns the faults that the process of `node` applies to itself at `time`.
     pub fn get_local_faults(&self, node: NodeId, time: Nanos) -> LocalFaults {
-        let mut result = LocalFaults::default();
-        for occurrence in self.list_occurrences(Target::Node, time) {
-            // Their nodes need not be drawn.
-            if matches!(self.faults[occurrence.fault_index].kind, FaultKind::Crash | FaultKind::Pause) {
-                continue;
-            }
-            match self.get_effect(&occurrence) {
-                Effect::Node { nodes, .. } if !nodes.contains(node) => {}
-                Effect::Node { fault: NodeFault::ClockOffset(offset), .. } => result.clock_offset += offset,
-                Effect::Node { fault: NodeFault::DiskFull, .. } => result.is_disk_full = true,
-                Effect::Node { fault: NodeFault::SlowDisk(delay), .. } => result.disk_delay += delay,
-                _ => {}
+        // The nodes of a crash or a pause need not be drawn.
+        let NodeCondition { clock_offset, disk_full_count, disk_delay, .. } =
+            self.get_node_condition(node, time, |kind| !matches!(kind, FaultKind::Crash | FaultKind::Pause));
+        LocalFaults { clock_offset, is_disk_full: disk_full_count > 0, disk_delay }
+    }
+
+    /// Returns the combined effect on `node` at `time` of the node faults whose kinds satisfy `is_included`.
+    pub(super) fn get_node_condition(
+        &self,
+        node: NodeId,
+        time: Nanos,
+        is_included: impl Fn(FaultKind) -> bool,
+    ) -> NodeCondition {
+        let mut condition = NodeCondition::default();
+        for occurrence in self.list_occurrences(Scope::Node, time) {
+            if is_included(self.faults[occurrence.fault_index].kind) && self.get_effect(&occurrence).applies_to(node) {
+                self.get_effect(&occurrence).fault.change_node_condition(&mut condition, 1);
             }
         }
-        result
+        condition
     }
 
     /// Returns the conditions for a message sent at `time`. [`super::IntervalCache`] makes repeated queries cheap.
@@ -298,13 +268,10 @@ impl FaultSchedule {
     /// Returns the rules that apply at any of `times`, each once.
     pub fn list_network_rules(&self, times: Range<Nanos>) -> Vec<NetworkRule> {
         let mut occurrences: Vec<Occurrence> =
-            self.iter_change_times(times).flat_map(|time| self.list_occurrences(Target::Network, time)).collect();
+            self.iter_change_times(times).flat_map(|time| self.list_occurrences(Scope::Network, time)).collect();
         occurrences.sort_by_key(Occurrence::get_key);
         occurrences.dedup_by_key(|occurrence| occurrence.get_key());
-        let get_rule = |occurrence| match self.get_effect(occurrence) {
-            Effect::Network(rule) => Some(rule.clone()),
-            _ => None,
-        };
+        let get_rule = |occurrence| self.get_effect(occurrence).fault.get_network_rule().cloned();
         occurrences.iter().filter_map(get_rule).collect()
     }
 
@@ -328,10 +295,10 @@ impl FaultSchedule {
         start..change_times.get(index).copied().unwrap_or(Nanos::MAX)
     }
 
-    /// Returns the occurrences with `target` that apply at `time`.
-    pub(super) fn list_occurrences(&self, target: Target, time: Nanos) -> Vec<Occurrence> {
+    /// Returns the occurrences with `scope` that apply at `time`.
+    pub(super) fn list_occurrences(&self, scope: Scope, time: Nanos) -> Vec<Occurrence> {
         let resolved = self.resolve_slot(self.context.config.get_slot_at(time));
-        let occurrences = self.iter_occurrences(&resolved, target).map(|(_, occurrence)| occurrence);
+        let occurrences = self.iter_occurrences(&resolved, scope).map(|(_, occurrence)| occurrence);
         occurrences.filter(|occurrence| occurrence.times.contains(&time)).cloned().collect()
     }
 
@@ -342,11 +309,11 @@ impl FaultSchedule {
     fn iter_occurrences<'a>(
         &'a self,
         resolved: &'a ResolvedSlot,
-        target: Target,
-    ) -> impl Iterator<Item = (&'a Fault, &'a Occurrence)> {
+        scope: Scope,
+    ) -> impl Iterator<Item = (&'a FaultEntry, &'a Occurrence)> {
         let occurrences =
             resolved.occurrences.iter().map(|occurrence| (&self.faults[occurrence.fault_index], occurrence));
-        occurrences.filter(move |(fault, _)| fault.target == target)
+        occurrences.filter(move |(fault, _)| fault.scope == scope)
     }
 
     pub(super) fn resolve_slot(&self, slot: Slot) -> Arc<ResolvedSlot> {
@@ -358,8 +325,8 @@ impl FaultSchedule {
     pub fn list_slot_faults(&self, slot: Slot, builder: Option<NodeId>) -> Vec<FaultKind> {
         let get_kind = |occurrence: &Occurrence| {
             let fault = &self.faults[occurrence.fault_index];
-            if fault.target == Target::Builder
-                && let Effect::Builder { builders: Some(builders), .. } = self.get_effect(occurrence)
+            if fault.scope == Scope::Builder
+                && let Some(builders) = &self.get_effect(occurrence).nodes
             {
                 return builder.filter(|builder| builders.contains(*builder)).map(|_| fault.kind);
             }
@@ -371,14 +338,6 @@ impl FaultSchedule {
     /// Returns [`FaultSchedule::list_slot_faults`] as text such as `split-view+crash`; empty for a fault-free slot.
     pub fn get_slot_label(&self, slot: Slot, builder: Option<NodeId>) -> String {
         self.list_slot_faults(slot, builder).into_iter().map(<&str>::from).collect::<Vec<_>>().join("+")
-    }
-}
-
-/// Sets `merged` to `fault`, or combines it with the fault of the same kind that is already there.
-fn merge_fault<T: Clone>(merged: &mut Option<T>, fault: &T, merge_with: impl FnOnce(&mut T, &T)) {
-    match merged {
-        Some(merged) => merge_with(merged, fault),
-        None => *merged = Some(fault.clone()),
     }
 }
 

@@ -1,8 +1,8 @@
 //! Turns node faults, which may overlap, into one consistent stream of actions for an engine.
 
-use super::fault::{Effect, Target};
 use super::slot_cache::Occurrence;
-use super::{DiskMode, FaultSchedule, SharedFaultSchedule};
+use super::{FaultSchedule, SharedFaultSchedule};
+use crate::{DiskMode, FaultKind, definition::Scope, fault::Fault, node_condition::NodeCondition};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{Nanos, NodeId};
 use std::{
@@ -44,53 +44,23 @@ pub struct LocalFaults {
     pub disk_delay: Nanos,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum NodeFault {
-    Crash(DiskMode),
-    Pause,
-    ClockOffset(Nanos),
-    DiskFull,
-    SlowDisk(Nanos),
-}
-
 impl FaultSchedule {
     /// Returns the most damaging disk mode among the crashes that hold `node` down at `time`.
     pub fn find_crash_mode(&self, node: NodeId, time: Nanos) -> Option<DiskMode> {
-        let get_mode = |fault| if let NodeFault::Crash(disk_mode) = fault { Some(disk_mode) } else { None };
-        self.iter_node_faults(node, time).filter_map(get_mode).max()
+        self.get_node_condition(node, time, |kind| kind == FaultKind::Crash).disk_mode
     }
 
     /// Returns whether a `pause` fault covers `node` at `time`, even if the node is down.
     pub fn has_pause(&self, node: NodeId, time: Nanos) -> bool {
-        self.iter_node_faults(node, time).any(|fault| fault == NodeFault::Pause)
-    }
-
-    fn iter_node_faults(&self, node: NodeId, time: Nanos) -> impl Iterator<Item = NodeFault> {
-        let occurrences = self.list_occurrences(Target::Node, time).into_iter();
-        occurrences.filter_map(move |occurrence| match self.get_effect(&occurrence) {
-            Effect::Node { nodes, fault } if nodes.contains(node) => Some(*fault),
-            _ => None,
-        })
+        self.get_node_condition(node, time, |kind| kind == FaultKind::Pause).pause_count > 0
     }
 }
 
 /// The start or the end of a fault on one node.
-struct Boundary {
+struct Boundary<'a> {
     node: NodeId,
-    fault: NodeFault,
+    fault: &'a dyn Fault,
     is_start: bool,
-}
-
-/// The combined effect of the faults of one node.
-#[derive(Clone, Copy, Default)]
-struct NodeCondition {
-    crash_count: i64,
-    /// The most damaging mode among the crashes since the node was last up.
-    disk_mode: Option<DiskMode>,
-    pause_count: i64,
-    clock_offset: Nanos,
-    disk_full_count: i64,
-    disk_delay: Nanos,
 }
 
 /// Yields the node actions of a schedule, ordered by time and then by node. Simultaneous actions on one node must be
@@ -133,7 +103,7 @@ impl NodeActionCursor {
                 if let Some(action) = self.pending_actions.pop_front() {
                     return Some(action);
                 }
-                self.apply_occurrences(next_time, self.schedule.list_occurrences(Target::Node, next_time));
+                self.apply_occurrences(next_time, self.schedule.list_occurrences(Scope::Node, next_time));
             }
         })
     }
@@ -147,10 +117,10 @@ impl NodeActionCursor {
         let added_at = schedule.faults[previous_count..].iter().map(|fault| fault.timing.lifetime.start).min();
         for time in schedule.iter_change_times(added_at.unwrap_or(cursor_time)..cursor_time) {
             let earlier_occurrences = self.active_occurrences.iter().filter(|occurrence| !is_added(occurrence));
-            let added_occurrences = schedule.list_occurrences(Target::Node, time).into_iter().filter(is_added);
+            let added_occurrences = schedule.list_occurrences(Scope::Node, time).into_iter().filter(is_added);
             self.apply_occurrences(time, earlier_occurrences.cloned().chain(added_occurrences).collect());
         }
-        self.apply_occurrences(cursor_time, schedule.list_occurrences(Target::Node, cursor_time));
+        self.apply_occurrences(cursor_time, schedule.list_occurrences(Scope::Node, cursor_time));
     }
 
     /// Makes `occurrences` the active ones from `time` on, and queues the actions that this takes.
@@ -159,10 +129,10 @@ impl NodeActionCursor {
         let previous = &self.active_occurrences;
         for (changed, others, is_start) in [(previous, &occurrences, false), (&occurrences, previous, true)] {
             for occurrence in changed {
-                if others.binary_search_by_key(&occurrence.get_key(), Occurrence::get_key).is_err()
-                    && let Effect::Node { nodes, fault } = self.schedule.get_effect(occurrence)
-                {
-                    boundaries.extend(nodes.iter().map(|node| Boundary { node, fault: *fault, is_start }));
+                if others.binary_search_by_key(&occurrence.get_key(), Occurrence::get_key).is_err() {
+                    let effect = self.schedule.get_effect(occurrence);
+                    let fault = &*effect.fault;
+                    boundaries.extend(effect.iter_selected_nodes().map(|node| Boundary { node, fault, is_start }));
                 }
             }
         }
@@ -196,17 +166,7 @@ impl NodeCondition {
     fn apply_boundaries(&mut self, boundaries: &[Boundary]) -> impl Iterator<Item = NodeAction> + use<> {
         let previous = *self;
         for boundary in boundaries {
-            let sign = if boundary.is_start { 1 } else { -1 };
-            match boundary.fault {
-                NodeFault::Crash(disk_mode) => {
-                    self.crash_count += sign;
-                    self.disk_mode = self.disk_mode.max(Some(disk_mode));
-                }
-                NodeFault::Pause => self.pause_count += sign,
-                NodeFault::ClockOffset(offset) => self.clock_offset += sign * offset,
-                NodeFault::DiskFull => self.disk_full_count += sign,
-                NodeFault::SlowDisk(delay) => self.disk_delay += sign * delay,
-            }
+            boundary.fault.change_node_condition(self, if boundary.is_start { 1 } else { -1 });
         }
         let is_up = self.crash_count == 0;
         let is_disk_full = self.disk_full_count > 0;

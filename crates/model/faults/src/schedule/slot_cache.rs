@@ -1,7 +1,7 @@
 //! Resolves the faults of a slot when they are first needed, and keeps those of a few slots (journal/decisions/fault-schedule.md).
 
-use super::ValidatorFaults;
-use super::fault::{Effect, Fault, FaultContext};
+use super::entry::{Effect, FaultEntry};
+use crate::resolver::FaultContext;
 use arc_swap::ArcSwapOption;
 use slotsim_types::{Nanos, Slot};
 use std::ops::Range;
@@ -26,8 +26,6 @@ pub(super) struct ResolvedSlot {
     pub occurrences: Vec<Occurrence>,
     /// The start and the end of the slot and of each occurrence, sorted and without duplicates.
     pub change_times: Vec<Nanos>,
-    /// Indexed by validator.
-    pub validator_faults: OnceLock<Vec<ValidatorFaults>>,
 }
 
 /// The faults that are scheduled in any of `slots`.
@@ -41,7 +39,7 @@ struct Candidates {
 #[derive(Clone, Debug)]
 pub(super) struct Occurrence {
     pub fault_index: usize,
-    /// See [`Fault::get_draw_index`].
+    /// See [`FaultEntry::get_draw_index`].
     pub draw_index: u64,
     pub times: Range<Nanos>,
     /// Resolved on first use, so that a process draws only the selections that it needs. Consecutive slots share it.
@@ -49,7 +47,7 @@ pub(super) struct Occurrence {
 }
 
 impl SlotCache {
-    pub fn resolve_slot(&self, slot: Slot, faults: &[Fault], context: &FaultContext) -> Arc<ResolvedSlot> {
+    pub fn resolve_slot(&self, slot: Slot, faults: &[FaultEntry], context: &FaultContext) -> Arc<ResolvedSlot> {
         self.find_slot(slot).unwrap_or_else(|| {
             let resolved = Arc::new(ResolvedSlot::new(slot, self.find_slot(slot - 1).as_deref(), faults, context));
             self.get_entry(slot).store(Some(resolved.clone()));
@@ -67,7 +65,7 @@ impl SlotCache {
 }
 
 impl ResolvedSlot {
-    fn new(slot: Slot, previous: Option<&ResolvedSlot>, faults: &[Fault], context: &FaultContext) -> ResolvedSlot {
+    fn new(slot: Slot, previous: Option<&ResolvedSlot>, faults: &[FaultEntry], context: &FaultContext) -> ResolvedSlot {
         let candidates = match previous.filter(|previous| previous.candidates.slots.contains(&slot.0)) {
             Some(previous) => previous.candidates.clone(),
             None => {
@@ -91,7 +89,7 @@ impl ResolvedSlot {
         change_times.extend(occurrences.iter().flat_map(|occurrence| [occurrence.times.start, occurrence.times.end]));
         change_times.sort_unstable();
         change_times.dedup();
-        ResolvedSlot { slot, candidates, occurrences, change_times, validator_faults: OnceLock::new() }
+        ResolvedSlot { slot, candidates, occurrences, change_times }
     }
 }
 
@@ -101,7 +99,7 @@ impl Occurrence {
         (self.fault_index, self.draw_index)
     }
 
-    pub fn get_effect(&self, faults: &[Fault], context: &FaultContext) -> &Effect {
+    pub fn get_effect(&self, faults: &[FaultEntry], context: &FaultContext) -> &Effect {
         self.effect.get_or_init(|| {
             let effect = faults[self.fault_index].resolve_effect(context, self.draw_index);
             effect.expect("the validity of a fault does not depend on its draws")

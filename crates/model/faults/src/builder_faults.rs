@@ -1,8 +1,25 @@
-//! What a faulty builder or validator does in one slot.
+//! What a faulty builder does to its block in one slot. These faults interact, so one wrapper carries them all out.
 
-use crate::VanishPoint;
+use crate::key::{AnyKey, Key};
+use crate::resolver::Resolver;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
 use slotsim_types::Nanos;
-use slotsim_values::selection::NodeSet;
+use slotsim_values::error::SettingResult;
+use slotsim_values::selection::{NodeSet, Recipients};
+use slotsim_values::units::{Share, SlotTime};
+
+const RELEASE_AT: Key<SlotTime> =
+    Key::new("release_at", "when the rest get it, from the start of the slot. Default: never.");
+const RECIPIENTS: Key<Recipients> = Key::new("recipients", "the validators that get it on schedule. Default: none.");
+
+/// The last thing that a vanishing builder sends for its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum VanishPoint {
+    Bid,
+    Payload,
+}
 
 /// The proving cost that a `prover-killer` declares: the higher of these two.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -18,12 +35,12 @@ pub struct InjectedCost {
 pub struct BuilderFaults {
     /// `slow-builder`: multiplies the CPU time of the proof, but not its declared cost.
     pub proving_time_factor: Option<f64>,
-    /// `prover-killer`: the declared cost. [`crate::ScenarioWorkload`] applies it, so no wrapper needs to.
+    /// `prover-killer`: the declared cost. The workload applies it, so no wrapper needs to.
     pub proving_cost: Option<InjectedCost>,
     pub vanish: Option<VanishPoint>,
     pub withhold_payload: Option<Withholding>,
     pub withhold_proof: Option<Withholding>,
-    pub split_view: Option<SplitView>,
+    pub split_view: Option<SplitRelease>,
     /// The builder publishes a proof that does not verify.
     pub invalid_proof: bool,
     /// The builder publishes an earlier block's proof.
@@ -48,7 +65,7 @@ pub struct Withholding {
 
 /// A proof that is timed to reach only some validators by the observation deadline.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SplitView {
+pub struct SplitRelease {
     pub recipients: NodeSet,
     /// When the proof is sent to `recipients`, as an offset from the start of the slot.
     pub early_release_at: Nanos,
@@ -59,14 +76,23 @@ pub struct SplitView {
 }
 
 impl Withholding {
-    pub(super) fn merge_with(&mut self, other: &Withholding) {
+    pub(crate) const KEYS: &[&dyn AnyKey] = &[&RELEASE_AT, &RECIPIENTS];
+
+    pub(crate) fn resolve_keys(resolver: &Resolver) -> SettingResult<Withholding> {
+        Ok(Withholding {
+            release_at: resolver.resolve_optional_delay(&RELEASE_AT)?,
+            recipients: resolver.select_recipients(&RECIPIENTS, Share::ZERO)?,
+        })
+    }
+
+    pub(crate) fn merge_with(&mut self, other: &Withholding) {
         self.release_at = self.release_at.zip(other.release_at).map(|(own, other)| own.max(other));
         self.recipients.intersect_with(&other.recipients);
     }
 }
 
-impl SplitView {
-    pub(super) fn merge_with(&mut self, other: &SplitView) {
+impl SplitRelease {
+    pub(crate) fn merge_with(&mut self, other: &SplitRelease) {
         self.recipients.intersect_with(&other.recipients);
         self.early_release_at = self.early_release_at.max(other.early_release_at);
         self.late_release_at = self.late_release_at.max(other.late_release_at);
@@ -74,11 +100,10 @@ impl SplitView {
     }
 }
 
-/// The faults of one validator in one slot. The default is an honest validator.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ValidatorFaults {
-    pub equivocate: bool,
-    pub false_observation: bool,
-    pub false_sync: bool,
-    pub invalid_signature: bool,
+/// Sets `merged` to `fault`, or combines it with the fault of the same kind that is already there.
+pub(crate) fn merge_fault<T: Clone>(merged: &mut Option<T>, fault: &T, merge_with: impl FnOnce(&mut T, &T)) {
+    match merged {
+        Some(merged) => merge_with(merged, fault),
+        None => *merged = Some(fault.clone()),
+    }
 }
