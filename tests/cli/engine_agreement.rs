@@ -55,6 +55,16 @@ fn simple_strategy_with_unpaced_gossip_gives_the_virtual_rows() {
 }
 
 #[test]
+fn backlog_payload_deadline_and_growing_penalty_give_the_virtual_rows() {
+    let settings = "transactions.rate = 3\nprotocol.noop_target = '1%'\ntiming.payload_deadline = '40%'
+        faults = [
+            { kind = 'withhold-payload', slots = '3-4', release_at = '50%' },
+            { kind = 'crash', validators = '1', builders = 'all', slots = '7' },
+        ]";
+    assert_engines_agree(&Workspace::new(14, settings), "--clock fast");
+}
+
+#[test]
 fn blocks_that_fit_the_deadline_give_the_virtual_rows() {
     let settings = "builders.strategies = [{ builders = 'all', strategy = 'fit-deadline' }]
         builders.safety_margin = '97%'\nprover.estimate_error = 0.5";

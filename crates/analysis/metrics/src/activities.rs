@@ -30,9 +30,9 @@ impl Activities {
                     activity.economics = Some(economics.clone());
                 }
             }
-            Entry::FittedValues(values) => {
-                if let Some(block) = self.get_block_activity(values.block) {
-                    block.fitted_values = Some(*values);
+            Entry::BlockEconomics(terms) => {
+                if let Some(block) = self.get_block_activity(terms.block) {
+                    block.economics = Some(terms.economics.clone());
                 }
             }
             Entry::BlockFaults(labels) => {

@@ -3,8 +3,8 @@
 use crate::reason::LossCause;
 use slotsim_checker::RunHistory;
 use slotsim_recording::{
-    ArrivalGroup, ArrivalKey, BinScale, CounterKind, ExtremeArrivals, FailureKind, FittedValues, Histogram, HostDelay,
-    MilestoneKind, OffsetArrival, SampleKind, SlotEconomics, find_rank,
+    ArrivalGroup, ArrivalKey, BinScale, CounterKind, ExtremeArrivals, FailureKind, Histogram, HostDelay, MilestoneKind,
+    OffsetArrival, SampleKind, SlotEconomics, find_rank,
 };
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
@@ -137,7 +137,8 @@ impl SlotActivity {
     /// Counts the viewers of the main block that reported its payload on time apart from their views. A validator can have
     /// dropped it since, or have frozen its view on a clock that was ahead. Call after [`Self::select_arrivals`].
     pub fn include_reported_payloads(&mut self, config: &Config, saved_id: Option<Digest>) {
-        let first_late_bin = BinScale::new(config.timing.slot_duration).get_bin(config.timing.observation_deadline + 1);
+        let first_late_bin =
+            BinScale::new(config.timing.slot_duration).get_bin(config.timing.get_payload_deadline() + 1);
         let on_time_count = self.samples[SampleKind::PayloadArrival as usize].count_up_to(first_late_bin - 1) as usize;
         if let Some(block) = self.blocks.iter_mut().find(|block| Some(block.id) == saved_id) {
             let viewer_count = (on_time_count + block.viewers.len()).saturating_sub(config.validator_count as usize);
@@ -186,7 +187,7 @@ pub(crate) struct BlockActivity {
     pub proposal: Option<(NodeId, Nanos)>,
     /// It replaces the slot's label.
     pub fault_label: Option<String>,
-    pub fitted_values: Option<FittedValues>,
+    pub economics: Option<SlotEconomics>,
     pub commitment: Option<Digest>,
     /// Validators that prevoted or refused to. Only the first refusal of each counts.
     pub responders: Bitmap,

@@ -154,6 +154,7 @@ impl Analysis {
             speedup: report.speedup.unwrap_or(get_automatic_speedup(to_milliseconds(config.timing.slot_duration))),
             prevote_deadline_ms: to_milliseconds(config.timing.prevote_deadline),
             observation_deadline_ms: to_milliseconds(config.timing.observation_deadline),
+            payload_deadline_ms: config.timing.payload_deadline.map(to_milliseconds),
             promises: self.checker.get_final_promises(),
             fault_model_exceeded_in_slot: fault_model.excesses.first().map(|excess| excess.first_slot),
             fault_model_excesses: fault_model.excesses.clone(),
@@ -173,6 +174,8 @@ impl Analysis {
             queue_drop_count: statistics.queue_drop_count,
             proven_bytes_per_second: None,
             proposer_revenue: 0,
+            transaction_latency_p50_ms: None,
+            transaction_latency_p99_ms: None,
             time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::Saved),
             clock: report.clock,
             wall_time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::WallSaved),
@@ -262,7 +265,8 @@ impl Analysis {
             activity.fault_label = label;
         }
         let block = activity.find_main_block(block_id).unwrap_or(&inactive_block);
-        let data = SlotData { run, slot, record, terms, activity: &activity, block };
+        let backlog_bytes = self.statistics.transactions.as_ref().map(|queue| queue.get_backlog_bytes(slot));
+        let data = SlotData { run, slot, record, terms, activity: &activity, block, backlog_bytes };
         let (explanation, deliveries) =
             (explain_outcome(&data, verdict, &self.activities), Deliveries::new(&data, &self.attacks));
         let (row, missing_receivers) = (SlotRow::new(&data, &explanation, &deliveries), deliveries.missing_receivers);

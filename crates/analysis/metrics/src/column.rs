@@ -41,6 +41,9 @@ implement_cell_value! {
 pub(crate) enum ColumnSource {
     /// The run's inputs alone, so the values are equal on both engines.
     Model,
+    /// Like `Model`, in a column that is empty unless the scenario has an optional setting. The model digest omits
+    /// empty cells of it, so that adding such a column changes no other run's digest.
+    OptionalModel,
     /// The keys and the backend too, as for ids and roots.
     Keys,
     /// The speed of the host.

@@ -23,6 +23,7 @@ mod stalls;
 mod statistics;
 mod summary;
 mod summary_text;
+mod transactions;
 
 pub use analysis::{Analysis, RowReceivers};
 pub use attacks::AttackResult;

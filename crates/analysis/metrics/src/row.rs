@@ -15,7 +15,9 @@ use slotsim_types::{Digest, Nanos};
 
 /// Returns whether `name` is a column of `slots.csv` that is equal on both engines. `model_digest` covers exactly these.
 pub fn is_model_column(name: &str) -> bool {
-    SlotRow::COLUMN_SOURCES.contains(&(name, ColumnSource::Model))
+    [ColumnSource::Model, ColumnSource::OptionalModel]
+        .iter()
+        .any(|&source| SlotRow::COLUMN_SOURCES.contains(&(name, source)))
 }
 
 /// Bytes that are already encoded, and so get no length prefix.
@@ -84,7 +86,9 @@ macro_rules! define_row {
             /// Returns the `model_digest` of a table that ends with this row, and whose earlier rows have `digest`.
             pub fn extend_model_digest(&self, digest: Digest) -> Digest {
                 let mut bytes = Vec::new();
-                $(if ColumnSource::$source == ColumnSource::Model {
+                $(if ColumnSource::$source == ColumnSource::Model
+                    || (ColumnSource::$source == ColumnSource::OptionalModel && self.$name != <$type>::default())
+                {
                     borsh::to_writer(&mut bytes, &self.$name).expect("a cell is not NaN");
                 })*
                 Digest::compute("slotsim/model-row", &(digest, RawBytes(bytes)))
@@ -183,6 +187,8 @@ define_row! {
     noop_penalty: Option<u64> [Model] = data.get_noop_penalty(),
     /// Whether a rational builder withheld its proof; `None` if the builder had no such option.
     option_exercised: Option<bool> [Model] = data.is_option_exercised(),
+    /// The transactions that wait when the builders bid.
+    backlog_bytes: Option<u64> [OptionalModel] = data.backlog_bytes,
 }
 
 impl SlotRow {

@@ -19,6 +19,8 @@ pub(crate) struct SlotData<'a> {
     pub activity: &'a SlotActivity,
     /// [`SlotActivity::find_main_block`], or a block without activity.
     pub block: &'a BlockActivity,
+    /// `None` without arriving transactions.
+    pub backlog_bytes: Option<u64>,
 }
 
 impl SlotData<'_> {
@@ -54,18 +56,16 @@ impl SlotData<'_> {
 
     /// Returns `None` unless the slot was saved with a builder's block.
     pub fn get_economics(&self) -> Option<&SlotEconomics> {
-        self.record?.builder.and(self.activity.economics.as_ref())
+        self.record?.builder.and(self.block.economics.as_ref().or(self.activity.economics.as_ref()))
     }
 
     pub fn get_block_value(&self) -> Option<u64> {
         let draw_base_value = || slotsim_scenario::draw_base_value(self.run.config.seed, self.slot);
-        let get_whole_value = || self.get_economics().map_or_else(draw_base_value, |economics| economics.block_value);
-        self.terms.map(|_| self.block.fitted_values.map_or_else(get_whole_value, |values| values.block_value))
+        self.terms.map(|_| self.get_economics().map_or_else(draw_base_value, |economics| economics.block_value))
     }
 
     pub fn get_final_value(&self) -> Option<i64> {
-        let whole_value = self.get_economics()?.final_value;
-        Some(self.block.fitted_values.map_or(whole_value, |values| values.final_value))
+        Some(self.get_economics()?.final_value)
     }
 
     pub fn get_noop_penalty(&self) -> Option<u64> {

@@ -5,6 +5,7 @@ use crate::{
     reason::RowOutcome,
     row::SlotRow,
     slot_statistics::{BuilderResult, RunLength, SlotStatistics},
+    transactions::TransactionQueue,
 };
 use serde::{Deserialize, Serialize};
 use slotsim_checker::Chain;
@@ -38,6 +39,12 @@ pub struct Histograms {
     /// The arrivals that rank last in their row and followed it. They are in the bins, and not in `missing_arrivals`.
     #[serde(default, skip_serializing_if = "MissingArrivals::is_empty")]
     pub late_arrivals: MissingArrivals,
+    /// From the arrival of a transaction until half of the nodes have saved the proven block that includes it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub transaction_latency_ms: Vec<(f64, u64)>,
+    /// The transactions without a latency at the end of the run, which rank last; `None` without `[transactions]`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsaved_transaction_count: Option<u64>,
 }
 
 /// In milliseconds. A percentile that falls among the saves of [`Histograms::missing_save_count`] is `None`.
@@ -93,6 +100,7 @@ pub(crate) struct Statistics {
     noop_run_length: u64,
     noop_run_counts: BTreeMap<u64, u64>,
     pub slots: SlotStatistics,
+    pub transactions: Option<TransactionQueue>,
     pub digest: Digest,
     pub model_digest: Digest,
     overloaded_slots: Vec<u64>,
@@ -121,6 +129,7 @@ impl Statistics {
             noop_run_length: 0,
             noop_run_counts: BTreeMap::new(),
             slots,
+            transactions: TransactionQueue::new(config),
             digest: Digest::default(),
             model_digest: Digest::default(),
             overloaded_slots: Vec::new(),
@@ -215,6 +224,7 @@ impl Statistics {
     /// `missing_save_count` saves rank last in `row`, whose times to save are now final.
     pub fn add_released_row(&mut self, row: &SlotRow, missing_save_count: u64) {
         self.released_slot = Slot(row.slot);
+        self.transactions.iter_mut().for_each(|queue| queue.add_latencies(row));
         self.missing_save_count += if row.is_marked() { 0 } else { missing_save_count };
         self.digest = Digest::compute("slotsim/row", &(self.digest, row));
         self.model_digest = row.extend_model_digest(self.model_digest);
@@ -223,6 +233,7 @@ impl Statistics {
     /// The times to save of `row` may still change.
     pub fn add_row(&mut self, row: &SlotRow) {
         self.slots.add_row(row);
+        self.transactions.iter_mut().for_each(|queue| queue.add_row(row));
         if row.outcome == RowOutcome::Proven && self.noop_run_length > 0 {
             *self.noop_run_counts.entry(std::mem::take(&mut self.noop_run_length)).or_default() += 1;
         }
@@ -280,6 +291,12 @@ impl Statistics {
             missing_save_count: self.missing_save_count,
             missing_arrivals: self.missing_arrivals,
             late_arrivals: self.late_arrivals,
+            transaction_latency_ms: self
+                .transactions
+                .as_ref()
+                .map(TransactionQueue::list_latency_bins)
+                .unwrap_or_default(),
+            unsaved_transaction_count: self.transactions.as_ref().map(TransactionQueue::count_unsaved_transactions),
         }
     }
 }
@@ -300,6 +317,10 @@ impl SlotStatistics {
 }
 
 impl Histograms {
+    pub fn find_transaction_latency_ms(&self, percent: u64) -> Option<f64> {
+        Histograms::find_percentile(&self.transaction_latency_ms, self.unsaved_transaction_count?, percent)
+    }
+
     /// Returns a percentile of `bins`, after which `missing_count` samples rank last; `None` if it falls among those.
     pub fn find_percentile(bins: &[(f64, u64)], missing_count: u64, percent: u64) -> Option<f64> {
         let count = bins.iter().map(|&(_, count)| count).sum::<u64>() + missing_count;

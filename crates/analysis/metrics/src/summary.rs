@@ -34,6 +34,9 @@ pub struct Summary {
     pub speedup: f64,
     pub prevote_deadline_ms: f64,
     pub observation_deadline_ms: f64,
+    /// Present only if it precedes the observation deadline.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payload_deadline_ms: Option<f64>,
     pub promises: Promises,
     /// The first slot in which W or more validators were faulty.
     pub fault_model_exceeded_in_slot: Option<u64>,
@@ -74,6 +77,11 @@ pub struct Summary {
     /// The sum of the bids that were paid, in gwei.
     #[serde(default)]
     pub proposer_revenue: u64,
+    /// Percentiles of [`Histograms::transaction_latency_ms`]. Each is absent if it falls among the unsaved transactions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transaction_latency_p50_ms: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transaction_latency_p99_ms: Option<f64>,
     pub time_to_save_ms: Option<SaveTimePercentiles>,
     /// The mode of the live engine's clock. All times without `wall` in their name are on that clock.
     #[serde(default)]
@@ -120,6 +128,8 @@ impl Summary {
         let seconds = row_count as f64 * self.get_real_world_slot_seconds();
         self.proven_bytes_per_second =
             self.slots.proven_bytes.map(|byte_count| (1e3 * byte_count as f64 / seconds).round() / 1e3);
+        [self.transaction_latency_p50_ms, self.transaction_latency_p99_ms] =
+            [50, 99].map(|percent| self.histograms.find_transaction_latency_ms(percent));
         self.proposer_revenue =
             self.slots.builders.iter().map(|builder| builder.bids_paid).fold(0, u64::saturating_add);
     }

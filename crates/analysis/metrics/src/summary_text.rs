@@ -51,6 +51,11 @@ impl Summary {
                 format!("{rate:.1} kB/s proven in real-world time; proposers earned {revenue:.3} ETH"),
             ));
         }
+        if let Some(unsaved_count) = self.histograms.unsaved_transaction_count {
+            let [p50, p99] = [self.transaction_latency_p50_ms, self.transaction_latency_p99_ms]
+                .map(|latency| latency.map_or("unknown".into(), |latency| format!("{latency:.0} ms")));
+            lines.push(("transactions", format!("latency p50 {p50}, p99 {p99}; {unsaved_count} still wait")));
+        }
         lines.extend(describe_options(&slots.builders).map(|text| ("free option", text)));
         let time_base = if self.has_protocol_times() { " (protocol time)" } else { "" };
         for (label, times, suffix) in

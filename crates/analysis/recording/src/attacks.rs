@@ -61,34 +61,36 @@ fn list_release_targets(config: &Config, faults: &BuilderFaults) -> Vec<AttackTa
     if faults.vanish == Some(VanishPoint::Bid) {
         return Vec::new();
     }
+    let (payload_deadline, proof_deadline) = (config.timing.get_payload_deadline(), config.timing.observation_deadline);
     // A release before the deadline asks for no particular count.
-    let count_recipients = |withholding: &Withholding| {
-        let is_withheld = withholding.release_at.is_none_or(|time| time >= config.timing.observation_deadline);
+    let count_recipients = |withholding: &Withholding, deadline| {
+        let is_withheld = withholding.release_at.is_none_or(|time| time >= deadline);
         is_withheld.then_some(withholding.recipients.len())
     };
-    let payload_recipient_count = faults.withhold_payload.as_ref().and_then(count_recipients);
+    let payload_recipient_count =
+        faults.withhold_payload.as_ref().and_then(|it| count_recipients(it, payload_deadline));
     let payload_target =
         payload_recipient_count.map(|recipient_count| AttackTarget::WithholdPayload { recipient_count });
     let proof_target = match faults {
         _ if faults.vanish.is_some() || faults.invalid_proof || faults.replay_proof || faults.bad_encoding => None,
-        BuilderFaults { withhold_proof: Some(withholding), .. } => {
-            count_recipients(withholding).map(|recipient_count| AttackTarget::WithholdProof { recipient_count })
-        }
+        BuilderFaults { withhold_proof: Some(withholding), .. } => count_recipients(withholding, proof_deadline)
+            .map(|recipient_count| AttackTarget::WithholdProof { recipient_count }),
         BuilderFaults { split_view: Some(split), .. } => {
             Some(AttackTarget::SplitView { recipient_count: split.recipients.len() })
         }
         BuilderFaults { proving_cost: Some(_), .. } => Some(AttackTarget::ProverKiller),
         _ => faults.proving_time_factor.map(|_| AttackTarget::SlowBuilder),
     };
-    let is_first_sent_late = |withholding: &Option<Withholding>| {
-        withholding.as_ref().is_some_and(|it| it.release_at.is_some() && count_recipients(it) == Some(0))
+    let is_first_sent_late = |withholding: &Option<Withholding>, deadline| {
+        withholding.as_ref().is_some_and(|it| it.release_at.is_some() && count_recipients(it, deadline) == Some(0))
     };
     let is_proof_late = match proof_target {
-        Some(AttackTarget::WithholdProof { .. }) => is_first_sent_late(&faults.withhold_proof),
+        Some(AttackTarget::WithholdProof { .. }) => is_first_sent_late(&faults.withhold_proof, proof_deadline),
         _ => matches!(proof_target, Some(AttackTarget::SplitView { recipient_count: 0 })),
     };
     let late_releases = [
-        is_first_sent_late(&faults.withhold_payload).then_some(AttackTarget::LateRelease(SampleKind::PayloadArrival)),
+        is_first_sent_late(&faults.withhold_payload, payload_deadline)
+            .then_some(AttackTarget::LateRelease(SampleKind::PayloadArrival)),
         is_proof_late.then_some(AttackTarget::LateRelease(SampleKind::ProofArrival)),
     ];
     payload_target.into_iter().chain(proof_target).chain(late_releases.into_iter().flatten()).collect()

@@ -90,18 +90,21 @@ impl ClockHistory {
 
     /// Returns whether an arrival of `view` was later than the deadline in true time, by more than `clock_skew` explains.
     pub fn is_late(&self, config: &Config, validator: NodeId, view: &FrozenView) -> bool {
-        let limit = config.get_observation_deadline(view.block.slot) + self.scenario.get_max_clock_skew();
+        let slot = view.block.slot;
         let arrivals = [
-            (Some(view.block_received_at), None),
-            (view.payload_received_at, Some(MilestoneKind::PayloadPublished)),
-            (view.proof_received_at, Some(MilestoneKind::ProofPublished)),
+            (Some(view.block_received_at), None, config.get_observation_deadline(slot)),
+            (view.payload_received_at, Some(MilestoneKind::PayloadPublished), config.get_payload_deadline(slot)),
+            (view.proof_received_at, Some(MilestoneKind::ProofPublished), config.get_observation_deadline(slot)),
         ];
-        self.was_slow_since(validator, limit)
-            && arrivals.into_iter().any(|(reading, kind)| {
-                let release = self.releases.iter().find(|release| (release.0, Some(release.1)) == (view.block, kind));
-                let released_at = release.map_or(Nanos::MIN, |release| release.2);
-                reading.is_some_and(|reading| self.find_true_time(validator, reading, released_at) > limit)
-            })
+        arrivals.into_iter().any(|(reading, kind, deadline)| {
+            let limit = deadline + self.scenario.get_max_clock_skew();
+            self.was_slow_since(validator, limit)
+                && reading.is_some_and(|reading| {
+                    let release =
+                        self.releases.iter().find(|release| (release.0, Some(release.1)) == (view.block, kind));
+                    self.find_true_time(validator, reading, release.map_or(Nanos::MIN, |release| release.2)) > limit
+                })
+        })
     }
 
     /// Converts the `samples` of one payload or proof to true time. Returns `None` for a block, and if there are none.

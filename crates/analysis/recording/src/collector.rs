@@ -10,7 +10,9 @@ use crate::{
 };
 use slotsim_scenario::TraceFilter;
 use slotsim_state::Saveable;
-use slotsim_types::{Availability, BlockRef, Config, Event, FrozenView, Nanos, NodeId, Slot, StatementKind, View};
+use slotsim_types::{
+    Availability, BidBasis, BlockRef, Config, Event, FrozenView, Nanos, NodeId, Slot, StatementKind, View,
+};
 use std::sync::Arc;
 
 /// Accumulates inputs for `Recorder::advance`. An engine may use one for each thread.
@@ -64,6 +66,8 @@ impl EventCollector {
             &Event::Recovered { first_slot } => batch.add_action(node, Action::Recovered { first_slot }, 0),
             &Event::ExecutionLag { is_lagging } => batch.add_action(node, Action::ExecutionLag { is_lagging }, 0),
             Event::Proposed(block) => {
+                let basis = block.get_bid_basis(config);
+                batch.bid_bases.extend((basis != BidBasis::default()).then(|| (block.get_ref(), basis)));
                 batch.commitments.insert(block.get_ref(), block.commitment);
                 let kind = MilestoneKind::Proposed { builder: block.builder };
                 batch.milestones.push(create_milestone(block.get_ref(), kind))
@@ -300,14 +304,15 @@ impl EventCollector {
     }
 }
 
-/// Compares the recorded arrival times with the deadline, whatever view the validator derived from them.
+/// Compares the recorded arrival times with their deadlines, whatever view the validator derived from them.
 fn compare_with_deadline(config: &Config, view: &FrozenView) -> ViewReport {
     let deadline = config.get_slot_start(view.block.slot) + config.timing.observation_deadline;
+    let payload_deadline = config.get_slot_start(view.block.slot) + config.timing.get_payload_deadline();
     ViewReport {
         block: view.block,
         view: view.view,
         is_block_on_time: view.block_received_at <= deadline,
-        is_payload_on_time: view.payload_received_at.is_some_and(|time| time <= deadline),
+        is_payload_on_time: view.payload_received_at.is_some_and(|time| time <= payload_deadline),
         is_proof_on_time: view.proof_received_at.is_some_and(|time| time <= deadline),
         has_invalid_proof: view.has_invalid_proof,
     }

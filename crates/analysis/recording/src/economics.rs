@@ -4,7 +4,7 @@ use crate::batch::SlotBatch;
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_scenario::{ScenarioWorkload, units::Share};
 use slotsim_state::Saveable;
-use slotsim_types::{BlockRef, Config, Slot, Workload};
+use slotsim_types::{BidBasis, BlockRef, Config, NodeId, Slot, Workload};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What the scenario draws for one slot, whichever builder wins it.
@@ -23,35 +23,53 @@ pub struct SlotEconomics {
 pub fn list_slot_economics(config: &Config, workload: &ScenarioWorkload, batch: &SlotBatch) -> Vec<SlotEconomics> {
     let block_slots = batch.milestones.iter().map(|milestone| milestone.block.slot).filter(|&slot| slot > batch.slot);
     let slots: BTreeSet<Slot> = block_slots.chain([batch.slot]).collect();
-    slots.into_iter().map(|slot| SlotEconomics::new(config, workload, slot)).collect()
+    slots
+        .into_iter()
+        .map(|slot| SlotEconomics::new(config, workload, slot, workload.get_block_value(slot), BidBasis::default()))
+        .collect()
 }
 
-/// The values of a block that its builder has fitted to the deadline. They replace those of [`SlotEconomics`].
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Saveable)]
-pub struct FittedValues {
+/// The terms of a block that is smaller than a whole one, or whose penalty has grown. They replace [`SlotEconomics`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BlockEconomics {
     pub block: BlockRef,
-    pub block_value: u64,
-    pub final_value: i64,
+    pub economics: SlotEconomics,
 }
 
-/// Returns the values of the blocks that were proposed in `batch`, and that are worth less than a whole block.
-pub fn list_fitted_values(workload: &ScenarioWorkload, batch: &SlotBatch) -> Vec<FittedValues> {
-    let values = batch.iter_proposals().map(|(block, builder)| {
-        let block_value = workload.get_fitted_value(block.slot, builder);
-        FittedValues { block, block_value, final_value: workload.get_final_value(block.slot, block_value) }
-    });
-    values.filter(|values| values.block_value != workload.get_block_value(values.block.slot)).collect()
+/// `bid_bases` has the blocks that were proposed in `batch` on another basis than the default.
+pub fn list_block_economics(
+    config: &Config,
+    workload: &ScenarioWorkload,
+    batch: &SlotBatch,
+    bid_bases: &BTreeMap<BlockRef, BidBasis>,
+) -> Vec<BlockEconomics> {
+    let find_economics = |(block, builder): (BlockRef, NodeId)| {
+        let basis = bid_bases.get(&block).copied().unwrap_or_default();
+        let block_value = workload.get_fitted_value(block.slot, builder, basis);
+        (basis != BidBasis::default() || block_value != workload.get_block_value(block.slot)).then(|| BlockEconomics {
+            block,
+            economics: SlotEconomics::new(config, workload, block.slot, block_value, basis),
+        })
+    };
+    batch.iter_proposals().filter_map(find_economics).collect()
 }
 
 impl SlotEconomics {
-    fn new(config: &Config, workload: &ScenarioWorkload, slot: Slot) -> SlotEconomics {
-        let find_option = |(index, builder)| Some((index, workload.find_proof_option(slot, builder)?.is_exercised));
-        let block_value = workload.get_block_value(slot);
+    fn new(
+        config: &Config,
+        workload: &ScenarioWorkload,
+        slot: Slot,
+        block_value: u64,
+        basis: BidBasis,
+    ) -> SlotEconomics {
+        let find_option =
+            |(index, builder)| Some((index, workload.find_proof_option(slot, builder, basis)?.is_exercised));
+
         SlotEconomics {
             slot,
             block_value,
             final_value: workload.get_final_value(slot, block_value),
-            noop_penalty: workload.get_noop_penalty(slot).0,
+            noop_penalty: workload.get_noop_penalty(slot, basis).0,
             options: (0..).zip(config.iter_builders()).filter_map(find_option).collect(),
         }
     }

@@ -4,7 +4,7 @@ use crate::{
     arrivals::{Arrivals, OffsetArrivals, TrueTimes},
     attacks::AttackTarget,
     batch::{BatchFailures, FastClocks, OffsetChanges, SlotBatch, SlotConditions},
-    economics::{FittedValues, SlotEconomics},
+    economics::{BlockEconomics, SlotEconomics},
     input::FailureKind,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -85,7 +85,7 @@ pub enum Entry {
     },
     /// Those of the next batch, unless there are none.
     OffsetChanges(OffsetChanges),
-    FittedValues(FittedValues),
+    BlockEconomics(BlockEconomics),
 }
 
 /// An unplanned failure that has cost only wall time.

@@ -8,7 +8,9 @@ use crate::{
     input::RetrievalResult,
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, BlockRef, Config, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, Slot};
+use slotsim_types::{
+    BidBasis, Bitmap, BlockRef, Config, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, Slot,
+};
 use std::collections::{BTreeMap, HashMap};
 
 /// Up to this many distinct actions are searched linearly. Only catch-up and the end of a stall produce more.
@@ -36,6 +38,8 @@ pub struct OpenBatch {
     /// A node, with the bytes and the messages that it sent.
     pub node_traffic: Vec<(NodeId, u64, u64)>,
     pub commitments: BTreeMap<BlockRef, Digest>,
+    /// Of the proposed blocks whose basis is not the default.
+    pub bid_bases: BTreeMap<BlockRef, BidBasis>,
     counters: Vec<((Slot, CounterKind), u64)>,
     pub milestones: Vec<Milestone>,
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
@@ -144,6 +148,7 @@ impl OpenBatch {
         other.vote_times.into_iter().for_each(|(slot, times)| get_or_insert(&mut self.vote_times, slot).extend(times));
         self.node_traffic.extend(other.node_traffic);
         self.commitments.extend(other.commitments);
+        self.bid_bases.extend(other.bid_bases);
         self.milestones.extend(other.milestones);
         self.retrievals.extend(other.retrievals);
         self.failed_retrievals.extend(other.failed_retrievals);

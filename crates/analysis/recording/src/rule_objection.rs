@@ -13,7 +13,7 @@ pub struct RuleObjection {
     pub is_proof_late: bool,
 }
 
-/// Returns `None` if the observation deadline explains every arrival of `view` that `rule` refuses.
+/// Returns `None` if the deadlines explain every arrival of `view` that `rule` refuses.
 pub(crate) fn find_rule_objection(
     config: &Config,
     rule: &dyn slotsim_spec::voting::VotingRule,
@@ -27,8 +27,8 @@ pub(crate) fn find_rule_objection(
             slotsim_spec::views::Arrivals { slot, block, payload: Some(payload), proof: Some(proof) },
         )
     };
-    let [payload, proof] =
-        [view.payload_received_at, view.proof_received_at].map(|time| time.filter(|&time| time <= deadline));
+    let payload = view.payload_received_at.filter(|&time| time <= config.get_payload_deadline(slot));
+    let proof = view.proof_received_at.filter(|&time| time <= deadline);
     if payload.zip(proof).is_some_and(|(payload, proof)| is_timely(block, payload, proof)) {
         return None;
     }

@@ -182,7 +182,7 @@ fn sample_workload(scenario: &Scenario, config: &Config) -> (f64, f64) {
     let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
     let (builder, slot_count) = (config.get_builder_id(0), scenario.get_slot_count());
     let slots = (1..=slot_count).step_by(slot_count.div_ceil(SAMPLED_SLOT_COUNT) as usize);
-    let plans: Vec<_> = slots.map(|slot| workload.get_bid_plan(Slot(slot), builder)).collect();
+    let plans: Vec<_> = slots.map(|slot| workload.get_bid_plan(Slot(slot), builder, Default::default())).collect();
     let payload_bytes: f64 = plans.iter().map(|plan| f64::from(plan.payload_bytes)).sum();
     // The next block cancels an unfinished proof.
     let get_proving_time = |cost| {

@@ -167,6 +167,7 @@ impl BlockCodec {
             Arc::new(Proof { claim, signature })
         });
         let header = Hashed::new(Header {
+            parent_totals: Default::default(),
             slot,
             parent_certificate: self.expand_aggregate(parent_certificate, Statement::new_prevote(parent_ref)),
             parent_proof,

@@ -17,7 +17,7 @@ macro_rules! include_scenarios {
 }
 
 /// Every built-in scenario, in the order in which they are listed.
-pub const BUILTIN_SCENARIOS: [BuiltinScenario; 9] = include_scenarios!(
+pub const BUILTIN_SCENARIOS: [BuiltinScenario; 10] = include_scenarios!(
     "quickstart",
     "standard",
     "max-payload",
@@ -26,7 +26,8 @@ pub const BUILTIN_SCENARIOS: [BuiltinScenario; 9] = include_scenarios!(
     "noop-run",
     "partition",
     "third-down",
-    "real-time-prover"
+    "real-time-prover",
+    "epbs"
 );
 
 impl BuiltinScenario {

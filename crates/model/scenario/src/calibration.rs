@@ -207,7 +207,8 @@ fn convert_share(share: f64) -> SlotTime {
 /// Returns a run without faults that has one slot for each of `blocks`.
 fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
     let slots = blocks.len() as u64;
-    let mut pilot = Settings { slots, extra_slots: 2, faults: Vec::new(), trace: None, ..settings.clone() };
+    let mut pilot =
+        Settings { slots, extra_slots: 2, faults: Vec::new(), trace: None, transactions: None, ..settings.clone() };
     let create_overrides = |(slot, block): (u64, &PilotBlock)| {
         let slots = IndexRanges::from_range(slot..=slot);
         (

@@ -2,9 +2,9 @@
 //! (`docs/concepts/economics.md`, `journal/decisions/economics.md`). Amounts are in gwei.
 
 use crate::settings::{LatePayloadSettings, Settings, Strategy};
-use slotsim_types::{Config, GossipMode, INITIAL_WINDOW_BYTES, Nanos, Slot, derive_random};
+use slotsim_types::{BidBasis, Config, GossipMode, INITIAL_WINDOW_BYTES, NOOP_UNIT, Nanos, Slot, derive_random};
 use slotsim_values::distribution::{convert_to_lognormal, convert_to_normal};
-use slotsim_values::error::{SettingResult, check_range};
+use slotsim_values::error::{SettingError, SettingResult, check_range};
 use slotsim_values::selection::{NodeGroup, NodeSet, SelectionScope};
 use slotsim_values::units::{Duration, Share, SlotTime};
 use std::f64::consts::SQRT_2;
@@ -31,6 +31,7 @@ const ANNOUNCED_HOP_ROUND_TRIP_COUNT: Nanos = 3;
 const MAX_ERROR_DEVIATIONS: f64 = 4.0;
 
 const DEFAULT_SAFETY_MARGIN: Share = Share::from_percent(20);
+const DEFAULT_PENALTY_STEP: Share = Share::from_percent(10);
 const MAX_ESTIMATE_ERROR: f64 = 2.0;
 const MAX_VOLATILITY: Share = Share::from_percent(1000);
 const MAX_NOOP_PENALTY: Share = Share::from_percent(10_000);
@@ -72,7 +73,8 @@ pub(crate) struct Economics {
     volatility: f64,
     size_weight: f64,
     cost_weight: f64,
-    pub noop_penalty: Share,
+    noop_penalty: Share,
+    penalty_step: Share,
     pub proving_budget: ProvingBudget,
     estimate_error: f64,
     safety_margin: f64,
@@ -117,6 +119,11 @@ impl Economics {
         };
         let safety_margin = settings.builders.safety_margin.unwrap_or(DEFAULT_SAFETY_MARGIN);
         let estimate_error = settings.prover.estimate_error.unwrap_or(0.0);
+        if economics.penalty_step.is_some() && settings.protocol.noop_target.is_none() {
+            let message = "it needs `protocol.noop_target`, the share of no-ops above which the penalty grows";
+            return Err(SettingError::new("economics.penalty_step", message));
+        }
+        let penalty_step = economics.penalty_step.unwrap_or(DEFAULT_PENALTY_STEP);
         Ok(Economics {
             seed: settings.seed,
             slot_duration: timing.slot_duration,
@@ -125,6 +132,7 @@ impl Economics {
             cost_weight: check_share("cost_weight", economics.cost_weight, Share(Share::ONE.0 - size_weight.0))?
                 .as_f64(),
             noop_penalty: check_share("noop_penalty", economics.noop_penalty, MAX_NOOP_PENALTY)?,
+            penalty_step: check_share("penalty_step", penalty_step, MAX_NOOP_PENALTY)?,
             proving_budget,
             estimate_error: check_range("prover.estimate_error", estimate_error, 0.0..=MAX_ESTIMATE_ERROR)?,
             safety_margin: check_range("builders.safety_margin", safety_margin, Share::ZERO..=Share::from_percent(99))?
@@ -133,6 +141,12 @@ impl Economics {
             decision_time,
             strategies: resolve_strategies(settings, scope)?,
         })
+    }
+
+    /// Returns the share of the bid that a no-op costs on top of the bid.
+    pub fn get_noop_penalty(&self, basis: BidBasis) -> Share {
+        let growth = u128::from(self.penalty_step.0) * u128::from(basis.excess_noops) / u128::from(NOOP_UNIT);
+        Share((u128::from(self.noop_penalty.0) + growth).min(MAX_NOOP_PENALTY.0.into()) as u64)
     }
 
     /// Returns the real proving time of `slot`, divided by the estimated one.
@@ -169,8 +183,9 @@ impl Economics {
 
     /// Returns whether the block's value at the decision time, which is its expected final value, is a greater loss than
     /// the penalty. The bid is paid either way.
-    pub fn is_withholding_profitable(&self, slot: Slot, block_value: u64, bid_value: u64) -> bool {
-        self.draw_value_at(slot, block_value, self.decision_time) < -self.noop_penalty.multiply(bid_value as i64)
+    pub fn is_withholding_profitable(&self, slot: Slot, block_value: u64, bid_value: u64, basis: BidBasis) -> bool {
+        self.draw_value_at(slot, block_value, self.decision_time)
+            < -self.get_noop_penalty(basis).multiply(bid_value as i64)
     }
 
     /// The value is a Brownian motion. Its end is drawn first and `offset` from the bridge to it, so that runs with
@@ -185,14 +200,20 @@ impl Economics {
 
     /// Returns the bid with an expected profit of zero, as a share of the block's value. `min_proving_time` is that of the
     /// fastest builder.
-    pub fn compute_break_even_share(&self, proving_time: f64, min_proving_time: f64, payload_bytes: u32) -> f64 {
+    pub fn compute_break_even_share(
+        &self,
+        proving_time: f64,
+        min_proving_time: f64,
+        payload_bytes: u32,
+        basis: BidBasis,
+    ) -> f64 {
         let late_payloads = self.late_payloads.filter(|late| u64::from(payload_bytes) >= late.min_size.0);
         let payload_probability = late_payloads.map_or(1.0, |late| 1.0 - late.probability.as_f64());
         let min_probability = MIN_PROOF_PROBABILITY * (min_proving_time / proving_time.max(1.0));
         let probability = (payload_probability
             * self.proving_budget.compute_proof_probability(proving_time, self.estimate_error))
         .max(min_probability);
-        probability / (1.0 + (1.0 - probability) * self.noop_penalty.as_f64())
+        probability / (1.0 + (1.0 - probability) * self.get_noop_penalty(basis).as_f64())
     }
 }
 

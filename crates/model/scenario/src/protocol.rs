@@ -7,17 +7,18 @@ use crate::settings::{
 };
 use slotsim_types::{
     Availability, Config, CongestionControl, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES,
-    MAX_STRIPE_COUNT, MILLISECOND, MIN_SHARD_MESSAGE_LIMIT, ObservationMode, ProposerSelection, SECOND, Timing,
-    TransportModel,
+    MAX_STRIPE_COUNT, MILLISECOND, MIN_SHARD_MESSAGE_LIMIT, NOOP_UNIT, ObservationMode, ProposerSelection, SECOND,
+    Timing, TransactionArrivals, TransportModel,
 };
 use slotsim_values::error::{SettingError, SettingResult, check_range, find_name};
-use slotsim_values::units::{Duration, Size, SlotTime};
+use slotsim_values::units::{Duration, Share, Size, SlotTime};
 
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
 const MAX_BUILDER_COUNT: u32 = 1_000;
 const MAX_PAYLOAD_SIZE: Size = Size(16_000_000);
 const MAX_PROOF_SIZE: Size = Size(4_000_000);
 const MAX_PEER_COUNT: u32 = 64;
+const MAX_TRANSACTION_RATE: f64 = 1e6;
 const DEFAULT_SAMPLE_COUNT: u32 = 16;
 
 /// Returns the protocol parameters. The caller sets `chain_id` and `placements`.
@@ -88,6 +89,10 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
         .transpose()?;
     config.max_payload_bytes =
         check_range("payload.max_size", settings.payload.max_size, Size(1)..=MAX_PAYLOAD_SIZE)?.0 as u32;
+    config.transactions = resolve_transactions(settings).map_err(|error| error.prefix_key("transactions"))?;
+    let check_target = |target| check_range("protocol.noop_target", target, Share::ZERO..=Share::ONE);
+    config.noop_target =
+        protocol.noop_target.map(check_target).transpose()?.map(|target| target.multiply(NOOP_UNIT as i64) as u64);
     config.proof_wire_bytes =
         check_range("prover.proof_wire_size", settings.prover.proof_wire_size, Size(0)..=MAX_PROOF_SIZE)?.0 as u32;
     let slot = config.timing.slot_duration;
@@ -96,6 +101,16 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     config.proof_verification_time =
         check_range("prover.verification_time", verification_time, Duration(0)..=Duration(slot))?.0;
     Ok(config)
+}
+
+fn resolve_transactions(settings: &Settings) -> SettingResult<Option<TransactionArrivals>> {
+    let Some(transactions) = &settings.transactions else { return Ok(None) };
+    let slot_seconds = settings.timing.slot.0 as f64 * settings.get_speedup() / SECOND as f64;
+    let rate = check_range("rate", transactions.rate, 0.001..=MAX_TRANSACTION_RATE)?;
+    Ok(Some(TransactionArrivals {
+        count_per_kiloslot: (1000.0 * rate * slot_seconds).round().max(1.0) as u64,
+        size_bytes: check_range("size", transactions.size, Size(1)..=settings.payload.max_size)?.0 as u32,
+    }))
 }
 
 /// Fails for a value that an existing run may have, and a new one may not.
@@ -143,6 +158,17 @@ fn apply_timing(timing: &mut Timing, settings: &TimingSettings) -> SettingResult
                 describe_time(settings.observation_deadline),
             ),
         ));
+    }
+    if let Some(time) = settings.payload_deadline {
+        let deadline = resolve_time("payload_deadline", time)?;
+        if deadline > timing.observation_deadline {
+            let [payload, observation] = [time, settings.observation_deadline].map(describe_time);
+            let message = format!(
+                "deadlines are out of order: payload_deadline {payload} must not follow observation_deadline {observation}"
+            );
+            return Err(SettingError::new("payload_deadline", message));
+        }
+        timing.payload_deadline = Some(deadline).filter(|&deadline| deadline < timing.observation_deadline);
     }
     Ok(())
 }

@@ -58,6 +58,8 @@ define_table! {
         payload: PayloadSettings = Default::default(),
         prover: ProverSettings = Default::default(),
         workload: WorkloadSettings = Default::default(),
+        /// Without this table, each payload is drawn whatever the chain has included.
+        transactions: Option<TransactionSettings> = None,
         economics: EconomicsSettings = Default::default(),
         network: NetworkSettings = Default::default(),
         #[serde(rename = "virtual")]
@@ -122,6 +124,8 @@ define_table! {
         prevote_deadline: SlotTime = SlotTime::from_percent(25),
         /// Validators vote until this long into the slot, and then freeze their view.
         observation_deadline: SlotTime = SlotTime::from_percent(75),
+        /// A payload that arrives later into the slot makes a view `late`. Default: `observation_deadline`.
+        payload_deadline: Option<SlotTime> = None,
         /// Builders bid this long before the slot starts.
         bid_cutoff: SlotTime = SlotTime::from_percent(10),
         /// The wait for a peer's response before other peers are tried. It should exceed the longest round trip.
@@ -161,6 +165,8 @@ define_table! {
         shard_message_limit: Option<u32> = None,
         /// Payloads expire after this many slots, and a certified snapshot then replaces their shards. Default: never.
         custody_retention_slots: Option<u64> = None,
+        /// The share of no-ops above which their penalty grows, and below which it shrinks. Default: the penalty is constant.
+        noop_target: Option<Share> = None,
     }
 }
 
@@ -168,7 +174,7 @@ define_table! {
     PayloadSettings {
         /// The largest valid payload. Lognormal and Pareto draws are capped at it.
         max_size: Size = Size(2_000_000),
-        /// Drawn once per slot. Default: uniform from 50kB to `max_size`.
+        /// Drawn once per slot. Default: uniform from 50kB to `max_size`, or `max_size` with `transactions`.
         size: Option<Distribution<Size>> = None,
         /// Other sizes for given slots. The last matching entry applies.
         #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -208,12 +214,25 @@ define_table! {
 }
 
 define_table! {
+    /// Transactions that wait in a backlog until a proven block includes them. `payload.size` and `prover.cost` then
+    /// describe a full block, and a builder offers the part that the backlog fills.
+    TransactionSettings {
+        /// Arrivals in a real-world second.
+        rate: f64 = 400.0,
+        /// The size of each transaction.
+        size: Size = Size(250),
+    }
+}
+
+define_table! {
     /// What a block is worth to its builder, and what a no-op costs.
     EconomicsSettings {
         /// The standard deviation of the change in a block's value during one slot, as a share of its value at the bid.
         value_volatility: Share = Share::from_percent(30),
         /// What the builder of a no-op pays on top of its bid, as a share of the bid.
         noop_penalty: Share = Share::ZERO,
+        /// What each no-op above `protocol.noop_target` adds to `noop_penalty`. Default: 10%.
+        penalty_step: Option<Share> = None,
         /// The share of a 1MB block's value that is proportional to the payload size.
         size_weight: Share = Share::from_percent(25),
         /// The share of a median block's value that is proportional to the proving cost.

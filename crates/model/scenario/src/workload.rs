@@ -5,7 +5,9 @@ use crate::economics::{Economics, ProvingBudget};
 use crate::settings::{RowOrder, Settings, Strategy};
 use crate::{BuilderFaults, InjectedCost, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
-use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random};
+use slotsim_types::{
+    BidBasis, BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random,
+};
 use slotsim_values::distribution::{Distribution, RandomDistribution, Sampler, convert_to_uniform, find_median};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
 use slotsim_values::selection::IndexRanges;
@@ -75,13 +77,15 @@ impl SamplerMap {
     }
 }
 
-/// The draws of a scenario. All builders of a slot offer the same size and cost, unless a fault selects some or
+/// The draws of a scenario. All builders on one chain offer the same size and cost, unless a fault selects some or
 /// they fit their blocks to the deadline.
 #[derive(Clone, Debug)]
 pub struct ScenarioWorkload {
     seed: u64,
     validator_count: u32,
     max_payload_size: Size,
+    /// `None` without `[transactions]`.
+    transaction_size: Option<Size>,
     /// Indexed by builder, up to the last one that has a speed.
     speeds: Vec<f64>,
     max_speed: f64,
@@ -113,6 +117,7 @@ impl ScenarioWorkload {
             seed: settings.seed,
             validator_count: settings.validators.count,
             max_payload_size: settings.payload.max_size,
+            transaction_size: settings.transactions.as_ref().map(|transactions| transactions.size),
             speeds: settings.builders.speeds.clone(),
             max_speed: (0..settings.builders.count as usize)
                 .map(|index| get_listed_speed(&settings.builders.speeds, index))
@@ -139,9 +144,9 @@ impl ScenarioWorkload {
     }
 
     /// Like [`Self::get_block_value`], for the part of the block that `builder` keeps.
-    pub fn get_fitted_value(&self, slot: Slot, builder: NodeId) -> u64 {
+    pub fn get_fitted_value(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> u64 {
         let period = self.select_period(slot);
-        period.compute_block_value(slot, period.get_kept_share(slot, builder))
+        period.compute_block_value(slot, period.get_kept_share(slot, builder, basis))
     }
 
     /// Returns the value of a block with `kept_share` of the size and the cost of `slot`.
@@ -160,15 +165,23 @@ impl ScenarioWorkload {
     }
 
     /// Returns the share of the size and the cost of `slot` that the block of `builder` has.
-    fn get_kept_share(&self, slot: Slot, builder: NodeId) -> f64 {
-        match self.economics.strategies[self.get_builder_index(builder)] {
+    fn get_kept_share(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> f64 {
+        let fitting_share = match self.economics.strategies[self.get_builder_index(builder)] {
             Strategy::FitDeadline => self.economics.compute_fitting_share(self.estimate_proving_time(slot, builder)),
             _ => 1.0,
-        }
+        };
+        let Some((available_bytes, size)) = basis.available_bytes.zip(self.transaction_size) else {
+            return fitting_share;
+        };
+        let full_bytes = f64::from(self.get_payload_bytes(slot));
+        let byte_count = available_bytes.min((fitting_share * full_bytes) as u64);
+        (byte_count - byte_count % size.0) as f64 / full_bytes.max(1.0)
     }
 
     fn get_kept_bytes(&self, slot: Slot, kept_share: f64) -> u32 {
-        (kept_share * f64::from(self.get_payload_bytes(slot))) as u32
+        let byte_count = kept_share * f64::from(self.get_payload_bytes(slot));
+        // The share of whole transactions is inexact, and truncation would cut the last one.
+        (if self.transaction_size.is_some() { byte_count.round() } else { byte_count }) as u32
     }
 
     /// Returns what a block of `slot` that is worth `block_value` earns its builder if it is proven, in gwei.
@@ -176,9 +189,9 @@ impl ScenarioWorkload {
         self.select_period(slot).economics.draw_final_value(slot, block_value)
     }
 
-    /// Returns `economics.noop_penalty`.
-    pub fn get_noop_penalty(&self, slot: Slot) -> Share {
-        self.select_period(slot).economics.noop_penalty
+    /// Returns the share of its bid that a no-op of `slot` costs on top of the bid.
+    pub fn get_noop_penalty(&self, slot: Slot, basis: BidBasis) -> Share {
+        self.select_period(slot).economics.get_noop_penalty(basis)
     }
 
     pub fn get_payload_bytes(&self, slot: Slot) -> u32 {
@@ -199,18 +212,19 @@ impl ScenarioWorkload {
 
     /// Each builder draws an exponential variable whose rate is its win share, and a lower draw bids more. So among builders
     /// with equal chances of a proof each bids highest with exactly its share, also while others are down.
-    fn get_bid_value(&self, slot: Slot, builder: NodeId) -> u64 {
+    fn get_bid_value(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> u64 {
         let builder_index = self.get_builder_index(builder);
         let uniform = convert_to_uniform(derive_random(self.seed, "bid", &[slot.0, builder_index as u64]));
         let draw = -libm::log(uniform) / self.win_shares[builder_index];
         let mut bid_share = MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw);
-        let kept_share = self.get_kept_share(slot, builder);
+        let kept_share = self.get_kept_share(slot, builder, basis);
         if self.economics.strategies[builder_index] != Strategy::Naive {
             let min_proving_time = self.draw_proving_cost(slot) / self.max_speed;
             bid_share *= self.economics.compute_break_even_share(
                 kept_share * self.estimate_proving_time(slot, builder),
                 kept_share * min_proving_time,
                 self.get_kept_bytes(slot, kept_share),
+                basis,
             );
         }
         (self.compute_block_value(slot, kept_share) as f64 * bid_share) as u64
@@ -229,6 +243,7 @@ impl ScenarioWorkload {
     pub(crate) fn compute_relevant_budgets(&self, slot_count: u64) -> (f64, f64) {
         let costs = (1..=slot_count).map(|slot| self.draw_proving_cost(Slot(slot)));
         let (min_cost, max_cost) = costs.fold((f64::MAX, 0.0), |(min, max), cost| (cost.min(min), cost.max(max)));
+        let min_cost = if self.transaction_size.is_some() { 0.0 } else { min_cost };
         let speeds = (0..self.win_shares.len()).map(|index| get_listed_speed(&self.speeds, index));
         self.economics.compute_relevant_budgets(min_cost / self.max_speed, max_cost / speeds.fold(f64::MAX, f64::min))
     }
@@ -251,12 +266,12 @@ fn get_listed_speed(speeds: &[f64], builder_index: usize) -> f64 {
 }
 
 impl Workload for ScenarioWorkload {
-    fn get_bid_plan(&self, slot: Slot, builder: NodeId) -> BidPlan {
+    fn get_bid_plan(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> BidPlan {
         let period = self.select_period(slot);
         let injected_cost = period.faults.load().get_builder_faults(slot, builder).proving_cost;
-        let kept_share = period.get_kept_share(slot, builder);
+        let kept_share = period.get_kept_share(slot, builder, basis);
         BidPlan {
-            value: period.get_bid_value(slot, builder),
+            value: period.get_bid_value(slot, builder, basis),
             payload_bytes: period.get_kept_bytes(slot, kept_share),
             proving_cost: match injected_cost {
                 None => (kept_share * period.draw_proving_cost(slot)) as Nanos,
@@ -273,15 +288,15 @@ impl Workload for ScenarioWorkload {
     }
 
     /// An injected fault of the block takes precedence over the builder's strategy.
-    fn find_proof_option(&self, slot: Slot, builder: NodeId) -> Option<ProofOption> {
+    fn find_proof_option(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> Option<ProofOption> {
         let period = self.select_period(slot);
         let economics = &period.economics;
         let has_option = economics.strategies[period.get_builder_index(builder)] == Strategy::Rational
             && period.faults.load().get_builder_faults(slot, builder) == BuilderFaults::default();
         has_option.then(|| {
             let (block_value, bid_value) =
-                (period.get_fitted_value(slot, builder), period.get_bid_value(slot, builder));
-            let is_exercised = economics.is_withholding_profitable(slot, block_value, bid_value);
+                (period.get_fitted_value(slot, builder, basis), period.get_bid_value(slot, builder, basis));
+            let is_exercised = economics.is_withholding_profitable(slot, block_value, bid_value, basis);
             ProofOption { decision_time: economics.decision_time, is_exercised }
         })
     }
@@ -314,8 +329,10 @@ pub(crate) fn get_win_shares(settings: &Settings) -> Vec<Share> {
 /// Returns `payload.size`, or its default for `payload.max_size`.
 pub(crate) fn get_size_distribution(settings: &Settings) -> Distribution<Size> {
     let max_size = settings.payload.max_size;
-    let default_size =
-        Distribution::Random(RandomDistribution::Uniform(vec![DEFAULT_MIN_SIZE.min(max_size), max_size]));
+    let default_size = match settings.transactions {
+        Some(_) => Distribution::Fixed(max_size),
+        None => Distribution::Random(RandomDistribution::Uniform(vec![DEFAULT_MIN_SIZE.min(max_size), max_size])),
+    };
     settings.payload.size.clone().unwrap_or(default_size)
 }
 

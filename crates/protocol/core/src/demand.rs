@@ -37,7 +37,7 @@ pub fn set_timer(context: &mut Context, slot: Slot) {
 }
 
 pub fn handle_timer(context: &mut Context, chain: &Chain, slot: Slot) {
-    if !chain.is_slot_complete(slot) && context.now >= get_demand_time(context, slot) {
+    if !chain.is_slot_complete(context.config, slot) && context.now >= get_demand_time(context, slot) {
         for proposer in context.config.iter_proposers(slot + 1, chain.tree.get_expected_parent(slot + 1)) {
             context.send(proposer, Message::ObservationDemand(slot));
         }

@@ -148,14 +148,16 @@ impl Follower {
     /// O5: returns whether, as far as this node knows, no node needs the observations of `slot`.
     pub fn can_omit_observations(&self, config: &slotsim_types::Config, slot: Slot) -> bool {
         self.protocol.voting_rule.observes_on_demand(config)
-            && self.chain.is_slot_complete(slot)
+            && self.chain.is_slot_complete(config, slot)
             && !self.requested_observations.contains(slot)
     }
 
     pub fn is_timer_obsolete(&self, timer: Timer) -> bool {
         match timer {
             Timer::Gossip(timer) => self.payloads.gossip.is_timer_obsolete(timer),
-            Timer::ObservationDemand(slot) | Timer::EarlyRequests(slot) => self.chain.is_slot_complete(slot),
+            Timer::ObservationDemand(slot) | Timer::EarlyRequests(slot) => {
+                self.chain.is_slot_complete(&self.protocol.config, slot)
+            }
             _ => false,
         }
     }

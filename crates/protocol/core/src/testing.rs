@@ -3,9 +3,9 @@
 
 use crate::Protocol;
 use slotsim_types::{
-    Backend, BackgroundJob, BackgroundResult, BidPlan, Block, ChainSegment, Config, Context, CustodyChange, Event,
-    Fragment, Input, MILLISECOND, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Read, ReadResult, Record,
-    Slot, Snapshot, SnapshotCustody, Status, StoredState, WorkingSet, Workload, Write,
+    Backend, BackgroundJob, BackgroundResult, BidBasis, BidPlan, Block, ChainSegment, Config, Context, CustodyChange,
+    Event, Fragment, Input, MILLISECOND, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Read, ReadResult,
+    Record, Slot, Snapshot, SnapshotCustody, Status, StoredState, WorkingSet, Workload, Write,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -16,7 +16,7 @@ const FLUSH_DURATION: Nanos = MILLISECOND;
 pub struct RotatingWorkload(pub Arc<Config>);
 
 impl Workload for RotatingWorkload {
-    fn get_bid_plan(&self, slot: Slot, builder: NodeId) -> BidPlan {
+    fn get_bid_plan(&self, slot: Slot, builder: NodeId, _basis: BidBasis) -> BidPlan {
         let is_winner = builder == self.0.get_builder_id((slot.0 % u64::from(self.0.builder_count)) as u32);
         BidPlan { value: 1 + u64::from(is_winner), payload_bytes: 100_000, proving_cost: 172 * MILLISECOND }
     }

@@ -1,6 +1,6 @@
 //! O1: the arrival times from which a node derives its view of a block.
 
-use slotsim_types::{Nanos, Slot};
+use slotsim_types::{Config, Nanos, Slot};
 
 /// When the parts of the block of `slot` reached a node, on its clock. What it loaded from disk has `Nanos::MAX`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -13,6 +13,12 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
+    /// O1: returns whether the payload arrived after a payload deadline that precedes the observation deadline.
+    #[inline]
+    pub fn misses_payload_deadline(&self, config: &Config) -> bool {
+        config.timing.payload_deadline.is_some() && self.payload > Some(config.get_payload_deadline(self.slot))
+    }
+
     /// O1: returns whether the block, a valid proof and the payload had all arrived by `deadline`.
     #[inline]
     pub fn is_complete_at(&self, deadline: Nanos) -> bool {

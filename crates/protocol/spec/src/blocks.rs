@@ -2,8 +2,8 @@
 
 use crate::{ProposerRules, require};
 use slotsim_types::{
-    Aggregate, Bid, Block, BlockRef, Config, Context, Digest, Header, Nanos, NodeId, Proof, ProofClaim, Signature,
-    SigningDomain, Slot, SnapshotCertificate, Statement, StatementKind, VerificationHint,
+    Aggregate, Bid, Block, BlockRef, Config, Context, Digest, Header, Nanos, NodeId, ParentTotals, Proof, ProofClaim,
+    Signature, SigningDomain, Slot, SnapshotCertificate, Statement, StatementKind, VerificationHint,
 };
 
 /// Verifies the signatures of one chain (B3).
@@ -52,6 +52,7 @@ pub enum BlockRejection {
     UnknownBuilder { builder: NodeId },
     MalformedEvidence { statement: Statement },
     WrongPreState { pre_state: Digest, expected: Digest },
+    WrongTotals { totals: ParentTotals, expected: ParentTotals },
     NotSignedByBuilder { builder: NodeId },
     InvalidProof(ProofRejection),
 }
@@ -134,6 +135,9 @@ fn validate_header(config: &Config, header: &Header, parent: &Block) -> Result<(
     }
     let expected = header.parent_proof.as_ref().map_or(parent.pre_state, |proof| proof.claim.post_state);
     require!(pre_state == expected, WrongPreState { pre_state, expected });
+    // B4
+    let (totals, expected) = (header.parent_totals, parent.get_child_totals(config));
+    require!(totals == expected, WrongTotals { totals, expected });
     Ok(())
 }
 

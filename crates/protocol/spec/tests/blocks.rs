@@ -76,6 +76,7 @@ fn rejects_each_invalid_header_field() {
         reject(&|header| header.pre_state = OTHER_DIGEST),
         WrongPreState { pre_state: OTHER_DIGEST, expected: POST_STATE }
     );
+    assert!(matches!(reject(&|header| header.parent_totals.totals.proven_bytes = 1), WrongTotals { .. }));
     let mut aggregate = Aggregate::new_genesis_certificate(Default::default());
     assert!(matches!(reject(&|header| header.parent_certificate = aggregate.clone().into()), WrongParent { .. }));
     aggregate.statement.kind = StatementKind::UncertifiedView(View::Timely);

@@ -1,9 +1,13 @@
 //! Blocks, bids and proofs.
 
-use crate::{Aggregate, Config, Digest, Hashable, Hashed, Nanos, NodeId, PayloadId, Slot, View};
+use crate::extension::{read_extension, write_extension};
+use crate::{
+    Aggregate, BidBasis, ChainTotals, Config, Digest, Hashable, Hashed, Nanos, NodeId, ParentTotals, PayloadId, Slot,
+    View,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 /// Names a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Saveable)]
@@ -52,8 +56,9 @@ impl Proof {
 }
 
 /// The fields of a block that its id covers.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
+#[derive(Clone, Debug, PartialEq, Eq, Saveable)]
 pub struct Header {
+    pub parent_totals: ParentTotals,
     pub slot: Slot,
     /// The parent's prevote certificate, which also names the parent.
     pub parent_certificate: Arc<Aggregate>,
@@ -68,11 +73,58 @@ pub struct Header {
     pub bid_value: u64,
 }
 
+impl BorshSerialize for Header {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_extension(&self.parent_totals, writer)?;
+        (self.slot, &self.parent_certificate, &self.parent_proof, &self.evidence).serialize(writer)?;
+        (self.pre_state, self.commitment, self.payload_length, self.proving_cost, self.builder, self.bid_value)
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Header> {
+        let (parent_totals, mut reader) = read_extension(reader)?;
+        let (slot, parent_certificate, parent_proof, evidence) = BorshDeserialize::deserialize_reader(&mut reader)?;
+        let (pre_state, commitment, payload_length, proving_cost, builder, bid_value) =
+            BorshDeserialize::deserialize_reader(&mut reader)?;
+        Ok(Header {
+            parent_totals,
+            slot,
+            parent_certificate,
+            parent_proof,
+            evidence,
+            pre_state,
+            commitment,
+            payload_length,
+            proving_cost,
+            builder,
+            bid_value,
+        })
+    }
+}
+
 impl Hashable for Header {
     const DOMAIN: &'static str = "slotsim/block";
 }
 
 impl Header {
+    pub fn get_totals(&self, config: &Config) -> ChainTotals {
+        self.parent_totals.apply_outcome(config, self.get_parent().slot, self.parent_proof.is_some())
+    }
+
+    /// Returns a basis on which the builder offers exactly this block.
+    pub fn get_bid_basis(&self, config: &Config) -> BidBasis {
+        let available_bytes = config.transactions.map(|_| self.payload_length.into());
+        BidBasis { available_bytes, excess_noops: self.get_totals(config).excess_noops }
+    }
+
+    /// Returns the `parent_totals` of every child.
+    pub fn get_child_totals(&self, config: &Config) -> ParentTotals {
+        let payload_length = config.transactions.map_or(0, |_| self.payload_length);
+        ParentTotals { totals: self.get_totals(config), payload_length }
+    }
+
     pub fn get_parent(&self) -> BlockRef {
         self.parent_certificate.statement.block
     }
@@ -100,6 +152,7 @@ impl Bid {
         FIXED_FIELD_BYTES
             + size_of::<Signature>()
             + self.header.parent_certificate.get_wire_size()
+            + if self.header.parent_totals == ParentTotals::default() { 0 } else { ParentTotals::WIRE_SIZE }
             + self.header.parent_proof.as_ref().map_or(0, |_| Proof::WIRE_SIZE)
             + self.header.evidence.as_ref().map_or(0, |evidence| evidence.get_wire_size())
     }
@@ -117,6 +170,7 @@ impl Block {
     pub fn new_genesis(config: &Config, genesis_state: Digest) -> Block {
         let origin = BlockRef { slot: Slot::GENESIS, id: config.chain_id };
         let header = Hashed::new(Header {
+            parent_totals: ParentTotals::default(),
             slot: Slot::GENESIS,
             parent_certificate: Arc::new(Aggregate::new_genesis_certificate(origin)),
             parent_proof: None,

@@ -1,6 +1,6 @@
 //! The protocol parameters that every node of a run shares.
 
-use crate::{CongestionControl, Digest, Nanos, NodeId, Slot, TransportModel};
+use crate::{CongestionControl, Digest, Nanos, NodeId, Slot, TransactionArrivals, TransportModel};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -45,6 +45,12 @@ pub struct Config {
     pub transport: TransportModel,
     #[serde(default, skip_serializing_if = "is_default")]
     pub congestion_control: CongestionControl,
+    /// `None` if every slot's payload is drawn, whatever the chain has included.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub transactions: Option<TransactionArrivals>,
+    /// The no-ops per block, in [`crate::NOOP_UNIT`]s, above which the penalty grows; `None` for a constant penalty.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub noop_target: Option<u64>,
     /// Indexed by [`NodeId`]. Overlays use it to prefer near and fast peers.
     pub placements: Vec<Placement>,
 }
@@ -55,6 +61,9 @@ pub struct Timing {
     pub slot_duration: Nanos,
     pub prevote_deadline: Nanos,
     pub observation_deadline: Nanos,
+    /// O1: present only if it precedes `observation_deadline`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub payload_deadline: Option<Nanos>,
     /// Builders bid this long before the slot starts.
     pub bid_cutoff: Nanos,
     /// Time to wait for a peer's response before trying other peers. It should exceed the longest round trip.
@@ -64,6 +73,10 @@ pub struct Timing {
 }
 
 impl Timing {
+    pub fn get_payload_deadline(&self) -> Nanos {
+        self.payload_deadline.unwrap_or(self.observation_deadline)
+    }
+
     /// Returns the duration to which computed times are rounded: 10 ns with 12 s slots, and otherwise 1 ns. A 12 s run
     /// then rounds exactly as the 1.2 s run does, so no two events swap their order between them.
     #[inline]
@@ -279,6 +292,10 @@ impl Config {
         self.get_slot_start(slot) + self.timing.prevote_deadline
     }
 
+    pub fn get_payload_deadline(&self, slot: Slot) -> Nanos {
+        self.get_slot_start(slot) + self.timing.get_payload_deadline()
+    }
+
     pub fn get_observation_deadline(&self, slot: Slot) -> Nanos {
         self.get_slot_start(slot) + self.timing.observation_deadline
     }
@@ -350,6 +367,7 @@ impl Config {
                 slot_duration,
                 prevote_deadline: slot_duration / 4,
                 observation_deadline: slot_duration * 3 / 4,
+                payload_deadline: None,
                 bid_cutoff: slot_duration / 10,
                 relay_timeout: slot_duration / 20,
                 aggregator_timeout: slot_duration / 50,
@@ -388,38 +406,9 @@ impl Config {
             },
             transport: TransportModel::Ideal,
             congestion_control: CongestionControl::Reno,
+            transactions: None,
+            noop_target: None,
             placements: vec![placement; (validator_count + builder_count) as usize],
         }
-    }
-}
-
-/// What a builder offers in one slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BidPlan {
-    pub value: u64,
-    pub payload_bytes: u32,
-    /// The declared proving cost: CPU time at builder speed 1.
-    pub proving_cost: Nanos,
-}
-
-/// A builder's choice between releasing the proof of its block and withholding it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ProofOption {
-    /// The offset in the slot until which the builder holds the proof.
-    pub decision_time: Nanos,
-    /// Whether it then withholds the proof.
-    pub is_exercised: bool,
-}
-
-/// The builders' offers and speeds, as drawn from a scenario.
-pub trait Workload: Send + Sync {
-    fn get_bid_plan(&self, slot: Slot, builder: NodeId) -> BidPlan;
-
-    /// Returns the CPU time that `builder` needs for a proof of the declared `proving_cost`.
-    fn get_proving_time(&self, slot: Slot, builder: NodeId, proving_cost: Nanos) -> Nanos;
-
-    /// Returns `None` if `builder` releases its proof of `slot` at once. The honest builder never calls it.
-    fn find_proof_option(&self, _slot: Slot, _builder: NodeId) -> Option<ProofOption> {
-        None
     }
 }

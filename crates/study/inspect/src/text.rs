@@ -23,7 +23,12 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
     add_line("proposer", format!("validator {}{}", row.proposer, if row.proposer_down { ", down" } else { "" }));
     let [prevote_deadline, observation_deadline] = [config.timing.prevote_deadline, config.timing.observation_deadline]
         .map(|time| time as f64 / MILLISECOND as f64);
-    add_line("deadlines", format!("prevote at {prevote_deadline} ms, observation at {observation_deadline} ms"));
+    let describe_payload_deadline = |time| format!("payload at {} ms, ", time as f64 / MILLISECOND as f64);
+    let payload_deadline = config.timing.payload_deadline.map(describe_payload_deadline).unwrap_or_default();
+    add_line(
+        "deadlines",
+        format!("prevote at {prevote_deadline} ms, {payload_deadline}observation at {observation_deadline} ms"),
+    );
     if let Some((id, builder)) = row.block_id.zip(row.builder).or(row.victim_block_id.zip(row.victim_builder)) {
         let contents = row
             .payload_bytes

@@ -79,8 +79,9 @@ function createArrivalFigure(run) {
     ),
     thresholds: [
       [run.parameters.prevote_deadline_ms, "prevote deadline"],
+      [run.parameters.payload_deadline_ms, "payload deadline"],
       [run.parameters.observation_deadline_ms, "observation deadline"],
-    ],
+    ].filter(([time]) => time != null),
   });
 }
 

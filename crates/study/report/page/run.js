@@ -115,7 +115,7 @@ function createFigureCards(run) {
   const unsavedCount = columns.outcome.slice(row_count).filter((outcome) => outcome === "unsaved").length;
   if (unsavedCount > 1)
     cards.push(createCard("Not saved", formatNumber(unsavedCount), "slots that ran and have no result"));
-  const formatSaveTime = (time) => (time === null ? "unknown" : formatMilliseconds(time));
+  const formatSaveTime = (time) => (time == null ? "unknown" : formatMilliseconds(time));
   const createTimeCard = (title, { p50, p99, max }) =>
     createCard(title, formatSaveTime(p99), `p50 ${formatSaveTime(p50)}, max ${formatSaveTime(max)}`);
   if (summary?.time_to_save_ms) cards.push(createTimeCard("Time to save, p99", summary.time_to_save_ms));
@@ -124,6 +124,12 @@ function createFigureCards(run) {
     const revenue = d3.format(",.3f")(summary.proposer_revenue / GWEI_PER_ETH);
     const note = `proven in real-world time; proposers earned ${revenue} ETH`;
     cards.push(createCard("Throughput", `${formatBytes(summary.proven_bytes_per_second)}/s`, note));
+  }
+  const waitingCount = summary?.histograms.unsaved_transaction_count;
+  if (waitingCount != null) {
+    const [p50, p99] = [summary.transaction_latency_p50_ms, summary.transaction_latency_p99_ms].map(formatSaveTime);
+    const note = `p50 ${p50}; ${formatCount(waitingCount, "transaction")} still waiting`;
+    cards.push(createCard("Transaction latency, p99", p99, note));
   }
   if (state === "ended") {
     cards.push(

@@ -72,6 +72,7 @@ struct Parameters {
     slot_ms: f64,
     speedup: f64,
     prevote_deadline_ms: f64,
+    payload_deadline_ms: Option<f64>,
     observation_deadline_ms: f64,
 }
 
@@ -147,6 +148,7 @@ impl RunData {
                 slot_ms: convert_to_milliseconds(config.timing.slot_duration),
                 speedup: scenario.get_settings().get_speedup(),
                 prevote_deadline_ms: convert_to_milliseconds(config.timing.prevote_deadline),
+                payload_deadline_ms: config.timing.payload_deadline.map(convert_to_milliseconds),
                 observation_deadline_ms: convert_to_milliseconds(config.timing.observation_deadline),
             },
             verdict,

@@ -425,6 +425,8 @@ pub const METRICS: &[Metric] = &[
         unit: "gwei",
         source: Source::RowSum(|_, row, _| row.bid_value.unwrap_or(0) as f64),
     },
+    define_arrival_percentile("transaction_latency_p50_ms", "Transaction latency, p50", 50, get_transaction_latencies),
+    define_arrival_percentile("transaction_latency_p99_ms", "Transaction latency, p99", 99, get_transaction_latencies),
     define_metric("cpu_seconds_per_slot", "Simulator CPU time", "s per slot", |run| Some(run.cpu_seconds_per_slot)),
 ];
 
@@ -435,6 +437,10 @@ fn find_arrival_percentile(bins: &[(f64, u64)], missing_count: u64, percent: u64
         let lower_limit = Histograms::find_percentile(bins, 0, percent).unwrap_or(0.0).max(deadline_ms);
         (missing_count > 0).then_some(Sample::Censored { lower_limit })
     })
+}
+
+fn get_transaction_latencies(histograms: &Histograms) -> (&[(f64, u64)], u64) {
+    (&histograms.transaction_latency_ms, histograms.unsaved_transaction_count.unwrap_or(0))
 }
 
 fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {

@@ -132,9 +132,9 @@ impl Results<'_> {
         })
     }
 
-    /// Returns whether a validator that froze a view can have lacked an item at the observation deadline.
-    fn can_be_late(&self, received_count: u64, last_arrival_ms: Option<f64>) -> bool {
-        received_count < self.validator_count || last_arrival_ms > Some(self.summary.observation_deadline_ms)
+    /// Returns whether a validator that froze a view can have lacked an item at `deadline_ms`.
+    fn can_be_late(&self, received_count: u64, last_arrival_ms: Option<f64>, deadline_ms: f64) -> bool {
+        received_count < self.validator_count || last_arrival_ms > Some(deadline_ms)
     }
 
     /// Returns whether the row shows that Q validators had the block by the prevote deadline.
@@ -154,9 +154,11 @@ impl Results<'_> {
         let has_late_view = (is_proven || is_noop) && timely_count < view_count;
         let is_all_late = is_noop && has_late_view && timely_count == 0;
         let has_payload = row.payload_received_count > 0;
+        let proof_deadline_ms = self.summary.observation_deadline_ms;
+        let payload_deadline_ms = self.summary.payload_deadline_ms.unwrap_or(proof_deadline_ms);
         // From 100 samples on, the 99th percentile is not the last one.
-        let can_proof_be_late =
-            row.proof_received_count >= 100 || self.can_be_late(row.proof_received_count, row.proof_p99_ms);
+        let can_proof_be_late = row.proof_received_count >= 100
+            || self.can_be_late(row.proof_received_count, row.proof_p99_ms, proof_deadline_ms);
         let is_uncertified = is_empty && has_block(row) && !is_certified(row);
         let lacks_prevotes = is_uncertified && u64::from(row.prevote_count) < self.quorum;
         match row.reason {
@@ -177,7 +179,9 @@ impl Results<'_> {
                 has_late_view && has_payload && row.proof_received_count >= view_count
             }
             Reason::PayloadMissing => is_all_late && !has_payload,
-            Reason::PayloadLate => has_late_view && self.can_be_late(row.payload_received_count, row.payload_max_ms),
+            Reason::PayloadLate => {
+                has_late_view && self.can_be_late(row.payload_received_count, row.payload_max_ms, payload_deadline_ms)
+            }
             Reason::ProofMissing => {
                 is_all_late && has_payload && row.proof_received_count == 0 && row.proof_release_ms.is_none()
             }

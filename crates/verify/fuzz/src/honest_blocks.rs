@@ -24,7 +24,9 @@ pub fn check_honest_blocks(text: &str, requirement: &Requirement, rows: &[SlotRo
     let (_, control) = run_scenario(&remove_attacks(text)?)?;
     let is_early = |row: &&SlotRow| {
         control.rows.iter().find(|control_row| control_row.slot == row.slot).is_some_and(|control_row| {
-            let arrivals = [control_row.payload_max_ms, control_row.proof_p99_ms];
+            let payload_lead_ms =
+                control.summary.payload_deadline_ms.map_or(0.0, |time| control.summary.observation_deadline_ms - time);
+            let arrivals = [control_row.payload_max_ms.map(|time| time + payload_lead_ms), control_row.proof_p99_ms];
             control_row.timely_count + control_row.down_validator_count >= control.summary.validator_count
                 && arrivals.iter().all(|arrival| arrival.is_some_and(|time| time <= early_arrival_ms as f64))
         })

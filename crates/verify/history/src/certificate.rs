@@ -13,6 +13,8 @@ const VOTE_KIND: u8 = 1;
 const PROOF_SIGNATURE_TYPE: u8 = 2;
 const CLAIM_BYTES: usize = 176;
 const SIGNATURE_BYTES: usize = 64;
+const EXTENSION_MARKER: &[u8] = b"extended";
+const TOTALS_BYTES: usize = 20;
 /// The fields of a header from the pre-state on.
 const HEADER_TAIL_BYTES: usize = 88;
 
@@ -89,7 +91,9 @@ struct Header<'a> {
 
 impl BlockBody {
     fn decode_header(&self) -> Result<Header<'_>> {
-        let bytes = &self.header_bytes.0;
+        let whole_bytes = &self.header_bytes.0[..];
+        let bytes =
+            whole_bytes.strip_prefix(EXTENSION_MARKER).and_then(|rest| rest.get(TOTALS_BYTES..)).unwrap_or(whole_bytes);
         let read = |offset: usize, length: usize| {
             bytes
                 .get(offset..offset + length)
@@ -100,7 +104,7 @@ impl BlockBody {
         let has_proof = read(proof_offset, 1)? == [1];
         let tail_offset = bytes.len() - HEADER_TAIL_BYTES;
         Ok(Header {
-            id: hash_values("slotsim/block", &[bytes]),
+            id: hash_values("slotsim/block", &[whole_bytes]),
             slot: decode_integer(read(0, 8)?),
             parent_slot: decode_integer(read(17, 8)?),
             parent_id: read_digest(25)?,

@@ -19,7 +19,7 @@ fn list_chances(text: &str) -> Vec<(f64, bool)> {
     rows.sort_by(|left, right| left.proving_cost_ms.partial_cmp(&right.proving_cost_ms).unwrap());
     Vec::from_iter(rows.iter().map(|row| {
         let builder = NodeId(naive.get_settings().validators.count + row.builder.unwrap());
-        let naive_bid = workload.get_bid_plan(Slot(row.slot), builder).value;
+        let naive_bid = workload.get_bid_plan(Slot(row.slot), builder, Default::default()).value;
         (row.bid_value.unwrap() as f64 / naive_bid as f64, row.outcome == RowOutcome::Proven)
     }))
 }
@@ -148,7 +148,9 @@ fn list_pilot_slot_counts(text: &str) -> Vec<u64> {
     let Ok(_) = scenario.unwrap().calibrate_bids::<Infallible>(|pilot| {
         let workload = pilot.create_workload(&pilot.create_shared_fault_schedule());
         let builder = NodeId(pilot.get_settings().validators.count);
-        let get_outcome = |slot| match workload.get_bid_plan(Slot(slot), builder).proving_cost < 800 * MILLISECOND {
+        let get_outcome = |slot| match workload.get_bid_plan(Slot(slot), builder, Default::default()).proving_cost
+            < 800 * MILLISECOND
+        {
             true => PilotOutcome::Proven,
             false => PilotOutcome::ProofLate,
         };

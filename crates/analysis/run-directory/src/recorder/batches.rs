@@ -4,7 +4,7 @@ use super::Recorder;
 use crate::error::Result;
 use slotsim_checker::{Audit, DiskTime, find_early_repairs};
 use slotsim_recording::{
-    BatchFailures, BinScale, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets, list_fitted_values,
+    BatchFailures, BinScale, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets, list_block_economics,
     list_slot_economics,
 };
 use slotsim_types::{FrozenView, NodeId};
@@ -21,6 +21,7 @@ impl Recorder {
             files.trace.iter_mut().try_for_each(|trace| trace.write_events(std::mem::take(&mut open_batch.traced)))?;
         }
         let timely_views = std::mem::take(&mut open_batch.timely_views);
+        let bid_bases = std::mem::take(&mut open_batch.bid_bases);
         let mut failed_retrievals = std::mem::take(&mut open_batch.failed_retrievals);
         failed_retrievals.sort();
         let holders_at_failure = std::mem::take(&mut open_batch.holders_at_failure);
@@ -52,8 +53,8 @@ impl Recorder {
         for economics in list_slot_economics(&self.options.config, &self.workload, &batch) {
             self.add_entry(Entry::Economics(economics))?;
         }
-        for values in list_fitted_values(&self.workload, &batch) {
-            self.add_entry(Entry::FittedValues(values))?;
+        for economics in list_block_economics(&self.options.config, &self.workload, &batch, &bid_bases) {
+            self.add_entry(Entry::BlockEconomics(economics))?;
         }
         self.add_entry(Entry::TrueTimes(samples.into_true_times(&self.options.config, &self.schedule.clocks)))?;
         self.record_clock_offsets(&batch, has_clock_offsets)?;

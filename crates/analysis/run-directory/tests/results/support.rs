@@ -140,6 +140,7 @@ impl Run {
             let builder = config.get_builder_id(slot.0 as u32 % 2);
             let payload = backend.build_payload(&*state, slot, builder, 1000, &[]);
             let mut header = Header {
+                parent_totals: Default::default(),
                 slot,
                 parent_certificate: self
                     .create_certificate(Statement::new_prevote(parent.get_ref()), config.validator_count),

@@ -33,6 +33,7 @@ pub fn create_child(config: &Config, parent: &Block, payload: PayloadId, is_pare
     let observation =
         Statement { kind: StatementKind::Observation(View::Timely), slot: parent.slot, block: parent.get_ref() };
     let header = Hashed::new(Header {
+        parent_totals: Default::default(),
         slot: payload.slot,
         parent_certificate: create_aggregate(config, Statement::new_prevote(parent.get_ref())),
         pre_state: parent_proof.as_ref().map_or(parent.pre_state, |proof| proof.claim.post_state),

@@ -15,8 +15,8 @@ use payload_release::PayloadRelease;
 use proof_release::ProofRelease;
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
-    Aggregate, Announcement, Bid, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output, Payload,
-    PayloadId, Proof, SavedNode, Slot, Snapshot, Status, Timer, Workload,
+    Aggregate, Announcement, Bid, BidBasis, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output,
+    Payload, PayloadId, Proof, SavedNode, Slot, Snapshot, Status, Timer, Workload,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -46,6 +46,8 @@ struct FaultState {
     faulty_blocks: BTreeMap<Slot, FaultyBlock>,
     /// The payloads of the bids for the latest slot.
     bid_payloads: Vec<PayloadId>,
+    /// The bids for the latest slot whose basis is not the default.
+    bid_bases: Vec<(BlockRef, BidBasis)>,
     delayed_outputs: DelayedOutputs,
     /// The latest proof that a bid has carried, for `replay-proof`.
     earlier_proof: Option<Arc<Proof>>,
@@ -143,7 +145,8 @@ impl BuilderWrapper {
     /// the prover before it publishes anything.
     fn start_block(&mut self, context: &mut Context, block: BlockRef, cpu_time: Nanos) {
         let mut faults = self.get_faults(context, block.slot);
-        if let Some(option) = self.workload.find_proof_option(block.slot, context.node) {
+        let basis = self.state.bid_bases.iter().find(|(bid, _)| *bid == block).map(|&(_, basis)| basis);
+        if let Some(option) = self.workload.find_proof_option(block.slot, context.node, basis.unwrap_or_default()) {
             rational::apply_option(&mut faults, option);
         }
         if faults.vanish.is_none() {
@@ -194,12 +197,21 @@ impl BuilderWrapper {
         let noop_header = is_omitted.then(|| forgery::omit_parent_proof(header)).flatten();
         if noop_header.is_none() {
             self.state.earlier_proof = header.parent_proof.clone().or(self.state.earlier_proof.take());
-            context.send(proposer, Message::Bid(bid));
+            self.send_bid(context, proposer, bid);
         }
         for header in false_header.into_iter().chain(noop_header) {
             let bid = forgery::sign_bid(context, header);
-            context.send(proposer, Message::Bid(Arc::new(bid)));
+            self.send_bid(context, proposer, Arc::new(bid));
         }
+    }
+
+    fn send_bid(&mut self, context: &mut Context, proposer: NodeId, bid: Arc<Bid>) {
+        let (slot, basis) = (bid.header.slot, bid.header.get_bid_basis(context.config));
+        self.state.bid_bases.retain(|(block, _)| block.slot == slot);
+        if basis != BidBasis::default() {
+            self.state.bid_bases.push((BlockRef { slot, id: *bid.header.get_digest() }, basis));
+        }
+        context.send(proposer, Message::Bid(bid));
     }
 }
 

@@ -29,7 +29,7 @@ fn assert_refused(text: &str, contents: impl AsRef<[u8]>, expected: &str) {
 fn list_blocks(scenario: &Scenario, slot_count: u64) -> Vec<(i64, u32, u64)> {
     let workload = create_workload(scenario);
     let get_block = |slot| {
-        let plan = workload.get_bid_plan(slot, FIRST_BUILDER);
+        let plan = workload.get_bid_plan(slot, FIRST_BUILDER, Default::default());
         (plan.proving_cost, plan.payload_bytes, workload.get_block_value(slot))
     };
     (1..=slot_count).map(Slot).map(get_block).collect()

@@ -10,7 +10,8 @@ const NAIVE: &str = "builders.strategies=[{ builders = 'all', strategy = 'naive'
 /// Returns the index of the highest bidder in each of the first slots.
 fn list_winners(scenario: &Scenario, slot_count: u64) -> Vec<u32> {
     let workload = create_workload(scenario);
-    let find_winner = |slot| (0..40).max_by_key(|index| workload.get_bid_plan(slot, NodeId(1000 + index)).value);
+    let find_winner =
+        |slot| (0..40).max_by_key(|index| workload.get_bid_plan(slot, NodeId(1000 + index), Default::default()).value);
     (1..=slot_count).map(Slot).filter_map(find_winner).collect()
 }
 
@@ -34,7 +35,7 @@ fn builder_that_cannot_prove_in_time_wins_only_if_it_is_naive_or_no_other_can() 
 fn bid_is_the_break_even_share_of_the_chance_and_the_penalty() {
     let get_bid = |text: &str, slot| {
         let scenario = parse_scenario(&format!("economics.cost_weight = 0\nprover.proof_wire_size = '0B'\n{text}"));
-        create_workload(&scenario).get_bid_plan(Slot(slot), FIRST_BUILDER).value as f64
+        create_workload(&scenario).get_bid_plan(Slot(slot), FIRST_BUILDER, Default::default()).value as f64
     };
     let slowdown = "faults = [{ kind = 'slow-builder', builders = 0, factor = 20, slots = '5-20' }]";
     for (text, slot, expected) in [
@@ -66,7 +67,8 @@ fn exercise_rate_follows_the_normal_distribution() {
     for (volatility, expected_count) in [("0%", 0), ("50%", 841), ("77%", 6030)] {
         let workload =
             create_workload(&parse_scenario(&format!("{RATIONAL}economics.value_volatility = '{volatility}'")));
-        let options = (1..=100_000).map(|slot| workload.find_proof_option(Slot(slot), FIRST_BUILDER).unwrap());
+        let options = (1..=100_000)
+            .map(|slot| workload.find_proof_option(Slot(slot), FIRST_BUILDER, Default::default()).unwrap());
         let count = options.filter(|option| option.is_exercised).count();
         assert!(count.abs_diff(expected_count) <= 3 * expected_count.isqrt(), "{count} at {volatility}");
     }
@@ -76,11 +78,12 @@ fn exercise_rate_follows_the_normal_distribution() {
 fn exercised_options_avoid_more_loss_than_their_penalties() {
     let text = format!("{RATIONAL}economics = {{ value_volatility = '200%', noop_penalty = '200%' }}");
     let workload = create_workload(&parse_scenario(&text));
-    let slots =
-        (1..=10_000).map(Slot).filter(|&slot| workload.find_proof_option(slot, FIRST_BUILDER).unwrap().is_exercised);
+    let slots = (1..=10_000)
+        .map(Slot)
+        .filter(|&slot| workload.find_proof_option(slot, FIRST_BUILDER, Default::default()).unwrap().is_exercised);
     let compute_gain = |slot| {
         -workload.get_final_value(slot, workload.get_block_value(slot))
-            - 2 * workload.get_bid_plan(slot, FIRST_BUILDER).value as i64
+            - 2 * workload.get_bid_plan(slot, FIRST_BUILDER, Default::default()).value as i64
     };
     assert!(slots.map(compute_gain).sum::<i64>() > 0);
 }
@@ -89,7 +92,8 @@ fn exercised_options_avoid_more_loss_than_their_penalties() {
 fn only_a_rational_builder_without_a_fault_has_an_option() {
     let text = format!("{RATIONAL}economics.decision_time = '50%'\nfaults = [{{ kind = 'vanish', slots = 2 }}]");
     let workload = create_workload(&parse_scenario(&text));
-    let find_time = |(slot, node)| Some(workload.find_proof_option(Slot(slot), NodeId(node))?.decision_time);
+    let find_time =
+        |(slot, node)| Some(workload.find_proof_option(Slot(slot), NodeId(node), Default::default())?.decision_time);
     assert_eq!([(1, 1002), (1, 1003), (2, 1002)].map(find_time), [Some(600 * MILLISECOND), None, None]);
 }
 
@@ -113,7 +117,9 @@ fn proving_budget_under_announced_gossip_covers_the_measured_delivery() {
         let text = format!(
             "{RATIONAL}validators.count = 100\nnetwork.gossip = 'announced'\nprover.proof_wire_size = '{size}'"
         );
-        let option = create_workload(&parse_scenario(&text)).find_proof_option(Slot(1), NodeId(100)).unwrap();
+        let option = create_workload(&parse_scenario(&text))
+            .find_proof_option(Slot(1), NodeId(100), Default::default())
+            .unwrap();
         let estimate_ms = 900 - option.decision_time / MILLISECOND;
         assert!((measured_ms..2 * measured_ms).contains(&estimate_ms), "{estimate_ms} ms for {size}");
     }

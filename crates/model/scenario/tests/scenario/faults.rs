@@ -245,6 +245,7 @@ fn milder_builder_fault_of_the_same_kind_changes_nothing_in_either_order() {
                 &crate::create_workload(&scenario),
                 Slot(1),
                 crate::FIRST_BUILDER,
+                Default::default(),
             );
             (faults, plan.proving_cost)
         };

@@ -28,7 +28,7 @@ fn fork_scenario(scenario: &Scenario, slot: u64, assignments: &[&str]) -> Result
 fn list_draws(scenario: &Scenario) -> Vec<(String, BidPlan, Nanos)> {
     let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
     let draw_slot = |slot| {
-        let plan = workload.get_bid_plan(slot, NodeId(10));
+        let plan = workload.get_bid_plan(slot, NodeId(10), Default::default());
         let proving_time = workload.get_proving_time(slot, NodeId(10), plan.proving_cost);
         (scenario.get_fault_schedule().get_slot_label(slot, None), plan, proving_time)
     };

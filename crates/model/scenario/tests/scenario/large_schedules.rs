@@ -94,7 +94,11 @@ fn last_matching_override_applies() {
     for slot in 1..=1000 {
         let index = ranges.iter().rposition(|&(first, last)| (first..=last).contains(&slot));
         let expected = index.map_or(SECOND, |index| index as Nanos * MILLISECOND);
-        assert_eq!(workload.get_bid_plan(Slot(slot as u64), NodeId(10)).proving_cost, expected, "slot {slot}");
+        assert_eq!(
+            workload.get_bid_plan(Slot(slot as u64), NodeId(10), Default::default()).proving_cost,
+            expected,
+            "slot {slot}"
+        );
     }
 }
 

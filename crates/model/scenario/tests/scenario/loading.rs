@@ -207,7 +207,7 @@ fn packet_loss_needs_tcp_and_has_a_limit() {
 fn get_scaled_values(scenario: &Scenario) -> (f64, f64, i64, i64) {
     let settings = scenario.get_settings();
     let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
-    let cost = workload.get_bid_plan(Slot(1), NodeId(1000)).proving_cost;
+    let cost = workload.get_bid_plan(Slot(1), NodeId(1000), Default::default()).proving_cost;
     let skew = (0..1040).map(|node| scenario.get_clock_skew(NodeId(node))).max().unwrap();
     let round_time = |time| (time + MILLISECOND / 2) / MILLISECOND;
     (settings.get_network_time_scale(), settings.get_work_time_factor(), round_time(cost), round_time(skew))

@@ -3,7 +3,7 @@ use slotsim_types::{BidPlan, MILLISECOND, NodeId, Slot, Workload};
 
 fn draw_plans(scenario: &Scenario, slot_count: u64) -> Vec<BidPlan> {
     let workload = create_workload(scenario);
-    (1..=slot_count).map(|slot| workload.get_bid_plan(Slot(slot), FIRST_BUILDER)).collect()
+    (1..=slot_count).map(|slot| workload.get_bid_plan(Slot(slot), FIRST_BUILDER, Default::default())).collect()
 }
 
 #[test]
@@ -11,7 +11,8 @@ fn highest_bids_follow_the_win_shares() {
     let workload = create_workload(&parse_scenario(""));
     let mut win_counts = [0u32; 40];
     for slot in (1..=20_000).map(Slot) {
-        let get_value = |index: u32| workload.get_bid_plan(slot, NodeId(FIRST_BUILDER.0 + index)).value;
+        let get_value =
+            |index: u32| workload.get_bid_plan(slot, NodeId(FIRST_BUILDER.0 + index), Default::default()).value;
         let winner = (0..40).max_by_key(|index| get_value(*index)).unwrap();
         assert!(get_value(winner) <= workload.get_block_value(slot));
         win_counts[winner as usize] += 1;

@@ -15,8 +15,8 @@ pub use tree::{BlockTree, Entry};
 use slotsim_spec::{recovery, signing};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, Announcement, Attestation, Block, BlockRef, ChainSegment, Context, Event, FrozenView, Message, Nanos,
-    NodeId, Output, PayloadId, Proof, Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
+    Aggregate, Announcement, Attestation, Block, BlockRef, ChainSegment, Config, Context, Event, FrozenView, Message,
+    Nanos, NodeId, Output, PayloadId, Proof, Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -159,10 +159,10 @@ impl Chain {
         self.visible_tip.slot
     }
 
-    /// O5: returns whether the tip is the block of `slot`, and the node has its proof and its payload.
-    pub fn is_slot_complete(&self, slot: Slot) -> bool {
-        let tip = self.tree.get_tip();
-        tip.reference.slot == slot && tip.get_arrivals().is_complete_at(Nanos::MAX)
+    /// O5: returns whether the tip is the block of `slot`, and the node has its proof and a payload that met its deadline.
+    pub fn is_slot_complete(&self, config: &Config, slot: Slot) -> bool {
+        let arrivals = self.tree.get_tip().get_arrivals();
+        arrivals.slot == slot && arrivals.is_complete_at(Nanos::MAX) && !arrivals.misses_payload_deadline(config)
     }
 
     /// V8: returns the tip's vote certificate in a long stall of the votes, in which other nodes may have missed it.

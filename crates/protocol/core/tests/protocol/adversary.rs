@@ -9,8 +9,8 @@ use slotsim_core::Protocol;
 use slotsim_core::testing::{Cluster, Disk, LATENCY};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Announcement, Availability, Backend, Bid, BidPlan, Block, Config, Event, Hashed, Header, Input, MILLISECOND,
-    Message, Nanos, NodeId, Outcome, SigningDomain, Slot, Statement, StatementKind, Workload,
+    Announcement, Availability, Backend, Bid, BidBasis, BidPlan, Block, Config, Event, Hashed, Header, Input,
+    MILLISECOND, Message, Nanos, NodeId, Outcome, SigningDomain, Slot, Statement, StatementKind, Workload,
 };
 use std::sync::Arc;
 
@@ -21,7 +21,7 @@ const LOW_BIDDER: NodeId = NodeId(4);
 struct FixedWorkload;
 
 impl Workload for FixedWorkload {
-    fn get_bid_plan(&self, _slot: Slot, builder: NodeId) -> BidPlan {
+    fn get_bid_plan(&self, _slot: Slot, builder: NodeId, _basis: BidBasis) -> BidPlan {
         BidPlan { value: builder.0.into(), payload_bytes: 100_000, proving_cost: 172 * MILLISECOND }
     }
 

@@ -6,8 +6,8 @@ use slotsim_core::testing::{Cluster, LATENCY};
 use slotsim_core::{Protocol, create_node, voting::list_rule_names};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Announcement, Availability, Backend, BidPlan, Config, Event, GossipMode, Header, MILLISECOND, Message, Nanos,
-    NodeId, ProposerSelection, Slot, StatementKind, Workload,
+    Announcement, Availability, Backend, BidBasis, BidPlan, Config, Event, GossipMode, Header, MILLISECOND, Message,
+    Nanos, NodeId, ProposerSelection, Slot, StatementKind, Workload,
 };
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use std::sync::Arc;
 struct SoleWinnerWorkload(u32);
 
 impl Workload for SoleWinnerWorkload {
-    fn get_bid_plan(&self, _slot: Slot, builder: NodeId) -> BidPlan {
+    fn get_bid_plan(&self, _slot: Slot, builder: NodeId, _basis: BidBasis) -> BidPlan {
         BidPlan { value: builder.0.into(), payload_bytes: self.0, proving_cost: 172 * MILLISECOND }
     }
 

@@ -65,6 +65,7 @@ pub trait VotingRule: Send + Sync {
     /// or its shard at that time is `late` under every rule.
     fn is_timely(&self, config: &Config, arrivals: Arrivals) -> bool {
         arrivals.is_complete_at(config.get_observation_deadline(arrivals.slot))
+            && !arrivals.misses_payload_deadline(config)
     }
 
     /// Returns how many observations of `view` are evidence; `None` if the rule has no evidence.

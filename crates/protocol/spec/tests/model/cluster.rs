@@ -142,7 +142,9 @@ enum Action {
 
 impl Cluster {
     fn new(rule_name: &str, fault: Fault, slot_count: u64, block_limit: usize, proof_limit: usize) -> Cluster {
-        let (config, rule) = (Config::new_uniform(VALIDATOR_COUNT as u32, 1), voting::find_rule(rule_name).unwrap());
+        let (mut config, rule) =
+            (Config::new_uniform(VALIDATOR_COUNT as u32, 1), voting::find_rule(rule_name).unwrap());
+        config.timing.payload_deadline = Some(config.timing.slot_duration / 2);
         Cluster {
             config,
             rule,
@@ -266,9 +268,17 @@ impl Cluster {
             .then(|| validator.timely_blocks &= !(1 << block_index))
     }
 
+    /// In odd slots the proof misses its deadline, and in even ones the payload misses its earlier one.
     fn create_arrivals(&self, slot: Slot, is_on_time: bool) -> Arrivals {
-        let deadline = self.config.get_observation_deadline(slot);
-        Arrivals { slot, block: deadline, payload: Some(deadline), proof: Some(deadline + i64::from(!is_on_time)) }
+        let [proof_delay, payload_delay] = [1, 0].map(|parity| i64::from(!is_on_time && slot.0 % 2 == parity));
+        let (deadline, payload_deadline) =
+            (self.config.get_observation_deadline(slot), self.config.get_payload_deadline(slot));
+        Arrivals {
+            slot,
+            block: deadline,
+            payload: Some(payload_deadline + payload_delay),
+            proof: Some(deadline + proof_delay),
+        }
     }
 
     fn observe_slot(&self, state: &mut State, head_index: usize, is_on_time: bool) {

@@ -93,6 +93,19 @@ impl Settings {
             ),
             false => ("", ""),
         };
+        let mut deadline_random = random.fork("payload deadline");
+        // The payloads of demanding cases need the whole time until the observation deadline.
+        let payload_deadline = match override_percent == 0 && deadline_random.draw_boolean(25) {
+            true => format!("payload_deadline = \"{}%\"\n", deadline_random.draw_integer(50..=observation_percent)),
+            false => "".into(),
+        };
+        let noop_target = if random.fork("no-op target").draw_boolean(20) { "noop_target = \"5%\"\n" } else { "" };
+        let mut transaction_random = random.fork("transactions");
+        // In a slot of 12 s, from a fraction of a block of 1 kB to more than one of 200 kB.
+        let transactions = match transaction_random.draw_boolean(20) {
+            true => format!("[transactions]\nrate = {}\n\n", transaction_random.choose_item(&[0.05, 0.2, 5.0, 100.0])),
+            false => "".into(),
+        };
         let tables = format!(
             r#"
 [validators]
@@ -106,7 +119,7 @@ win_shares = {win_shares}
 slot = "{slot_ms}ms"
 prevote_deadline = "{prevote_percent}%"
 observation_deadline = "{observation_percent}%"
-bid_cutoff = "{bid_percent}%"
+{payload_deadline}bid_cutoff = "{bid_percent}%"
 aggregator_timeout = "{aggregator_percent}%"
 clock_skew = "{skew_us}us"
 
@@ -117,8 +130,8 @@ availability = "{availability}"
 sample_count = {sample_count}
 relay_count = {relay_count}
 shard_message_limit = {shard_message_limit}
-{retention}
-[payload]
+{noop_target}{retention}
+{transactions}[payload]
 size = {size}
 
 [prover]
