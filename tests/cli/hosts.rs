@@ -136,7 +136,7 @@ fn host_that_cannot_start_ends_the_run_with_its_cause() {
     let command =
         format!("run small.toml --output out {options} --launcher ./launch --host-directory disks --clock fast");
     for (prelude, extra_options, expected_texts) in [
-        ("[ $i = 3 ] && sleep 1 && ulimit -n 100", "", ["host 3 (127.0.0.4) cannot start", "needs 450, has 100"]),
+        ("[ $i = 3 ] && sleep 1 && ulimit -n 100", "", ["host 3 (127.0.0.4) cannot start", "needs 258, has 100"]),
         ("[ $i = 2 ] && exit 127", "--host-timeout 3s", ["host 2 (127.0.0.3)", "not answered within --host-timeout"]),
     ] {
         write_launcher(&workspace, prelude);

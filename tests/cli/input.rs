@@ -51,7 +51,7 @@ fn preflight_names_each_unmet_limit_and_the_value_needed() {
     assert!(!get_text(&output).contains("cores: needs "));
 
     let output = execute_with_limit(&workspace, "-n 100", "run small.toml --output out");
-    assert_output(&output, 2, "open files per process: needs 457, has 100");
+    assert_output(&output, 2, "open files per process: needs 265, has 100");
     assert!(!workspace.get_path("out").exists());
 }
 

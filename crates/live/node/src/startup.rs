@@ -13,7 +13,7 @@ use std::io::{self, Write};
 use std::net::TcpListener;
 use std::sync::Arc;
 
-/// Gossip holds the payloads of this many slots. Their memory is touched before slot 1, so that the first slots do
+/// Gossip holds the payloads of this many slots. On the wall clock their memory is touched before slot 1, so that the first slots do
 /// not pay for the page faults.
 pub const BUFFERED_PAYLOAD_COUNT: usize = 3;
 
@@ -39,7 +39,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         return Err(anyhow!("--id is {id}, but the run has {} nodes", config.get_node_count()).into());
     }
     let api_address = arguments.api_address.unwrap_or(genesis.addresses[id.as_usize()].api);
-    if config.availability == Availability::Full || !config.is_validator(id) {
+    if matches!(clock, Clock::Wall) && (config.availability == Availability::Full || !config.is_validator(id)) {
         sys::prefault_heap(BUFFERED_PAYLOAD_COUNT * config.max_payload_bytes as usize);
     }
     // The listener is first: it fails if this node is already running, before its files are touched.

@@ -7,7 +7,7 @@ use slotsim_clock::ClockMode;
 use slotsim_control::setup::create_unkeyed_config;
 use slotsim_results::{MAX_TRACE_BYTES, estimate_remaining_bytes, estimate_trace_bytes};
 use slotsim_scenario::Scenario;
-use slotsim_switch::{MAX_MEMORY_FILE_COUNT, count_workers};
+use slotsim_switch::count_workers;
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
 
 use super::Limit;
@@ -142,7 +142,7 @@ impl HostWorkload {
         // Without a switch, a builder connects to the nodes of every host.
         let (worker_count, transport_descriptor_count) = match clock {
             ClockMode::Wall => (0, config.get_node_count() as f64),
-            _ => (count_workers(pool_thread_count as usize), node_count + MAX_MEMORY_FILE_COUNT as f64),
+            _ => (count_workers(pool_thread_count as usize), node_count),
         };
         let supervisor_thread_count = SUPERVISOR_THREAD_COUNT + worker_count as f64;
         let memory = MemoryEstimate::new(scenario, &config);
@@ -170,7 +170,7 @@ impl HostWorkload {
                 .get_address_space_bytes(node_count, supervisor_thread_count + pool_thread_count),
             disk_bytes,
             descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
-            descriptor_count: node_count * descriptors_per_node + MAX_MEMORY_FILE_COUNT as f64 + SPARE_DESCRIPTOR_COUNT,
+            descriptor_count: node_count * descriptors_per_node + SPARE_DESCRIPTOR_COUNT,
             thread_count: node_count * threads_per_node + supervisor_thread_count + 2.0 * pool_thread_count,
             slot_work: SlotWork::new(&config, cpu_seconds_per_slot, proving_seconds),
         }

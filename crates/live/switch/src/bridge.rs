@@ -295,6 +295,7 @@ mod tests {
                 slot_duration: 1000,
                 is_paced: false,
                 core_count: 1,
+                mapping_capacity: 0,
                 host_index: 0,
                 table: Arc::new(ClockTable::create().unwrap()),
                 on_barrier: Box::new(|| {}),

@@ -1,18 +1,19 @@
 //! The switch's end of a node's socket.
 
-use crate::forwarding::DeliveredBodies;
 use crate::frame::{FrameReader, FrameWriter};
+use crate::location::SwitchLocator;
 use crate::packet::{FromNode, Packet, ToNode};
 use bytes::Bytes;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::net::sockopt::set_socket_send_buffer_size;
+use slotsim_mapping::SharedMapping;
 use slotsim_types::NodeId;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::sync::mpsc::Sender;
+use std::sync::{Arc, mpsc::Sender};
 
 /// The kernel buffer that each direction asks for. A smaller one only takes more writes.
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
@@ -24,7 +25,8 @@ pub struct Connection {
     socket: UnixStream,
     reader: FrameReader<FromNode>,
     writer: FrameWriter,
-    delivered_bodies: DeliveredBodies,
+    /// Its leases end with the connection, which outlasts the node's process.
+    locator: Option<SwitchLocator>,
     is_write_blocked: bool,
     /// The port's epoch at each grant that has no report, oldest first. Only a rewind makes them more than one.
     pub grant_epochs: VecDeque<u64>,
@@ -34,42 +36,38 @@ pub struct Connection {
 
 impl Connection {
     /// Returns a connection that `poller` watches, and the node's end of it.
-    pub fn open(node: NodeId, poller: &OwnedFd) -> io::Result<(Connection, UnixStream)> {
+    pub fn open(
+        node: NodeId,
+        poller: &OwnedFd,
+        mapping: Option<Arc<SharedMapping>>,
+    ) -> io::Result<(Connection, UnixStream)> {
         let (socket, node_socket) = UnixStream::pair()?;
         socket.set_nonblocking(true)?;
         [&socket, &node_socket]
             .into_iter()
             .try_for_each(|end| set_socket_send_buffer_size(end, SOCKET_BUFFER_BYTES))?;
         epoll::add(poller, &socket, EventData::new_u64(node.0.into()), READ_INTEREST)?;
-        let (reader, writer, delivered_bodies, grant_epochs, response_senders, is_write_blocked) = Default::default();
-        let connection = Connection {
-            node,
-            socket,
-            reader,
-            writer,
-            delivered_bodies,
-            is_write_blocked,
-            grant_epochs,
-            response_senders,
-        };
+        let path = mapping.as_ref().map(|mapping| mapping.get_path().display().to_string());
+        let locator = mapping.map(|mapping| SwitchLocator { mapping, leases: Default::default() });
+        let (reader, writer, grant_epochs, response_senders, is_write_blocked) = Default::default();
+        let mut connection =
+            Connection { node, socket, reader, writer, locator, is_write_blocked, grant_epochs, response_senders };
+        path.into_iter().for_each(|path| connection.send_frame(&ToNode::Mapping(path), &[], poller));
         Ok((connection, node_socket))
     }
 
     /// Returns the next frame that the socket holds whole.
     pub fn read_frame(&mut self) -> Option<(FromNode, Vec<Packet>)> {
-        let frame = self.reader.read_frame(&self.socket).and_then(|(header, mut packets)| {
-            // A later grant has changed `delivered_bodies`, and the switch drops the messages of the earlier one.
-            if matches!(header, FromNode::Report(_)) && self.grant_epochs.len() > 1 {
-                packets.clear();
-            }
-            self.delivered_bodies.resolve_references(&mut packets).map(|()| (header, packets))
-        });
+        let frame = self.reader.read_mapped_frame(&self.socket, &mut self.locator);
         frame.map_err(|error| self.handle_error(&error)).ok()
     }
 
+    pub fn release_leases(&mut self, offsets: &[u32]) {
+        self.locator.iter_mut().for_each(|locator| locator.leases.release_leases(offsets));
+    }
+
     pub fn send_frame(&mut self, header: &ToNode, packets: &[Packet], poller: &OwnedFd) {
-        self.delivered_bodies.record_packets(packets);
-        self.writer.queue_frame(header, packets);
+        self.writer.queue_mapped_frame(header, packets, &mut self.locator);
         self.write_frames(poller);
     }
 

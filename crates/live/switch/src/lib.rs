@@ -7,16 +7,15 @@
 //!
 //! Each node has one socket, to the [`Switch`] of its host. The switch keeps a message until the clock reaches its
 //! modelled arrival, and then writes it to the recipient's socket together with the grant to run. It never drops a message
-//! for a node that is up, and does not interpret one.
+//! for a node that is up, and does not interpret one. Bulk data that many nodes get is stored once, in a mapping that they read in place.
 
 #![forbid(unsafe_code)]
 
 mod bridge;
 mod connection;
 mod data_cache;
-mod forwarding;
 mod frame;
-mod memory_file;
+mod location;
 mod pace;
 mod packet;
 mod startup;
@@ -24,9 +23,8 @@ mod switch;
 mod worker;
 
 pub use bridge::{RemoteHosts, count_round_hops};
-pub use forwarding::DeliveredBodies;
 pub use frame::{FrameReader, FrameWriter};
-pub use memory_file::MAX_MEMORY_FILE_COUNT;
+pub use location::{DataLocator, NodeLocator, get_mapping_capacity};
 pub use packet::{Body, FromNode, NodeReport, Packet, Route, Sharing, ToNode};
 pub use startup::count_workers;
 pub use switch::{Generation, Switch, SwitchFigures, SwitchSettings};

@@ -1,9 +1,9 @@
 //! What a node and its switch tell each other.
 
-use crate::memory_file::MemoryFile;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use slotsim_clock::{Grant, Scheduler};
+use slotsim_mapping::MappedData;
 use slotsim_state::Saveable;
 use slotsim_types::{Digest, Nanos, NodeId};
 use std::sync::{Arc, OnceLock};
@@ -18,7 +18,7 @@ pub struct Route {
     pub order: u64,
 }
 
-/// How the data of a message reaches other hosts.
+/// How the data of a message reaches other hosts. Within a host, shared data is stored once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Sharing {
     /// With each message.
@@ -39,15 +39,13 @@ pub struct Body {
     pub(crate) sharing: Sharing,
     /// Between hosts: the hash of shared data, which is left out if the recipient is likely to have it.
     pub(crate) reference: Option<Digest>,
-    /// From a node: the index among its [`crate::DeliveredBodies`] of the body for which this empty one stands.
-    pub(crate) delivered_index: Option<u32>,
     #[borsh(skip)]
     #[saveable(cache)]
-    digest: OnceLock<Digest>,
-    /// In the switch: a copy of the data, once a node has forwarded it.
+    pub(crate) digest: OnceLock<Digest>,
+    /// In the switch: the data in the host's mapping, once it has been delivered.
     #[borsh(skip)]
     #[saveable(cache)]
-    pub(crate) file: OnceLock<Option<Arc<MemoryFile>>>,
+    pub(crate) mapped_data: OnceLock<Option<Arc<MappedData>>>,
 }
 
 impl Body {
@@ -57,15 +55,15 @@ impl Body {
             encoding,
             data,
             reference: None,
-            delivered_index: None,
             digest: OnceLock::new(),
-            file: OnceLock::new(),
+            mapped_data: OnceLock::new(),
         }
     }
 
     /// Returns the hash of the data, if that is shared.
     pub(crate) fn get_digest(&self) -> Option<Digest> {
-        (self.sharing != Sharing::None).then(|| *self.digest.get_or_init(|| Digest(blake3::hash(&self.data).into())))
+        let compute_digest = || self.reference.unwrap_or_else(|| Digest(blake3::hash(&self.data).into()));
+        (self.sharing != Sharing::None).then(|| *self.digest.get_or_init(compute_digest))
     }
 }
 
@@ -97,6 +95,8 @@ impl Packet {
 /// The header of a frame to a node.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum ToNode {
+    /// The path of the host's shared mapping. It precedes every other frame.
+    Mapping(String),
     /// A command of the host agent.
     Command(Vec<u8>),
     /// The frame holds the messages that arrive up to the grant's horizon.
@@ -114,6 +114,8 @@ pub enum FromNode {
     Blocked,
     /// The frame holds the values that answer the oldest open request.
     Response,
+    /// The offsets in the mapping of the deliveries whose data the node has dropped.
+    Release(Vec<u32>),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]

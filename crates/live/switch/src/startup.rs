@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, eventfd};
 use slotsim_clock::Scheduler;
+use slotsim_mapping::SharedMapping;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
@@ -40,6 +41,9 @@ impl Switch {
                 has_incomplete_packets: false,
             }),
             ports: (0..node_count).map(|_| Port::default()).collect(),
+            mapping: (settings.mapping_capacity > 0)
+                .then(|| SharedMapping::create(settings.mapping_capacity))
+                .transpose()?,
             bridge: remote_hosts.is_some().then_some(sender),
             settings,
             poller,

@@ -6,6 +6,7 @@ use crate::packet::{NodeReport, Packet, ToNode};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use slotsim_clock::{ClockTable, Minima, Scheduler, Window, get_monotonic_time};
+use slotsim_mapping::SharedMapping;
 use slotsim_types::{Nanos, NodeId, Slot};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -38,6 +39,8 @@ pub struct SwitchSettings {
     /// Whether the clock stays behind the wall clock.
     pub is_paced: bool,
     pub core_count: usize,
+    /// The size of the shared mapping. With 0, all data passes the sockets.
+    pub mapping_capacity: usize,
     pub host_index: usize,
     pub table: Arc<ClockTable>,
     /// Called when the watermark has reached the table's barrier. It must not call the switch.
@@ -91,6 +94,7 @@ pub struct Switch {
     /// A thread that needs both locks takes that of a port first.
     pub(crate) state: Mutex<State>,
     pub(crate) ports: Vec<Port>,
+    pub(crate) mapping: Option<Arc<SharedMapping>>,
     pub(crate) poller: OwnedFd,
     pub(crate) waker: OwnedFd,
     /// `None` in a run on one machine.
@@ -98,11 +102,11 @@ pub struct Switch {
 }
 
 impl Switch {
-    /// Returns the socket for the next process of `node`.
+    /// Returns the socket for the next process of `node`. The previous one must have ended.
     pub fn connect_node(&self, node: NodeId) -> io::Result<UnixStream> {
         let port = &self.ports[node.as_usize()];
         let mut current = port.connection.lock();
-        let (connection, node_socket) = Connection::open(node, &self.poller)?;
+        let (connection, node_socket) = Connection::open(node, &self.poller, self.mapping.clone())?;
         port.epoch.fetch_add(1, Ordering::SeqCst);
         *current = Some(connection);
         Ok(node_socket)

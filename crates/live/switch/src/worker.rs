@@ -42,6 +42,7 @@ impl Switch {
                     FromNode::Report(report) => {
                         self.handle_report(node, connection.grant_epochs.pop_front(), report, packets)
                     }
+                    FromNode::Release(offsets) => connection.release_leases(&offsets),
                     FromNode::Blocked => self.state.lock().scheduler.block_node(node),
                     FromNode::Response => {
                         let sender = connection.response_senders.pop_front();

@@ -35,6 +35,7 @@ fn message_that_is_sent_between_two_generations_reaches_a_node_that_moves_to_the
         slot_duration: END_TIME,
         is_paced: false,
         core_count: 1,
+        mapping_capacity: 0,
         host_index: 0,
         table,
         on_barrier: Box::new(move || _ = barrier_sender.send(())),

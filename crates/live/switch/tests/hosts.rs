@@ -92,6 +92,7 @@ fn assert_copies_arrive(sharing: Sharing) {
             slot_duration: END_TIME,
             is_paced: false,
             core_count: 1,
+            mapping_capacity: 0,
             host_index,
             table,
             on_barrier,

@@ -80,6 +80,7 @@ fn replay_gets_the_messages_of_the_checkpoint_and_none_that_the_old_generation_s
             slot_duration: END_TIME,
             is_paced: false,
             core_count: 2,
+            mapping_capacity: 0,
             host_index,
             table,
             on_barrier: Box::new(|| {}),

@@ -63,6 +63,7 @@ impl ProtocolClock {
             slot_duration: config.timing.slot_duration,
             is_paced: plan.clock == ClockMode::Paced,
             core_count: thread::available_parallelism()?.get(),
+            mapping_capacity: slotsim_switch::get_mapping_capacity(config),
             host_index,
             table: table.clone(),
             on_barrier,

@@ -6,15 +6,16 @@ use crate::recovery::requests::{Replay, Request, Response, decode_values, encode
 use crate::sys::Notifier;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use slotsim_clock::Grant;
+use slotsim_mapping::MappingReader;
 use slotsim_state::Saveable;
 use slotsim_switch::{
-    Body, DeliveredBodies, FrameReader, FrameWriter, FromNode, NodeReport, Packet, Route, Sharing, ToNode,
+    Body, FrameReader, FrameWriter, FromNode, NodeLocator, NodeReport, Packet, Route, Sharing, ToNode,
 };
-use slotsim_types::{Availability, Config, GossipMessage, Message};
-use std::collections::HashMap;
+use slotsim_types::{Availability, Blob, Config, GossipMessage, Message};
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::{mem, sync::Arc, time::Duration};
@@ -29,7 +30,7 @@ pub struct SwitchConnection {
     socket: OwnedFd,
     reader: FrameReader<ToNode>,
     writer: FrameWriter,
-    delivered_bodies: DeliveredBodies,
+    mapping: NodeLocator,
     proof_padding: Bytes,
     availability: Availability,
     /// What has cancelled the current grant: a replay, or with `Some(None)` the end of the input.
@@ -38,12 +39,12 @@ pub struct SwitchConnection {
 
 impl SwitchConnection {
     pub fn new(socket: OwnedFd, config: &Config) -> SwitchConnection {
-        let ((reader, writer, delivered_bodies), proof_padding) = (Default::default(), create_proof_padding(config));
+        let ((reader, writer, mapping), proof_padding) = (Default::default(), create_proof_padding(config));
         SwitchConnection {
             socket,
             reader,
             writer,
-            delivered_bodies,
+            mapping,
             proof_padding,
             availability: config.availability,
             cancellation: None,
@@ -52,12 +53,15 @@ impl SwitchConnection {
 
     /// Blocks until the next frame, and returns `None` at the end of the input.
     pub fn read_frame(&mut self) -> Result<Option<Frame>> {
-        let (header, packets) = match self.reader.read_frame(&self.socket) {
+        let (header, packets) = match self.reader.read_mapped_frame(&self.socket, &mut self.mapping) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
             frame => frame.context("cannot read from the switch")?,
         };
-        self.delivered_bodies.record_packets(&packets);
         Ok(Some(match header {
+            ToNode::Mapping(path) => {
+                self.mapping = Some(MappingReader::open(path.as_ref()).with_context(|| format!("cannot map {path}"))?);
+                return self.read_frame();
+            }
             ToNode::Command(json) => {
                 Frame::Command(serde_json::from_slice(&json).context("cannot parse a command of the agent")?)
             }
@@ -130,21 +134,21 @@ impl SwitchConnection {
 
     /// Ends a grant. Equal messages share a body, so the socket takes each once.
     pub fn send_report(&mut self, report: NodeReport, messages: impl Iterator<Item = (Route, Message)>) -> Result<()> {
-        let mut bodies = HashMap::new();
+        let mut bodies = FxHashMap::default();
         let encode_packet = |(route, mut message): (Route, Message)| {
             let padding = message.get_proof().map(|_| self.proof_padding.clone());
             let sharing = match message {
                 Message::Gossip(GossipMessage::Chunk(_)) if self.availability == Availability::Full => {
                     Sharing::Broadcast
                 }
-                Message::Gossip(_) | Message::ProofGossip(_) | Message::PayloadChunk(_) => Sharing::OnDemand,
+                Message::Gossip(_) | Message::ProofGossip(_) | Message::PayloadChunk(_) | Message::Snapshot(_) => {
+                    Sharing::OnDemand
+                }
                 _ => padding.as_ref().map_or(Sharing::None, |_| Sharing::OnDemand),
             };
-            let data = get_fragment_data(&mut message).map(|data| mem::take(data).0).or(padding).unwrap_or_default();
+            let data = get_bulk_data(&mut message).map(|data| mem::take(data).0).or(padding).unwrap_or_default();
             let key = (borsh::to_vec(&message).expect("writing to a Vec cannot fail"), data.as_ptr_range());
-            let body = bodies.entry(key).or_insert_with_key(|key| {
-                Arc::new(self.delivered_bodies.replace_with_reference(Body::new(key.0.clone(), data, sharing)))
-            });
+            let body = bodies.entry(key).or_insert_with_key(|key| Arc::new(Body::new(key.0.clone(), data, sharing)));
             Packet { route, body: body.clone() }
         };
         let packets: Vec<_> = messages.map(encode_packet).collect();
@@ -152,15 +156,26 @@ impl SwitchConnection {
     }
 
     fn send_frame(&mut self, header: FromNode, packets: &[Packet]) -> Result<()> {
-        self.writer.queue_frame(&header, packets);
+        self.writer.queue_mapped_frame(&header, packets, &mut self.mapping);
+        let offsets = self.mapping.as_ref().map(|mapping| mapping.take_released_offsets()).unwrap_or_default();
+        if !offsets.is_empty() {
+            self.writer.queue_frame(&FromNode::Release(offsets), &[]);
+        }
         self.writer.write_frames(&self.socket).context("cannot write to the switch")
+    }
+}
+
+fn get_bulk_data(message: &mut Message) -> Option<&mut Blob> {
+    match message {
+        Message::Snapshot(page) => Some(&mut page.data),
+        _ => get_fragment_data(message),
     }
 }
 
 pub fn decode_message(Packet { route, body }: &Packet) -> Result<Message> {
     let mut message: Message =
         borsh::from_slice(&body.encoding).with_context(|| format!("cannot decode a message of node {}", route.from))?;
-    if let Some(data) = get_fragment_data(&mut message) {
+    if let Some(data) = get_bulk_data(&mut message) {
         data.0 = body.data.clone();
     }
     Ok(message)
