@@ -22,6 +22,8 @@ pub struct RunHistory {
     pub quorum: usize,
     /// W = ceil(N/3).
     pub witness_threshold: usize,
+    /// H = K - C + 1: any H validators hold enough shards for a rebuild. It is W under the default code.
+    pub holder_threshold: usize,
     pub timeline: Timeline,
     pub chain: Chain,
 }
@@ -33,6 +35,7 @@ impl RunHistory {
             slot_count,
             quorum: validator_count - validator_count / 3,
             witness_threshold: validator_count.div_ceil(3),
+            holder_threshold: config.get_holder_threshold(),
             timeline: Timeline::new(config.clone()),
             chain: Chain::new(&config, backend.get_genesis_root()),
             config,
@@ -60,9 +63,9 @@ impl RunHistory {
         slots.filter_map(|slot| self.chain.get_proven_payload(slot))
     }
 
-    /// Returns whether W honest `holders` remain with any third of the validators down.
+    /// Returns whether H honest `holders` remain with any third of the validators down.
     pub fn tolerates_any_third(&self, holders: &Bitmap) -> bool {
-        self.timeline.count_honest(holders) >= self.witness_threshold + self.config.validator_count as usize / 3
+        self.timeline.count_honest(holders) >= self.holder_threshold + self.config.validator_count as usize / 3
     }
 
     /// Returns the honest nodes that have reported a record which the verified chain does not reach yet, each with

@@ -1,7 +1,7 @@
 //! The real-world time that the model charges for [`Work`] and for the disk.
 
 use slotsim_state::Saveable;
-use slotsim_types::{BackgroundJob, MICROSECOND, Nanos, Work};
+use slotsim_types::{BackgroundJob, Config, MICROSECOND, Nanos, Work};
 
 /// A typical fsync of a small append on an SSD.
 pub const FSYNC_DURATION: Nanos = 2000 * MICROSECOND;
@@ -63,10 +63,10 @@ pub fn get_work_duration(work: Work) -> Nanos {
 }
 
 /// Returns the time of `job`. Storing shards also takes one fsync.
-pub fn get_background_duration(job: &BackgroundJob) -> Nanos {
+pub fn get_background_duration(config: &Config, job: &BackgroundJob) -> Nanos {
     match job {
         BackgroundJob::ReadShards { payloads, .. } => payloads.len() as Nanos * READ_DURATION,
-        BackgroundJob::Rebuild(job) => job.list_work().into_iter().map(get_work_duration).sum(),
+        BackgroundJob::Rebuild(job) => job.list_work(config).into_iter().map(get_work_duration).sum(),
         BackgroundJob::StoreShards(shards) => shards.len() as Nanos * READ_DURATION,
     }
 }

@@ -168,7 +168,7 @@ impl Backend for ModelledBackend {
     fn rebuild_payload(&self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>> {
         let valid_shards = shards.iter().filter(|shard| shard.payload == id && self.verify_shard(shard));
         let indices: slotsim_types::Bitmap = valid_shards.map(|shard| NodeId(shard.index)).collect();
-        (indices.len() >= self.config.get_witness_threshold() && !is_miscoded(&id)).then(|| self.create_payload(id))
+        (self.config.can_rebuild(&indices) && !is_miscoded(&id)).then(|| self.create_payload(id))
     }
 
     fn miscode_payload(&self, payload: &Payload) -> Arc<dyn EncodedPayload> {

@@ -188,6 +188,29 @@ fn any_w_shards_rebuild_every_payload_size() {
 }
 
 #[test]
+fn holders_rebuild_exactly_if_they_have_k_distinct_shards_under_any_code() {
+    for (data_shard_count, custody_count) in [(1, 1), (4, 1), (7, 1), (4, 2), (5, 3), (7, 7)] {
+        let (data_shard_count, custody_count) = (Some(data_shard_count), Some(custody_count));
+        let config = Config { data_shard_count, custody_count, ..Config::new_uniform(7, 1) };
+        for_each_backend(&config, |backend| {
+            let encoded = build_payload(backend, &config, 1000);
+            let miscoded = backend.miscode_payload(&encoded.get_payload());
+            for mask in 1..1 << 7 {
+                let holders = config.iter_validators().filter(|node| mask >> node.0 & 1 == 1);
+                let holders: slotsim_types::Bitmap = holders.collect();
+                let [rebuilt, rebuilt_miscoded] = [&encoded, &miscoded].map(|encoded| {
+                    let shards = Vec::from_iter(holders.iter().map(|holder| encoded.get_shard(holder)));
+                    assert!(shards.iter().all(|shard| backend.verify_shard(shard)));
+                    backend.rebuild_payload(encoded.get_id(), &shards).map(|rebuilt| rebuilt.get_payload())
+                });
+                assert_eq!(rebuilt, config.can_rebuild(&holders).then(|| encoded.get_payload()), "{holders:?}");
+                assert_eq!(rebuilt_miscoded, None, "{data_shard_count:?} {custody_count:?} {holders:?}");
+            }
+        });
+    }
+}
+
+#[test]
 fn rejects_malformed_fragments_and_incomplete_payloads() {
     let config = Config::new_uniform(10, 1);
     for_each_backend(&config, |backend| {

@@ -71,7 +71,7 @@ fn main() -> Result<()> {
     for block in readers[0].iter_blocks(Slot::GENESIS) {
         let payload = block?.get_payload_id();
         let shards = readers.iter().filter_map(|reader| reader.read_shard(payload).ok()?);
-        let (shards, initial_time) = (Vec::from_iter(shards.take(config.get_witness_threshold())), read_cpu_time()?);
+        let (shards, initial_time) = (Vec::from_iter(shards.take(config.get_holder_threshold())), read_cpu_time()?);
         backend.rebuild_shards(payload, &shards);
         decoding_time += read_cpu_time()? - initial_time;
     }

@@ -330,7 +330,7 @@ impl Audit for StoreAudit {
         let validators = self.config.iter_validators().collect();
         let mut holders = self.stores.filter_holders(&validators, payload, ShardSearch::Archive);
         for search in [ShardSearch::ArchiveAndLog, ShardSearch::RequiredArchive] {
-            if holders.len() < self.config.get_witness_threshold() + self.config.validator_count as usize / 3 {
+            if holders.len() < self.config.get_holder_threshold() + self.config.validator_count as usize / 3 {
                 let others = self.config.iter_validators().filter(|&validator| !holders.contains(validator)).collect();
                 holders.union_with(&self.stores.filter_holders(&others, payload, search));
             }
@@ -389,7 +389,7 @@ impl Audit for StoreAudit {
         if !self.shards.contains_key(&validator) {
             let (later, earlier): (Vec<_>, Vec<_>) = self.holders.iter().partition(|&holder| holder > validator);
             let validators = [validator].into_iter().chain(later).chain(earlier);
-            let validators = validators.take(self.config.get_witness_threshold()).collect();
+            let validators = validators.take(self.config.get_holder_threshold()).collect();
             self.shards = self.stores.read_shards(&validators, payload).into_iter().collect();
         }
         self.shards.remove(&validator)

@@ -34,6 +34,10 @@ pub(crate) struct GenesisBody {
     slot_duration_ns: i64,
     /// The length of a payload chunk, which the commitment depends on.
     chunk_bytes: u32,
+    /// The number of coded shards that rebuild a payload. The commitment depends on it, and on the next field.
+    data_shard_count: usize,
+    /// The number of coded shards that each validator holds.
+    custody_count: usize,
     /// A payload expires once a slot more than this many above it is saved. Null if none expires.
     custody_retention_slots: Option<u64>,
     /// `bls`: an uncompressed G2 point of 192 bytes for each validator. `ed25519`: 32 bytes for each validator, then
@@ -182,6 +186,8 @@ pub(crate) async fn get_genesis(State(shared): State<Arc<Shared>>) -> impl IntoR
             quorum: config.get_quorum(),
             slot_duration_ns: config.timing.slot_duration,
             chunk_bytes: config.gossip.chunk_bytes,
+            data_shard_count: config.get_data_shard_count(),
+            custody_count: config.get_custody_count(),
             custody_retention_slots: config.custody_retention_slots,
             public_keys: (shared.options.get_public_keys)(),
         };

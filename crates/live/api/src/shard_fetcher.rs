@@ -104,7 +104,7 @@ impl ShardFetcher {
         self.sources = (options.list_shard_sources)(run_time);
         self.addresses = (options.list_api_addresses)();
         self.refreshed_at = now;
-        let is_blocked = self.sources.len() < options.config.get_witness_threshold();
+        let is_blocked = !options.config.can_rebuild(&self.sources);
         let mut ended_payloads = Vec::new();
         for RunningJob { job, blocked_since, .. } in self.jobs.values_mut() {
             *blocked_since = is_blocked.then(|| blocked_since.unwrap_or((now, run_time)));

@@ -39,7 +39,7 @@ pub fn restore_builder_states(directory: &RunDirectory, layout: &Layout, genesis
         });
         payloads.next().is_none_or(|payload| {
             stores.filter_holders(&validators, payload, ShardSearch::ArchiveAndLog).len()
-                >= config.get_witness_threshold()
+                >= config.get_holder_threshold()
         })
     };
     let open_store =

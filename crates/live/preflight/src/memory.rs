@@ -56,6 +56,8 @@ pub struct MemoryEstimate {
 impl MemoryEstimate {
     pub fn new(scenario: &Scenario, config: &Config) -> MemoryEstimate {
         let payload_bytes = f64::from(config.max_payload_bytes);
+        // The constants were measured under the default code.
+        let coded_payload_bytes = payload_bytes.max(config.get_coding_work_bytes(config.max_payload_bytes).into());
         let in_flight_bytes = match config.gossip.mode {
             GossipMode::Segmented => 0.0,
             GossipMode::Announced => payload_bytes,
@@ -63,7 +65,7 @@ impl MemoryEstimate {
         };
         let gossip_bytes = BUFFERED_PAYLOAD_COUNT as f64 * payload_bytes + in_flight_bytes;
         let validator_payload_bytes = match config.availability {
-            Availability::Full => gossip_bytes + VALIDATOR_PAYLOAD_COUNT * payload_bytes,
+            Availability::Full => gossip_bytes + VALIDATOR_PAYLOAD_COUNT * coded_payload_bytes,
             _ => (SAMPLING_TOTAL_PAYLOAD_COUNT * payload_bytes / f64::from(config.validator_count)).min(gossip_bytes),
         };
         let has_outages = scenario.get_settings().faults.iter().any(|fault| fault.kind.get_definition().causes_outage);
@@ -80,13 +82,13 @@ impl MemoryEstimate {
                 + proof_bytes
                 + validator_payload_bytes
                 + BUFFERED_SHARD_COUNT * f64::from(config.get_shard_length(config.max_payload_bytes))
-                + if has_outages { REBUILT_PAYLOAD_COUNT * payload_bytes } else { 0.0 }
+                + if has_outages { REBUILT_PAYLOAD_COUNT * coded_payload_bytes } else { 0.0 }
                 + if scenario.get_final_slot().0 < config.get_snapshot_interval() { 0.0 } else { SNAPSHOT_BYTES }
                 + remove_workload_tables(&scenario_text).len() as f64 * BYTES_PER_SCENARIO_BYTE,
             builder_bytes: BUILDER_BASE_BYTES
                 + proof_bytes
                 + gossip_bytes
-                + BUILDER_PAYLOAD_COUNT * payload_bytes
+                + BUILDER_PAYLOAD_COUNT * coded_payload_bytes
                 + replay_bytes
                 + scenario_text.len() as f64 * BYTES_PER_SCENARIO_BYTE,
             supervisor_bytes: SUPERVISOR_BASE_BYTES + SUPERVISOR_PAYLOAD_COUNT * payload_bytes,

@@ -25,7 +25,7 @@ pub fn list_unexpired_slots(config: &Config, hosts: &dyn Hosts) -> Result<Vec<Sl
 
 /// Fails unless the nodes of `hosts` hold W shards of the payload of each of the increasing `slots` that has not expired.
 pub fn check_shard_counts(config: &Config, hosts: &dyn Hosts, slots: &[Slot]) -> Result<()> {
-    let threshold = config.get_witness_threshold();
+    let threshold = config.get_holder_threshold();
     let list_shortages = |slots: &[Slot], includes_logs| -> Result<Vec<_>> {
         let shortages = slots.iter().zip(count_holders(hosts, slots, includes_logs)?).filter(|it| it.1 < threshold);
         Ok(shortages.map(|(&slot, count)| ShardShortage { slot, count, threshold }).collect())

@@ -17,7 +17,7 @@ pub struct Decoder {
 impl Decoder {
     /// Returns up to W archived shards of each of `payloads`. It skips the hosts that do not answer.
     pub fn gather_shards(&self, payloads: &[PayloadId]) -> Vec<Vec<Fragment>> {
-        let (mut lists, threshold) = (vec![Vec::new(); payloads.len()], self.config.get_witness_threshold());
+        let (mut lists, threshold) = (vec![Vec::new(); payloads.len()], self.config.get_holder_threshold());
         for host in self.hosts.list_hosts() {
             let counts = lists.iter().map(|shards| threshold.saturating_sub(shards.len()));
             if counts.clone().all(|count| count == 0) {
@@ -41,7 +41,7 @@ impl Decoder {
         let mut shards = query_all_hosts::<Vec<Vec<Fragment>>>(&*self.hosts, &request)?.concat().concat();
         shards.retain(|shard| self.backend.verify_shard(shard));
         let shortage =
-            ShardShortage { slot: payload.slot, count: shards.len(), threshold: self.config.get_witness_threshold() };
+            ShardShortage { slot: payload.slot, count: shards.len(), threshold: self.config.get_holder_threshold() };
         Ok(self.backend.rebuild_shards(payload, &shards).ok_or(shortage)?)
     }
 }

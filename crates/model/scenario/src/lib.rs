@@ -20,6 +20,7 @@
 
 mod builtin;
 mod calibration;
+mod coding;
 mod data_files;
 mod economics;
 mod file_cache;

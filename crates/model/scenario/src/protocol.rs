@@ -83,6 +83,7 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
         .shard_message_limit
         .map(|limit| check_range("protocol.shard_message_limit", limit, MIN_SHARD_MESSAGE_LIMIT..=MAX_VALIDATOR_COUNT))
         .transpose()?;
+    crate::coding::apply_coding(&mut config, protocol).map_err(|error| error.prefix_key("protocol"))?;
     config.custody_retention_slots = protocol
         .custody_retention_slots
         .map(|slot_count| check_range("protocol.custody_retention_slots", slot_count, 1..=u32::MAX.into()))

@@ -5,6 +5,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
 use slotsim_types::{MAX_CHUNK_BYTES, MILLISECOND, Nanos};
+use slotsim_values::coding_rate::CodingRate;
 use slotsim_values::distribution::{Distribution, RandomDistribution};
 use slotsim_values::error::ScenarioError;
 use slotsim_values::error::SettingError;
@@ -154,6 +155,10 @@ define_table! {
         availability: AvailabilityMode = AvailabilityMode::Full,
         /// Shards that each validator samples under `sampling`. Default: 16, or every other validator's if fewer.
         sample_count: Option<u32> = None,
+        /// The share of a payload's N coded shards that rebuilds it. Default: 1/3.
+        coding_rate: Option<CodingRate> = None,
+        /// The coded shards that each validator holds. Default: 1.
+        custody_count: Option<u32> = None,
         /// Members of the `committee` rule's committee. Default: 512, or every validator if fewer.
         committee_size: Option<u32> = None,
         /// The `timely` members that make a block `proven` under `committee`. Default: more than half.

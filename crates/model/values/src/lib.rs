@@ -4,6 +4,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod coding_rate;
 pub mod distribution;
 pub mod error;
 pub mod selection;

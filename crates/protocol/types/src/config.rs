@@ -26,6 +26,12 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "is_default")]
     pub observation_mode: ObservationMode,
     pub availability: Availability,
+    /// K of P1; `None` for W.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub data_shard_count: Option<u32>,
+    /// C of P1; `None` for 1.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub custody_count: Option<u32>,
     /// Relays per group that a broadcast starts with. Each also aggregates the group's attestations.
     pub relay_count: u32,
     /// The most messages in which a builder sends the shards of a payload (P6); `None` for the default.
@@ -349,11 +355,6 @@ impl Config {
         length.saturating_sub(index.saturating_mul(self.gossip.chunk_bytes)).min(self.gossip.chunk_bytes)
     }
 
-    /// Returns the coded bytes in each shard of a payload of `length` bytes: a positive multiple of 64.
-    pub fn get_shard_length(&self, length: u32) -> u32 {
-        length.div_ceil(self.get_witness_threshold() as u32).max(1).div_ceil(64).saturating_mul(64)
-    }
-
     /// Returns the standard protocol parameters with every node in one region, for tests.
     pub fn new_uniform(validator_count: u32, builder_count: u32) -> Config {
         let slot_duration = 1200 * crate::MILLISECOND;
@@ -382,6 +383,8 @@ impl Config {
             proposer_selection: ProposerSelection::Scheduled,
             observation_mode: ObservationMode::default(),
             availability: Availability::Full,
+            data_shard_count: None,
+            custody_count: None,
             relay_count: 1,
             shard_message_limit: None,
             max_payload_bytes: 2_000_000,

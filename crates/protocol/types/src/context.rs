@@ -101,13 +101,14 @@ impl Context<'_> {
     }
 
     pub fn encode_payload(&mut self, payload: &Payload) -> Option<Arc<dyn EncodedPayload>> {
-        self.charge_work(Work::Encoding { byte_count: payload.id.length });
+        self.charge_work(Work::Encoding { byte_count: self.config.get_coding_work_bytes(payload.id.length) });
         self.backend.encode_payload(payload)
     }
 
     pub fn rebuild_payload(&mut self, id: PayloadId, shards: &[Fragment]) -> Option<Arc<dyn EncodedPayload>> {
-        self.charge_work(Work::Decoding { byte_count: id.length });
-        self.charge_work(Work::Encoding { byte_count: id.length });
+        let byte_count = self.config.get_coding_work_bytes(id.length);
+        self.charge_work(Work::Decoding { byte_count });
+        self.charge_work(Work::Encoding { byte_count });
         self.backend.rebuild_payload(id, shards)
     }
 }

@@ -7,6 +7,7 @@ mod attestation;
 mod backend;
 mod bitmap;
 mod block;
+mod coding;
 mod config;
 mod context;
 mod digest;

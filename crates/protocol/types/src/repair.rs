@@ -132,8 +132,8 @@ impl RebuildJob {
     }
 
     /// Returns the work of [`RebuildJob::run`].
-    pub fn list_work(&self) -> [Work; 2] {
-        let byte_count = self.payload.length;
+    pub fn list_work(&self, config: &Config) -> [Work; 2] {
+        let byte_count = config.get_coding_work_bytes(self.payload.length);
         [Work::Decoding { byte_count }, Work::Encoding { byte_count }]
     }
 }

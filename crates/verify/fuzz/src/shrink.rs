@@ -10,12 +10,13 @@ use std::fmt;
 use toml::{Table, Value};
 
 /// Groups of settings whose defaults the generator also draws, whatever the other settings are.
-const OPTIONAL_SETTINGS: [(&str, &[&str]); 14] = [
+const OPTIONAL_SETTINGS: [(&str, &[&str]); 15] = [
     ("builders", &["win_shares"]),
     ("protocol", &["proposer_selection"]),
     ("protocol", &["availability", "sample_count"]),
     ("protocol", &["observations"]),
     ("protocol", &["relay_count"]),
+    ("protocol", &["coding_rate", "custody_count"]),
     ("protocol", &["custody_retention_slots"]),
     ("prover", &["proof_wire_size"]),
     ("network", &["profile"]),

@@ -50,6 +50,9 @@ pub struct Genesis {
     pub builder_count: u32,
     pub slot_duration_ns: u64,
     pub chunk_bytes: u32,
+    /// A genesis without these two has the default code.
+    pub data_shard_count: Option<u32>,
+    pub custody_count: Option<u32>,
     pub custody_retention_slots: Option<u64>,
 }
 

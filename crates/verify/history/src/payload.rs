@@ -1,7 +1,7 @@
 //! Commitments and execution, as `docs/reference/payloads.md` specifies them.
 
 use crate::{Digest, Genesis, Transfer};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use std::collections::VecDeque;
 
 pub const ACCOUNT_COUNT: u32 = 100_000;
@@ -48,14 +48,27 @@ fn compute_root<'a>(tree: Tree, leaves: impl Iterator<Item = &'a [u8]>) -> [u8; 
 pub fn compute_commitment(genesis: &Genesis, slot: u64, payload: &[u8]) -> Result<Digest> {
     let chunks = payload.chunks(genesis.chunk_bytes.max(1) as usize).chain(payload.is_empty().then_some(payload));
     let shard_count = genesis.validator_count as usize;
-    let original_count = shard_count.div_ceil(3).max(1);
+    let original_count = genesis.data_shard_count.map_or(shard_count.div_ceil(3), |count| count as usize);
+    let custody_count = genesis.custody_count.unwrap_or(1) as usize;
+    ensure!(
+        (1..=original_count).contains(&custody_count) && original_count <= shard_count,
+        "the genesis has custody_count {custody_count}, data_shard_count {original_count} and validator_count {shard_count}"
+    );
     let shard_length = payload.len().div_ceil(original_count).max(1).next_multiple_of(64);
     let mut padded = payload.to_vec();
     padded.resize(original_count * shard_length, 0);
     let originals = padded.chunks(shard_length);
-    let recovery =
-        reed_solomon_simd::encode(original_count, shard_count.saturating_sub(original_count), originals.clone())?;
-    let shard_root = compute_root(Tree::Shards, originals.chain(recovery.iter().map(Vec::as_slice)));
+    let recovery = match shard_count - original_count {
+        0 => Vec::new(),
+        recovery_count => reed_solomon_simd::encode(original_count, recovery_count, originals.clone())?,
+    };
+    let shards = Vec::from_iter(originals.chain(recovery.iter().map(Vec::as_slice)));
+    let is_coprime = |step: &usize| num_integer::gcd(*step, shard_count) == 1;
+    let step = (shard_count / custody_count..).find(is_coprime).expect("N + 1 is coprime to N");
+    let join_shards =
+        |index| Vec::from_iter((0..custody_count).map(|offset| shards[(index + offset * step) % shard_count])).concat();
+    let leaves = Vec::from_iter((0..shard_count).map(join_shards));
+    let shard_root = compute_root(Tree::Shards, leaves.iter().map(Vec::as_slice));
     let (length, chunk_root) = ((payload.len() as u32).to_le_bytes(), compute_root(Tree::Chunks, chunks));
     Ok(hash_values("slotsim/payload", &[&slot.to_le_bytes(), &length, &chunk_root, &shard_root]))
 }

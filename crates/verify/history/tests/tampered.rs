@@ -58,6 +58,8 @@ fn create_history() -> Vec<Entry> {
         builder_count: 1,
         slot_duration_ns: SLOT_US * 1000,
         chunk_bytes: 65_536,
+        data_shard_count: None,
+        custody_count: None,
         custody_retention_slots: None,
     };
     let mut entries = vec![Entry::Session { format_version: FORMAT_VERSION, genesis }];

@@ -156,7 +156,7 @@ impl CustodyAuditor {
         let unrepaired_count: usize = self.cursors.values().map(Bitmap::len).sum();
         let is_endangered = |payload: &PayloadId| {
             let holder_count = self.holder_counts.get(payload.slot.0 as usize).copied().unwrap_or(0) as usize;
-            (holder_count < checker.run.witness_threshold + unrepaired_count || shard_slots.contains(&payload.slot))
+            (holder_count < checker.run.holder_threshold + unrepaired_count || shard_slots.contains(&payload.slot))
                 && !checker.availability.lost_slots.contains(&payload.slot)
         };
         let first_slot =
@@ -167,7 +167,7 @@ impl CustodyAuditor {
         for payload in Vec::from_iter(payloads.filter(is_endangered)) {
             let former_holders = list_former_holders(losses, payload.slot, saved_slot);
             let holders = audit.get_shard_holders(payload).subtract(&former_holders);
-            if holders.len() < checker.run.witness_threshold && has_expired_on_disk(checker, payload.slot, audit) {
+            if !checker.run.config.can_rebuild(&holders) && has_expired_on_disk(checker, payload.slot, audit) {
                 let lacking = [&self.reported_losses, &self.erased_shards].map(|losses| losses.get(&payload.slot));
                 let validators = Bitmap::from_iter(checker.run.config.iter_validators()).subtract(&former_holders);
                 let possible_holders =
@@ -175,12 +175,15 @@ impl CustodyAuditor {
                 let may_be_lost = match self.holder_counts.get(payload.slot.0 as usize) {
                     None | Some(0) => {
                         unrepaired_count + checker.run.timeline.byzantine.validators.len()
-                            >= checker.run.witness_threshold
+                            >= checker
+                                .run
+                                .witness_threshold
+                                .min((checker.run.quorum + 1).saturating_sub(checker.run.holder_threshold))
                     }
-                    Some(&count) => (count as usize) < checker.run.witness_threshold + unrepaired_count,
+                    Some(&count) => (count as usize) < checker.run.holder_threshold + unrepaired_count,
                 };
                 if checker.run.is_retained(payload.slot)
-                    && (may_be_lost || possible_holders.len() < checker.run.witness_threshold)
+                    && (may_be_lost || !checker.run.config.can_rebuild(&possible_holders))
                 {
                     lost_payloads.push((payload.slot, possible_holders));
                 }
@@ -189,7 +192,7 @@ impl CustodyAuditor {
             if let Some(count @ 0) = self.holder_counts.get_mut(payload.slot.0 as usize) {
                 *count = holders.len() as u32;
             }
-            if holders.len() < checker.run.witness_threshold {
+            if !checker.run.config.can_rebuild(&holders) {
                 lost_payloads.push((payload.slot, holders));
             }
         }

@@ -87,9 +87,9 @@ impl Auditor {
             let mut has_shortage = false;
             snapshot.into_iter().chain(payloads).all(|payload| {
                 let mut holders = audit.get_shard_holders(payload);
-                has_shortage |= holders.len() < checker.run.witness_threshold;
+                has_shortage |= !checker.run.config.can_rebuild(&holders);
                 holders.union_with(unread);
-                holders.len() >= checker.run.witness_threshold
+                checker.run.config.can_rebuild(&holders)
             }) && has_shortage
         })
     }
@@ -141,9 +141,9 @@ impl Auditor {
         // Each payload is rebuilt from other holders, so that the audit reads every disk and decodes parity shards.
         let first_index = payload.commitment.get_prefix() as usize % candidates.len().max(1);
         candidates.rotate_left(first_index);
-        let (mut shards, mut invalid_holders) = (Vec::with_capacity(checker.run.witness_threshold), Bitmap::default());
+        let (mut shards, mut invalid_holders) = (Vec::new(), Bitmap::default());
         for validator in candidates {
-            if shards.len() == checker.run.witness_threshold {
+            if checker.run.config.count_missing_holders(&shards) == 0 {
                 break;
             }
             match audit.read_shard(validator, payload) {

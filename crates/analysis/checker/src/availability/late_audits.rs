@@ -131,10 +131,11 @@ impl LateAudits {
                 }
             }
         }
-        let unknown_count = pending.unobserved.subtract(&holders).len();
-        let were_shards_lost = !audit.is_rebuilt && audit.holders.len() < run.witness_threshold;
-        if holders.len() + unknown_count >= run.witness_threshold
-            && (were_shards_lost || holders.len() < run.witness_threshold)
+        let possible_holders =
+            holders.iter().chain(pending.unobserved.iter().filter(|&it| run.config.is_validator(it)));
+        let were_shards_lost = !audit.is_rebuilt && !run.config.can_rebuild(&audit.holders);
+        if run.config.can_rebuild(&possible_holders.collect())
+            && (were_shards_lost || !run.config.can_rebuild(&holders))
         {
             let message = "disks with shards of the payload were lost before the audit read them";
             result.add_missing_data(slot, message.into());

@@ -8,7 +8,7 @@ use late_audits::LateAudits;
 use retrievals::Retrievals;
 use slotsim_recording::{CustodyAudit, EngineReport, PayloadAudit, RetrievalAudit, ShardWrites, SlotBatch};
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, PayloadId, Slot};
+use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 const FINAL_HOLDINGS: &str = "final_holdings";
@@ -77,7 +77,7 @@ impl AvailabilityChecker {
     pub(crate) fn check_custody_audit(&mut self, run: &RunHistory, audit: &CustodyAudit) {
         let occasion = Occasion::DiskLosses(run.timeline.current_slot);
         for (slot, holders) in &audit.lost_payloads {
-            if holders.len() < run.witness_threshold {
+            if !run.config.can_rebuild(holders) {
                 self.add_lost_payload(run, *slot, holders, occasion);
             } else {
                 let message = format!("the payload expired before the audit could count its shards {occasion}");
@@ -152,7 +152,7 @@ impl AvailabilityChecker {
     fn check_rebuild(&mut self, run: &RunHistory, audit: &PayloadAudit, faulty: &Bitmap, occasion: Occasion) {
         self.check_holders(run, audit.slot, &audit.holders, faulty, occasion);
         let holder_count = audit.holders.len();
-        if !audit.is_rebuilt && holder_count >= run.witness_threshold && self.lost_slots.insert(audit.slot) {
+        if !audit.is_rebuilt && run.config.can_rebuild(&audit.holders) && self.lost_slots.insert(audit.slot) {
             let message = format!("payload lost: the shards of {holder_count} holders did not rebuild it {occasion}");
             self.result.add_violation(ViolationKind::PayloadLost, audit.slot, message);
         }
@@ -172,8 +172,9 @@ impl AvailabilityChecker {
         }
     }
 
-    /// Requires W holders. While fewer than W validators are faulty, it also requires W honest holders to remain when
-    /// the rest of a third is down (P3, P4).
+    /// Requires K distinct shards. While fewer than W validators are faulty, it also requires H honest holders to remain
+    /// when the rest of a third is down (P3, P4), at any coding rate. Fewer than H can have K shards if C exceeds 1, so a
+    /// quorum of holders (V3) is reported only if an outage is found that leaves fewer than K shards.
     fn check_holders(&mut self, run: &RunHistory, slot: Slot, holders: &Bitmap, faulty: &Bitmap, occasion: Occasion) {
         let holder_count = run.timeline.count_honest(holders);
         let third = run.config.validator_count as usize / 3;
@@ -188,28 +189,34 @@ impl AvailabilityChecker {
             .list_validators(|node, _| faulty.contains(node) || run.timeline.has_unrepaired_shard_loss(node, slot));
         let faulty_count =
             run.timeline.count_honest(&faulty.subtract(holders)) + run.timeline.byzantine.validators.len();
-        let required_count = run.witness_threshold + third.saturating_sub(faulty_count);
+        let down_count = third.saturating_sub(faulty_count);
+        let (required_count, has_quorum) =
+            (run.holder_threshold + down_count, holder_count + faulty_count >= run.quorum);
         // The audit of a save can be judged after losses that never coincided, and the batches have counted those that did.
-        if occasion != Occasion::Save || holders.len() < run.witness_threshold {
+        if occasion != Occasion::Save || !run.config.can_rebuild(holders) {
             self.outputs.push(AvailabilityOutput::DisksWithoutShard(lost_disks));
         }
-        if holders.len() < run.witness_threshold {
+        if !run.config.can_rebuild(holders) {
             self.add_lost_payload(run, slot, holders, occasion);
-        } else if holder_count < required_count && faulty_count < run.witness_threshold {
+        } else if holder_count < required_count
+            && faulty_count < run.witness_threshold
+            && !(has_quorum && can_rebuild_after_outage(run, holders, down_count))
+        {
+            let cause = if has_quorum { " at this coding_rate" } else { "" };
             let message = format!(
-                "{holder_count} honest validators held a shard {occasion}; with {faulty_count} faulty, {required_count} are required"
+                "{holder_count} honest validators held a shard {occasion}; with {faulty_count} faulty, {required_count} are required{cause}"
             );
             self.result.add_violation(ViolationKind::TooFewHolders, slot, message);
         }
     }
 
-    /// Records that the shards of `holders`, which are fewer than W, were all that remained of the payload of `slot`.
+    /// Records that the shards of `holders`, which cannot rebuild it, were all that remained of the payload of `slot`.
     fn add_lost_payload(&mut self, run: &RunHistory, slot: Slot, holders: &Bitmap, occasion: Occasion) {
-        let (holder_count, required_count) = (holders.len(), run.witness_threshold);
+        let (holder_count, required_count) = (holders.len(), run.holder_threshold);
         let unread_nodes = self.unread_disks.get(&slot).unwrap_or(&run.timeline.unobserved);
         let is_unread = |node| run.timeline.unobserved.contains(node) && unread_nodes.contains(node);
         let unread_count = run.timeline.count_validators(|node, _| is_unread(node) && !holders.contains(node));
-        if holder_count + unread_count >= required_count {
+        if run.config.can_rebuild(&run.timeline.list_validators(|node, _| is_unread(node) || holders.contains(node))) {
             let message = format!("the disks of {unread_count} validators could not be read {occasion}");
             self.result.add_missing_data(slot, message);
         } else if self.lost_slots.insert(slot) {
@@ -218,4 +225,12 @@ impl AvailabilityChecker {
             self.result.add_violation(ViolationKind::PayloadLost, slot, message);
         }
     }
+}
+
+/// Returns whether K shards remain without `down_count` of the honest `holders`. The remaining holders are consecutive in the
+/// shard cycle, so that their shards overlap.
+fn can_rebuild_after_outage(run: &RunHistory, holders: &Bitmap, down_count: usize) -> bool {
+    let honest_holders = holders.subtract(&run.timeline.byzantine.validators);
+    let cycle = run.config.iter_shard_cycle(0).map(NodeId).filter(|&node| honest_holders.contains(node));
+    run.config.can_rebuild(&cycle.skip(down_count).collect())
 }

@@ -6,7 +6,7 @@
 use crate::{run_history::RunHistory, timeline::node::NodeState, verdict::PromiseResult, violation::ViolationKind};
 use slotsim_recording::{CounterKind, RetrievalAudit, RetrievalResult, ShardWrites, SlotBatch};
 use slotsim_state::Saveable;
-use slotsim_types::{NodeId, Slot};
+use slotsim_types::{Bitmap, NodeId, Slot};
 
 /// Under message loss, the answers to one round of requests must reach W at this many standard deviations below their mean.
 const ANSWER_DEVIATION_COUNT: f64 = 3.0;
@@ -135,24 +135,36 @@ impl Retrievals {
         let mean: f64 = probabilities.clone().sum();
         let variance: f64 = probabilities.map(|probability| probability * (1.0 - probability)).sum();
         let reachable_count = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
-        let circumstance = format!(
-            "although it could reach {reachable_count} holders and needed {}{}",
-            run.witness_threshold,
-            run.timeline.describe_overload(audit.first_slot)
-        );
-        let could_retrieve = reachable_count >= run.witness_threshold;
+        let lossless_holders = audit.holders.iter().filter(|(holder, chance)| *chance == 1.0 && is_reachable(holder));
+        let holders: Bitmap = audit.holders.iter().map(|&(holder, _)| holder).collect();
+        let intact_non_holder_count = run.timeline.count_validators(|node, state| {
+            !holders.contains(node) && is_reachable(&node) && !state.has_lost_disk_since(audit.slot)
+        });
+        let absent_count = run.config.validator_count as usize - reachable_count - intact_non_holder_count;
+        let (threshold, third) = (run.holder_threshold, run.config.validator_count as usize / 3);
+        let circumstance = if reachable_count >= threshold {
+            Some(format!("although it could reach {reachable_count} holders and needed {threshold}"))
+        } else if run.config.can_rebuild(&lossless_holders.map(|&(holder, _)| holder).collect()) {
+            Some(format!("although it could reach {} distinct shards", run.config.get_data_shard_count()))
+        } else {
+            // The promise covers a third, also if the settings do not.
+            (threshold + third > run.quorum && absent_count <= third).then(|| {
+                format!("with {absent_count} validators down or faulty, which this coding_rate does not tolerate")
+            })
+        };
+        let circumstance = circumstance.map(|text| text + &run.timeline.describe_overload(audit.first_slot));
         // A released node is paused in effect. It may be the asked one, or one that has no part in the failure.
         let is_undecidable = self.forced_release_slot >= Some(audit.first_slot);
-        if could_retrieve && is_undecidable && self.is_retrievable(run, audit.slot) {
+        if circumstance.is_some() && is_undecidable && self.is_retrievable(run, audit.slot) {
             let name = run.describe_node(audit.node);
             let message = format!("{name} failed to return the payload while the clock ran without some nodes");
             return verdict.add_missing_data(audit.slot, message);
         }
-        self.add_failure(run, verdict, audit.node, audit.slot, could_retrieve.then_some(&circumstance));
+        self.add_failure(run, verdict, audit.node, audit.slot, circumstance.as_deref());
     }
 
     /// Judges the failures that have no audit, as in a recording before version 3. Their holders, duration and links are
-    /// unknown, so each is a violation only if even the least favourable ones leave W holders.
+    /// unknown, so each is a violation only if even the least favourable ones leave H holders.
     pub fn check_unaudited_retrievals(&mut self, run: &RunHistory, verdict: &mut PromiseResult) {
         let first_slot = run.timeline.current_slot - MAX_RETRIEVAL_SLOTS;
         for (node, slot) in std::mem::take(&mut self.pending_failures) {
@@ -162,7 +174,7 @@ impl Retrievals {
             let could_answer = |state: &NodeState| !state.was_down_since(first_slot) && state.saved_slot >= slot;
             let could_retrieve = run.timeline.nodes.get(node.as_usize()).is_some_and(could_answer)
                 && self.disruption_slot < Some(first_slot)
-                && run.quorum >= absent_count + run.witness_threshold;
+                && run.quorum >= absent_count + run.holder_threshold;
             let circumstance = format!("with at most a third down{}", run.timeline.describe_overload(first_slot));
             self.add_failure(run, verdict, node, slot, could_retrieve.then_some(&circumstance));
         }
@@ -172,7 +184,7 @@ impl Retrievals {
         run.chain.get_proven_payload(slot).is_some() && run.is_retained(slot)
     }
 
-    /// `circumstance` is `None` if the node could not reach W holders.
+    /// `circumstance` is `None` if the node could not reach enough holders.
     fn add_failure(
         &mut self,
         run: &RunHistory,

@@ -66,8 +66,7 @@ impl Recorder {
             audit.take_unread_nodes();
             let holdings = chunk.iter().map(|&payload| (payload.slot, audit.get_shard_holders(payload)));
             let holdings: Vec<_> = holdings.collect();
-            let losses =
-                holdings.iter().filter(|(_, holders)| holders.len() < self.analysis.checker.run.witness_threshold);
+            let losses = holdings.iter().filter(|(_, holders)| !self.analysis.checker.run.config.can_rebuild(holders));
             self.add_unread_disks(losses.map(|&(slot, _)| slot).collect(), audit)?;
             self.add_audit_entry(Entry::Holdings(holdings), audit)?;
         }

@@ -114,7 +114,8 @@ impl RealBackend {
         });
         let shard_length = contents.clone().next()?.1.len();
         let is_extended = shard_length > self.config.get_shard_length(id.length) as usize;
-        let length = if is_extended { (self.config.get_witness_threshold() * shard_length) as u32 } else { id.length };
+        let extended_length = self.config.get_data_shard_count() * shard_length / self.config.get_custody_count();
+        let length = if is_extended { extended_length as u32 } else { id.length };
         let contents = contents.filter(|(_, shard)| shard.len() == self.config.get_shard_length(length) as usize);
         self.encode_matching(id, self.code.decode(length, contents)?)
     }

@@ -22,6 +22,11 @@ fn compute_commitment(slot: Slot, length: u32, chunk_root: &Hash, shard_root: &H
     Digest::compute("slotsim/payload", &(slot, length, chunk_root, shard_root))
 }
 
+/// Returns the length of the K coded shards that hold a payload of `length` bytes.
+fn get_padded_length(config: &Config, length: u32) -> u32 {
+    config.get_data_shard_count() as u32 * config.get_coded_shard_length(length)
+}
+
 pub struct FragmentParts<'a> {
     path: &'a [Hash],
     other_root: &'a Hash,
@@ -40,7 +45,8 @@ pub fn split_fragment<'a>(config: &Config, kind: TreeKind, fragment: &'a Fragmen
     let (other_root, path) = hashes.as_chunks().0.split_last()?;
     let get_max_extended_length = || {
         let shard_length = MAX_SNAPSHOT_EXTENSION_FACTOR * config.get_shard_length(length) as usize;
-        let chunk_length = (config.get_witness_threshold() * shard_length).div_ceil(leaf_count as usize);
+        let padded_length = MAX_SNAPSHOT_EXTENSION_FACTOR * get_padded_length(config, length) as usize;
+        let chunk_length = padded_length.div_ceil(leaf_count as usize);
         if kind == TreeKind::Chunks { chunk_length } else { shard_length }
     };
     let is_valid_length = contents.len() == content_length as usize
@@ -102,10 +108,10 @@ pub struct RealPayload {
     codeword_commitment: Digest,
     chunk_tree: MerkleTree,
     shard_tree: MerkleTree,
-    /// The contents of all N shards, which start with the payload's bytes.
+    /// The contents of the shards of all N validators.
     #[saveable(cache)]
     shards: OnceLock<Bytes>,
-    /// The start of `shards` from which the rest follows: the payload's bytes, or everything if the payload is miscoded.
+    /// What `shards` follows from: the payload's bytes, or all of `shards` if the payload is miscoded.
     shard_prefix: Option<Bytes>,
     chunks: OnceLock<Vec<Fragment>>,
     /// The first shard that was requested while `shards` was not set.
@@ -121,7 +127,7 @@ impl RealPayload {
     /// Pads a snapshot with receipts to whole shards, whose length then tells a rebuild that it is extended.
     pub fn encode_snapshot(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, mut bytes: Vec<u8>) -> RealPayload {
         if bytes.len() > SNAPSHOT_BYTES as usize {
-            let pad_length = |length| config.get_witness_threshold() as u32 * config.get_shard_length(length);
+            let pad_length = |length| get_padded_length(&config, length);
             bytes.resize(pad_length((bytes.len() as u32).max(pad_length(SNAPSHOT_BYTES) + 1)) as usize, 0);
         }
         RealPayload::encode_as(config, code, (slot, SNAPSHOT_BYTES), bytes)
@@ -137,7 +143,8 @@ impl RealPayload {
         let content_length = bytes.len() as u32;
         let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, length, &bytes));
         let shards = Bytes::from(code.encode(content_length, [&bytes[..]]));
-        let shard_prefix = Some(shards.slice(..bytes.len()));
+        let shard_prefix =
+            Some(if config.get_custody_count() == 1 { shards.slice(..bytes.len()) } else { bytes.into() });
         let shard_length = config.get_shard_length(content_length) as usize;
         let shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
         let commitment = compute_commitment(slot, length, chunk_tree.get_root(), shard_tree.get_root());

@@ -20,7 +20,7 @@ impl<E: Engine> Step<'_, E> {
     /// Jobs run one at a time on a core of their own, as a prover does. Stored shards reach the disk when the job completes.
     #[cold]
     pub(super) fn start_background_job(&mut self, job: &mut BackgroundJob) -> Result<(), E::Error> {
-        let mut duration = self.model.scale_work(get_background_duration(job));
+        let mut duration = self.model.scale_work(get_background_duration(&self.model.config, job));
         let result = match job {
             BackgroundJob::ReadShards { peer, payloads } => {
                 let mut shards = Vec::new();

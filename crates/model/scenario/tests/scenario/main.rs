@@ -1,5 +1,6 @@
 //! Tests of the scenario crate through its public API.
 
+mod coding;
 mod data_files;
 mod diagnostics;
 mod economics;

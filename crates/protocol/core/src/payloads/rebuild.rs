@@ -27,7 +27,7 @@ pub enum RebuildPriority {
 impl RebuildPriority {
     pub fn create_policy(self, context: &Context, payload: &PayloadId, has_client: bool) -> RequestPolicy {
         let (config, timing) = (context.config, &context.config.timing);
-        let (threshold, shard_length) = (config.get_witness_threshold(), config.get_shard_length(payload.length));
+        let (threshold, shard_length) = (config.count_missing_holders(&[]), config.get_shard_length(payload.length));
         let response_time = timing.relay_timeout
             + config.get_slow_start_time(shard_length.into())
             + config.get_download_time(context.node, config.validator_count as usize * shard_length as usize);

@@ -53,9 +53,9 @@ pub enum ShardResponse {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum CollectionResult {
-    /// W shards with distinct indices.
+    /// Shards with distinct indices that rebuild the payload.
     Complete(Vec<Fragment>),
-    /// More than N - W validators have denied their shards.
+    /// The validators that have not denied their shards cannot rebuild the payload.
     Unavailable,
 }
 
@@ -95,7 +95,7 @@ struct Collection {
 impl Collection {
     /// Returns how many requests should be active.
     fn compute_target_count(&self, config: &Config, includes_spares: bool) -> usize {
-        let missing_count = config.get_witness_threshold() - self.shards.len();
+        let missing_count = config.count_missing_holders(&self.shards);
         // The more validators have sent no shard, the more of the next ones will send none.
         let spare_count = self.policy.spare_count.max((self.overdue_count + self.failed_count) / 2);
         let count = if includes_spares {
@@ -235,13 +235,12 @@ impl ShardScheduler {
                     collection.holders.insert(validator);
                     collection.shards.push(shard);
                 }
-                let is_complete = collection.shards.len() >= config.get_witness_threshold();
+                let is_complete = config.count_missing_holders(&collection.shards) == 0;
                 is_complete.then(|| CollectionResult::Complete(std::mem::take(&mut collection.shards)))
             }
             ShardResponse::Denial => {
                 collection.deniers.insert(validator);
-                let denial_count = collection.deniers.len() - collection.deniers.count_common(&collection.holders);
-                let is_unavailable = denial_count + config.get_witness_threshold() > config.validator_count as usize;
+                let is_unavailable = !config.can_rebuild_without(&collection.deniers.subtract(&collection.holders));
                 is_unavailable.then_some(CollectionResult::Unavailable)
             }
             ShardResponse::Failure => None,

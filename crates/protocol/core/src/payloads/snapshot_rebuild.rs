@@ -51,7 +51,7 @@ impl SnapshotRebuild {
         let mut sources: Bitmap = started.map(|(&validator, _)| validator).collect();
         let (holders, get_validator) = (&self.holders, |visit| self.validators[(visit % validator_count) as usize]);
         let visits = self.visit_count..self.visit_count + validator_count;
-        let missing_count = config.get_witness_threshold() - holders.len();
+        let missing_count = config.count_missing_holders(&self.shards);
         for visit in
             visits.filter(|&visit| !holders.contains(get_validator(visit))).take((3 * missing_count).div_ceil(2))
         {
@@ -103,6 +103,6 @@ impl SnapshotRebuild {
             self.holders.insert(holder);
             self.shards.push(shard.clone());
         }
-        (self.shards.len() >= context.config.get_witness_threshold()).then(|| std::mem::take(&mut self.shards))
+        (context.config.count_missing_holders(&self.shards) == 0).then(|| std::mem::take(&mut self.shards))
     }
 }

@@ -302,7 +302,9 @@ impl SnapshotCustodian {
         let (slot, Some(snapshot)) = (*slot, download.add_page(context, from, page)) else { return };
         context.charge_work(Work::Hashing { byte_count: slotsim_types::SNAPSHOT_BYTES });
         if let Some(encoded) = context.backend.encode_snapshot(slot, &root, &snapshot) {
-            context.charge_work(Work::Encoding { byte_count: encoded.get_id().length });
+            context.charge_work(Work::Encoding {
+                byte_count: context.config.get_coding_work_bytes(encoded.get_id().length),
+            });
             self.store_shard(context, follower, encoded.get_shard(context.node));
         }
         self.downloads.retain(|&(other_slot, _)| other_slot > slot);

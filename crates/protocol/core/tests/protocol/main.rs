@@ -3,6 +3,7 @@
 mod adversary;
 mod aggregation;
 mod clocks;
+mod coding;
 mod custody;
 mod durability;
 mod forwarding;

@@ -203,7 +203,7 @@ impl Cluster {
             (is_proven && !is_on_time, Violation::LateProofAccepted),
             (!is_proven && kept_count >= config.get_quorum(), Violation::TimelyProofDropped),
             (
-                is_proven && (shard_holders.count_ones() as usize) < config.get_witness_threshold(),
+                is_proven && (shard_holders.count_ones() as usize) < config.get_holder_threshold(),
                 Violation::TooFewShards,
             ),
         ]
@@ -436,6 +436,15 @@ fn assert_violation(model: Cluster, expected: Option<Violation>) {
 #[test]
 fn byzantine_validator_breaks_no_promise() {
     assert_violation(Cluster::new("view-merge", Fault::Byzantine, 4, 4, 2), None);
+}
+
+#[test]
+fn honest_holders_suffice_only_if_the_code_tolerates_the_byzantine_validator() {
+    for (data_shard_count, custody_count, expected) in [(3, 1, Some(Violation::TooFewShards)), (3, 2, None)] {
+        let mut model = Cluster::new("view-merge", Fault::Byzantine, 2, 2, 1);
+        (model.config.data_shard_count, model.config.custody_count) = (Some(data_shard_count), Some(custody_count));
+        assert_violation(model, expected);
+    }
 }
 
 #[test]

@@ -106,6 +106,11 @@ impl Settings {
             true => format!("[transactions]\nrate = {}\n\n", transaction_random.choose_item(&[0.05, 0.2, 5.0, 100.0])),
             false => "".into(),
         };
+        let mut coding_random = random.fork("coding");
+        let coding = match coding_random.draw_boolean(30) {
+            true => draw_coding(&mut coding_random, validator_count, shard_message_limit, max_kb),
+            false => String::new(),
+        };
         let tables = format!(
             r#"
 [validators]
@@ -130,7 +135,7 @@ availability = "{availability}"
 sample_count = {sample_count}
 relay_count = {relay_count}
 shard_message_limit = {shard_message_limit}
-{noop_target}{retention}
+{coding}{noop_target}{retention}
 {transactions}[payload]
 size = {size}
 
@@ -201,4 +206,24 @@ fn draw_weaker_rule(random: &mut Random, validator_count: u64) -> Option<toml::T
         keys.insert("committee_threshold".into(), (random.choose_item(&thresholds) as i64).into());
     }
     random.draw_boolean(WEAKER_RULE_PERCENT).then_some(keys)
+}
+
+/// Returns the keys of a code that tolerates a third of the validators, often with no holder to spare; none for the default.
+fn draw_coding(random: &mut Random, validator_count: u64, shard_message_limit: u64, max_payload_kb: u64) -> String {
+    /// The shards of the largest payload that does not load the links, at the default rate.
+    const MAX_SHARD_TOTAL_KB: u64 = 600;
+    let max_holder_threshold = validator_count - 2 * (validator_count / 3);
+    let any_holder_threshold = random.draw_integer(1..=max_holder_threshold);
+    let holder_threshold = random.choose_item(&[max_holder_threshold, any_holder_threshold]);
+    let custody_count = random.choose_item(&[1, 2, 2, 3, 5, 8]);
+    let data_shard_count = holder_threshold + custody_count - 1;
+    let storage_factor = (validator_count * custody_count).div_ceil(data_shard_count);
+    let range_length = validator_count.div_ceil(shard_message_limit).next_power_of_two();
+    if (range_length * custody_count..=validator_count).contains(&data_shard_count)
+        && storage_factor <= (MAX_SHARD_TOTAL_KB / max_payload_kb).min(128)
+    {
+        format!("coding_rate = \"{data_shard_count}/{validator_count}\"\ncustody_count = {custody_count}\n")
+    } else {
+        String::new()
+    }
 }

@@ -1,4 +1,4 @@
-//! The systematic Reed-Solomon code of P1: shards `0..W` are the zero-padded payload, and the rest are recovery shards.
+//! The systematic Reed-Solomon code of P1: shards `0..K` are the zero-padded payload, and the rest are recovery shards.
 //!
 //! Each 64-byte column of the shards is coded independently. The library therefore gets one stripe of columns at a
 //! time, which keeps its work buffer in the L2 cache (`journal/decisions/erasure-coding.md`).
@@ -14,7 +14,7 @@ use reed_solomon_simd::{
     rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder},
 };
 use slotsim_state::Saveable;
-use slotsim_types::Config;
+use slotsim_types::{Config, NodeId};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// The bytes of one stripe in all N shards together. The decoder's work buffer is up to about three times as large.
@@ -31,18 +31,19 @@ pub struct ErasureCode {
 
 impl ErasureCode {
     pub fn new(config: Arc<Config>) -> Result<ErasureCode, BackendError> {
-        let original_count = config.get_witness_threshold();
+        let original_count = config.get_data_shard_count();
         let recovery_count = config.validator_count as usize - original_count;
-        if config.validator_count != 1 && !ReedSolomonEncoder::supports(original_count, recovery_count) {
+        if original_count == 0 || (recovery_count > 0 && !ReedSolomonEncoder::supports(original_count, recovery_count))
+        {
             return Err(BackendError::UnsupportedValidatorCount(config.validator_count));
         }
         let stripe_width = (STRIPE_BYTES / config.validator_count as usize / 64).max(1) * 64;
         Ok(ErasureCode { config, original_count, recovery_count, stripe_width })
     }
 
-    /// Returns the concatenation of all N shards of the payload that consists of `parts` and has `length` bytes.
+    /// Returns the concatenation of what each validator holds of the payload that consists of `parts` and has `length` bytes.
     pub fn encode<'a>(&self, length: u32, parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<u8> {
-        let shard_length = self.config.get_shard_length(length) as usize;
+        let shard_length = self.config.get_coded_shard_length(length) as usize;
         let total_length = (self.original_count + self.recovery_count) * shard_length;
         let mut shards = Vec::with_capacity(total_length);
         parts.into_iter().for_each(|part| shards.extend_from_slice(part));
@@ -51,7 +52,11 @@ impl ErasureCode {
             self.fill_recovery_shards(&mut shards, shard_length)
                 .expect("`new` checked the shard counts, and stripe widths are even");
         }
-        shards
+        if self.config.get_custody_count() == 1 {
+            return shards;
+        }
+        let indices = self.config.iter_validators().flat_map(|validator| self.config.iter_custody_indices(validator));
+        Vec::from_iter(indices.map(|index| &shards[index as usize * shard_length..][..shard_length])).concat()
     }
 
     fn fill_recovery_shards(&self, shards: &mut [u8], shard_length: usize) -> Result<(), Error> {
@@ -70,12 +75,16 @@ impl ErasureCode {
         Ok(())
     }
 
-    /// Returns the payload of `length` bytes, or `None` unless `shards` has W distinct indices. Each item is an index
-    /// below N and a shard of the right length. Wrong shards give a wrong payload, which the caller must detect.
+    /// Returns the payload of `length` bytes, or `None` unless `shards` has K distinct coded shards. Each item is a
+    /// validator's index and its bytes, of the right length. Wrong bytes give a wrong payload, which the caller must detect.
     pub fn decode<'a>(&self, length: u32, shards: impl Iterator<Item = (usize, &'a [u8])>) -> Option<Vec<u8>> {
-        let shards: BTreeMap<usize, &[u8]> = shards.collect();
+        let shard_length = self.config.get_coded_shard_length(length) as usize;
+        let split_custody = |(index, bytes): (usize, &'a [u8])| {
+            let indices = self.config.iter_custody_indices(NodeId(index as u32));
+            indices.map(|index| index as usize).zip(bytes.chunks(shard_length))
+        };
+        let shards: BTreeMap<usize, &[u8]> = shards.flat_map(split_custody).collect();
         let (&last_used_index, _) = shards.iter().nth(self.original_count - 1)?;
-        let shard_length = self.config.get_shard_length(length) as usize;
         let mut payload = vec![0; self.original_count * shard_length];
         for (&index, shard) in shards.range(..self.original_count) {
             payload[index * shard_length..][..shard_length].copy_from_slice(shard);

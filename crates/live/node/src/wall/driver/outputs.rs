@@ -80,8 +80,8 @@ impl Driver<'_> {
     }
 
     fn start_background_job(&mut self, job: BackgroundJob) -> Result<(), NodeError> {
-        let Process { environment, backend, .. } = &mut *self.process;
-        let mut duration = scale_duration(get_background_duration(&job), environment.work_time_factor);
+        let Process { environment, backend, config, .. } = &mut *self.process;
+        let mut duration = scale_duration(get_background_duration(config, &job), environment.work_time_factor);
         if matches!(job, BackgroundJob::StoreShards(_)) {
             duration += environment.get_fsync_duration(self.now);
             self.store.set_disk_full(environment.is_disk_full(self.now));

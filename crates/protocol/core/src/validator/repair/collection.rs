@@ -1,6 +1,6 @@
-//! The first part of a rebuild: asking every validator for its inventory of a batch, then W holders for their shards.
+//! The first part of a rebuild: asking every validator for its inventory of a batch, then enough holders for their shards.
 
-use super::{BATCH_SLOT_COUNT, Batch, is_loss, send_message};
+use super::{BATCH_SLOT_COUNT, Batch, send_message};
 use slotsim_state::Saveable;
 use slotsim_types::{
     Bitmap, Context, Fragment, InventoryQuery, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Timer,
@@ -14,7 +14,7 @@ const MIN_SHARD_BYTES: usize = 2048;
 /// Large shards use streams, which have their own flow control. This many may be in flight whatever their size.
 const MIN_REQUESTED_SHARDS: usize = 4 * BATCH_SLOT_COUNT as usize;
 
-/// Consecutive timeouts without progress after which a payload fails, if it has fewer than W holders and otherwise.
+/// Consecutive timeouts without progress after which a payload fails, if it has too few holders and otherwise.
 /// Each is twice as long as the previous one.
 const MAX_QUERY_TIMEOUTS: u32 = 3;
 const MAX_SHARD_TIMEOUTS: u32 = 6;
@@ -25,8 +25,13 @@ struct Item {
     payload: PayloadId,
     /// The validators that lack their shard.
     recipients: Bitmap,
-    lacking_count: usize,
-    holder_count: usize,
+    /// The respondents without and with their shard.
+    non_holders: Bitmap,
+    holders: Bitmap,
+    /// Whether `holders` can rebuild the payload.
+    is_available: bool,
+    /// The fewest further shards with which a rebuild is possible.
+    missing_count: usize,
     /// The index in `Collection::holders` of the next one to ask.
     holder_index: usize,
     /// Shards that are requested and have neither arrived nor timed out.
@@ -41,12 +46,12 @@ impl Item {
         (self.payload.slot.0 % BATCH_SLOT_COUNT) as usize
     }
 
-    fn needs_request(&self, threshold: usize) -> bool {
-        self.holder_count >= threshold && self.shards.len() + self.requested_count < threshold
+    fn needs_request(&self) -> bool {
+        self.is_available && self.requested_count < self.missing_count
     }
 }
 
-/// W verified shards of a payload, and the validators that lack theirs.
+/// Verified shards that rebuild a payload, and the validators that lack theirs.
 pub struct CollectedPayload {
     pub shards: Vec<Fragment>,
     pub recipients: Bitmap,
@@ -76,8 +81,10 @@ impl Collection {
         let create_item = |payload| Item {
             payload,
             recipients: [requester].into_iter().collect(),
-            lacking_count: 0,
-            holder_count: 0,
+            non_holders: Bitmap::default(),
+            holders: Bitmap::default(),
+            is_available: false,
+            missing_count: context.config.count_missing_holders(&[]),
             holder_index: 0,
             requested_count: 0,
             senders: Bitmap::default(),
@@ -136,11 +143,12 @@ impl Collection {
         for item in &mut self.items {
             match segments[item.get_offset()] {
                 SegmentState::Complete => {
-                    item.holder_count += 1;
+                    item.holders.insert(from);
+                    item.is_available = item.is_available || context.config.can_rebuild(&item.holders);
                     held_slots |= 1 << item.get_offset();
                 }
                 SegmentState::Incomplete => {
-                    item.lacking_count += 1;
+                    item.non_holders.insert(from);
                     item.recipients.insert(from);
                 }
                 SegmentState::Unknown => {}
@@ -149,7 +157,7 @@ impl Collection {
         self.holders.extend((held_slots != 0).then_some((from, held_slots)));
         self.has_progressed = true;
         self.is_scan_complete |= self.respondents.len() == context.config.validator_count as usize;
-        self.fail_items(RebuildStatus::Lost, |item| is_loss(context, item.lacking_count));
+        self.fail_items(RebuildStatus::Lost, |item| !context.config.can_rebuild_without(&item.non_holders));
     }
 
     /// Returns the payload's shards if the holder's own `shard` is the last one needed.
@@ -160,8 +168,9 @@ impl Collection {
             self.has_progressed = true;
             item.requested_count = item.requested_count.saturating_sub(1);
             item.shards.extend(context.verify_shard(shard).then(|| shard.clone()));
+            item.missing_count = context.config.count_missing_holders(&item.shards);
         }
-        (item.shards.len() >= context.config.get_witness_threshold()).then(|| {
+        (item.missing_count == 0).then(|| {
             let Item { shards, recipients, .. } = self.items.remove(index);
             CollectedPayload { shards, recipients }
         })
@@ -187,15 +196,15 @@ impl Collection {
 
     /// Gives up on the outstanding answers, and asks again.
     fn handle_timeout(&mut self, context: &mut Context) {
-        let (threshold, timeout_count) = (context.config.get_witness_threshold(), self.timeout_count + 1);
+        let timeout_count = self.timeout_count + 1;
         (self.is_scan_complete, self.timeout_count) = (true, timeout_count);
         self.fail_items(RebuildStatus::Unavailable, |item| {
-            timeout_count >= if item.holder_count < threshold { MAX_QUERY_TIMEOUTS } else { MAX_SHARD_TIMEOUTS }
+            timeout_count >= if item.is_available { MAX_SHARD_TIMEOUTS } else { MAX_QUERY_TIMEOUTS }
         });
         let mut lacks_holders = false;
         for item in &mut self.items {
             item.requested_count = 0;
-            if item.holder_count < threshold || item.holder_index == self.holders.len() {
+            if !item.is_available || item.holder_index == self.holders.len() {
                 (lacks_holders, item.holder_index) = (true, 0);
             }
         }
@@ -228,17 +237,15 @@ impl Collection {
 
     /// Asks the next holders, each for all of its needed shards at once.
     fn request_shards(&mut self, context: &mut Context) {
-        let threshold = context.config.get_witness_threshold();
         while self.is_scan_complete
             && let Some(index) =
-                self.items.iter().filter(|item| item.needs_request(threshold)).map(|item| item.holder_index).min()
+                self.items.iter().filter(|item| item.needs_request()).map(|item| item.holder_index).min()
             && let Some(&(holder, held_slots)) = self.holders.get(index)
             && (self.items.iter().map(|item| item.requested_count).sum::<usize>() < MIN_REQUESTED_SHARDS
                 || self.get_requested_bytes(context) < MAX_REQUESTED_BYTES)
         {
             let mut payloads = Vec::new();
-            for item in self.items.iter_mut().filter(|item| item.needs_request(threshold) && item.holder_index == index)
-            {
+            for item in self.items.iter_mut().filter(|item| item.needs_request() && item.holder_index == index) {
                 item.holder_index += 1;
                 if held_slots >> item.get_offset() & 1 == 1 && !item.senders.contains(holder) {
                     item.requested_count += 1;

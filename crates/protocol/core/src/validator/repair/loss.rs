@@ -1,6 +1,6 @@
 //! P5: finding the payloads that are lost. A requester counts the answers itself, because a rebuilder may lie.
 
-use super::{Batch, backlog::MAX_SEGMENT_COUNT, is_loss, send_message};
+use super::{Batch, backlog::MAX_SEGMENT_COUNT, send_message};
 use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Context, InventoryQuery, NodeId, RepairMessage, SegmentState, Slot};
 
@@ -18,7 +18,7 @@ pub struct LossScan {
     visit_count: u32,
     respondents: Bitmap,
     /// For each slot, the respondents that lack its shard.
-    lacking_counts: Vec<u32>,
+    non_holders: Vec<Bitmap>,
 }
 
 impl LossScan {
@@ -31,8 +31,8 @@ impl LossScan {
             segment_slot_count: 1,
             segment_count: MAX_SEGMENT_COUNT,
         };
-        let lacking_counts = vec![0; MAX_SEGMENT_COUNT as usize];
-        let mut scan = LossScan { query, visit_count: 0, respondents: Bitmap::default(), lacking_counts };
+        let non_holders = vec![Bitmap::default(); MAX_SEGMENT_COUNT as usize];
+        let mut scan = LossScan { query, visit_count: 0, respondents: Bitmap::default(), non_holders };
         scan.send_wave(context);
         scan
     }
@@ -63,10 +63,10 @@ impl LossScan {
     ) -> Vec<Slot> {
         let mut lost_slots = Vec::new();
         if *query == self.query && self.respondents.insert(from) {
-            for ((count, &state), offset) in self.lacking_counts.iter_mut().zip(segments).zip(0..) {
-                if state == SegmentState::Incomplete {
-                    *count += 1;
-                    if is_loss(context, *count as usize) && !is_loss(context, *count as usize - 1) {
+            for ((non_holders, &state), offset) in self.non_holders.iter_mut().zip(segments).zip(0..) {
+                if state == SegmentState::Incomplete && context.config.can_rebuild_without(non_holders) {
+                    non_holders.insert(from);
+                    if !context.config.can_rebuild_without(non_holders) {
                         lost_slots.push(query.first_slot + offset);
                     }
                 }

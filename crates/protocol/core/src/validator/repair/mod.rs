@@ -54,11 +54,6 @@ fn is_valid_batch(context: &Context, payloads: &[PayloadId]) -> bool {
         && payloads.iter().all(|payload| payload.length <= context.config.max_payload_bytes)
 }
 
-/// Returns whether `lacking_count` validators without a shard leave fewer than W that can have one (P5).
-fn is_loss(context: &Context, lacking_count: usize) -> bool {
-    lacking_count + context.config.get_witness_threshold() > context.config.validator_count as usize
-}
-
 #[derive(Default, Saveable)]
 pub struct Repair {
     /// `None` while this validator has all of its shards.

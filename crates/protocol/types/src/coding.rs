@@ -1,0 +1,122 @@
+//! The parameters of the erasure code, and the assignment of shards to validators (P1).
+//!
+//! A payload has N coded shards, any K of which rebuild it. Each validator has C of them in custody, which travel and are stored
+//! as one [`crate::Fragment`] under the validator's index. Elsewhere, a validator's "shard" is that fragment.
+
+use crate::{Bitmap, Config, Fragment, NodeId};
+
+impl Config {
+    /// Returns K, the number of distinct shards that rebuild a payload.
+    #[inline]
+    pub fn get_data_shard_count(&self) -> usize {
+        self.data_shard_count.map_or_else(|| self.get_witness_threshold(), |count| count as usize)
+    }
+
+    /// Returns C, the number of shards that each validator holds.
+    #[inline]
+    pub fn get_custody_count(&self) -> usize {
+        self.custody_count.unwrap_or(1) as usize
+    }
+
+    /// Returns H = K - C + 1: any H validators hold K distinct shards, and some H - 1 do not.
+    #[inline]
+    pub fn get_holder_threshold(&self) -> usize {
+        self.get_data_shard_count() + 1 - self.get_custody_count()
+    }
+
+    /// Returns the bytes that all validators together hold for each byte of a payload, without padding and Merkle paths.
+    pub fn get_storage_factor(&self) -> f64 {
+        f64::from(self.validator_count) * self.get_custody_count() as f64 / self.get_data_shard_count() as f64
+    }
+
+    /// Iterates over all N shard indices from `first_index` on, in steps of about N / C. Consecutive validators thus hold
+    /// different shards. The step is coprime to N, so any h validators hold at least h + C - 1 distinct ones, or all.
+    pub fn iter_shard_cycle(&self, first_index: u32) -> impl Iterator<Item = u32> + use<> {
+        let shard_count = self.validator_count;
+        let step = (shard_count / self.get_custody_count() as u32..)
+            .find(|&step| num_integer::gcd(step, shard_count) == 1)
+            .expect("N + 1 is coprime to N");
+        std::iter::successors(Some(first_index), move |index| Some((index + step) % shard_count))
+            .take(shard_count as usize)
+    }
+
+    /// Iterates over the indices of the shards that `validator` holds. The first is its own index.
+    pub fn iter_custody_indices(&self, validator: NodeId) -> impl Iterator<Item = u32> + use<> {
+        self.iter_shard_cycle(validator.0).take(self.get_custody_count())
+    }
+
+    /// Returns whether the validators in `holders` hold K distinct shards.
+    pub fn can_rebuild(&self, holders: &Bitmap) -> bool {
+        self.count_lacking_holders(holders.len(), holders.iter()) == 0
+    }
+
+    /// Returns whether the validators outside `excluded` hold K distinct shards.
+    pub fn can_rebuild_without(&self, excluded: &Bitmap) -> bool {
+        let holders = self.iter_validators().filter(|&validator| !excluded.contains(validator));
+        self.count_lacking_holders(self.validator_count as usize - excluded.len(), holders) == 0
+    }
+
+    /// Returns the fewest further holders with which `shards`, whose indices are distinct, can rebuild their payload.
+    pub fn count_missing_holders(&self, shards: &[Fragment]) -> usize {
+        self.count_lacking_holders(shards.len(), shards.iter().map(|shard| NodeId(shard.index)))
+    }
+
+    /// With C = 1, `holder_count` decides, so `holders` is not read.
+    fn count_lacking_holders(&self, holder_count: usize, holders: impl Iterator<Item = NodeId>) -> usize {
+        let shard_count = if self.get_custody_count() == 1 || holder_count >= self.get_holder_threshold() {
+            holder_count + self.get_custody_count() - 1
+        } else {
+            Bitmap::from_iter(holders.flat_map(|holder| self.iter_custody_indices(holder)).map(NodeId)).len()
+        };
+        self.get_data_shard_count().saturating_sub(shard_count).div_ceil(self.get_custody_count())
+    }
+
+    /// Returns the bytes in each of the N coded shards of a payload of `length` bytes: a positive multiple of 64.
+    #[inline]
+    pub fn get_coded_shard_length(&self, length: u32) -> u32 {
+        length.div_ceil(self.get_data_shard_count() as u32).max(1).div_ceil(64).saturating_mul(64)
+    }
+
+    /// Returns the coded bytes that each validator holds of a payload of `length` bytes.
+    #[inline]
+    pub fn get_shard_length(&self, length: u32) -> u32 {
+        self.get_coded_shard_length(length).saturating_mul(self.get_custody_count() as u32)
+    }
+
+    /// Returns the length of the payload that has as many coded bytes under the default code, for which the costs of
+    /// [`crate::Work::Encoding`] and [`crate::Work::Decoding`] are measured.
+    pub fn get_coding_work_bytes(&self, length: u32) -> u32 {
+        let coded_bytes = length as usize * self.get_witness_threshold() * self.get_custody_count();
+        (coded_bytes / self.get_data_shard_count()).try_into().unwrap_or(u32::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holder_threshold_is_the_smallest_count_of_which_every_set_rebuilds() {
+        for validator_count in 2..=9 {
+            let codes = (1..=validator_count).flat_map(|data_count| (1..=data_count).map(move |it| (data_count, it)));
+            for (data_shard_count, custody_count) in codes.map(|(first, second)| (Some(first), Some(second))) {
+                let config = Config { data_shard_count, custody_count, ..Config::new_uniform(validator_count, 1) };
+                let mut max_failing_count = 0;
+                for mask in 0..1 << validator_count {
+                    let holders: Bitmap = config.iter_validators().filter(|node| mask >> node.0 & 1 == 1).collect();
+                    let shards: Bitmap =
+                        holders.iter().flat_map(|holder| config.iter_custody_indices(holder)).map(NodeId).collect();
+                    let expected = shards.len() >= config.get_data_shard_count();
+                    let others = Bitmap::from_iter(config.iter_validators()).subtract(&holders);
+                    assert_eq!([config.can_rebuild(&holders), config.can_rebuild_without(&others)], [expected; 2]);
+                    max_failing_count = max_failing_count.max(if expected { 0 } else { holders.len() });
+                }
+                assert_eq!(
+                    max_failing_count + 1,
+                    config.get_holder_threshold(),
+                    "{data_shard_count:?} {custody_count:?}"
+                );
+            }
+        }
+    }
+}
