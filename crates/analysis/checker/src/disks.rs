@@ -1,8 +1,12 @@
 //! The checker's access to the nodes' disks, which each engine implements.
 
+use rayon::prelude::*;
 use slotsim_types::{Bitmap, ChainSegment, Fragment, Nanos, NodeId, PayloadId, Slot};
 
 pub(crate) const CHAIN_READ_LIMIT: u32 = 256;
+/// Bounds the payloads that are audited together, and so the memory and the duration of one request to a host.
+const MAX_BATCH_BYTES: usize = 64 << 20;
+const MAX_BATCH_LENGTH: usize = 256;
 
 /// The time whose state an [`Audit`] reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +30,12 @@ pub trait Audit {
     /// Returns those of `validators` for which [`Audit::read_shard`] finds a shard.
     fn filter_working_set_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
         validators.iter().filter(|&validator| self.read_shard(validator, payload).is_some()).collect()
+    }
+
+    /// Reads each disk once for all `payloads`, which are in slot order, and returns an audit for each that can run beside the
+    /// others. Returns `None` if single reads are as cheap.
+    fn create_payload_audits(&mut self, _payloads: &[PayloadId]) -> Option<Vec<Box<dyn Audit + Send>>> {
+        None
     }
 
     fn get_disk_time(&self) -> DiskTime {
@@ -71,6 +81,36 @@ pub trait Audit {
     fn check_access(&self) -> std::io::Result<()> {
         Ok(())
     }
+}
+
+/// Returns how many of the first `payloads` form one batch of [`map_payloads`].
+pub(crate) fn get_batch_length(payloads: impl Iterator<Item = PayloadId>) -> usize {
+    let mut byte_count = 0;
+    let fits = |payload: &PayloadId| {
+        let has_room = byte_count < MAX_BATCH_BYTES;
+        byte_count += payload.length as usize;
+        has_room
+    };
+    payloads.take(MAX_BATCH_LENGTH).take_while(fits).count()
+}
+
+/// Applies `audit_payload` to `payloads`, which are in slot order, in parallel batches if `audit` allows that.
+pub fn map_payloads<T: Send>(
+    audit: &mut dyn Audit,
+    mut payloads: &[PayloadId],
+    audit_payload: impl Fn(&mut dyn Audit, PayloadId) -> T + Sync,
+) -> Vec<T> {
+    let mut results = Vec::with_capacity(payloads.len());
+    while !payloads.is_empty() {
+        let batch;
+        (batch, payloads) = payloads.split_at(get_batch_length(payloads.iter().copied()));
+        match audit.create_payload_audits(batch) {
+            Some(audits) => results
+                .par_extend(audits.into_par_iter().zip(batch).map(|(mut audit, &id)| audit_payload(&mut *audit, id))),
+            None => results.extend(batch.iter().map(|&id| audit_payload(audit, id))),
+        }
+    }
+    results
 }
 
 /// Returns the slot of the last block that `read_chain` reaches from `after_slot` without a hole, or else `after_slot`.

@@ -34,7 +34,7 @@ pub use audits::{
 };
 pub use chain::{BlockTerms, Chain, ChainSlot};
 pub use checker::Checker;
-pub use disks::{Audit, DiskTime, find_chain_end};
+pub use disks::{Audit, DiskTime, find_chain_end, map_payloads};
 pub use fault_model::{ExcessCause, ModelExcess};
 pub use recovery::{RECOVERY_SLOTS, RecoveryTimes};
 pub use run_history::RunHistory;

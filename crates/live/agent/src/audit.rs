@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use slotsim_control::layout::{Durability, Layout, iter_nodes, read_number, write_number};
 use slotsim_rebuild::{RebuildClient, is_unrebuilt};
 use slotsim_results::{Audit, DiskTime, find_chain_end};
-use slotsim_store::Reader;
+use slotsim_store::{Reader, StoreError};
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
 
 use self::node_failure::NodeFailureDetector;
@@ -28,6 +28,9 @@ const RELEASE_BOUND_FILE: &str = "release-bound.json";
 /// A failed read of a store or an event log is repeated for 3 s.
 pub const READ_RETRIES: ConstantBuilder =
     ConstantBuilder::new().with_delay(Duration::from_millis(50)).with_max_times(60);
+
+/// A thread takes at least this many nodes, which outweighs the cost of waking it.
+pub(crate) const MIN_TASK_NODE_COUNT: usize = 32;
 
 /// Fails if the directory at `path` was moved or unmounted, which makes every file in it appear absent.
 pub fn check_directory(path: &Path) -> io::Result<()> {
@@ -49,8 +52,12 @@ pub enum ShardSearch {
 pub trait Stores: Send + Sync {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment>;
 
-    /// Returns those of `validators` that hold their shard of `payload`.
-    fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap;
+    /// Returns for each of `payloads` those of `validators` that hold their shard. Each store is read once.
+    fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap>;
+
+    fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
+        self.list_holders(validators, &[payload], search).pop().unwrap_or_default()
+    }
 
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)>;
 
@@ -74,7 +81,7 @@ pub trait Stores: Send + Sync {
     /// Declares that no further slot will record the loss of a host, so that a read of a newly lost one is abandoned.
     fn start_final_audit(&self) {}
 
-    /// Allows reads to use every core of this machine. It is off while nodes run there.
+    /// Allows reads to use every core of this machine. It is off while nodes run there on the wall clock.
     fn set_parallel(&self, is_parallel: bool);
 
     /// Fails once a read was abandoned, so that its result says nothing about the stores.
@@ -183,23 +190,21 @@ impl LocalStores {
         })
     }
 
-    fn find_shard(&self, validator: NodeId, payload: PayloadId, search: ShardSearch) -> Option<Fragment> {
-        self.read_shard(validator, payload, search, matches!(search, ShardSearch::RequiredArchive))
-    }
-
-    /// With `is_required`, a read error counts even if the validator has failed.
-    fn read_shard(
-        &self,
-        validator: NodeId,
-        payload: PayloadId,
-        search: ShardSearch,
-        is_required: bool,
-    ) -> Option<Fragment> {
-        let read = |reader: &Reader| match (reader.read_shard(payload)?, search) {
-            (None, ShardSearch::ArchiveAndLog) => reader.read_logged_shard(payload),
-            (shard, _) => Ok(shard),
+    /// Returns for each of `payloads` whether `validator` has its shard.
+    fn verify_shards(&self, validator: NodeId, payloads: &[PayloadId], search: ShardSearch) -> Option<Vec<bool>> {
+        let read = |reader: &Reader| {
+            let mut flags = reader.verify_shards(payloads)?;
+            for (is_held, &payload) in flags.iter_mut().zip(payloads) {
+                if !*is_held && matches!(search, ShardSearch::ArchiveAndLog) {
+                    *is_held = reader.read_logged_shard(payload)?.is_some();
+                }
+            }
+            Ok::<_, StoreError>(Some(flags))
         };
-        if is_required { self.read_required_store(validator, read) } else { self.read_store(validator, read) }
+        match search {
+            ShardSearch::RequiredArchive => self.read_required_store(validator, read),
+            _ => self.read_store(validator, read),
+        }
     }
 
     /// Returns the highest slot that has left the custody of any store, and so bounds what they can have deleted.
@@ -216,7 +221,11 @@ impl LocalStores {
 
     fn map_validators<T: Send>(&self, validators: &Bitmap, read: impl Fn(NodeId) -> Option<T> + Send + Sync) -> Vec<T> {
         match self.is_parallel.load(Ordering::Relaxed) {
-            true => validators.iter().collect::<Vec<_>>().into_par_iter().filter_map(read).collect(),
+            true => Vec::from_iter(validators.iter())
+                .into_par_iter()
+                .with_min_len(MIN_TASK_NODE_COUNT)
+                .filter_map(read)
+                .collect(),
             false => validators.iter().filter_map(read).collect(),
         }
     }
@@ -227,17 +236,24 @@ impl Stores for LocalStores {
         self.read_store(node, |reader| anyhow::Ok(self.attach_backup(node, reader)?.read_chain(after_slot, limit)?))
     }
 
-    fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
-        let holders = self.map_validators(validators, |node| self.find_shard(node, payload, search).map(|_| node));
-        let mut holders = Bitmap::from_iter(holders);
-        holders.union_with(&self.filter_rebuilt_holders(&validators.subtract(&holders), payload).unwrap_or_default());
-        holders
+    fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap> {
+        let flags = self.map_validators(validators, |node| Some((node, self.verify_shards(node, payloads, search)?)));
+        let collect_holders = |(index, &payload): (usize, &PayloadId)| {
+            let mut holders = Bitmap::from_iter(flags.iter().filter(|(_, flags)| flags[index]).map(|(node, _)| *node));
+            let lacking = validators.subtract(&holders);
+            holders.union_with(&self.filter_rebuilt_holders(&lacking, payload).unwrap_or_default());
+            holders
+        };
+        payloads.iter().enumerate().map(collect_holders).collect()
     }
 
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {
         let read_shard = |node| {
             let rebuild_shard = |reader: &Reader| anyhow::Ok(self.attach_backup(node, reader)?.read_shard(payload)?);
-            let shard = self.read_shard(node, payload, ShardSearch::ArchiveAndLog, true);
+            let shard = self.read_required_store(node, |reader| match reader.read_shard(payload)? {
+                None => reader.read_logged_shard(payload),
+                shard => Ok(shard),
+            });
             Some((node, shard.or_else(|| self.read_required_store(node, rebuild_shard))?))
         };
         self.map_validators(validators, read_shard)
@@ -297,6 +313,8 @@ pub struct StoreAudit {
     payload: Option<PayloadId>,
     holders: Bitmap,
     shards: HashMap<NodeId, Fragment>,
+    /// In a result of `create_payload_audits`: its payload, and the validators whose archives have it.
+    archive_holders: Option<(PayloadId, Bitmap)>,
 }
 
 impl StoreAudit {
@@ -309,6 +327,7 @@ impl StoreAudit {
             payload: None,
             holders: Bitmap::default(),
             shards: HashMap::new(),
+            archive_holders: None,
         }
     }
 
@@ -327,8 +346,10 @@ impl Audit for StoreAudit {
     /// out once the archives alone show W holders beyond any third (P3). A shortage counts only if every store is readable.
     fn get_shard_holders(&mut self, payload: PayloadId) -> Bitmap {
         self.count_step();
-        let validators = self.config.iter_validators().collect();
-        let mut holders = self.stores.filter_holders(&validators, payload, ShardSearch::Archive);
+        let mut holders = match self.archive_holders.take_if(|(id, _)| *id == payload) {
+            Some((_, holders)) => holders,
+            None => self.stores.filter_holders(&self.config.iter_validators().collect(), payload, ShardSearch::Archive),
+        };
         for search in [ShardSearch::ArchiveAndLog, ShardSearch::RequiredArchive] {
             if holders.len() < self.config.get_holder_threshold() + self.config.validator_count as usize / 3 {
                 let others = self.config.iter_validators().filter(|&validator| !holders.contains(validator)).collect();
@@ -338,6 +359,20 @@ impl Audit for StoreAudit {
         (self.payload, self.holders) = (Some(payload), holders.clone());
         self.shards.clear();
         holders
+    }
+
+    fn create_payload_audits(&mut self, payloads: &[PayloadId]) -> Option<Vec<Box<dyn Audit + Send>>> {
+        (self.payload, self.shards) = Default::default();
+        let validators = self.config.iter_validators().collect();
+        // An abandoned read returns no holders.
+        let mut holders = self.stores.list_holders(&validators, payloads, ShardSearch::Archive).into_iter();
+        let create_audit = |&payload| -> Box<dyn Audit + Send> {
+            Box::new(StoreAudit {
+                archive_holders: Some((payload, holders.next().unwrap_or_default())),
+                ..self.clone()
+            })
+        };
+        Some(payloads.iter().map(create_audit).collect())
     }
 
     fn filter_shard_holders(&mut self, validators: &Bitmap, payload: PayloadId) -> Bitmap {
@@ -488,12 +523,14 @@ mod tests {
         let result = Cell::new(Err("transient error"));
         assert_eq!(stores.read_store(NodeId(0), |_| result.replace(Ok(Some(7)))), Some(7));
         let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length: 1 };
-        assert!(stores.find_shard(NodeId(0), payload, ShardSearch::ArchiveAndLog).is_none());
+        assert!(
+            stores.filter_holders(&[NodeId(0)].into_iter().collect(), payload, ShardSearch::ArchiveAndLog).is_empty()
+        );
         stores.check_access().unwrap();
 
         // Every read below a regular file fails with `ENOTDIR`.
         std::fs::write(layout.get_nodes_directory(), "").unwrap();
-        assert!(stores.find_shard(NodeId(0), payload, ShardSearch::Archive).is_none());
+        assert!(stores.filter_holders(&[NodeId(0)].into_iter().collect(), payload, ShardSearch::Archive).is_empty());
         assert!(stores.check_access().unwrap_err().to_string().contains("validator-0"));
 
         let stores = stores.create_handle();

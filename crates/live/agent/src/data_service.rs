@@ -93,8 +93,7 @@ impl DataService {
             report,
             parts,
         });
-        // The audit never takes more than one core from the nodes.
-        service.stores.set_parallel(false);
+        service.stores.set_parallel(service.plan.lock().clock_table.is_some());
         let (listener, handler) = (bind_listener(cluster.host_addresses[host_index])?, service.clone());
         if let Some(mesh) = mesh.as_ref().filter(|_| service.plan.lock().clock_table.is_some()) {
             let observed = service.clone();
@@ -212,8 +211,8 @@ impl DataService {
             Request::Chain { node, after_slot, limit } => {
                 borsh::to_vec(&stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
             }
-            Request::Holders { validators, payload, search } => {
-                borsh::to_vec(&stores.filter_holders(&validators, payload, search))?
+            Request::Holders { validators, payloads, search } => {
+                borsh::to_vec(&stores.list_holders(&validators, &payloads, search))?
             }
             Request::Rebuild { nodes, request } => {
                 borsh::to_vec(&open_host_files(&self.layout, &self.config).answer_request(&nodes, &request)?)?

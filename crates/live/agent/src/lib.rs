@@ -5,6 +5,7 @@ extern crate slotsim_console;
 
 pub mod audit;
 pub mod data_service;
+pub mod event_sink;
 pub mod host;
 pub mod host_part;
 pub mod lease;

@@ -43,7 +43,7 @@ pub enum Request {
     /// Returns a `Bitmap` of those of `validators` that hold their shard.
     Holders {
         validators: Bitmap,
-        payload: PayloadId,
+        payloads: Vec<PayloadId>,
         search: ShardSearch,
     },
     /// Returns a `Vec<(NodeId, Fragment)>`.

@@ -7,10 +7,11 @@ use backon::BlockingRetryable;
 use rayon::prelude::*;
 use slotsim_control::layout::Layout;
 use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
-use slotsim_results::{EventCollector, Measurement};
-use slotsim_types::{Config, Digest, Event, Nanos, NodeId, Slot};
+use slotsim_results::Measurement;
+use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
 
-use crate::audit::{READ_RETRIES, check_directory};
+use crate::audit::{MIN_TASK_NODE_COUNT, READ_RETRIES, check_directory};
+use crate::event_sink::EventSink;
 
 const READ_ENTRY_LIMIT: usize = 128;
 
@@ -117,32 +118,6 @@ pub trait EventSource {
     fn reopen_logs(&mut self, start_time: Nanos) -> Result<()>;
 }
 
-pub struct EventSink {
-    pub collector: EventCollector,
-    /// Covers the events, which the inputs decide, in any order. Measurements may depend on the host.
-    pub digest: u64,
-}
-
-impl EventSink {
-    pub fn new(collector: EventCollector) -> EventSink {
-        EventSink { collector, digest: 0 }
-    }
-
-    pub fn record_entry(&mut self, node: NodeId, LogEntry { time, item }: LogEntry) {
-        match item {
-            LogItem::Event(event) => {
-                let digest = Digest::compute("slotsim/event", &(node, time, &event));
-                self.digest = self.digest.wrapping_add(digest.get_prefix());
-                self.collector.record_event(node, time, &event)
-            }
-            LogItem::Measurement(Measurement::Traffic { byte_count, message_count }) => {
-                self.collector.record_traffic(node, time, byte_count, message_count)
-            }
-            LogItem::Measurement(measurement) => self.collector.record_measurement(time, measurement),
-        }
-    }
-}
-
 /// A read position in the event logs of some nodes.
 pub struct LogTail {
     logs: Vec<NodeLog>,
@@ -195,12 +170,12 @@ impl LogTail {
 
     /// Reads the entries before `watermark` into memory.
     pub fn read_until(&mut self, watermark: Nanos) -> Result<()> {
-        for log in &mut self.logs {
+        self.logs.par_iter_mut().with_min_len(4 * MIN_TASK_NODE_COUNT).try_for_each(|log| {
             while log.pending.back().is_none_or(|entry| entry.time < watermark)
                 && log.read_entries(self.replayable_after.is_some_and(|time| log.end_time > time))?
             {}
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Does what [`LogTail::consume_until`] does, with the entries in memory.

@@ -133,9 +133,9 @@ impl StreamingCheck {
         self.audit.step_count.clone()
     }
 
-    /// Prepares for running beside the nodes: audits on one thread, and samples payloads over HTTP.
+    /// Prepares for running beside the nodes: on the wall clock it audits on one thread. It samples payloads over HTTP.
     pub fn start_following(&mut self, genesis: Arc<Genesis>, plan: Arc<SharedPlan>) {
-        self.audit.stores.set_parallel(false);
+        self.audit.stores.set_parallel(plan.get_copy().clock != ClockMode::Wall);
         let mut audit = self.audit.clone();
         audit.step_count = Arc::default();
         self.probe = Some(RetrievalProbe::start(genesis, plan, self.backend.clone(), audit, self.gate.clone()));

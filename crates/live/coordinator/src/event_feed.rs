@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use slotsim_agent::tail::{EventSink, EventSource, LogTail, is_log_damaged};
+use slotsim_agent::event_sink::EventSink;
+use slotsim_agent::tail::{EventSource, LogTail, is_log_damaged};
 use slotsim_control::host_state::HostState;
 use slotsim_control::layout::iter_nodes;
 use slotsim_control::plan::Plan;
@@ -39,7 +40,7 @@ impl EventSource for LocalEvents {
             }
         };
         tail.replayable_after = plan.get_copy().get_earliest_replay_time();
-        tail.consume_until(end_time, |node, entry| sink.record_entry(node, entry))
+        tail.consume_until(end_time, |node, entry| sink.add_entry(node, entry))
     }
 
     fn reopen_logs(&mut self, start_time: Nanos) -> Result<()> {
@@ -78,12 +79,12 @@ impl EventFeed {
         let time = HostState::read(&plan.layout, host_index).unwrap_or_default().time.max(start_time);
         let age = Duration::from_nanos(HostState::measure_age(&plan.layout, host_index) as u64);
         let clock_reading = (time, Instant::now().checked_sub(age).unwrap_or_else(Instant::now));
-        let (sink, generation) = (EventSink::new(recorder.create_collector()), GenerationId::default());
+        let (sink, generation) = (EventSink::new(recorder), GenerationId::default());
         Ok(EventFeed { source, sink, plan, gate, generation, clock_reading, damage_time: None })
     }
 
     pub fn get_collector(&mut self) -> &mut EventCollector {
-        &mut self.sink.collector
+        self.sink.get_collector()
     }
 
     pub fn has_entries_until(&mut self, time: Nanos) -> bool {
@@ -113,7 +114,7 @@ impl EventFeed {
 
     /// Returns the digest of the events since the previous call.
     pub fn take_digest(&mut self) -> u64 {
-        std::mem::take(&mut self.sink.digest)
+        self.sink.take_digest()
     }
 
     /// Returns false during a replay. After one, it verifies the replay, lists its failures and continues at the watermark.
@@ -132,11 +133,11 @@ impl EventFeed {
         if !self.is_current() {
             return Ok(false);
         }
-        self.sink = EventSink::new(recorder.create_collector());
+        self.sink = EventSink::new(recorder);
         if let Some(slot) = mismatch? {
             let (kind, time) = (FailureKind::ReplayMismatch, recorder.get_options().config.get_slot_start(slot));
             let failure = Measurement::UnplannedFailure { kind, node: None, host: None, wall_time_lost: 0 };
-            self.sink.collector.record_measurement(time, failure);
+            self.sink.get_collector().record_measurement(time, failure);
         }
         self.record_failures(&plan, recorder)?;
         self.clock_reading.1 = Instant::now();
@@ -160,11 +161,11 @@ impl EventFeed {
         let first_slot = replay_start.map_or(open_slot, |time| open_slot.min(config.get_slot_at(time) + 1));
         self.source.reopen_logs(recorder.get_watermark().min(config.get_slot_start(first_slot)))?;
         for slot in (first_slot.0..open_slot.0).map(Slot) {
-            self.sink = EventSink::new(recorder.create_collector());
+            self.sink = EventSink::new(recorder);
             if self.collect_until(config.get_slot_start(slot + 1))?.is_none() {
                 break;
             }
-            if recorder.get_event_digest(slot).is_some_and(|digest| digest != self.sink.digest) {
+            if recorder.get_event_digest(slot).is_some_and(|digest| digest != self.sink.take_digest()) {
                 mismatch.get_or_insert(slot);
             }
         }

@@ -102,6 +102,12 @@ impl Reader {
         if shard.is_some() { Ok(shard) } else { self.layout.fetch_shard(payload) }
     }
 
+    /// Returns for each of `payloads` whether the files have its intact shard. Payloads in slot order open each file once.
+    pub fn verify_shards(&self, payloads: &[PayloadId]) -> Result<Vec<bool>> {
+        let mut archive = Archive::new(&self.layout);
+        payloads.iter().map(|&payload| Ok(archive.get_shard(payload)?.is_some())).collect()
+    }
+
     pub fn read_snapshot_custody(&self) -> Result<SnapshotCustody> {
         Archive::new(&self.layout).snapshots.read_custody()
     }

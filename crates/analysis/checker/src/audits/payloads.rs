@@ -2,7 +2,7 @@
 
 use crate::{
     checker::Checker,
-    disks::{Audit, CHAIN_READ_LIMIT},
+    disks::{Audit, CHAIN_READ_LIMIT, get_batch_length, map_payloads},
 };
 use slotsim_recording::{Entry, PayloadAudit, StateAudit};
 use slotsim_state::Saveable;
@@ -22,6 +22,9 @@ pub struct Auditor {
 
 /// What an auditor needs to continue after a restart.
 pub type AuditCheckpoint = (Slot, Option<Blob>);
+
+/// The holders of valid shards of a payload, and the payload if their shards rebuild it.
+type RebuildResult = (Bitmap, Option<Arc<dyn EncodedPayload>>);
 
 impl Auditor {
     pub fn new(backend: Arc<dyn Backend>) -> Auditor {
@@ -53,10 +56,21 @@ impl Auditor {
         while self.audited_slot < checker.run.chain.saved_slot.min(checker.run.chain.get_last_slot()) {
             self.audited_slot = self.audited_slot + 1;
             if let Some(payload) = checker.run.chain.get_proven_payload(self.audited_slot) {
-                return Some(self.audit_payload(checker, audit, payload));
+                let rebuilt = self.rebuild_payload(checker, audit, payload);
+                return Some(self.execute_payload(payload, rebuilt));
             }
         }
         None
+    }
+
+    /// Does the same for a batch of payloads, which it rebuilds together. Returns none at the end.
+    pub fn audit_next_payloads(&mut self, checker: &Checker, audit: &mut dyn Audit) -> Vec<PayloadAudit> {
+        let slots = self.audited_slot.0 + 1..=checker.run.chain.saved_slot.min(checker.run.chain.get_last_slot()).0;
+        let payloads = slots.filter_map(|slot| checker.run.chain.get_proven_payload(Slot(slot)));
+        let payloads = Vec::from_iter(payloads.clone().take(get_batch_length(payloads)));
+        let results = map_payloads(audit, &payloads, |audit, payload| self.rebuild_payload(checker, audit, payload));
+        self.audited_slot = payloads.last().map_or(self.audited_slot, |payload| payload.slot);
+        payloads.into_iter().zip(results).map(|(payload, rebuilt)| self.execute_payload(payload, rebuilt)).collect()
     }
 
     /// Under a retention limit, replaces a state that the expiry of a payload has interrupted, as after a `resume`.
@@ -117,21 +131,14 @@ impl Auditor {
         Some(state)
     }
 
-    fn audit_payload(&mut self, checker: &Checker, audit: &mut dyn Audit, payload: PayloadId) -> PayloadAudit {
-        let (holders, rebuilt) = self.rebuild_payload(checker, audit, payload);
+    fn execute_payload(&mut self, payload: PayloadId, (holders, rebuilt): RebuildResult) -> PayloadAudit {
         self.state =
             self.state.take().zip(rebuilt.as_ref()).map(|(state, rebuilt)| state.execute(&rebuilt.get_payload()));
         let post_state = self.state.as_ref().map(|state| state.get_root());
         PayloadAudit { slot: payload.slot, holders, is_rebuilt: rebuilt.is_some(), post_state }
     }
 
-    /// Returns the holders of valid shards of `payload`, and the payload if their shards rebuild it.
-    fn rebuild_payload(
-        &self,
-        checker: &Checker,
-        audit: &mut dyn Audit,
-        payload: PayloadId,
-    ) -> (Bitmap, Option<Arc<dyn EncodedPayload>>) {
+    fn rebuild_payload(&self, checker: &Checker, audit: &mut dyn Audit, payload: PayloadId) -> RebuildResult {
         let mut holders = audit.get_shard_holders(payload);
         holders.union_with(&audit.filter_working_set_holders(
             &checker.availability.list_unconfirmed_writers(&checker.run, payload, &holders),

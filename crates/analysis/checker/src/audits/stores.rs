@@ -45,7 +45,11 @@ pub fn check_stores(
         unexecuted_count += u64::from(!is_executed(slot));
     }
     let mut payload_count: u64 = expired_count;
-    while let Some(payload) = auditor.audit_next_payload(checker, audit) {
+    let mut batch = Vec::new().into_iter();
+    while let Some(payload) = batch.next().or_else(|| {
+        batch = auditor.audit_next_payloads(checker, audit).into_iter();
+        batch.next()
+    }) {
         payload_count += 1;
         unexecuted_count += u64::from(payload.post_state.is_none() && !is_executed(payload.slot));
         // The disks of a run that was killed, or is in progress, can be any number of slots ahead of its recording.

@@ -5,7 +5,7 @@ use crate::{
     directory::RECORDING_FILE,
     error::{Result, WithPath},
 };
-use slotsim_checker::{Audit, Auditor, list_decidable_losses, read_certified_blocks};
+use slotsim_checker::{Audit, Auditor, list_decidable_losses, map_payloads, read_certified_blocks};
 use slotsim_recording::{Entry, RetrievalAudit};
 use slotsim_types::{Bitmap, Nanos, NodeId, Slot};
 use std::{collections::BTreeMap, ops::Range};
@@ -64,8 +64,8 @@ impl Recorder {
         let payloads: Vec<_> = self.analysis.checker.run.iter_retained_payloads().collect();
         for chunk in payloads.chunks(HOLDINGS_PER_ENTRY) {
             audit.take_unread_nodes();
-            let holdings = chunk.iter().map(|&payload| (payload.slot, audit.get_shard_holders(payload)));
-            let holdings: Vec<_> = holdings.collect();
+            let holdings =
+                map_payloads(audit, chunk, |audit, payload| (payload.slot, audit.get_shard_holders(payload)));
             let losses = holdings.iter().filter(|(_, holders)| !self.analysis.checker.run.config.can_rebuild(holders));
             self.add_unread_disks(losses.map(|&(slot, _)| slot).collect(), audit)?;
             self.add_audit_entry(Entry::Holdings(holdings), audit)?;

@@ -289,10 +289,12 @@ impl Stores for ClusterClient {
         self.request_from_store(self.get_node_host(node), &Request::Chain { node, after_slot, limit })?
     }
 
-    fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
-        let mut holders = Bitmap::default();
-        let create_request = |validators| Request::Holders { validators, payload, search };
-        self.request_from_owners(validators, create_request).iter().for_each(|share| holders.union_with(share));
+    fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap> {
+        let mut holders = vec![Bitmap::default(); payloads.len()];
+        let create_request = |validators| Request::Holders { validators, payloads: payloads.to_vec(), search };
+        for shares in self.request_from_owners::<Vec<Bitmap>>(validators, create_request) {
+            holders.iter_mut().zip(shares).for_each(|(holders, share)| holders.union_with(&share));
+        }
         holders
     }
 

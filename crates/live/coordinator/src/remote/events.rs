@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use slotsim_agent::event_sink::EventSink;
 use slotsim_agent::messages::{EventBatch, EventCursor, HostStatus, Json, Request};
-use slotsim_agent::tail::{EventSink, EventSource};
+use slotsim_agent::tail::EventSource;
 use slotsim_channel::{Client, generate_random_bytes};
 use slotsim_clock::ClockMode;
 use slotsim_control::host_state::HostPhase;
@@ -270,7 +271,7 @@ impl EventSource for RemoteEvents {
 
             for (&node, queue) in &mut buffer.queues {
                 while let Some(entry) = queue.pop_front_if(|entry| entry.time < watermark) {
-                    sink.record_entry(node, entry);
+                    sink.add_entry(node, entry);
                 }
                 has_later_entries |= !queue.is_empty();
             }
@@ -283,7 +284,7 @@ impl EventSource for RemoteEvents {
             if is_lost {
                 let plan = self.cluster_client.get_plan();
                 for measurement in buffer.take_loss_measurements(&plan, index, watermark, &self.config) {
-                    sink.collector.record_measurement(watermark - 1, measurement);
+                    sink.get_collector().record_measurement(watermark - 1, measurement);
                 }
             }
         }

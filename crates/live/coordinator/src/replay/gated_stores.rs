@@ -42,8 +42,8 @@ impl Stores for GatedStores {
         self.read_stores(|stores| stores.read_chain(node, after_slot, limit))
     }
 
-    fn filter_holders(&self, validators: &Bitmap, payload: PayloadId, search: ShardSearch) -> Bitmap {
-        self.read_stores(|stores| stores.filter_holders(validators, payload, search))
+    fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap> {
+        self.read_stores(|stores| stores.list_holders(validators, payloads, search))
     }
 
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {

@@ -110,14 +110,14 @@ struct ReplayedStores {
 }
 
 impl Stores for ReplayedStores {
-    fn filter_holders(&self, validators: &Bitmap, _: PayloadId, _: ShardSearch) -> Bitmap {
+    fn list_holders(&self, validators: &Bitmap, _: &[PayloadId], _: ShardSearch) -> Vec<Bitmap> {
         if self.plan.get_copy().is_admitted() {
-            return validators.clone();
+            return vec![validators.clone()];
         }
         self.gate.close_before(REPLAY_GENERATION);
         report_replay(&self.plan, None);
         *self.has_failed.lock() = true;
-        Bitmap::default()
+        vec![Bitmap::default()]
     }
 
     fn forget_failed_reads(&self) {
