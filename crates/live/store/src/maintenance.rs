@@ -22,8 +22,6 @@ use std::{
 /// A full scrub verifies this many slots each `SCRUB_INTERVAL`.
 const FULL_SCRUB_SLOTS: u64 = 128;
 const SCRUB_INTERVAL: Duration = Duration::from_millis(500);
-/// The periodic scrub wakes the thread once in this many slots.
-const PERIODIC_SCRUB_INTERVAL_SLOTS: u64 = 8;
 
 #[derive(Default)]
 struct Jobs {
@@ -32,8 +30,8 @@ struct Jobs {
     is_archive_sync_pending: bool,
     /// Only the latest snapshot waits.
     snapshot: Option<Snapshot>,
-    /// The slots that have passed since the previous step of the periodic scrub.
-    elapsed_slot_count: u64,
+    /// The slots until the next step of the periodic scrub, which may be overdue.
+    scrub_countdown: i64,
     is_full_scrub_requested: bool,
     /// The latest request has not added all of its suspects yet.
     is_full_scrub_pending: bool,
@@ -44,7 +42,7 @@ impl Jobs {
     fn is_idle(&self) -> bool {
         self.archive_sync.is_none()
             && self.snapshot.is_none()
-            && self.elapsed_slot_count < PERIODIC_SCRUB_INTERVAL_SLOTS
+            && self.scrub_countdown > 0
             && !self.is_full_scrub_requested
             && !self.is_stopping
     }
@@ -65,13 +63,14 @@ pub(crate) struct Maintenance {
 impl Maintenance {
     pub fn start(layout: &Arc<Layout>, monitor: &Arc<Monitor>, flusher: &Flusher) -> Result<Maintenance> {
         let queue = Arc::new(Queue::default());
+        let periodic_scrub = PeriodicScrub::new(layout.config.get_node_count());
         // The nodes of a host scrub in different slots.
-        queue.jobs.lock().elapsed_slot_count = u64::from(layout.node.0) % PERIODIC_SCRUB_INTERVAL_SLOTS;
+        queue.jobs.lock().scrub_countdown = (1 + u64::from(layout.node.0) % periodic_scrub.get_step_interval()) as i64;
         let mut worker = Worker {
             layout: layout.clone(),
             monitor: monitor.clone(),
             queue: queue.clone(),
-            periodic_scrub: PeriodicScrub::default(),
+            periodic_scrub,
             full_scrub: FullScrub::default(),
             next_full_scrub_time: Instant::now(),
         };
@@ -96,7 +95,7 @@ impl Maintenance {
     }
 
     pub fn advance_periodic_scrub(&self) {
-        self.update_jobs(|jobs| jobs.elapsed_slot_count += 1);
+        self.update_jobs(|jobs| jobs.scrub_countdown -= 1);
     }
 
     pub fn request_full_scrub(&self) {
@@ -149,9 +148,9 @@ impl Worker {
                 self.full_scrub.restart_pass(self.monitor.get_tip_slot());
             }
             // One step at a time, so that a slow disk does not keep the archive from being synced.
-            let is_periodic_scrub_due = jobs.elapsed_slot_count >= PERIODIC_SCRUB_INTERVAL_SLOTS;
+            let is_periodic_scrub_due = jobs.scrub_countdown <= 0;
             if is_periodic_scrub_due {
-                jobs.elapsed_slot_count -= PERIODIC_SCRUB_INTERVAL_SLOTS;
+                jobs.scrub_countdown += self.periodic_scrub.get_step_interval() as i64;
             }
             let (archive_sync, snapshot, is_stopping) =
                 (jobs.archive_sync.take(), jobs.snapshot.take(), jobs.is_stopping);
@@ -173,7 +172,7 @@ impl Worker {
             if is_periodic_scrub_due {
                 let (tip_slot, snapshot_slot) = (self.monitor.get_tip_slot(), self.layout.get_snapshot_slot());
                 let custody_start = self.layout.config.get_custody_start(tip_slot, snapshot_slot);
-                let ranges = self.periodic_scrub.take_slots(custody_start, tip_slot, PERIODIC_SCRUB_INTERVAL_SLOTS);
+                let ranges = self.periodic_scrub.take_slots(custody_start, tip_slot);
                 if self.periodic_scrub.take_pass_start() {
                     evict_archive_pages(&self.layout)?;
                 }
