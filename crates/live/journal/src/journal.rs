@@ -75,7 +75,7 @@ impl HostJournal {
     pub fn open(table_path: &Path, writer_index: usize) -> io::Result<HostJournal> {
         let table = SharedTable::open(table_path)?;
         let file_path = table_path.with_file_name(table.get_counters().descriptor.load(SeqCst).to_string());
-        let pending_offset = table.get_pending_offsets().get(writer_index);
+        let pending_offset = table.get_writers().get(writer_index).map(|writer| &writer.pending_offset);
         pending_offset
             .ok_or_else(|| io::Error::other(format!("the journal has no writer {writer_index}")))?
             .store(0, SeqCst);
@@ -91,7 +91,7 @@ impl HostJournal {
     }
 
     fn get_header(&self) -> Header {
-        let (counters, process_count) = (self.table.get_counters(), self.table.get_pending_offsets().len() as u64 + 1);
+        let (counters, process_count) = (self.table.get_counters(), self.table.get_writers().len() as u64 + 1);
         let [id, capacity, start] = [&counters.id, &counters.capacity, &counters.start].map(|it| it.load(SeqCst));
         Header { id, capacity, process_count, start, durable_time: i64::MIN }
     }
@@ -100,7 +100,7 @@ impl HostJournal {
     pub fn reserve_record(&self, payload_length: usize) -> Option<Reservation> {
         let (counters, length, header) =
             (self.table.get_counters(), get_record_length(payload_length), self.get_header());
-        let pending_offset = &self.table.get_pending_offsets()[self.process_index];
+        let pending_offset = &self.table.get_writers()[self.process_index].pending_offset;
         pending_offset.store(counters.reserved_end.load(SeqCst) + 1, SeqCst);
         let extend = |end: u64| Some(end + length).filter(|&end| end <= header.start + header.capacity);
         let offset = counters.reserved_end.fetch_update(SeqCst, SeqCst, extend);
@@ -115,7 +115,7 @@ impl HostJournal {
         self.write_bytes(head, header.get_ring_position() + position)?;
         self.write_bytes(wrapped_tail, header.get_ring_position())?;
         let completed_bytes = self.table.get_counters().completed_bytes.fetch_add(length, SeqCst) + length;
-        self.table.get_pending_offsets()[self.process_index].store(0, SeqCst);
+        self.table.get_writers()[self.process_index].pending_offset.store(0, SeqCst);
         Ok(Ticket(completed_bytes))
     }
 
@@ -125,6 +125,25 @@ impl HostJournal {
 
     pub fn is_durable(&self, ticket: Ticket) -> bool {
         ticket.0 <= self.table.get_counters().synced_bytes.load(SeqCst)
+    }
+
+    /// Tells all processes that this writer has reached `position` once `ticket` is durable. Its positions must increase.
+    pub fn set_position(&self, position: u64, ticket: Ticket) {
+        let writer = &self.table.get_writers()[self.process_index];
+        writer.durable_position.store(self.get_durable_position(self.process_index), SeqCst);
+        // A reader may pair the previous position with this ticket, but never the reverse.
+        writer.latest_ticket.store(ticket.0, SeqCst);
+        writer.latest_position.store(position, SeqCst);
+    }
+
+    /// Returns a durable argument of [`HostJournal::set_position`] in any process of writer `writer_index`, or 0.
+    pub fn get_durable_position(&self, writer_index: usize) -> u64 {
+        let writer = &self.table.get_writers()[writer_index];
+        let position = writer.latest_position.load(SeqCst);
+        match self.is_durable(Ticket(writer.latest_ticket.load(SeqCst))) {
+            true => position,
+            false => writer.durable_position.load(SeqCst),
+        }
     }
 
     /// Blocks until every complete record is durable.
@@ -176,7 +195,8 @@ impl HostJournal {
     pub fn trim_records(&self, sync_copies: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let counters = self.table.get_counters();
         let reserved_end = counters.reserved_end.load(SeqCst);
-        let pending_offsets = self.table.get_pending_offsets().iter().filter_map(|it| it.load(SeqCst).checked_sub(1));
+        let pending_offsets =
+            self.table.get_writers().iter().filter_map(|it| it.pending_offset.load(SeqCst).checked_sub(1));
         let start = pending_offsets.fold(reserved_end, u64::min);
         if start <= counters.start.load(SeqCst) {
             return Ok(());

@@ -8,7 +8,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 
-#[repr(C)]
+#[repr(C, align(64))]
 pub(crate) struct Counters {
     pub id: AtomicU64,
     pub capacity: AtomicU64,
@@ -25,6 +25,17 @@ pub(crate) struct Counters {
     pub has_failed: AtomicBool,
 }
 
+/// Each writer has a cache line of its own.
+#[repr(C, align(64))]
+pub(crate) struct WriterState {
+    /// 0, or 1 plus a lower bound of the offset of its incomplete record.
+    pub pending_offset: AtomicU64,
+    pub durable_position: AtomicU64,
+    /// It is durable once `latest_ticket` is.
+    pub latest_position: AtomicU64,
+    pub latest_ticket: AtomicU64,
+}
+
 #[derive(Debug)]
 pub(crate) struct SharedTable {
     file: File,
@@ -34,7 +45,7 @@ pub(crate) struct SharedTable {
 impl SharedTable {
     pub fn create(writer_count: usize) -> io::Result<SharedTable> {
         let file = File::from(memfd_create("slotsim-journal", MFdFlags::MFD_CLOEXEC)?);
-        file.set_len((size_of::<Counters>() + writer_count * size_of::<AtomicU64>()) as u64)?;
+        file.set_len((size_of::<Counters>() + writer_count * size_of::<WriterState>()) as u64)?;
         Ok(SharedTable { memory: MmapRaw::map_raw(&file)?, file })
     }
 
@@ -56,9 +67,8 @@ impl SharedTable {
         unsafe { &*self.memory.as_ptr().cast() }
     }
 
-    /// Returns for each writer 0, or 1 plus a lower bound of the offset of its incomplete record.
-    pub fn get_pending_offsets(&self) -> &[AtomicU64] {
-        let writer_count = (self.memory.len() - size_of::<Counters>()) / size_of::<AtomicU64>();
+    pub fn get_writers(&self) -> &[WriterState] {
+        let writer_count = (self.memory.len() - size_of::<Counters>()) / size_of::<WriterState>();
         // SAFETY: the slice is the aligned remainder of the mapping.
         unsafe { std::slice::from_raw_parts(self.memory.as_ptr().add(size_of::<Counters>()).cast(), writer_count) }
     }

@@ -5,7 +5,7 @@ use crate::{
     error::{IoContext, Result, StoreError},
     layout::{Layout, encode, get_log_capacity, open_writable},
     log::{FlushRecord, FlushTag, LogPosition, compute_rotation_id, encode_frame},
-    loss::FlushPositionFile,
+    loss::{FlushPositionFile, set_journaled_position},
     state::State,
 };
 use parking_lot::Mutex;
@@ -118,16 +118,14 @@ impl Flusher {
                 let ticket = journal.write_record(reservation, &encode(&record));
                 let ticket = ticket.add_context("write the host journal for", &layout.directory)?;
                 output.journaled_ends.push_back((ticket, end));
-                self.0
-                    .position_file
-                    .iter()
-                    .try_for_each(|file| file.write_journaled_position(end, journal.get_id(), ticket))?;
+                set_journaled_position(journal, end, ticket);
                 self.record_journaled_end(output)?;
             }
             None => {
                 layout.sync_journal()?;
                 add_context(log.write_frames(layout, &record).and_then(|()| log.file.sync_data()), "write and sync")?;
                 output.journaled_ends.clear();
+                self.get_journal().into_iter().for_each(|journal| set_journaled_position(journal, end, Ticket(0)));
                 self.record_durable_end(end)?;
             }
         }

@@ -3,13 +3,11 @@
 use crate::{
     bad_sector::{PagedFile, read_file},
     error::{IoContext, Result},
-    layout::{
-        CHECKSUM_BYTES, ExternalPaths, Layout, decode_checked, delete_file, encode_checked, open_writable, sync_path,
-    },
+    layout::{ExternalPaths, Layout, decode_checked, delete_file, encode_checked, open_writable, sync_path},
     log::{LogPosition, StorePosition, read_rotations},
 };
 use slotsim_files::{Durability, replace_file};
-use slotsim_journal::Ticket;
+use slotsim_journal::{HostJournal, Ticket};
 use slotsim_types::{Config, NodeId};
 use std::{
     fs,
@@ -17,8 +15,8 @@ use std::{
     sync::Arc,
 };
 
-/// The length of the durable position. That of the latest flush to the host journal may follow it.
-const POSITION_BYTES: usize = 16 + CHECKSUM_BYTES;
+/// The host journal holds a position as one number, with the offset in this many low bits.
+const OFFSET_BITS: u32 = 38;
 
 /// Writes [`ExternalPaths::flush_position`]. It needs no sync, because an earlier position is still a true bound.
 pub(crate) struct FlushPositionFile {
@@ -31,17 +29,11 @@ impl FlushPositionFile {
     pub fn open(layout: &Layout) -> Result<Option<FlushPositionFile>> {
         let Some(path) = layout.external_paths.flush_position.clone() else { return Ok(None) };
         let file = open_writable(&path)?;
-        if read_flush_position(layout)? == LogPosition::default() {
+        if read_position_file(layout)?.is_none() {
             // It may be a bad sector, which fails every write of less than a page.
             file.set_len(0).add_context("truncate", &path)?;
         }
         Ok(Some(FlushPositionFile { file, path, seed: layout.seed }))
-    }
-
-    /// Notes a `position` that counts once `ticket` is durable in the host journal with `journal_id`.
-    pub fn write_journaled_position(&self, position: LogPosition, journal_id: u64, ticket: Ticket) -> Result<()> {
-        let bytes = encode_checked(self.seed ^ journal_id, &(position, ticket.0));
-        self.file.write_bytes(&bytes, POSITION_BYTES as u64).add_context("write", &self.path)
     }
 
     pub fn write_position(&self, position: LogPosition) -> Result<()> {
@@ -49,15 +41,27 @@ impl FlushPositionFile {
     }
 }
 
+/// Notes a `position` that counts once `ticket` is durable.
+pub(crate) fn set_journaled_position(journal: &HostJournal, position: LogPosition, ticket: Ticket) {
+    journal.set_position(position.rotation << OFFSET_BITS | position.offset, ticket);
+}
+
+/// Returns the latest durable flush of `node` since `journal` was created, without reading a file.
+pub fn get_journaled_position(journal: &HostJournal, node: NodeId) -> Option<StorePosition> {
+    let position = journal.get_durable_position(node.as_usize());
+    (position > 0).then_some((position >> OFFSET_BITS, position % (1 << OFFSET_BITS)))
+}
+
 /// Returns a position up to which the log has been durable; the lowest one if the file is absent or corrupt.
 pub(crate) fn read_flush_position(layout: &Layout) -> Result<LogPosition> {
+    let journaled = layout.external_paths.journal.as_ref().and_then(|it| get_journaled_position(it, layout.node));
+    let journaled = journaled.map(|(rotation, offset)| LogPosition { rotation, offset });
+    Ok(journaled.max(read_position_file(layout)?).unwrap_or_default())
+}
+
+fn read_position_file(layout: &Layout) -> Result<Option<LogPosition>> {
     let bytes = layout.external_paths.flush_position.as_deref().map(read_file).transpose()?.flatten();
-    let (durable, journaled) = bytes.as_deref().and_then(|it| it.split_at_checked(POSITION_BYTES)).unwrap_or_default();
-    let journaled_position = layout.external_paths.journal.as_ref().and_then(|journal| {
-        let (position, ticket): (LogPosition, u64) = decode_checked(layout.seed ^ journal.get_id(), journaled)?;
-        journal.is_durable(Ticket(ticket)).then_some(position)
-    });
-    Ok(journaled_position.max(decode_checked(layout.seed, durable)).unwrap_or_default())
+    Ok(bytes.and_then(|bytes| decode_checked(layout.seed, &bytes)))
 }
 
 /// Returns the position in [`ExternalPaths::flush_position`]; `None` if it is absent, unreadable or being written.

@@ -12,8 +12,8 @@ use slotsim_control::layout::{
 };
 use slotsim_journal::HostJournal;
 use slotsim_store::{
-    ExternalPaths, RunGeneration, STAMP_FILE_PREFIX, StoreProgress, has_lost_flushed_data, read_latest_flush,
-    read_store_progress,
+    ExternalPaths, RunGeneration, STAMP_FILE_PREFIX, StoreProgress, get_journaled_position, has_lost_flushed_data,
+    read_latest_flush, read_store_progress,
 };
 use slotsim_supervisor::{GenerationId, LossCause, StoreReport, StoreVersion, StoreVersions};
 use slotsim_types::{Config, NodeId};
@@ -93,6 +93,9 @@ impl HostedStores {
     }
 
     fn read_flush_position(&self, node: NodeId) -> Option<(u64, u64)> {
+        if let Some(position) = self.journal.as_ref().and_then(|journal| get_journaled_position(journal, node)) {
+            return Some(position);
+        }
         let arguments = self.layout.get_node_arguments(&self.config, node);
         read_latest_flush(
             &arguments.data_directory,
