@@ -2,9 +2,11 @@
 
 use slotsim_state::Saveable;
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::mem;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const BUFFER_BYTES: usize = 1 << 20;
@@ -16,11 +18,26 @@ pub struct Location {
     pub hash: u64,
 }
 
-/// Returns the hash of the first `length` bytes of the file at `path`.
-pub fn hash_file(path: &Path, length: u64) -> io::Result<u64> {
-    let mut hasher = Xxh3Default::new();
-    io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, File::open(path)?.take(length)), &mut hasher)?;
-    Ok(hasher.digest())
+/// Hashes the prefixes of a growing file, without reading its old bytes again.
+#[derive(Default)]
+pub struct PrefixHasher {
+    path: PathBuf,
+    length: u64,
+    hasher: Xxh3Default,
+}
+
+impl PrefixHasher {
+    /// Returns the hash of the first `offsets.end` bytes of the file at `path`. It reads at least those of `offsets`.
+    pub fn hash_file(&mut self, path: &Path, offsets: Range<u64>) -> io::Result<u64> {
+        let PrefixHasher { length, mut hasher, .. } =
+            Some(mem::take(self)).filter(|it| it.path == path && it.length <= offsets.start).unwrap_or_default();
+        let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
+        file.seek(SeekFrom::Start(length))?;
+        io::copy(&mut file.by_ref().take(offsets.start - length), &mut hasher)?;
+        *self = PrefixHasher { path: path.into(), length: offsets.start, hasher: hasher.clone() };
+        io::copy(&mut file.take(offsets.end - offsets.start), &mut hasher)?;
+        Ok(hasher.digest())
+    }
 }
 
 pub struct EntryFile {
@@ -78,5 +95,21 @@ impl EntryFile {
             return Err(io::Error::other(format!("{} is corrupt or unreadable at offset {offset}", self.name)));
         }
         Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hasher_reads_only_from_the_previous_start_unless_the_range_begins_earlier() {
+        let (file, mut hasher) = (tempfile::NamedTempFile::new().unwrap(), PrefixHasher::default());
+        let bytes = Vec::from_iter(0..100);
+        std::fs::write(&file, &bytes).unwrap();
+        assert_eq!(hasher.hash_file(file.path(), 20..50).unwrap(), xxh3_64(&bytes[..50]));
+        file.as_file().write_all_at(&[0], 10).unwrap();
+        assert_eq!(hasher.hash_file(file.path(), 40..80).unwrap(), xxh3_64(&bytes[..80]));
+        assert_ne!(hasher.hash_file(file.path(), 0..80).unwrap(), xxh3_64(&bytes[..80]));
     }
 }

@@ -3,7 +3,7 @@
 use crate::catalog::{Catalog, CatalogIndex, SavedCatalog};
 use crate::damage_flags::DamageFlags;
 use crate::decoder::Decoder;
-use crate::entry_file::{EntryFile, hash_file};
+use crate::entry_file::{EntryFile, PrefixHasher};
 use crate::host_files::HostFiles;
 use crate::hosts::Hosts;
 use crate::messages::{DAMAGE_FILE_NAME, DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
@@ -11,6 +11,7 @@ use crate::service::{poll_custody_windows, receive_reports, serve_queries};
 use crate::shared::{Backlog, Shared, State};
 use crate::writer::run_writer;
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_backend::RealBackend;
 use slotsim_files::SocketDirectory;
@@ -32,6 +33,7 @@ pub struct Rebuilder {
     shared: Arc<Shared>,
     backend: Arc<RealBackend>,
     run_directory: PathBuf,
+    catalog_hasher: Mutex<PrefixHasher>,
 }
 
 /// The name differs in each `epoch`, because a checkpoint's encoder remembers the hashes of a file by its name.
@@ -67,7 +69,7 @@ impl Rebuilder {
         if shared.files.config.custody_retention_slots.is_some() {
             create_thread("windows").spawn(move || poll_custody_windows(&poller))?;
         }
-        Ok(Rebuilder { shared, backend, run_directory: run_directory.into() })
+        Ok(Rebuilder { shared, backend, run_directory: run_directory.into(), catalog_hasher: Mutex::default() })
     }
 
     /// Replaces the catalog by what the stores of `nodes` hold, which restart from their disks.
@@ -124,10 +126,11 @@ impl Rebuilder {
         self.shared.lock_state().retention.discard_checkpoints(oldest_time);
     }
 
-    /// Fails unless the file of `catalog` is intact. Call it after the checkpoint has hashed that file.
-    pub fn verify_catalog(&self, catalog: &SavedCatalog) -> Result<()> {
+    /// Fails unless the file of `catalog` is intact from `first_offset` on. Call it after the checkpoint has hashed that file.
+    pub fn verify_catalog(&self, catalog: &SavedCatalog, first_offset: u64) -> Result<()> {
         let path = self.run_directory.join(&catalog.file_name);
-        let is_intact = hash_file(&path, catalog.file_length).is_ok_and(|hash| hash == catalog.file_hash);
+        let result = self.catalog_hasher.lock().hash_file(&path, first_offset..catalog.file_length);
+        let is_intact = result.is_ok_and(|hash| hash == catalog.file_hash);
         let file = &mut self.shared.lock_state().catalog.file;
         file.is_damaged |= !is_intact && file.name == catalog.file_name;
         ensure!(is_intact, "{} is corrupt or unreadable", path.display());

@@ -69,6 +69,8 @@ pub struct Saver {
     pub(crate) shared_values: IndexSet<Bytes, FxBuildHasher>,
     /// The index in `shared_values` of each `Arc` allocation, and a clone that prevents the reuse of its address.
     allocations: FxHashMap<usize, (usize, Box<dyn Any + Send>)>,
+    /// The index of each of `shared_values` that is long, by its address and length. Its clones need no hash of the contents.
+    long_values: FxHashMap<(usize, usize), usize>,
 }
 
 impl Saver {
@@ -161,7 +163,13 @@ impl<T: SharedSaveable + ?Sized> Saveable for Arc<T> {
 
 impl Saveable for Bytes {
     fn save_state(&self, saver: &mut Saver) {
-        let (index, _) = saver.shared_values.insert_full(self.clone());
+        const MIN_LONG_VALUE_BYTES: usize = 1024;
+        let key = (self.len() >= MIN_LONG_VALUE_BYTES).then(|| (self.as_ptr().addr(), self.len()));
+        let index = key.and_then(|key| saver.long_values.get(&key).copied()).unwrap_or_else(|| {
+            let (index, is_new) = saver.shared_values.insert_full(self.clone());
+            saver.long_values.extend(key.filter(|_| is_new).map(|key| (key, index)));
+            index
+        });
         saver.save_value(&index);
     }
 

@@ -46,14 +46,17 @@ impl JobContext {
         let (owner, state) = (Party::Host(self.host_index), SavedState::new(&part));
         let HostPart { nodes, catalog } = part;
         drop(nodes);
-        let mut encoder = PartEncoder::new(self.layout.get_root(), compute_identity(&self.config)?);
+        let (identity, previous_encoder) = (compute_identity(&self.config)?, self.part_encoder.lock().take());
+        let mut encoder = previous_encoder.unwrap_or_else(|| PartEncoder::new(self.layout.get_root(), identity));
+        let hashed_length = encoder.get_hashed_length(&catalog.get_file_length().0);
         let result = encoder.encode_part(create_part_id(plan.id, owner), state, vec![catalog.get_file_length()]);
         let rebuilder = self.get_rebuilder()?;
-        rebuilder.verify_catalog(&catalog)?;
+        rebuilder.verify_catalog(&catalog, hashed_length)?;
         let part = &result?;
+        *self.part_encoder.lock() = Some(encoder);
         // A copy fails for ever if the catalog is damaged after this. The finding starts a recovery, which cancels `token`.
         let retry_copy = |copy: &mut dyn FnMut() -> Result<()>| {
-            token.retry_operation(|| copy().inspect_err(|_| _ = rebuilder.verify_catalog(&catalog)))
+            token.retry_operation(|| copy().inspect_err(|_| _ = rebuilder.verify_catalog(&catalog, 0)))
         };
         thread::scope(|scope| {
             for mut client in self.iter_peer_clients(plan.holders.get(&owner)) {

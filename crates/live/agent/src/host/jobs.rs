@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use slotsim_channel::Client;
-use slotsim_checkpoint::PartStore;
+use slotsim_checkpoint::{PartEncoder, PartStore};
 use slotsim_control::bundle::Bundle;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::layout::{Durability, Layout, create_directory, retry_step_while_full, write_number};
@@ -93,6 +93,8 @@ pub struct JobContext {
     pub read_barrier: Arc<ReadBarrier>,
     pub stores: HostedStores,
     pub parts: Arc<PartStore>,
+    /// It has the verified hashes of the catalog's file up to the latest checkpoint.
+    pub part_encoder: parking_lot::Mutex<Option<PartEncoder>>,
     /// Keeps other host processes out of the directory, from the admission on.
     pub lock: OnceLock<fs::File>,
     /// Set from the admission on, on the protocol clock.

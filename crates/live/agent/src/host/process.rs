@@ -172,6 +172,7 @@ impl HostProcess {
             supervisor: supervisor.clone(),
             lock: Default::default(),
             rebuilder: Default::default(),
+            part_encoder: Default::default(),
             parts,
             input_log,
             read_barrier,

@@ -9,6 +9,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 const SEARCH_BLOCK_BYTES: u64 = 64 << 10;
+const SKIPPED_BATCH_LENGTH: usize = 128;
 
 impl EventLogReader {
     /// Returns a reader at the last segment whose first entry is before `time`, or else at the start of the log.
@@ -16,6 +17,14 @@ impl EventLogReader {
         let reader = EventLogReader::new(path);
         // The first read reports the error again.
         reader.find_segment_before(time).ok().flatten().unwrap_or(reader)
+    }
+
+    /// Skips most entries before `time`. Each read opens the file, so reading them frame by frame costs several times as much.
+    fn skip_batches_before(&mut self, time: Nanos) {
+        let (mut reader, is_earlier) = (self.clone(), |entry: &LogEntry| entry.time < time);
+        while reader.read_entries(SKIPPED_BATCH_LENGTH).is_ok_and(|it| !it.is_empty() && it.iter().all(is_earlier)) {
+            self.clone_from(&reader);
+        }
     }
 
     fn find_segment_before(&self, time: Nanos) -> io::Result<Option<EventLogReader>> {
@@ -53,6 +62,7 @@ pub(crate) struct LogSuffix {
 impl LogSuffix {
     pub fn read_file(path: &Path, time: Nanos) -> Result<LogSuffix, EventLogError> {
         let mut reader = EventLogReader::open_near(path, time);
+        reader.skip_batches_before(time);
         let (mut entries, mut frame_offset) = (Vec::<LogEntry>::new(), reader.offset);
         let damage = loop {
             match reader.read_entries(1) {

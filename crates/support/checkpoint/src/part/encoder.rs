@@ -59,6 +59,12 @@ impl PartEncoder {
         PartEncoder { run_directory: run_directory.to_owned(), identity, file_hashes: HashMap::new() }
     }
 
+    /// Returns the length of the prefix of file `name` that the next part will not read again.
+    pub fn get_hashed_length(&self, name: &str) -> u64 {
+        let offsets = self.file_hashes.keys().filter(|key| key.0 == name).map(|key| key.1.end);
+        offsets.max().map_or(0, |length| length - length % MAX_OBJECT_BYTES as u64)
+    }
+
     /// `file_lengths` names the append-only files of the run directory that belong to the part.
     pub fn encode_part(
         &mut self,
