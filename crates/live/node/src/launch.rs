@@ -90,6 +90,7 @@ impl NodeArguments {
         ExternalPaths {
             audited_slot: self.audited_slot_file.clone(),
             flush_position: self.flush_position_file.clone(),
+            chain_bases: Some(self.genesis.with_file_name("chain-bases")),
             ..ExternalPaths::default()
         }
     }

@@ -89,12 +89,12 @@ mod tests {
     use slotsim_control::setup::create_unkeyed_config;
 
     #[test]
-    fn full_standard_run_needs_at_most_220_gb_and_50_gb_with_retention() {
+    fn full_standard_run_needs_at_most_200_gb_and_30_gb_with_retention() {
         let retention = Parameter::Setting("protocol.custody_retention_slots").create_overrides(1000);
-        for (overrides, max_bytes) in [(Overrides::default(), 220e9), (retention, 50e9)] {
+        for (overrides, max_bytes) in [(Overrides::default(), 200e9), (retention, 30e9)] {
             let scenario = Scenario::load("standard", &overrides, &list_rule_names()).unwrap();
             let nodes: Vec<_> = iter_nodes(&create_unkeyed_config(&scenario)).collect();
-            let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Paced, Slot::GENESIS).unwrap();
+            let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Fast, Slot::GENESIS).unwrap();
             let needed_bytes = workload.estimate_usage(&scenario).get_amount(Limit::DiskBytes);
             assert!(needed_bytes <= max_bytes, "{needed_bytes} bytes exceed {max_bytes}");
         }
@@ -107,7 +107,7 @@ mod tests {
         for (name, limit, available, expected_names) in [
             ("standard", Limit::DiskBytes, 150e9, &[slots, retention][..]),
             // The chain and the event logs alone exceed this, and retention deletes neither.
-            ("standard", Limit::DiskBytes, 40e9, &[slots]),
+            ("standard", Limit::DiskBytes, 18e9, &[slots]),
             ("standard", Limit::DiskBytes, 1e6, &[]),
             ("gossip-overload", Limit::MemoryBytes, 64e9, &[validators]),
             ("gossip-overload", Limit::MemoryBytes, 1e9, &[]),

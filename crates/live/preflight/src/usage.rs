@@ -118,6 +118,7 @@ impl HostWorkload {
             };
             validator_count * estimate_store(NodeId(0))
                 + builder_count * estimate_store(config.get_builder_id(0))
+                + slotsim_store::estimate_shared_bytes(&config, node_count as u64, slot_count) as f64
                 + node_count * slot_count as f64 * EVENT_LOG_BYTES_PER_SLOT
         };
         // Nodes fetch what they lack of the earlier slots, and what they store beyond its estimate frees nothing later.

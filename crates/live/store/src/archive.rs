@@ -184,7 +184,7 @@ pub(crate) fn sync_archive(layout: &Layout, paths: &[PathBuf]) -> Result<()> {
 /// Evicts the clean pages of the archive from the page cache, where they would hide damage on the device.
 pub(crate) fn evict_archive_pages(layout: &Layout) -> Result<()> {
     for path in layout.list_files()? {
-        if TableKind::ALL.iter().any(|kind| kind.parse_first_slot(&path).is_some()) {
+        if TableKind::ALL.iter().any(|kind| kind.parse_first_slot(&path.with_extension("")).is_some()) {
             let result = fs::File::open(&path).and_then(|file| slotsim_files::evict_pages(&file, 0, None));
             allow_missing(result).add_context("evict", &path)?;
         }

@@ -1,21 +1,21 @@
 //! Predicts disk use, for the preflight.
 
 use crate::{
+    backup::CHAIN_FILE_SLOTS,
     bad_sector::PAGE_BYTES,
+    chain_base::{DELAY_SLOTS, GROUP_COUNT, is_chain_shared},
     layout::{CHECKSUM_BYTES, get_log_capacity},
     table_kind::{INDEX_ENTRY_BYTES, TableKind},
 };
 use slotsim_types::{Blob, Config, Digest, Fragment, NodeId, PayloadId, SNAPSHOT_BYTES, Slot};
 
 const ENTRY_OVERHEAD_BYTES: u64 = INDEX_ENTRY_BYTES + CHECKSUM_BYTES as u64;
+/// One chain entry in this many differs from that of the base, because its certificates do.
+const DIFFERING_ENTRY_DIVISOR: u64 = 50;
 
 /// Returns the bytes that the store of `node` occupies after `slot_count` slots, if every slot is proven and
 /// payloads have a mean length of `mean_payload_bytes`.
 pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_payload_bytes: u32) -> u64 {
-    /// A compact block with its evidence and two certificates, without their signers (journal/decisions/disk-use.md).
-    const BLOCK_FIXED_BYTES: u64 = 495;
-    // The runs of signers of the three aggregates take about a byte for each group.
-    let chain_entry_bytes = ENTRY_OVERHEAD_BYTES + BLOCK_FIXED_BYTES + config.get_group_count() as u64;
     let role_bytes = if config.is_validator(node) {
         let shard_bytes = get_shard_entry_bytes(config, mean_payload_bytes);
         let slots_per_file = TableKind::Shards.get_slots_per_file(config);
@@ -32,10 +32,30 @@ pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_
         SNAPSHOT_BYTES.into()
     };
     let fixed_bytes = 2 * get_log_capacity(config, node) + 6 * PAGE_BYTES;
-    slot_count.saturating_mul(chain_entry_bytes).saturating_add(role_bytes).saturating_add(fixed_bytes)
+    let shared_slot_count = count_shared_slots(config, slot_count);
+    let chain_bytes = (slot_count - shared_slot_count).saturating_mul(get_chain_entry_bytes(config))
+        + shared_slot_count * (INDEX_ENTRY_BYTES + get_chain_entry_bytes(config) / DIFFERING_ENTRY_DIVISOR);
+    chain_bytes.saturating_add(role_bytes).saturating_add(fixed_bytes)
 }
 
-/// Returns what that store needs besides, if one snapshot is not certified and its shards stay for a third interval.
+/// Returns the bytes of the files that the `node_count` stores of a host share after `slot_count` slots.
+pub fn estimate_shared_bytes(config: &Config, node_count: u64, slot_count: u64) -> u64 {
+    node_count.min(GROUP_COUNT.into()) * count_shared_slots(config, slot_count) * get_chain_entry_bytes(config)
+}
+
+/// The slots of the latest file count as unshared, because they were so until recently.
+fn count_shared_slots(config: &Config, slot_count: u64) -> u64 {
+    if is_chain_shared(config) { slot_count.saturating_sub(CHAIN_FILE_SLOTS + 3 * DELAY_SLOTS) } else { 0 }
+}
+
+fn get_chain_entry_bytes(config: &Config) -> u64 {
+    /// A compact block with its evidence and two certificates, without their signers (journal/decisions/disk-use.md).
+    const BLOCK_FIXED_BYTES: u64 = 495;
+    // The runs of signers of the three aggregates take about a byte for each group.
+    ENTRY_OVERHEAD_BYTES + BLOCK_FIXED_BYTES + config.get_group_count() as u64
+}
+
+/// Returns what a store needs besides, if one snapshot is not certified and its shards stay for a third interval.
 pub fn estimate_reserve_bytes(config: &Config, node: NodeId, slot_count: u64, mean_payload_bytes: u32) -> u64 {
     let interval = config.get_snapshot_interval();
     let retained_slots = config.custody_retention_slots.unwrap_or(u64::MAX).max(2 * interval);

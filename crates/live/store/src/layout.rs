@@ -20,8 +20,8 @@ use std::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Version 2 adds compact chain entries, version 3 `Write::Discard`, and version 4 the generation and the history in a checkpoint.
-/// Every file of an earlier version is valid.
+/// Version 2 adds compact chain entries, version 3 `Write::Discard`, and version 4 the generation and the history in a checkpoint,
+/// and the bases of chain files. Every file of an earlier version is valid.
 const FORMAT_VERSION: u32 = 4;
 /// The lowest version whose files are valid. It enters every checksum.
 const MIN_FORMAT_VERSION: u32 = 1;
@@ -52,15 +52,23 @@ pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// Returns the encoding of `value` followed by its checksum under `seed`.
 pub(crate) fn encode_checked(seed: u64, value: &impl BorshSerialize) -> Vec<u8> {
-    let mut bytes = encode(value);
+    append_checksum(seed, encode(value))
+}
+
+pub(crate) fn append_checksum(seed: u64, mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(xxh3_64_with_seed(&bytes, seed).to_le_bytes());
     bytes
 }
 
 /// Reverses [`encode_checked`]. Returns `None` if the checksum or the encoding is invalid.
 pub(crate) fn decode_checked<T: BorshDeserialize>(seed: u64, bytes: &[u8]) -> Option<T> {
+    borsh::from_slice(strip_checksum(seed, bytes)?).ok()
+}
+
+/// Reverses [`append_checksum`]. Returns `None` if the checksum is invalid.
+pub(crate) fn strip_checksum(seed: u64, bytes: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
-    (xxh3_64_with_seed(body, seed) == u64::from_le_bytes(*checksum)).then(|| borsh::from_slice(body).ok())?
+    (xxh3_64_with_seed(body, seed) == u64::from_le_bytes(*checksum)).then_some(body)
 }
 
 /// Opens `path` for reading and writing, and creates it if it is absent.
@@ -99,6 +107,8 @@ pub struct ExternalPaths {
     pub audited_slot: Option<PathBuf>,
     /// Gets the log position of each flush, so that recovery can tell an older copy or a corrupt end of the log.
     pub flush_position: Option<PathBuf>,
+    /// The directory in which the stores of a host find the files that they share.
+    pub chain_bases: Option<PathBuf>,
     /// Supplies the archive entries that the files have lost. Without it, the node sees such a loss and repairs it.
     pub backup: Option<Arc<BackupLink>>,
     /// Gets each flush, which is then durable only after a sync of this journal.

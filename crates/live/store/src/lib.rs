@@ -16,6 +16,7 @@ mod archive;
 mod archive_files;
 mod backup;
 mod bad_sector;
+mod chain_base;
 mod chain_table;
 mod checkpoint;
 mod coded_snapshots;
@@ -51,7 +52,7 @@ pub use checkpoint::{StoreCheckpoint, can_rewind_store, save_closed_checkpoint, 
 pub use compact_block::CommittedBlock;
 pub use disk_fault::{DamagePlanFile, DiskFault, apply_disk_fault};
 pub use error::StoreError;
-pub use estimate::{estimate_disk_bytes, estimate_reserve_bytes, select_journal_capacity};
+pub use estimate::{estimate_disk_bytes, estimate_reserve_bytes, estimate_shared_bytes, select_journal_capacity};
 pub use flusher::Flusher;
 pub use journal_recovery::{apply_journal, sync_log};
 pub use layout::{ExternalPaths, STAMP_FILE_PREFIX, is_custody_expired};

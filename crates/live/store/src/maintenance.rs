@@ -1,7 +1,9 @@
-//! The store's background thread: it syncs the archive, deletes expired shards, writes snapshots and scrubs.
+//! The store's background thread: it syncs the archive, deletes expired shards, shares old chain files, writes
+//! snapshots and scrubs.
 
 use crate::{
     archive::{Archive, Finding, delete_expired_shards, evict_archive_pages, sync_archive},
+    chain_base::ChainSharer,
     error::{IoContext, Result},
     flusher::Flusher,
     layout::Layout,
@@ -71,6 +73,7 @@ impl Maintenance {
             monitor: monitor.clone(),
             queue: queue.clone(),
             periodic_scrub,
+            chain_sharer: ChainSharer::default(),
             full_scrub: FullScrub::default(),
             next_full_scrub_time: Instant::now(),
         };
@@ -129,6 +132,7 @@ struct Worker {
     monitor: Arc<Monitor>,
     queue: Arc<Queue>,
     periodic_scrub: PeriodicScrub,
+    chain_sharer: ChainSharer,
     full_scrub: FullScrub,
     next_full_scrub_time: Instant,
 }
@@ -159,6 +163,7 @@ impl Worker {
                 sync_archive(&self.layout, &paths)?;
                 delete_expired_shards(&self.layout, tip_slot, snapshot_slot)?;
                 self.queue.jobs.lock().is_archive_sync_pending = false;
+                self.chain_sharer.share_old_files(&self.layout, tip_slot);
             }
             if let Some(snapshot) = snapshot {
                 write_snapshot(&self.layout, snapshot.slot, snapshot.state.encode_snapshot())?;

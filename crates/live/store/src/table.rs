@@ -2,13 +2,14 @@
 //!
 //! A file holds its length at its last sync, an index with the offset and length of each slot's value, and the values
 //! in the order of their insertion. The checksum of a value covers its slot, so a corrupt index entry finds nothing.
+//! An entry of a chain file may instead refer to the file's *base*, which several stores share.
 
 use crate::{
     bad_sector::{PagedFile, is_media_error, read_range, write_range},
     error::{IoContext, Result, allow_missing},
-    layout::{Layout, decode_checked, encode_checked, open_writable},
+    layout::{Layout, append_checksum, decode_checked, encode_checked, open_writable, strip_checksum},
     overlay::Overlay,
-    table_kind::{HEADER_BYTES, INDEX_ENTRY_BYTES, TableKind},
+    table_kind::{HEADER_BYTES, INDEX_ENTRY_BYTES, TableKind, get_base_path},
     undo::get_index_path,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,12 +23,17 @@ use std::{
     sync::Arc,
 };
 
+/// The offset and the length that stand for the value in the base.
+pub(crate) const BASE_INDEX_ENTRY: (u64, u32) = (u64::MAX, u32::MAX);
+
 struct OpenFile {
     first_slot: Slot,
     path: PathBuf,
     file: File,
     /// The copy of the index, for a file in an undo directory.
     index_file: Option<File>,
+    /// It is opened on demand.
+    base_file: Option<File>,
     is_writable: bool,
 }
 
@@ -61,10 +67,28 @@ impl Table {
         }
         let index_offset = self.get_index_offset(slot);
         let Some(open) = self.open_file(slot, false)? else { return Ok(Vec::new()) };
-        match read_value(&open.file, open.index_file.as_ref().unwrap_or(&open.file), index_offset) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
-            result => result.add_context("read", &open.path),
+        let result = read_value(&open.file, open.index_file.as_ref().unwrap_or(&open.file), index_offset);
+        if let Some(bytes) = result.add_context("read", &open.path)? {
+            return Ok(bytes);
         }
+        Ok(self.read_base_contents(slot)?.map_or(Vec::new(), |contents| append_checksum(self.get_seed(slot), contents)))
+    }
+
+    /// Returns the verified encoding of the value of `slot`, without its checksum.
+    pub fn read_contents(&mut self, slot: Slot) -> Result<Option<Vec<u8>>> {
+        Ok(strip_checksum(self.get_seed(slot), &self.read_bytes(slot)?).map(Vec::from))
+    }
+
+    /// Like [`Table::read_contents`] for the base, whether or not the file refers to it.
+    pub fn read_base_contents(&mut self, slot: Slot) -> Result<Option<Vec<u8>>> {
+        let (index_offset, seed) = (self.get_index_offset(slot), self.get_base_seed(slot));
+        let Some(OpenFile { path, base_file, .. }) = self.open_file(slot, false)? else { return Ok(None) };
+        if base_file.is_none() {
+            *base_file = allow_missing(File::open(get_base_path(path))).add_context("open the base of", path)?;
+        }
+        let result = base_file.as_ref().map_or(Ok(None), |file| read_value(file, file, index_offset));
+        let bytes = result.add_context("read the base of", path)?.unwrap_or_default();
+        Ok(strip_checksum(seed, &bytes).map(Vec::from))
     }
 
     /// Sets the value of `slot` unless it has one for which `is_sufficient` holds, so that replaying a log does not
@@ -96,7 +120,10 @@ impl Table {
         };
         rewrite_bytes(index_offset, INDEX_ENTRY_BYTES as usize)
             .and_then(|index_entry| borsh::from_slice::<(u64, u32)>(&index_entry))
-            .and_then(|(offset, length)| rewrite_bytes(offset, length as usize).map(drop))
+            .and_then(|entry| match entry {
+                BASE_INDEX_ENTRY => Ok(()),
+                (offset, length) => rewrite_bytes(offset, length as usize).map(drop),
+            })
             .add_context("rewrite", path)
     }
 
@@ -135,20 +162,22 @@ impl Table {
         Ok(())
     }
 
-    /// Returns for each of the increasing `slots` whether its index entry names bytes within the file.
+    /// Returns for each of the increasing `slots` whether its index entry names the base or bytes within the file.
     pub fn read_index(&mut self, slots: &[Slot]) -> Result<Vec<bool>> {
         let (mut flags, slots_per_file) = (Vec::with_capacity(slots.len()), self.slots_per_file);
         for slots in slots.chunk_by(|slot, next| slot.0 / slots_per_file == next.0 / slots_per_file) {
             let (mut index, mut file_length) = (vec![[0; INDEX_ENTRY_BYTES as usize]; slots_per_file as usize], 0);
             if let Some(OpenFile { file, path, .. }) = self.open_file(slots[0], false)? {
                 file_length = file.get_length().add_context("stat", path)?;
-                if file_length > HEADER_BYTES + slots_per_file * INDEX_ENTRY_BYTES {
+                if file_length >= HEADER_BYTES + slots_per_file * INDEX_ENTRY_BYTES {
                     read_range(file, index.as_flattened_mut(), HEADER_BYTES).add_context("read", path)?;
                 }
             }
             flags.extend(slots.iter().map(|slot| {
                 let entry = borsh::from_slice::<(u64, u32)>(&index[(slot.0 % slots_per_file) as usize]);
-                entry.is_ok_and(|(offset, length)| length > 0 && offset.saturating_add(length.into()) <= file_length)
+                entry.is_ok_and(|entry @ (offset, length)| {
+                    entry == BASE_INDEX_ENTRY || (length > 0 && offset.saturating_add(length.into()) <= file_length)
+                })
             }));
         }
         Ok(flags)
@@ -229,11 +258,15 @@ impl Table {
         HEADER_BYTES + slot.0 % self.slots_per_file * INDEX_ENTRY_BYTES
     }
 
-    fn get_seed(&self, slot: Slot) -> u64 {
+    pub fn get_base_seed(&self, slot: Slot) -> u64 {
+        derive_random(self.layout.config.chain_id.get_prefix(), "base", &[slot.0])
+    }
+
+    pub fn get_seed(&self, slot: Slot) -> u64 {
         derive_random(self.layout.seed, self.kind.get_name(), &[slot.0])
     }
 
-    fn open_file(&mut self, slot: Slot, is_writable: bool) -> Result<Option<&OpenFile>> {
+    fn open_file(&mut self, slot: Slot, is_writable: bool) -> Result<Option<&mut OpenFile>> {
         let first_slot = self.get_first_slot(slot);
         let is_usable = |open: &OpenFile| open.first_slot == first_slot && (open.is_writable || !is_writable);
         if !self.current.as_ref().is_some_and(is_usable) {
@@ -246,20 +279,31 @@ impl Table {
                 Some(_) => allow_missing(File::open(get_index_path(&path))).add_context("open the index of", &path)?,
                 None => None,
             };
-            self.current = file.map(|file| OpenFile { first_slot, path, file, index_file, is_writable });
+            self.current =
+                file.map(|file| OpenFile { first_slot, path, file, index_file, base_file: None, is_writable });
         }
-        Ok(self.current.as_ref())
+        Ok(self.current.as_mut())
     }
 }
 
-/// Returns the bytes that the index entry at `index_offset` names; none if they lie outside the file.
-fn read_value(file: &File, index_file: &File, index_offset: u64) -> io::Result<Vec<u8>> {
+/// Returns the bytes that the index entry at `index_offset` names: no bytes if they lie outside the file, and `None` if they
+/// are in the base.
+fn read_value(file: &File, index_file: &File, index_offset: u64) -> io::Result<Option<Vec<u8>>> {
+    let mut index_entry = [0; INDEX_ENTRY_BYTES as usize];
+    let result = read_range(index_file, &mut index_entry, index_offset).and_then(|()| {
+        let entry = Some(borsh::from_slice(&index_entry)?).filter(|&entry| entry != BASE_INDEX_ENTRY);
+        entry.map(|entry| read_entry_bytes(file, entry)).transpose()
+    });
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Some(Vec::new())),
+        result => result,
+    }
+}
+
+fn read_entry_bytes(file: &File, (offset, length): (u64, u32)) -> io::Result<Vec<u8>> {
     /// Bounds the allocation that a corrupt index entry causes. It exceeds the largest shard.
     const MAX_VALUE_BYTES: u32 = 1 << 28;
     const MAX_SHORT_VALUE_BYTES: u32 = 1 << 16;
-    let mut index_entry = [0; INDEX_ENTRY_BYTES as usize];
-    read_range(index_file, &mut index_entry, index_offset)?;
-    let (offset, length): (u64, u32) = borsh::from_slice(&index_entry)?;
     // Reading a short value beyond the end fails at less cost than asking for the file's length.
     let max_end = if length <= MAX_SHORT_VALUE_BYTES { i64::MAX as u64 } else { file.metadata()?.len() };
     if length == 0 || length > MAX_VALUE_BYTES || offset.saturating_add(length.into()) > max_end {

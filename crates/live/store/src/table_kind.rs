@@ -1,11 +1,16 @@
 //! The tables of the archive, with the names and the dimensions of their files.
 
 use slotsim_types::{Config, Slot};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub(crate) const HEADER_BYTES: u64 = 8;
 pub(crate) const INDEX_ENTRY_BYTES: u64 = 12;
 const MAX_SLOTS_PER_FILE: u64 = crate::backup::CHAIN_FILE_SLOTS;
+
+/// Returns where the base of the chain file at `path` is.
+pub(crate) fn get_base_path(path: &Path) -> PathBuf {
+    path.with_extension("base")
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum TableKind {

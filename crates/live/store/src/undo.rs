@@ -7,7 +7,7 @@ use crate::{
     bad_sector::read_range,
     error::{IoContext, Result, allow_missing},
     layout::{Layout, MARKER_FILE_PREFIX, delete_file, list_directory, open_writable, sync_path},
-    table_kind::TableKind,
+    table_kind::{TableKind, get_base_path},
 };
 use slotsim_files::retry_while_full;
 use slotsim_types::{Nanos, Slot};
@@ -100,6 +100,7 @@ fn preserve_file(source: &Path, data_start: u64, directory: &Path) -> io::Result
     let mut index = vec![0; file.metadata()?.len().min(data_start) as usize];
     read_range(&file, &mut index, 0)?;
     fs::hard_link(source, &target)?;
+    allow_missing(fs::hard_link(get_base_path(source), get_base_path(&target)))?;
     let mut index_file = File::create(get_index_path(&target))?;
     index_file.write_all(&index).and_then(|()| index_file.sync_data())
 }

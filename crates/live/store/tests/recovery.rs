@@ -1,5 +1,7 @@
 //! Compares the store with an in-memory model across crashes and disk faults.
 
+#[path = "recovery/chain_bases.rs"]
+mod chain_bases;
 mod common;
 #[path = "recovery/damage.rs"]
 mod damage;
