@@ -27,11 +27,13 @@ pub enum Command {
     Host(host::Arguments),
     #[command(hide = true)]
     Node(Box<node::Arguments>),
+    #[command(hide = true)]
+    NodeTemplate(node::TemplateArguments),
 }
 
 impl Command {
     pub fn is_node(&self) -> bool {
-        matches!(self, Self::Node(_))
+        matches!(self, Self::Node(_) | Self::NodeTemplate(_))
     }
 
     pub fn execute(self) -> anyhow::Result<ExitCode> {
@@ -39,6 +41,7 @@ impl Command {
             Self::Fault(arguments) => fault::execute(arguments),
             Self::Host(arguments) => host::execute(arguments),
             Self::Node(arguments) => node::execute(*arguments),
+            Self::NodeTemplate(arguments) => node::execute_template(arguments),
         }
     }
 }

@@ -121,6 +121,32 @@ fn replay_of_every_node_fault_changes_no_row() {
 }
 
 #[test]
+fn node_starts_again_after_its_template_was_killed_or_stopped() {
+    let workspace = Workspace::new(100_000, "");
+    let run = workspace.spawn("run small.toml --output out --set timing.slot=120ms --set prover.cost=1ms");
+    workspace.wait_for_saved_slot(0, 1);
+    for signal in [Signal::SIGKILL, Signal::SIGSTOP] {
+        let node_pid = workspace.read_pid(0).unwrap();
+        let read_file = |pid: i32, name: &str| fs::read(format!("/proc/{pid}/{name}")).unwrap_or_default();
+        let is_template = |&pid: &i32| {
+            read_file(pid, "cmdline") == read_file(node_pid, "cmdline") && !read_file(pid, "comm").starts_with(b"node-")
+        };
+        let mut pids = fs::read_dir("/proc").unwrap().flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+        let template_pid = pids.find(is_template).unwrap();
+        kill(Pid::from_raw(template_pid), signal).unwrap();
+        wait_until("the signal has taken effect", || matches!(get_process_state(template_pid), None | Some('T' | 'Z')));
+        let slot = workspace.fetch_json(0, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+        kill_pid(node_pid);
+        wait_until("the node has a new process", || workspace.read_pid(0).is_some_and(|pid| pid != node_pid));
+        workspace.wait_for_saved_slot(0, slot + 3);
+    }
+    crate::store_damage::interrupt_run(&workspace, run);
+    let summary = workspace.open_run().read_summary().unwrap();
+    assert!(summary.unplanned_failures.iter().all(|failure| failure.kind != FailureKind::HostRestart));
+    assert_eq!(summary.disturbed_from_slot, None);
+}
+
+#[test]
 #[ignore = "runs in real time"]
 fn any_number_of_killed_nodes_changes_no_row_during_any_node_fault() {
     assert_killed_nodes_change_no_row(FREQUENT_CHECKPOINTS, (1..34).step_by(2));

@@ -287,10 +287,11 @@ fn node_that_is_killed_before_the_clock_starts_is_started_again() {
     mkfifo(&fifo_path, Mode::S_IRWXU).unwrap();
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     wait_until("host 4 listens", || read_json(&workspace, "disks/host-4/hosts/4/state.json")["phase"] == "Listening");
-    let data_path = workspace.get_path("disks/host-4/nodes/validator-4/data").canonicalize().unwrap();
+    let host_path = workspace.get_path("disks/host-4").canonicalize().unwrap();
     let mut pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
     let is_node = |pid: &i32| {
-        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|text| text.contains(data_path.to_str().unwrap()))
+        let read_file = |name| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
+        read_file("comm") == "node-4\n" && read_file("cmdline").contains(host_path.to_str().unwrap())
     };
     kill(Pid::from_raw(pids.find(is_node).unwrap()), Signal::SIGKILL).unwrap();
     wait_until("host 4 reports the exit", || {

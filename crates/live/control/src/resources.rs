@@ -56,6 +56,11 @@ fn get_cpu_seconds(pid: Pid) -> f64 {
     clock_getcpuclockid(pid).and_then(|clock| clock.now()).map_or(0.0, |time| time.num_nanoseconds() as f64 / 1e9)
 }
 
+/// Returns the anonymous memory of `process`. Each page that nodes have inherited from their template is divided among them.
+fn read_private_bytes(process: &Process) -> Option<u64> {
+    process.smaps_rollup().ok()?.memory_map_rollup.0.first()?.extension.map.get("Pss_Anon").copied()
+}
+
 /// One row of `resources.csv`. CPU times are cumulative.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ResourceSample {
@@ -101,7 +106,7 @@ impl ResourceSample {
         for &SampledProcess { pid, is_validator } in processes {
             let Ok(process) = Process::new(pid.as_raw()) else { continue };
             let (Ok(status), Ok(descriptor_count)) = (process.status(), process.fd_count()) else { continue };
-            let memory_bytes = status.rssanon.unwrap_or(0) * 1024;
+            let memory_bytes = read_private_bytes(&process).unwrap_or(status.rssanon.unwrap_or(0) * 1024);
             sample.process_count += 1;
             sample.private_memory_bytes += memory_bytes;
             sample.thread_count += status.threads;

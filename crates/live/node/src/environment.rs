@@ -1,16 +1,15 @@
 //! What a node process derives from the scenario: its node, the topology, and the faults that it applies to itself.
 
+use crate::common_tables::ProtocolSetup;
 use crate::logged_inputs::follow_input_log_until;
 use anyhow::Result;
 use slotsim_backend::{FSYNC_DURATION, scale_duration};
-use slotsim_core::{Protocol, voting::list_rule_names};
+use slotsim_core::Protocol;
 use slotsim_input_log::add_transfer_feed;
 use slotsim_link::{NetworkConditions, Topology};
 use slotsim_machine::Model;
-use slotsim_scenario::{
-    FaultCommand, FaultSchedule, IntervalCache, LocalFaults, Overrides, Scenario, SharedFaultSchedule,
-};
-use slotsim_types::{Backend, Config, Nanos, Node, NodeConstructor, NodeId};
+use slotsim_scenario::{FaultCommand, FaultSchedule, IntervalCache, LocalFaults, SharedFaultSchedule};
+use slotsim_types::{Backend, Nanos, Node, NodeConstructor, NodeId};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -37,16 +36,12 @@ pub struct Environment {
 
 impl Environment {
     pub fn new(
-        scenario_text: &str,
-        config: Arc<Config>,
+        ProtocolSetup { scenario, shared_schedule, protocol }: ProtocolSetup,
         backend: Arc<dyn Backend>,
         node: NodeId,
         input_log_path: Option<PathBuf>,
-    ) -> Result<Environment> {
-        let scenario = Scenario::parse("genesis file", scenario_text, &Overrides::default(), &list_rule_names())?;
-        let shared_schedule = scenario.create_shared_fault_schedule();
-        let schedule = scenario.get_fault_schedule().clone();
-        let protocol = Protocol::new(config.clone(), &*backend, Arc::new(scenario.create_workload(&shared_schedule)))?;
+    ) -> Environment {
+        let (config, schedule) = (protocol.config.clone(), scenario.get_fault_schedule().clone());
         let max_input_time = Arc::new(AtomicI64::new(Nanos::MAX));
         let node_constructor = Arc::new({
             let (protocol, schedule, max_input_time) =
@@ -64,7 +59,7 @@ impl Environment {
                 }
             }
         });
-        Ok(Environment {
+        Environment {
             work_time_factor: scenario.get_settings().get_work_time_factor(),
             max_command_time: config.get_slot_start(scenario.get_final_slot() + 1) - 1,
             node,
@@ -78,7 +73,7 @@ impl Environment {
             local_faults: IntervalCache::default(),
             schedule,
             applied_command_count: 0,
-        })
+        }
     }
 
     pub fn create_node(&self) -> Box<dyn Node> {

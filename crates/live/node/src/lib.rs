@@ -4,6 +4,7 @@
 
 mod api_addresses;
 mod clock;
+mod common_tables;
 mod encoding;
 mod environment;
 mod event_log;
@@ -22,10 +23,12 @@ mod reporting;
 mod startup;
 mod store_loss;
 mod sys;
+mod template;
 mod transfer_socket;
 mod wall;
 
 pub use api_addresses::write_api_addresses;
+pub use common_tables::CommonTables;
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem, remove_uncommitted_events};
 pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
 pub use genesis_cache::DecodedGenesis;
@@ -38,5 +41,6 @@ pub use recovery::{
     NodePart, Replay, ReplayOutcome, finish_replay, save_running_nodes, save_stopped_node, start_replay,
 };
 pub use slotsim_api::GenerationStart;
-pub use startup::{BUFFERED_PAYLOAD_COUNT, run_node};
+pub use startup::{BUFFERED_PAYLOAD_COUNT, run_forked_node, run_node};
+pub use template::{NodeTemplate, serve_forks};
 pub use transfer_socket::serve_transfers;

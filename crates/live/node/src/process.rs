@@ -7,10 +7,9 @@ use crate::logged_inputs::create_transfer_reader;
 use crate::replayed_log::ReplayedLog;
 use crate::sys::Notifier;
 use crate::transfer_socket::{commit_transfers, synchronize_log};
-use crate::{Command, DecodedGenesis, EventLogWriter, NodeArguments, NodeError, Secrets};
+use crate::{Command, CommonTables, EventLogWriter, NodeArguments, NodeError, Secrets};
 use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
-use slotsim_backend::RealBackend;
 use slotsim_journal::HostJournal;
 use slotsim_state::Saveable;
 use slotsim_store::Reader;
@@ -75,23 +74,17 @@ pub struct Process {
 impl Process {
     pub fn create(
         arguments: &NodeArguments,
-        (genesis, secrets): (DecodedGenesis, Secrets),
+        (CommonTables { genesis, mut backend, setup }, secrets): (CommonTables, Secrets),
         listener: TcpListener,
         reader: Reader,
         journal: Option<Arc<HostJournal>>,
         clock: &Clock,
     ) -> Result<Process> {
         let (id, config) = (NodeId(arguments.id), genesis.config.clone());
-        let backend: Arc<dyn Backend> =
-            Arc::new(RealBackend::from_key_table(config.clone(), genesis.keys.clone(), [(id, secrets.signing_keys)])?);
+        backend.add_secret_key(id, secrets.signing_keys)?;
+        let backend: Arc<dyn Backend> = Arc::new(backend);
         let run_directory = arguments.genesis.with_file_name(".");
-        let environment = Environment::new(
-            genesis.get_scenario_text(id)?,
-            config.clone(),
-            backend.clone(),
-            id,
-            arguments.input_log.clone(),
-        )?;
+        let environment = Environment::new(setup, backend.clone(), id, arguments.input_log.clone());
 
         let notifier = Arc::new(Notifier::new()?);
         let (lookup_notifier, api_clock) = (notifier.clone(), clock.clone());

@@ -4,7 +4,7 @@ use crate::clock::Clock;
 use crate::modelled;
 use crate::process::Process;
 use crate::wall::WallLoop;
-use crate::{DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
+use crate::{CommonTables, DecodedGenesis, Genesis, NodeArguments, NodeError, READY_PREFIX, Secrets, sys};
 use anyhow::{Context, Result, anyhow};
 use slotsim_clock::ClockTable;
 use slotsim_store::{ExternalPaths, Reader, Store};
@@ -19,6 +19,16 @@ pub const BUFFERED_PAYLOAD_COUNT: usize = 3;
 
 /// Runs a node in this process until its standard input ends. [`crate::launch`] describes the sequence.
 pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
+    let genesis = match &arguments.genesis_cache {
+        Some(path) => DecodedGenesis::map_cache(path)?,
+        None => DecodedGenesis::decode(Genesis::read_file(&arguments.genesis)?)?,
+    };
+    run_forked_node(arguments, CommonTables::new(genesis, NodeId(arguments.id))?)
+}
+
+/// Like [`run_node`], with the result of [`crate::serve_forks`].
+pub fn run_forked_node(arguments: &NodeArguments, tables: CommonTables) -> Result<(), NodeError> {
+    let genesis = &tables.genesis;
     let clock = match &arguments.clock_table {
         Some(path) => Clock::Protocol(Arc::new(
             ClockTable::open(path).with_context(|| format!("cannot open {}", path.display()))?,
@@ -30,10 +40,6 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
     }
     sys::retain_freed_memory();
     sys::watch_resumption();
-    let genesis = match &arguments.genesis_cache {
-        Some(path) => DecodedGenesis::map_cache(path)?,
-        None => DecodedGenesis::decode(Genesis::read_file(&arguments.genesis)?)?,
-    };
     let (id, config) = (NodeId(arguments.id), genesis.config.clone());
     if id.as_usize() >= config.get_node_count() {
         return Err(anyhow!("--id is {id}, but the run has {} nodes", config.get_node_count()).into());
@@ -62,7 +68,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<(), NodeError> {
         Some((store, _)) => store.get_reader(),
         None => Reader::open(&arguments.data_directory, config.clone(), id).attach_backup(backup),
     };
-    let mut process = Process::create(arguments, (genesis, secrets), listener, reader, journal, &clock)?;
+    let mut process = Process::create(arguments, (tables, secrets), listener, reader, journal, &clock)?;
     io::stdout().write_all(format!("{READY_PREFIX}{id}\n").as_bytes()).context("cannot write to standard output")?;
     let result = match wall_loop {
         Some(mut wall_loop) => wall_loop.run_node(&mut process, opened_store.context("--replay needs --clock-table")?),

@@ -73,18 +73,25 @@ impl RealBackend {
         keys: KeyTable,
         secret_keys: impl IntoIterator<Item = (NodeId, SecretKey)>,
     ) -> Result<RealBackend, BackendError> {
-        let load_secret_key = |(node, secret_key): (NodeId, SecretKey)| {
-            let signing_keys = secret_key.derive_signing_keys();
-            let is_matching = keys.get_ed25519_key(node) == Some(&signing_keys.get_ed25519_public_key());
-            is_matching.then_some((node, signing_keys)).ok_or(BackendError::SecretKeyMismatch(node))
-        };
-        Ok(RealBackend {
-            signing_keys: secret_keys.into_iter().map(load_secret_key).collect::<Result<_, _>>()?,
+        let mut backend = RealBackend {
+            signing_keys: HashMap::new(),
             code: Arc::new(ErasureCode::new(config.clone())?),
             bls: BlsScheme::new(config.chain_id, keys.clone(), config.list_validator_groups()),
             keys,
             config,
-        })
+        };
+        secret_keys.into_iter().try_for_each(|(node, secret_key)| backend.add_secret_key(node, secret_key))?;
+        Ok(backend)
+    }
+
+    /// Lets the backend sign for `node`.
+    pub fn add_secret_key(&mut self, node: NodeId, secret_key: SecretKey) -> Result<(), BackendError> {
+        let signing_keys = secret_key.derive_signing_keys();
+        if self.keys.get_ed25519_key(node) != Some(&signing_keys.get_ed25519_public_key()) {
+            return Err(BackendError::SecretKeyMismatch(node));
+        }
+        self.signing_keys.insert(node, signing_keys);
+        Ok(())
     }
 
     /// Returns a backend that signs for every node with keys derived from `config.seed`, for a single process.

@@ -4,15 +4,19 @@ use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
 use std::io::{self, PipeWriter};
 use std::net::{Shutdown, SocketAddr};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::Child;
+use std::process::{ExitStatus, Stdio};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
 use rayon::prelude::*;
+use rustix::process::{WaitOptions, waitpid};
 use slotsim_channel::Client;
 use slotsim_checkpoint::{PartEncoder, PartStore};
 use slotsim_control::bundle::Bundle;
@@ -21,7 +25,7 @@ use slotsim_control::layout::{Durability, Layout, create_directory, retry_step_w
 use slotsim_control::process::create_child_command;
 use slotsim_control::setup::write_node_files;
 use slotsim_input_log::LoggedInput;
-use slotsim_node::{Command, DecodedGenesis, EventLogWriter, Genesis, LogEntry, LogItem};
+use slotsim_node::{Command, DecodedGenesis, EventLogWriter, Genesis, LogEntry, LogItem, NodeArguments, NodeTemplate};
 use slotsim_rebuild::{RebuildClient, Rebuilder};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{FailureKind, Measurement};
@@ -75,10 +79,18 @@ pub struct Outage {
 
 /// A node process that has not been reaped.
 pub struct NodeProcess {
-    pub child: Child,
+    pub pid: Pid,
     pub commands: CommandChannel,
     /// The length of the node's stderr file when this process started.
     pub stderr_offset: usize,
+}
+
+impl NodeProcess {
+    /// Reaps the process if it has ended.
+    pub fn take_exit_status(&mut self) -> io::Result<Option<ExitStatus>> {
+        let result = waitpid(rustix::process::Pid::from_raw(self.pid.as_raw()), WaitOptions::NOHANG)?;
+        Ok(result.map(|(_, status)| ExitStatus::from_raw(status.as_raw())))
+    }
 }
 
 pub struct JobContext {
@@ -99,6 +111,8 @@ pub struct JobContext {
     pub lock: OnceLock<fs::File>,
     /// Set from the admission on, on the protocol clock.
     pub rebuilder: OnceLock<Rebuilder>,
+    /// Set from the first start of a node on.
+    pub template: Mutex<Option<NodeTemplate>>,
     /// The standard output that all nodes share.
     pub ready_pipe: PipeWriter,
     /// `None` on the wall clock.
@@ -226,14 +240,22 @@ impl JobContext {
         (arguments.api_address, arguments.is_replay) = (api_address, is_replay);
         let generation = self.stores.get_report(node).map(|report| report.version.generation);
         arguments.generation = generation.map(|generation| (generation.number, generation.id));
-        let child = create_child_command("node")
-            .args(arguments.to_command_line())
-            .stdin(OwnedFd::from(stdin))
-            .stdout(self.ready_pipe.try_clone()?)
-            .stderr(stderr)
-            .spawn()
-            .with_context(|| format!("cannot start node {node}"))?;
-        Ok(NodeProcess { child, commands, stderr_offset })
+        let pid = self.fork_node(&arguments, [stdin.as_fd(), stderr.as_fd()]);
+        Ok(NodeProcess { pid: pid.with_context(|| format!("cannot start node {node}"))?, commands, stderr_offset })
+    }
+
+    /// Starts a template if there is none, or if something has killed or stopped it.
+    fn fork_node(&self, arguments: &NodeArguments, descriptors: [BorrowedFd; 2]) -> Result<Pid> {
+        let mut current = self.template.lock();
+        let template = match current.take().filter(NodeTemplate::is_running) {
+            Some(template) => template,
+            None => {
+                let mut command = create_child_command("node-template");
+                command.args(&arguments.genesis_cache).stdout(self.ready_pipe.try_clone()?).stderr(Stdio::null());
+                NodeTemplate::start(command)?
+            }
+        };
+        current.insert(template).fork_node(arguments, descriptors)
     }
 
     /// Applies `disk_faults` to a node that is down, and records the outage in its event log.

@@ -327,7 +327,7 @@ impl RunningNode {
     }
 
     fn get_pid(&self) -> Pid {
-        Pid::from_raw(self.process.child.id() as i32)
+        self.process.pid
     }
 
     /// Signals the process. Its pid is valid until it is reaped, so this cannot fail or reach another process.
@@ -423,10 +423,10 @@ mod tests {
 
     #[test]
     fn ended_stop_is_found_once_unless_it_was_a_pause() {
-        let child = std::process::Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let mut child = std::process::Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
         let (pid, commands) = (Pid::from_raw(child.id() as i32), CommandChannel::Socket(UnixStream::pair().unwrap().0));
         let mut node = HostedNode::new(NodeId(0), false, ActiveFaults::default());
-        node.state = NodeState::Running(RunningNode::new(NodeProcess { child, commands, stderr_offset: 0 }, true));
+        node.state = NodeState::Running(RunningNode::new(NodeProcess { pid, commands, stderr_offset: 0 }, true));
         let wait_for_stop = || waitid(Id::Pid(pid), WaitPidFlag::WSTOPPED | WaitPidFlag::WNOWAIT).unwrap();
 
         kill(pid, Signal::SIGSTOP).unwrap();
@@ -440,8 +440,7 @@ mod tests {
         wait_for_stop();
         running.set_paused(false);
         let after_pause = node.take_outside_continuation();
-        let NodeState::Running(mut running) = node.state else { unreachable!() };
-        running.process.child.kill().and_then(|()| running.process.child.wait()).unwrap();
+        child.kill().and_then(|()| child.wait()).unwrap();
         assert_eq!((after_stop, after_pause), ([false, true, false], false));
     }
 }

@@ -160,6 +160,7 @@ impl HostProcess {
         } = self;
         forward_signals(event_sender.clone())?;
         let context = JobContext {
+            template: Default::default(),
             config: genesis.config.clone(),
             stores: HostedStores::new(
                 layout.clone(),

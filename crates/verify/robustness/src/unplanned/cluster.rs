@@ -139,7 +139,7 @@ impl Cluster {
         pid.with_context(|| format!("host {host} is not running"))
     }
 
-    /// Includes the nodes that are still starting.
+    /// Includes the nodes that are still starting, and the process that forks them.
     pub fn list_node_pids(&self, host: usize) -> Result<Vec<Pid>> {
         list_children(self.find_agent_pid(host)?)
     }

@@ -24,7 +24,7 @@ impl Agent {
     pub(super) fn reap_node(&mut self, id: NodeId) -> Result<()> {
         let Some(node) = self.nodes.get_mut(&id) else { return Ok(()) };
         let NodeState::Running(running) = &mut node.state else { return Ok(()) };
-        let Some(status) = running.process.child.try_wait()? else { return Ok(()) };
+        let Some(status) = running.process.take_exit_status()? else { return Ok(()) };
         let (is_killed, has_timed_out, stderr_offset) =
             (running.is_killed, running.has_timed_out, running.process.stderr_offset);
         let (context, is_stopping) = (self.context.clone(), self.stop_requested_at.is_some());

@@ -93,7 +93,18 @@ fn create_process(arguments: &NodeArguments, clock: &Clock) -> (Process, Store) 
     let genesis =
         Genesis { config, scenario: SCENARIO.into(), calibrated_scenario: None, public_keys, addresses: Vec::new() };
     let (genesis, listener) = (DecodedGenesis::decode(genesis).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    (Process::create(arguments, (genesis, secrets), listener, store.get_reader(), None, clock).unwrap(), store)
+    (
+        Process::create(
+            arguments,
+            (crate::CommonTables::new(genesis, node).unwrap(), secrets),
+            listener,
+            store.get_reader(),
+            None,
+            clock,
+        )
+        .unwrap(),
+        store,
+    )
 }
 
 /// Makes every later `fdatasync` of the calling thread fail with `EIO`.
