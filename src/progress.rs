@@ -26,11 +26,12 @@ pub struct ProgressDisplay {
     /// The first update, from which the rate is measured.
     origin: Option<(Instant, Slot)>,
     logged_at: Instant,
+    pub slow_hosts: Vec<String>,
 }
 
 impl ProgressDisplay {
     pub fn new() -> ProgressDisplay {
-        ProgressDisplay { bar: create_bar(), origin: None, logged_at: Instant::now() }
+        ProgressDisplay { bar: create_bar(), origin: None, logged_at: Instant::now(), slow_hosts: Vec::new() }
     }
 
     #[cfg(all(feature = "live", target_os = "linux"))]
@@ -50,7 +51,8 @@ impl ProgressDisplay {
             let (saved_slot, outcomes) = (results.saved_slot, &results.outcomes);
             let violation = if results.has_violation { ", A PROMISE IS VIOLATED" } else { "" };
             let counts = format!("{} proven, {} no-op, {} empty", outcomes.proven, outcomes.noop, outcomes.empty);
-            format!("slot {slot}/{final_slot}, saved {saved_slot} ({counts}){remaining}{violation}")
+            let slow_hosts = String::from_iter(self.slow_hosts.iter().map(|name| format!(", {name} is slow")));
+            format!("slot {slot}/{final_slot}, saved {saved_slot} ({counts}){remaining}{violation}{slow_hosts}")
         };
         if std::io::stderr().is_terminal() {
             self.bar.set_length(final_slot.0);

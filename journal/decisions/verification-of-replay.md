@@ -117,7 +117,7 @@ The review also added two requirements: every requested slot has a row, and no r
 - In one, host 1 restarted again. After 60 s the standby exited with "no majority without the data of host 1", although that host was waiting for a coordinator.
 - In the other, two hosts were also lost. After 45 s the standby exited with "No host answers any more", although three were waiting.
 
-The cause is not traced, and no script repeats it. The harness then ran `resume` without `--bundle` in the standby's directory, which cannot work. Whether `resume --bundle` would have continued is unknown.
+It is [fixed](../bugs/failover/standby-ignores-restarted-hosts.md) since. The harness then ran `resume` without `--bundle` in the standby's directory, which cannot work. Whether `resume --bundle` would have continued is unknown.
 
 A power cut with widespread damage to the journal of the only host [ended the run](../bugs/storage/damaged-journal-ends-the-run.md) too. That is fixed.
 

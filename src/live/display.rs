@@ -22,7 +22,7 @@ pub fn drive_live(
             display.print_line(&format!("starting the hosts with: {command}"))
         }
         Notification::StartingHosts { launcher: None } => display.print_line(&format!(
-            "waiting for the hosts, as there is no --launcher. Copy {}/bundle.json to each, and run there: \
+            "waiting for the hosts, as there is no --launcher or --ssh. Copy {}/bundle.json to each, and run there: \
              slotsim host bundle.json --index N --directory DIR",
             directory.get_path().display()
         )),
@@ -36,6 +36,8 @@ pub fn drive_live(
             display.show_slot(slot, final_slot, &results)
         }
         Notification::Waiting(cause) => display.show_wait(&cause),
+        Notification::SlowHosts(names) => display.slow_hosts = names,
+        Notification::Notice(message) => display.print_line(&message),
         Notification::Warning(message) => display.print_line(&format!("warning: {message}")),
         Notification::Stopping => {
             display.clear();

@@ -8,7 +8,7 @@ use slotsim_live::{BundledRun, DeploymentChanges, ExitTimer};
 use slotsim_results::{RunDirectory, Summary};
 
 use super::display::drive_live;
-use super::run::LimitArguments;
+use super::run::{LimitArguments, select_launch_method};
 use crate::engine::register_interrupt;
 
 #[derive(Clone, clap::Args)]
@@ -28,14 +28,17 @@ pub struct ResumeArguments {
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Several machines that have all stopped [default: as before]")]
 struct ClusterArguments {
-    /// The machines, as many as before. Each needs the data of the host at its index
+    /// The machines. Further ones join the run, and with fewer some hosts hand over their nodes
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     hosts: Option<Vec<String>>,
     /// A shell command that runs its arguments once on every host
     #[arg(long, value_name = "COMMAND")]
     launcher: Option<String>,
+    /// Copies this binary to the hosts and starts them with the system's ssh
+    #[arg(long, conflicts_with = "launcher")]
+    ssh: bool,
     /// Waits for hosts that you start, although the run had a launcher
-    #[arg(long, conflicts_with_all = ["launcher", "host_directory"])]
+    #[arg(long, conflicts_with_all = ["launcher", "ssh", "host_directory"])]
     no_launcher: bool,
     /// The first port on each host
     #[arg(long, value_name = "PORT")]
@@ -53,7 +56,7 @@ impl ResumeArguments {
     /// Calls `resume` once `path` is a run directory that this process may continue. A standby that is replaced waits again.
     pub fn take_over(&self, path: &Path, resume: impl Fn() -> Result<ExitCode>) -> Result<ExitCode> {
         let Some(bundle_path) = &self.bundle else { return resume() };
-        let run = BundledRun::open(bundle_path, path)?;
+        let mut run = BundledRun::open(bundle_path, path)?;
         loop {
             if self.standby {
                 eprintln!("standing by until the hosts lose their coordinator");
@@ -88,7 +91,9 @@ impl ResumeArguments {
     }
 
     fn into_changes(self) -> DeploymentChanges {
-        let ClusterArguments { hosts, launcher, no_launcher, first_port, host_directory, lost_hosts } = self.cluster;
+        let ClusterArguments { hosts, launcher, ssh, no_launcher, first_port, host_directory, lost_hosts } =
+            self.cluster;
+        let launcher = select_launch_method(launcher, ssh);
         let launcher = (no_launcher || launcher.is_some()).then_some(launcher);
         let LimitArguments { allow_overload: is_overload_allowed, failover_timeout, host_timeout, checkpoint_interval } =
             self.limits;

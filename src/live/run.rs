@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::FormattedDuration;
-use slotsim_live::{ClockMode, Deployment, PreparedRun, StartError};
+use slotsim_live::{ClockMode, Deployment, LaunchMethod, PreparedRun, StartError};
 use slotsim_results::RunDirectory;
 use slotsim_scenario::Scenario;
 
@@ -57,15 +57,22 @@ struct ClusterArguments {
     #[arg(long, value_name = "A,B,...", value_delimiter = ',', requires = "hosts", value_parser = clap::value_parser!(u8).range(1..))]
     host_weights: Vec<u8>,
     /// A shell command that runs its arguments once on every host, such as "srun --no-kill"
-    #[arg(long, value_name = "COMMAND", requires = "hosts")]
+    #[arg(long, value_name = "COMMAND", requires = "hosts", group = "launch_method")]
     launcher: Option<String>,
+    /// Copies this binary to the hosts and starts them with the system's ssh, which must not need a password
+    #[arg(long, requires = "hosts", group = "launch_method")]
+    ssh: bool,
     /// The first port on each host. A host takes one, and each of its nodes two
     #[arg(long, value_name = "PORT", default_value_t = 10_240, requires = "hosts")]
     first_port: u16,
-    /// Where the hosts that --launcher starts keep their data, such as a local scratch disk [default: host-data/ in the
+    /// Where the hosts that --launcher or --ssh starts keep their data, such as a local scratch disk [default: host-data/ in the
     /// run directory]
-    #[arg(long, value_name = "DIR", requires = "launcher")]
+    #[arg(long, value_name = "DIR", requires = "launch_method")]
     host_directory: Option<PathBuf>,
+}
+
+pub fn select_launch_method(command: Option<String>, is_ssh: bool) -> Option<LaunchMethod> {
+    command.map(LaunchMethod::Command).or(is_ssh.then_some(LaunchMethod::Ssh))
 }
 
 impl RunArguments {
@@ -83,7 +90,8 @@ impl RunArguments {
         create_directory: impl FnOnce(String) -> Result<RunDirectory>,
     ) -> Result<ExitCode> {
         let RunArguments { clock, limits, cluster } = self;
-        let ClusterArguments { hosts, host_weights, launcher, first_port, host_directory } = cluster;
+        let ClusterArguments { hosts, host_weights, launcher, ssh, first_port, host_directory } = cluster;
+        let launcher = select_launch_method(launcher, ssh);
         let clock = clock.unwrap_or_default();
         let deployment = Deployment {
             clock,

@@ -64,7 +64,8 @@ fn launched_run_resumes_after_sigterm_and_sigkill_of_the_job_and_on_other_machin
 
     copy_directory(&workspace, "out", "copy");
     assert_output(&workspace.execute("resume copy"), 2, "its launcher \"./launch\" is not run");
-    assert_output(&workspace.execute("resume out --hosts 127.0.0.1"), 2, "names 1 hosts, and the run has 5");
+    let names = ["127.0.0.1"; 10].join(",");
+    assert_output(&workspace.execute(&format!("resume out --hosts {names}")), 2, "names 10 hosts for 9 nodes");
 
     let run = workspace.spawn("resume out");
     wait_for_progress(&workspace, &mut records, 7);

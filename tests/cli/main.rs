@@ -18,6 +18,7 @@ mod fuzz;
 mod host_clock;
 mod host_failures;
 mod host_interruption;
+mod host_membership;
 mod host_network;
 mod host_rejoin;
 mod hosts;

@@ -40,7 +40,8 @@ pub fn skip_to_time(workspace: &Workspace, time: i64) {
         hosts: [0].into(),
         node_hosts: vec![0; 9],
         is_wall_clock: false,
-        saved_time: None,
+        initial_host_count: 1,
+        ..Default::default()
     };
     let coordinator_settings = CoordinatorSettings {
         failover_timeout: slotsim_live::DEFAULT_FAILOVER_TIMEOUT,
@@ -48,6 +49,7 @@ pub fn skip_to_time(workspace: &Workspace, time: i64) {
         is_start_manual: false,
         lease_duration: Default::default(),
         declared_lost_hosts: [].into(),
+        surplus_hosts: [].into(),
         reached_time: None,
         replay: None,
         is_standby: false,

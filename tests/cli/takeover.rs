@@ -91,6 +91,21 @@ fn standby_writes_nothing_until_it_replaces_a_stopped_coordinator() {
 }
 
 #[test]
+#[ignore = "five hosts and a failover timeout"]
+fn standby_takes_over_hosts_that_have_restarted_since_the_coordinator_was_lost() {
+    let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
+    let (run, [first, second, third, _hosts @ ..]) =
+        spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} {TIMEOUTS}"));
+    workspace.wait_for_saved_slot(0, 5);
+    let earlier_rows = lose_coordinator(&workspace, run);
+    [first, second, third].into_iter().for_each(kill_process);
+    let _restarted_hosts =
+        [0, 1, 2].map(|index| workspace.spawn(&format!("host bundle.json --index {index} --directory disks")));
+    let output = workspace.execute("resume out --bundle bundle.json --standby --host-timeout 30s");
+    assert_records_are_kept(&workspace.assert_run_is_undisturbed(&output), &earlier_rows);
+}
+
+#[test]
 fn directory_that_is_lost_during_the_final_check_is_rebuilt() {
     let (workspace, (options, _ports)) = (Workspace::new(20, ""), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --checkpoint-interval 500ms"));

@@ -22,7 +22,7 @@ use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 use crate::audit::{LocalStores, Stores};
 use crate::host_part::HostPart;
 use crate::lease::start_lease_renewal;
-use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, Json, Request};
+use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, JoinRequest, JoinResponse, Json, Request};
 use crate::part_transfer::answer_part_request;
 use crate::rebuild_hosts::open_host_files;
 use crate::tail::{LogTail, is_log_damaged};
@@ -41,6 +41,7 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
 
 /// A host's service.
 pub struct DataService {
+    cluster: ClusterSettings,
     layout: Layout,
     config: Arc<Config>,
     scenario: Scenario,
@@ -70,7 +71,7 @@ struct EventReader {
 impl DataService {
     /// Serves host `host_index` until the process ends.
     pub fn start(
-        cluster: &ClusterSettings,
+        (cluster, listener): (&ClusterSettings, TcpListener),
         (layout, config, scenario): (&Layout, &Arc<Config>, &Scenario),
         (host_index, process_id): (usize, ProcessId),
         plan: Arc<Mutex<Plan>>,
@@ -80,6 +81,7 @@ impl DataService {
     ) -> Result<Arc<DataService>> {
         let service = Arc::new(DataService {
             stores: LocalStores::open(config, |_| layout),
+            cluster: cluster.clone(),
             layout: layout.clone(),
             config: config.clone(),
             scenario: scenario.clone(),
@@ -94,7 +96,7 @@ impl DataService {
             parts,
         });
         service.stores.set_parallel(service.plan.lock().clock_table.is_some());
-        let (listener, handler) = (bind_listener(cluster.host_addresses[host_index])?, service.clone());
+        let handler = service.clone();
         if let Some(mesh) = mesh.as_ref().filter(|_| service.plan.lock().clock_table.is_some()) {
             let observed = service.clone();
             start_lease_renewal(
@@ -163,8 +165,21 @@ impl DataService {
                 let notify_supervisor = |input| _ = self.supervisor.get().map(|it| it.send_input(input));
                 Ok(answer_part_request(&self.parts, request, notify_supervisor)?)
             }
+            Request::Join(Json(request)) => Ok(borsh::to_vec(&Json(self.answer_join(request)?))?),
             request => self.read_stores(request),
         }
+    }
+
+    fn answer_join(&self, JoinRequest { build, host }: JoinRequest) -> Result<JoinResponse> {
+        if self.is_admitted() {
+            if build != slotsim_results::get_build_id()?.to_string() {
+                return Ok(Err(format!("host {} has another build of slotsim; copy its binary", self.host_index)));
+            } else if self.plan.lock().is_stop_requested {
+                return Ok(Err("the run is stopping".into()));
+            }
+            self.supervisor.get().zip(host).into_iter().for_each(|(it, host)| it.send_input(Input::Join(host)));
+        }
+        Ok(Ok(self.cluster.list_joined_hosts()))
     }
 
     fn serve_events(&self, coordinator_id: ProcessId, from: EventCursor, checker_limit: Nanos) -> Result<EventBatch> {
@@ -299,6 +314,11 @@ mod tests {
         let (layout, config) = (Layout::new(root.path()).unwrap(), Arc::new(create_unkeyed_config(&scenario)));
         DataService {
             stores: LocalStores::open(&config, |_| &layout),
+            cluster: ClusterSettings::new(
+                slotsim_channel::ServiceKey::generate().unwrap(),
+                ([0; 4], 0).into(),
+                Vec::new(),
+            ),
             parts: PartStore::new(root.path(), Default::default()).into(),
             layout,
             config,

@@ -31,6 +31,7 @@ impl HostPart {
 /// because a store on a failed disk concerns only its own node.
 pub fn remove_checkpoints(layout: &Layout, config: &Config, host_index: usize, nodes: &[NodeId]) {
     _ = std::fs::remove_dir_all(layout.get_host_directory(host_index).join(CHECKPOINT_DIRECTORY));
+    _ = std::fs::remove_dir_all(layout.get_moved_nodes_directory());
     nodes
         .par_iter()
         .for_each(|&node| _ = discard_undo_data(&layout.get_node_arguments(config, node).data_directory, Nanos::MAX));

@@ -14,7 +14,7 @@ use slotsim_control::resources::ResourceSample;
 use slotsim_node::LogEntry;
 use slotsim_preflight::DiskRequirement;
 use slotsim_rebuild::HostRequest;
-use slotsim_supervisor::ProcessId;
+use slotsim_supervisor::{JoinedHost, ProcessId};
 use slotsim_types::{Bitmap, Digest, Nanos, NodeId, PayloadId, Slot};
 
 use crate::audit::ShardSearch;
@@ -79,7 +79,19 @@ pub enum Request {
         request: HostRequest,
     },
     Part(PartRequest),
+    /// Returns a `Json<JoinResponse>`.
+    Join(Json<JoinRequest>),
 }
+
+#[derive(Serialize, Deserialize)]
+pub struct JoinRequest {
+    pub build: String,
+    /// `None` only asks for the hosts.
+    pub host: Option<JoinedHost>,
+}
+
+/// The hosts that have joined, or why no other can.
+pub type JoinResponse = Result<Vec<JoinedHost>, String>;
 
 /// A call of the host's [`slotsim_checkpoint::PartStore`], which returns the result of that call.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -76,8 +76,7 @@ impl Hosts for RunHosts {
             return self.files.answer_request(nodes, request);
         };
         let idle_client = self.idle_clients.lock().extract_if(.., |(index, _)| *index == host_index).next();
-        let mut client =
-            idle_client.map_or_else(|| Client::new(cluster.host_addresses[host_index], cluster.key), |it| it.1);
+        let mut client = idle_client.map_or_else(|| cluster.create_client(host_index), |it| it.1);
         let response = client.send_request(&Request::Rebuild { nodes: nodes.clone(), request: request.clone() })?;
         self.idle_clients.lock().push((host_index, client));
         Ok(response)

@@ -11,7 +11,7 @@ use crate::messages::Request;
 /// Runs `call` with a client of each host, all at once, and returns the results in the order of the hosts.
 pub fn call_hosts<T: Send>(cluster: &ClusterSettings, call: impl Fn(Client) -> T + Sync) -> Vec<T> {
     thread::scope(|scope| {
-        let clients = cluster.host_addresses.iter().map(|&address| Client::new(address, cluster.key));
+        let clients = cluster.list_host_addresses().into_iter().map(|address| Client::new(address, cluster.key));
         let threads: Vec<_> = clients.map(|client| scope.spawn(|| call(client))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a request does not panic")).collect()
     })
@@ -20,8 +20,12 @@ pub fn call_hosts<T: Send>(cluster: &ClusterSettings, call: impl Fn(Client) -> T
 /// Returns the transport that carries a supervisor's messages to the hosts.
 pub fn create_transport(cluster: ClusterSettings) -> Transport {
     Transport::Remote(Box::new(move |host_index| {
-        let mut client = Client::new(cluster.host_addresses[host_index], cluster.key);
-        Box::new(move |request| client.send_request(&Request::Supervisor(request)))
+        let (cluster, mut client) = (cluster.clone(), None);
+        // The address of a host that has just joined may arrive after the first message for it.
+        Box::new(move |request| {
+            let mut current = client.take().unwrap_or_else(|| cluster.create_client(host_index));
+            current.send_request(&Request::Supervisor(request)).inspect(|_| client = Some(current))
+        })
     }))
 }
 

@@ -1,26 +1,80 @@
 //! The addresses of a run over several hosts, and the one file from which a host starts.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use slotsim_channel::ServiceKey;
-use slotsim_node::{Genesis, NodeAddress, Secrets, parse_versioned, read_secret_file, write_secret_file};
+use slotsim_channel::{Client, ServiceKey};
+use slotsim_node::{
+    Genesis, NodeAddress, Secrets, parse_versioned, read_secret_file, serialize_versioned, write_secret_file,
+};
 use slotsim_results::Manifest;
+use slotsim_supervisor::{HostIndex, JoinedHost};
 
 use crate::layout::Layout;
-use crate::plan::Plan;
+use crate::machines::MachineTask;
+use crate::plan::{Plan, merge_joined_hosts};
 
 /// How the coordinator and the hosts reach each other.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterSettings {
     pub key: ServiceKey,
     pub coordinator_address: SocketAddr,
-    /// The data service of each host.
+    /// The data service of each host of `run --hosts`.
     pub host_addresses: Vec<SocketAddr>,
+    /// All clones share the list.
+    #[serde(skip)]
+    joined_hosts: Arc<RwLock<Vec<JoinedHost>>>,
+}
+
+impl ClusterSettings {
+    pub fn new(key: ServiceKey, coordinator_address: SocketAddr, host_addresses: Vec<SocketAddr>) -> ClusterSettings {
+        ClusterSettings { key, coordinator_address, host_addresses, joined_hosts: Arc::default() }
+    }
+
+    pub fn learn_hosts(&self, hosts: &[JoinedHost]) {
+        merge_joined_hosts(&mut self.joined_hosts.write(), hosts);
+    }
+
+    pub fn list_joined_hosts(&self) -> Vec<JoinedHost> {
+        self.joined_hosts.read().clone()
+    }
+
+    pub fn find_joined_host(&self, id: u64) -> Option<HostIndex> {
+        Some(self.host_addresses.len() + self.joined_hosts.read().iter().position(|host| host.id == id)?)
+    }
+
+    pub fn list_host_addresses(&self) -> Vec<SocketAddr> {
+        self.host_addresses.iter().copied().chain(self.joined_hosts.read().iter().map(|host| host.address)).collect()
+    }
+
+    pub fn get_host_address(&self, host_index: HostIndex) -> Option<SocketAddr> {
+        let get_joined_address = || Some(self.joined_hosts.read().get(host_index - self.host_addresses.len())?.address);
+        self.host_addresses.get(host_index).copied().or_else(get_joined_address)
+    }
+
+    /// The requests to an unknown host fail.
+    pub fn create_client(&self, host_index: HostIndex) -> Client {
+        Client::new(self.get_host_address(host_index).unwrap_or((Ipv4Addr::LOCALHOST, 0).into()), self.key)
+    }
+}
+
+pub fn resolve_host(name: &str) -> Result<IpAddr> {
+    let mut addresses = (name, 0).to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
+    Ok(addresses.find(SocketAddr::is_ipv4).with_context(|| format!("{name} has no IPv4 address"))?.ip())
+}
+
+/// Returns the address of this machine that has a route to `peer`.
+pub fn find_local_ip(peer: SocketAddr) -> Result<IpAddr> {
+    // Connecting a UDP socket sends nothing.
+    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    socket.connect(peer).with_context(|| format!("there is no route to {}", peer.ip()))?;
+    Ok(socket.local_addr()?.ip())
 }
 
 /// Gives the coordinator, each host and each node its ports, counting up from `first_port` on every IP address. `node_hosts`
@@ -32,18 +86,11 @@ pub fn assign_addresses(
 ) -> Result<(ClusterSettings, Vec<NodeAddress>)> {
     let node_count = node_hosts.len();
     ensure!(hosts.len() <= node_count, "--hosts names {} hosts for {node_count} nodes", hosts.len());
-    let resolve_host = |host: &String| {
-        let mut addresses = (host.as_str(), 0).to_socket_addrs().with_context(|| format!("cannot resolve {host}"))?;
-        Ok(addresses.find(SocketAddr::is_ipv4).with_context(|| format!("{host} has no IPv4 address"))?.ip())
-    };
-    let ips = hosts.iter().map(resolve_host).collect::<Result<Vec<_>>>()?;
+    let ips = hosts.iter().map(|name| resolve_host(name)).collect::<Result<Vec<_>>>()?;
     ensure!(
         ips.iter().all(|ip| ip.is_loopback() == ips[0].is_loopback()),
         "--hosts resolves to {ips:?}, and other machines cannot reach a loopback address; give IP addresses instead"
     );
-    // Connecting a UDP socket sends nothing, and selects the local address that has a route to the hosts.
-    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
-    socket.connect((ips[0], first_port)).with_context(|| format!("there is no route to {}", hosts[0]))?;
 
     let mut next_ports = HashMap::new();
     let mut take_port = |&ip: &IpAddr| {
@@ -51,14 +98,15 @@ pub fn assign_addresses(
         *port = port.checked_add(1).with_context(|| format!("the nodes of {ip} do not fit above port {first_port}"))?;
         Ok(SocketAddr::new(ip, *port - 1))
     };
-    let coordinator_address = take_port(&socket.local_addr()?.ip())?;
+    let coordinator_address = take_port(&find_local_ip((ips[0], first_port).into())?)?;
     let host_addresses = ips.iter().map(&mut take_port).collect::<Result<_>>()?;
     let assign_node = |ip| Ok(NodeAddress { peer: take_port(ip)?, api: take_port(ip)? });
     let node_addresses = node_hosts.iter().map(|&index| &ips[index]).map(assign_node).collect::<Result<_>>()?;
-    Ok((ClusterSettings { key: ServiceKey::generate()?, coordinator_address, host_addresses }, node_addresses))
+    Ok((ClusterSettings::new(ServiceKey::generate()?, coordinator_address, host_addresses), node_addresses))
 }
 
-/// `bundle.json`: everything that any host needs, the keys of all nodes included. Only `resume` changes it.
+/// `bundle.json`: everything that any host needs, the keys of all nodes included. `resume` changes it, and so
+/// does every change of the hosts once one has joined.
 #[derive(Serialize, Deserialize)]
 pub struct Bundle {
     pub cluster: ClusterSettings,
@@ -69,11 +117,19 @@ pub struct Bundle {
     /// For `resume --bundle`. `None` in a file before format version 3.
     #[serde(default)]
     pub manifest: Option<Manifest>,
+    /// Only in the copy that a launcher gets: the task of each of its machines.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tasks: Vec<MachineTask>,
 }
 
 impl Bundle {
     pub fn write_file(&self, layout: &Layout) -> Result<()> {
         write_secret_file(&layout.get_bundle_path(), self)
+    }
+
+    /// Returns what [`Bundle::read_file`] expects on standard input.
+    pub fn serialize_input(&self) -> Result<Arc<[u8]>> {
+        Ok(serialize_versioned(self)?.into())
     }
 
     /// Reads the file at `path`, or standard input if `path` is `-`.
@@ -93,16 +149,41 @@ impl Bundle {
             "{} does not list the keys and addresses of its {node_count} nodes and of their hosts",
             path.display()
         );
+        bundle.cluster.learn_hosts(&bundle.plan.joined_hosts);
         Ok(bundle)
     }
 
-    /// Assigns the addresses on `hosts`, from `first_port` or else the same port as before. The keys stay.
-    pub fn relocate(&mut self, hosts: &[String], first_port: Option<u16>) -> Result<()> {
+    /// Takes what a machine with only this file needs to find the hosts of `plan`.
+    pub fn copy_hosts(&mut self, plan: &Plan) {
+        self.cluster.learn_hosts(&plan.joined_hosts);
+        self.plan.joined_hosts = self.cluster.list_joined_hosts();
+        (self.plan.origin, self.plan.membership) = (Some(plan.get_origin()), plan.membership.clone());
+    }
+
+    /// Gives the hosts in `names` those machines, and assigns the addresses again from `first_port` or else the same port as
+    /// before. The other hosts keep their IP addresses. The keys stay.
+    pub fn relocate(&mut self, names: &BTreeMap<HostIndex, String>, first_port: Option<u16>) -> Result<()> {
         let first_port = first_port.unwrap_or(self.cluster.coordinator_address.port());
+        let get_name =
+            |(index, address): (_, &SocketAddr)| names.get(&index).cloned().unwrap_or(address.ip().to_string());
+        let hosts = Vec::from_iter(self.cluster.host_addresses.iter().enumerate().map(get_name));
         let (cluster, addresses) =
-            assign_addresses(&self.plan.list_initial_hosts(&self.genesis.config), hosts, first_port)?;
+            assign_addresses(&self.plan.list_initial_hosts(&self.genesis.config), &hosts, first_port)?;
+        let mut joined_hosts = self.cluster.list_joined_hosts();
+        for (&index, name) in names.range(hosts.len()..) {
+            let (position, ip) = (index - hosts.len(), resolve_host(name)?);
+            let host = &joined_hosts[position];
+            if host.address.ip() != ip || first_port != self.cluster.coordinator_address.port() {
+                let mut addresses = (1..first_port).rev().map(|port| SocketAddr::new(ip, port));
+                let address = addresses.find(|address| joined_hosts.iter().all(|it| it.address != *address));
+                joined_hosts[position].address =
+                    address.with_context(|| format!("{ip} has no port below {first_port}"))?;
+            }
+            joined_hosts[position].name.clone_from(name);
+        }
         self.cluster = ClusterSettings { key: self.cluster.key, ..cluster };
-        (self.genesis.addresses, self.plan.hosts) = (addresses, hosts.to_vec());
+        self.cluster.learn_hosts(&joined_hosts);
+        (self.genesis.addresses, self.plan.hosts, self.plan.joined_hosts) = (addresses, hosts, joined_hosts);
         Ok(())
     }
 }

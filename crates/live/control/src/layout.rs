@@ -99,6 +99,10 @@ impl Layout {
         self.root.join("nodes")
     }
 
+    pub fn get_moved_nodes_directory(&self) -> PathBuf {
+        self.root.join("moved-nodes")
+    }
+
     pub fn get_node_directory(&self, config: &Config, node: NodeId) -> PathBuf {
         let (role, index) = get_role_and_index(config, node);
         self.get_nodes_directory().join(format!("{role}-{index}"))

@@ -6,6 +6,7 @@ pub mod input_copies;
 pub mod job_control;
 pub mod layout;
 pub mod log_follower;
+pub mod machines;
 pub mod membership;
 pub mod plan;
 pub mod process;

@@ -1,12 +1,15 @@
 //! Where each node runs.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use slotsim_node::NodeAddress;
 use slotsim_supervisor::NodeMove;
 use slotsim_types::{Nanos, NodeId};
+
+/// The first port of Linux's default range for outgoing connections.
+const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Membership {
@@ -14,6 +17,9 @@ pub struct Membership {
     pub lost_hosts: BTreeMap<usize, Option<Nanos>>,
     /// Every move since the start of the run, in order.
     pub moves: Vec<NodeMove>,
+    /// The hosts that have joined the run, and have been members of a generation.
+    #[serde(default)]
+    pub admitted_hosts: BTreeSet<usize>,
 }
 
 /// Returns the host on which each node starts. Hosts take nodes in turn, so that each has its share of both roles. In a
@@ -35,22 +41,43 @@ impl Membership {
 
     /// Iterates over the nodes whose move has not started before `time`, so that no host may have reported them as unrepaired.
     pub fn iter_moving_nodes(&self, time: Nanos) -> impl Iterator<Item = NodeId> {
-        let is_recent = move |it: &&NodeMove| self.lost_hosts[&it.from_host].is_none_or(|moved_at| moved_at >= time);
+        let is_recent = move |it: &&NodeMove| {
+            self.lost_hosts.get(&it.from_host).is_some_and(|moved_at| moved_at.is_none_or(|it| it >= time))
+        };
         self.moves.iter().filter(is_recent).map(|node_move| node_move.node)
     }
 
-    /// Returns the address of each node's API, from those in the genesis file. A node that moves gets the next port of
-    /// its new machine.
-    pub fn list_api_addresses(&self, genesis_addresses: &[NodeAddress]) -> Vec<SocketAddr> {
+    /// Returns the address of each node's API, from those in the genesis file. A node that moves gets the next unused port of
+    /// its new machine. `joined_ips` has the machines of the hosts that follow the `initial_host_count` first ones.
+    pub fn list_api_addresses(
+        &self,
+        genesis_addresses: &[NodeAddress],
+        initial_host_count: usize,
+        joined_ips: &[IpAddr],
+    ) -> Vec<SocketAddr> {
         let mut addresses: Vec<_> = genesis_addresses.iter().map(|address| address.api).collect();
-        let mut last_ports = HashMap::new();
-        for NodeMove { node, to_host, .. } in &self.moves {
-            let ip = genesis_addresses[*to_host].api.ip();
-            let ports =
-                genesis_addresses.iter().filter(|address| address.api.ip() == ip).map(|address| address.api.port());
-            let port = last_ports.entry(ip).or_insert_with(|| ports.max().expect("the host has a node"));
-            *port = port.saturating_add(1);
-            addresses[node.as_usize()] = SocketAddr::new(ip, *port);
+        if self.moves.is_empty() {
+            return addresses;
+        }
+        // The ports of each machine increase with the node, and follow those of its services.
+        let mut port_ranges = HashMap::new();
+        for address in &addresses {
+            port_ranges.entry(address.ip()).or_insert((address.port(), 0)).1 = address.port();
+        }
+        let (first_port, mut used_addresses) = (addresses[0].port(), HashSet::<_>::from_iter(addresses.clone()));
+        for &NodeMove { node, to_host, .. } in &self.moves {
+            let ip = match to_host.checked_sub(initial_host_count) {
+                Some(position) => joined_ips[position],
+                None => genesis_addresses[to_host].api.ip(),
+            };
+            let (min_port, last_port) = port_ranges.entry(ip).or_insert((first_port, first_port - 1));
+            let end_port = if *last_port < FIRST_EPHEMERAL_PORT { FIRST_EPHEMERAL_PORT } else { u16::MAX };
+            let ports = (last_port.saturating_add(1)..end_port).chain(*min_port..=u16::MAX);
+            let address = ports.map(|port| SocketAddr::new(ip, port)).find(|it| !used_addresses.contains(it));
+            let address = address.unwrap_or(SocketAddr::new(ip, u16::MAX));
+            used_addresses.remove(&std::mem::replace(&mut addresses[node.as_usize()], address));
+            used_addresses.insert(address);
+            *last_port = address.port();
         }
         addresses
     }
@@ -74,8 +101,18 @@ mod tests {
         let moves = moves.map(|(node, from_host, to_host)| NodeMove { node: NodeId(node), from_host, to_host }).into();
         let membership = Membership { moves, ..Membership::default() };
         assert_eq!(membership.apply_moves(initial_hosts), [0, 1, 0, 0, 1, 1]);
-        let addresses = membership.list_api_addresses(&genesis_addresses);
+        let addresses = membership.list_api_addresses(&genesis_addresses, 3, &[]);
         let expected = ["127.0.0.1:20006", "127.0.0.2:20004", "127.0.0.2:20006"];
         assert_eq!([2, 4, 5].map(|index| addresses[index].to_string()), expected);
+    }
+
+    #[test]
+    fn ports_of_nodes_that_have_left_are_used_again_before_the_ephemeral_ones() {
+        let (_, genesis_addresses) = crate::bundle::assign_addresses(&[0; 2], &["127.0.0.1".into()], 32_761).unwrap();
+        let moves = [(0, 1), (1, 0)].repeat(2).into_iter();
+        let moves = moves.map(|(from_host, to_host)| NodeMove { node: NodeId(0), from_host, to_host }).collect();
+        let membership = Membership { moves, ..Membership::default() };
+        let addresses = membership.list_api_addresses(&genesis_addresses, 1, &[[127, 0, 0, 2].into()]);
+        assert_eq!([addresses[0].port(), addresses[1].port()], [32_764, 32_766]);
     }
 }

@@ -1,5 +1,6 @@
 //! The coordinator's instructions to the hosts. They are not on the slot path.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,8 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use slotsim_clock::{ClockMode, ClockTable, get_monotonic_time};
+use slotsim_node::Genesis;
 use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
-use slotsim_supervisor::{GenerationId, Lineage, ProcessId, Replay, Settings};
+use slotsim_supervisor::{GenerationId, HostIndex, JoinedHost, Lineage, ProcessId, Replay, Settings};
 use slotsim_types::{Config, Nanos, NodeId, Slot};
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, write_checked_json};
@@ -32,6 +34,12 @@ pub struct Plan {
     pub revision: u64,
     /// The names of the hosts; empty for a run on loopback.
     pub hosts: Vec<String>,
+    /// Their indices follow those of `hosts`.
+    #[serde(default)]
+    pub joined_hosts: Vec<JoinedHost>,
+    /// The hosts that hand over their nodes, because `resume` has found no machine for them alone.
+    #[serde(default)]
+    pub surplus_hosts: BTreeSet<HostIndex>,
     /// Empty if every host has the weight 1.
     #[serde(default)]
     pub host_weights: Vec<u8>,
@@ -135,6 +143,16 @@ fn get_unrecorded_clock() -> ClockMode {
     ClockMode::Wall
 }
 
+/// Adds the `hosts` that `known_hosts` lacks. A known host keeps its address, which `resume` may have changed.
+pub fn merge_joined_hosts(known_hosts: &mut Vec<JoinedHost>, hosts: &[JoinedHost]) {
+    let common_count = known_hosts.iter().zip(hosts).take_while(|(known, host)| known == host).count();
+    if common_count < hosts.len() {
+        // The list never shrinks, because other threads index it.
+        let end = hosts.len().min(known_hosts.len());
+        known_hosts.splice(common_count..end, hosts[common_count..].iter().cloned());
+    }
+}
+
 impl Plan {
     pub fn read(layout: &Layout) -> Result<Plan> {
         let path = layout.get_plan_path();
@@ -158,7 +176,11 @@ impl Plan {
         let membership = self.get_origin().membership;
         Settings {
             validator_count: config.validator_count,
-            hosts: (0..self.get_host_count()).filter(|index| !membership.lost_hosts.contains_key(index)).collect(),
+            initial_host_count: self.get_initial_host_count(),
+            joined_hosts: self.joined_hosts.clone(),
+            hosts: (0..self.get_initial_host_count())
+                .filter(|index| !membership.lost_hosts.contains_key(index))
+                .collect(),
             node_hosts: membership.apply_moves(self.list_initial_hosts(config)),
             saved_time: self.saved_time,
             is_wall_clock: self.clock == ClockMode::Wall,
@@ -177,6 +199,9 @@ impl Plan {
         for (generation, restart) in &log.lineage.generations {
             self.generation = generation.id;
             self.membership.moves.extend(&restart.moves);
+            let new_members = generation.members.range(self.get_initial_host_count()..);
+            self.membership.admitted_hosts.extend(new_members.map(|(&index, _)| index));
+            merge_joined_hosts(&mut self.joined_hosts, &generation.joined_hosts);
             for &index in &generation.excluded_hosts {
                 self.membership.lost_hosts.entry(index).or_default().get_or_insert(restart.time);
             }
@@ -243,13 +268,24 @@ impl Plan {
         (self.is_stop_requested, self.is_released, self.revision) = (true, true, self.revision + 1);
     }
 
-    pub fn get_host_count(&self) -> usize {
+    fn get_initial_host_count(&self) -> usize {
         self.hosts.len().max(1)
     }
 
-    /// Iterates over the indices of the hosts whose nodes have not moved away.
+    /// Includes the hosts that are lost, or wait for their first generation.
+    pub fn get_host_count(&self) -> usize {
+        self.get_initial_host_count() + self.joined_hosts.len()
+    }
+
+    /// Returns whether the host has joined, and waits for its first generation.
+    pub fn is_spare(&self, host_index: usize) -> bool {
+        host_index >= self.get_initial_host_count() && !self.membership.admitted_hosts.contains(&host_index)
+    }
+
+    /// Iterates over the indices of the hosts that are neither spares nor have left.
     pub fn iter_remaining_hosts(&self) -> impl Iterator<Item = usize> {
-        (0..self.get_host_count()).filter(|index| !self.membership.lost_hosts.contains_key(index))
+        (0..self.get_host_count())
+            .filter(|&index| !self.membership.lost_hosts.contains_key(&index) && !self.is_spare(index))
     }
 
     /// Iterates over the hosts of the current generation, which on the wall clock may lack some that remain. Before the
@@ -259,13 +295,33 @@ impl Plan {
         self.iter_remaining_hosts().filter(move |index| latest.is_none_or(|(it, _)| it.members.contains_key(index)))
     }
 
+    /// Returns `None` in a run on one machine.
+    pub fn get_machine_name(&self, host_index: usize) -> Option<&String> {
+        self.hosts.iter().chain(self.joined_hosts.iter().map(|host| &host.name)).nth(host_index)
+    }
+
     pub fn get_host_name(&self, host_index: usize) -> String {
-        self.hosts.get(host_index).map_or("this machine".into(), |name| format!("host {host_index} ({name})"))
+        self.get_machine_name(host_index).map_or("this machine".into(), |name| format!("host {host_index} ({name})"))
+    }
+
+    /// Returns the address of each node's API.
+    pub fn list_api_addresses(&self, genesis: &Genesis) -> Vec<SocketAddr> {
+        let joined_ips = Vec::from_iter(self.joined_hosts.iter().map(|host| host.address.ip()));
+        self.membership.list_api_addresses(&genesis.addresses, self.get_initial_host_count(), &joined_ips)
+    }
+
+    /// Returns the nodes that a host had when it left the run.
+    pub fn list_last_nodes(&self, host_index: usize) -> Vec<NodeId> {
+        let mut generations = self.log.iter().flat_map(|log| &log.lineage.generations);
+        let start = generations.find(|(generation, _)| generation.excluded_hosts.contains(&host_index));
+        let is_logged = !self.get_origin().membership.lost_hosts.contains_key(&host_index);
+        let moves = start.filter(|_| is_logged).map_or(&self.membership.moves, |(_, start)| &start.moves);
+        moves.iter().filter(|it| it.from_host == host_index).map(|it| it.node).collect()
     }
 
     pub fn list_initial_hosts(&self, config: &Config) -> Vec<usize> {
         let mut weights = self.host_weights.clone();
-        weights.resize(self.get_host_count(), 1);
+        weights.resize(self.get_initial_host_count(), 1);
         list_initial_hosts(config.get_node_count(), &weights)
     }
 
@@ -330,7 +386,8 @@ mod tests {
             let id = GenerationId { number, id: 0 };
             let restart = Start { time, moves: moves.into(), ..Start::default() };
             (
-                Generation { id, coordinator: 1, members: [(0, 7)].into(), excluded_hosts, build: None }.into(),
+                Generation { id, coordinator: 1, members: [(0, 7)].into(), excluded_hosts, ..Generation::default() }
+                    .into(),
                 restart.into(),
             )
         };
@@ -354,7 +411,8 @@ mod tests {
     #[test]
     fn moves_of_the_log_follow_those_of_its_origin_once() {
         let earlier_move = NodeMove { node: NodeId(2), from_host: 2, to_host: 0 };
-        let membership = Membership { lost_hosts: [(2, Some(9))].into(), moves: vec![earlier_move] };
+        let membership =
+            Membership { lost_hosts: [(2, Some(9))].into(), moves: vec![earlier_move], ..Membership::default() };
         let mut plan = Plan { membership, ..Plan::default() };
         (0..2).for_each(|_| plan.apply_log(create_log()));
         assert_eq!(Vec::from_iter(plan.membership.moves.iter().map(|it| it.node.0)), [2, 1]);

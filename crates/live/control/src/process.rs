@@ -1,7 +1,9 @@
 //! Starts processes that cannot outlive their parent.
 
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use nix::sys::prctl::set_pdeathsig;
@@ -22,6 +24,14 @@ pub fn create_child_command(subcommand: &str) -> Command {
     // A `pre_exec` hook would replace `posix_spawn` by `fork`, which copies the page tables of the agent for every node.
     command.env(PARENT_VARIABLE, Pid::this().to_string());
     command
+}
+
+/// Starts `command`, and a thread that writes `input` to its standard input.
+pub fn spawn_with_input(command: &mut Command, input: Arc<[u8]>) -> io::Result<Child> {
+    let mut child = command.stdin(Stdio::piped()).spawn()?;
+    let mut pipe = child.stdin.take().expect("the standard input is a pipe");
+    std::thread::spawn(move || pipe.write_all(&input));
+    Ok(child)
 }
 
 /// In a child of [`create_child_command`]: makes the end of the parent kill this process. Call it on the main thread.

@@ -272,7 +272,7 @@ mod tests {
             let ((genesis, _), address) =
                 (create_genesis(&scenario, Vec::new()).unwrap(), listener.local_addr().unwrap());
             let key = ServiceKey::generate().unwrap();
-            let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address] };
+            let cluster = ClusterSettings::new(key, address, vec![address]);
             let plan = SharedPlan::new(Layout::default(), Plan::default());
             let client = ClusterClient::new(cluster, plan.clone(), &genesis.config, Arc::default()).unwrap();
             client.close_connections();

@@ -33,7 +33,7 @@ use crate::hosts::Hosts;
 use crate::injection::serve_fault_changes;
 use crate::options::{Notification, RunOptions, StartError};
 use crate::recovery::Recovery;
-use crate::remote::{ClusterClient, Launcher};
+use crate::remote::{ClusterClient, Launch};
 use crate::shared_plan::SharedPlan;
 use crate::supervision::{Monitor, Reaction, StallMonitor, WallMonitor};
 use crate::unstamped_run::RecordedRun;
@@ -51,7 +51,7 @@ pub struct OpenRun<'a> {
     /// `None` on one machine.
     pub cluster: Option<ClusterSettings>,
     /// Without one, the user starts the hosts that the plan names.
-    pub launcher: Option<Launcher>,
+    pub launcher: Option<Launch>,
     /// Whether some hosts still run, so that the wait for the others has a timeout.
     pub has_running_hosts: bool,
     pub declared_lost_hosts: BTreeSet<HostIndex>,
@@ -91,7 +91,7 @@ impl ObservedHosts {
         let exits = self
             .states
             .iter()
-            .zip(known_exit_counts)
+            .zip(known_exit_counts.into_iter().chain(std::iter::repeat(0)))
             .flat_map(|(state, count)| state.unexpected_exits.iter().skip(count));
         warnings
             .into_iter()
@@ -144,14 +144,14 @@ impl OpenRun<'_> {
             are_disks_checked: false,
             recorded_run,
         }
-        .run_plan(launcher.as_ref(), (self.declared_lost_hosts, is_start_manual))
+        .run_plan(launcher, (self.declared_lost_hosts, is_start_manual))
     }
 }
 
 impl Coordinator<'_> {
     fn run_plan(
         mut self,
-        launcher: Option<&Launcher>,
+        launcher: Option<Launch>,
         (lost_hosts, is_start_manual): (BTreeSet<HostIndex>, bool),
     ) -> Result<Summary> {
         let (shared_plan, plan, cluster_client) =
@@ -206,7 +206,8 @@ impl Coordinator<'_> {
             let mut report = create_engine_report(&self.genesis.config, plan.clock, &hosts.states);
             report.failures.extend(hosts.stop_cause.clone());
             let host_indices = shared_plan.get_copy().list_node_hosts(&self.genesis.config);
-            let get_address = |index: usize| plan.hosts.get(index).map_or("localhost".into(), ToString::to_string);
+            let get_address =
+                |index| shared_plan.get_copy().get_machine_name(index).cloned().unwrap_or("localhost".into());
             report.node_hosts = host_indices.into_iter().map(get_address).collect();
             let wall_seconds = if cluster_client.is_some() { wall_seconds.max(clock_seconds) } else { wall_seconds };
             let report = EngineReport { is_complete: has_ended, wall_seconds, ..report };
@@ -343,6 +344,7 @@ impl Coordinator<'_> {
                     if !have_stopped || has_checker_advanced() {
                         exit_timer.reset_timeout(exit_timeout);
                     }
+                    let current_plan = shared_plan.get_copy();
                     hosts.read_states(notify)?;
                     let failures = self.cluster_client.iter().flat_map(|client| client.take_host_failures());
                     failures
@@ -353,11 +355,11 @@ impl Coordinator<'_> {
                         stop_time
                             .store(hosts.states.iter().map(|state| state.time).fold(0, Nanos::max), Ordering::Relaxed);
                     }
-                    let (warnings, is_checking_shards) = {
+                    let (notifications, is_checking_shards) = {
                         let mut status = recovery.get_status();
-                        (std::mem::take(&mut status.warnings), status.shard_check_count > 0)
+                        (std::mem::take(&mut status.notifications), status.shard_check_count > 0)
                     };
-                    warnings.into_iter().map(Notification::Warning).for_each(&mut *notify);
+                    notifications.into_iter().for_each(&mut *notify);
                     // A refusal explains the wait until the clock moves, also if a generation with the same hosts follows it.
                     let time = shared_plan.get_copy().get_time();
                     if let Some(cause) = recovery.describe_refusal() {
@@ -369,7 +371,7 @@ impl Coordinator<'_> {
                     refusal.take_if(|(_, refused_at)| *refused_at != time);
                     hosts.stop_cause =
                         recovery.take_stop_cause()?.or(hosts.states.iter().find_map(|state| state.stop_cause.clone()));
-                    for reaction in monitor.watch_hosts(&*hosts.hosts, &hosts.states, &shared_plan.get_copy()) {
+                    for reaction in monitor.watch_hosts(&*hosts.hosts, &hosts.states, &current_plan) {
                         match reaction {
                             Reaction::Notify(notification) => notify(notification),
                             // A wait that a replay ends is listed as the failure that has caused the replay.

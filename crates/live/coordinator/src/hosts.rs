@@ -19,8 +19,8 @@ const MAX_RESTART_COUNT: usize = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub trait Hosts {
-    /// Replaces `states` with the latest reports, and returns warnings for the user.
-    fn read_states(&mut self, states: &mut [HostState]) -> Result<Vec<String>>;
+    /// Replaces `states` with the latest reports of at least the hosts that the plan had before, and returns warnings for the user.
+    fn read_states(&mut self, states: &mut Vec<HostState>) -> Result<Vec<String>>;
 
     /// Fails with the cause for which a host cannot start.
     fn check_start(&mut self) -> Result<()>;
@@ -97,7 +97,7 @@ impl Drop for LocalHost {
 }
 
 impl Hosts for LocalHost {
-    fn read_states(&mut self, states: &mut [HostState]) -> Result<Vec<String>> {
+    fn read_states(&mut self, states: &mut Vec<HostState>) -> Result<Vec<String>> {
         let state = HostState::read(&self.plan.layout, 0)?;
         // Until its admission the agent leaves the report of an earlier coordinator's generation in place.
         let plan = self.plan.get_copy();

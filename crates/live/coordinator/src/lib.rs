@@ -27,6 +27,7 @@ mod run;
 mod shard_audit;
 mod shared_plan;
 mod start_files;
+mod start_messages;
 mod supervision;
 mod takeover;
 mod unstamped_run;
@@ -34,7 +35,7 @@ mod unstamped_run;
 use std::sync::Arc;
 
 use anyhow::Result;
-pub use slotsim_agent::host::{Endpoint, run_cluster_host, run_local_host};
+pub use slotsim_agent::host::{Endpoint, HostRole, run_cluster_host, run_local_host};
 pub use slotsim_clock::ClockMode;
 pub use slotsim_control::job_control::install_job_control;
 use slotsim_control::layout::{Layout, read_json};
@@ -50,7 +51,8 @@ use crate::checking::create_backend;
 pub use crate::disk_timeouts::start_read_timer;
 pub use crate::injection::send_fault_change;
 pub use crate::options::{
-    DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, DeploymentChanges, Notification, RunOptions, StartError,
+    DEFAULT_FAILOVER_TIMEOUT, DEFAULT_HOST_TIMEOUT, Deployment, DeploymentChanges, LaunchMethod, Notification,
+    RunOptions, StartError,
 };
 pub use crate::recheck::check;
 pub use crate::resume::resume;

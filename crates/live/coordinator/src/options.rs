@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use slotsim_clock::ClockMode;
 use slotsim_control::plan::Plan;
 use slotsim_results::{Findings, Progress};
@@ -35,6 +36,10 @@ pub enum Notification {
     },
     /// The protocol clock stands still, and waits for this.
     Waiting(String),
+    /// The other hosts wait for these most of the time.
+    SlowHosts(Vec<String>),
+    /// A change that is no failure.
+    Notice(String),
     Warning(String),
     Stopping,
 }
@@ -56,6 +61,21 @@ pub struct RunOptions<'a> {
     pub interrupt: &'a Arc<AtomicBool>,
 }
 
+/// How the coordinator starts the hosts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum LaunchMethod {
+    /// A shell command that runs its arguments once on every host, such as `srun`.
+    Command(String),
+    Ssh,
+}
+
+impl LaunchMethod {
+    pub(crate) fn get_command(&self) -> &str {
+        if let LaunchMethod::Command(command) = self { command } else { "ssh" }
+    }
+}
+
 /// The machines of a run. The default is this machine's loopback interface.
 #[derive(Clone, Debug, Default)]
 pub struct Deployment {
@@ -65,8 +85,7 @@ pub struct Deployment {
     pub host_weights: Vec<u8>,
     /// The first port on each of `hosts`.
     pub first_port: u16,
-    /// A shell command that runs its arguments once on every host, such as `srun`.
-    pub launcher: Option<String>,
+    pub launcher: Option<LaunchMethod>,
     /// Where the hosts that `launcher` starts keep their data. The default is in the run directory.
     pub host_directory: Option<PathBuf>,
     /// How long the run waits for anything that does not answer. The default is [`DEFAULT_HOST_TIMEOUT`].
@@ -100,7 +119,7 @@ pub struct DeploymentChanges {
     pub hosts: Option<Vec<String>>,
     pub first_port: Option<u16>,
     /// `Some(None)` if the user starts the hosts from now on.
-    pub launcher: Option<Option<String>>,
+    pub launcher: Option<Option<LaunchMethod>>,
     pub host_directory: Option<PathBuf>,
     /// The indices of the hosts whose copies of the replicated log are lost.
     pub lost_hosts: Vec<usize>,

@@ -170,7 +170,7 @@ impl Client {
         let payload = proven[0].get_payload_id();
 
         let plan = self.plan.get_copy();
-        let address = plan.membership.list_api_addresses(&self.genesis.addresses)[node.as_usize()];
+        let address = plan.list_api_addresses(&self.genesis)[node.as_usize()];
         self.request_payload(&plan, node, address, payload)
     }
 

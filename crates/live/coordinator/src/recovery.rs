@@ -11,25 +11,28 @@ use parking_lot::{Mutex, MutexGuard};
 use slotsim_agent::lease::LEASE_EXPIRY_DELAY;
 use slotsim_agent::requests::create_transport;
 use slotsim_clock::ClockMode;
+use slotsim_control::bundle::Bundle;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::log_follower::LogFollower;
-use slotsim_control::plan::{AppliedLog, Plan};
+use slotsim_control::plan::{AppliedLog, Plan, merge_joined_hosts};
 use slotsim_input_log::LoggedInput;
 use slotsim_replication::{SupervisorHandle, Transport};
 use slotsim_results::get_build_id;
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::{
     Cause, CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, GenerationId, HostIndex, Input,
-    Lineage, LossCause, Output, ReplaySettings, RestartCause, StartMode,
+    Lineage, Output, ReplaySettings,
 };
 use slotsim_types::{Config, Nanos};
 
 use crate::fault_model::list_scheduled_faulty_validators;
 use crate::fault_socket::UnknownOutcome;
+use crate::options::Notification;
 use crate::remote::ClusterClient;
 use crate::replay::{CheckpointKeeper, ReplayGate};
 use crate::shard_audit::ShardAudit;
 use crate::shared_plan::SharedPlan;
+use crate::start_messages::describe_start;
 
 /// A host may not have applied the disk faults of this many slots before a generation.
 const MAX_UNAPPLIED_SLOT_COUNT: Nanos = 2;
@@ -47,7 +50,7 @@ pub struct RecoveryStatus {
     /// Why the run must stop: a [`Cause`], or a failure of the coordinator.
     failure: Option<anyhow::Error>,
     /// What the user has not been told yet.
-    pub warnings: Vec<String>,
+    pub notifications: Vec<Notification>,
 }
 
 pub struct Recovery {
@@ -84,6 +87,7 @@ pub fn create_coordinator_settings(plan: &Plan, config: &Config) -> Result<Coord
         is_start_manual: false,
         lease_duration: LEASE_EXPIRY_DELAY,
         declared_lost_hosts: BTreeSet::new(),
+        surplus_hosts: plan.surplus_hosts.clone(),
         reached_time: (plan.checked_time > 0).then(|| plan.checked_time - 1),
         replay: (plan.clock != ClockMode::Wall).then_some(replay),
         is_standby: false,
@@ -193,7 +197,23 @@ impl Recovery {
             follower.apply_output(&output)?.into_iter().try_for_each(|log| self.apply_log(log))?;
             match output {
                 Output::RaiseBound(bound) => self.get_status().bound = bound,
-                Output::Start(lineage) => self.record_start(&lineage),
+                Output::Start(lineage) => {
+                    self.record_start(&lineage);
+                    self.update_bundle()?;
+                }
+                Output::LearnHosts(hosts) => {
+                    self.cluster_client.iter().for_each(|client| client.add_hosts(&hosts));
+                    self.plan.update(|plan| merge_joined_hosts(&mut plan.joined_hosts, &hosts))?;
+                    self.update_bundle()?;
+                }
+                Output::SlowHosts(hosts) => {
+                    let names = hosts.into_iter().map(|host| self.plan.get_copy().get_host_name(host)).collect();
+                    self.get_status().notifications.push(Notification::SlowHosts(names));
+                }
+                Output::PostponeMoves(cause) => {
+                    let warning = Notification::Warning(format!("no nodes move for now, because {cause}"));
+                    self.get_status().notifications.push(warning);
+                }
                 Output::TakeCheckpoint(plan) => self.checkpoints.request_checkpoint(plan, self.supervisor.clone()),
                 Output::CheckpointComplete(checkpoint) => self.checkpoints.record_completion(checkpoint.id),
                 Output::VerifyCheckpoint { generation, .. } => {
@@ -260,29 +280,29 @@ impl Recovery {
         Ok(new_commands.into_iter().flatten().try_for_each(|command| self.faults.apply_command(command))?)
     }
 
+    /// Keeps `bundle.json` current for the machines that join or take over.
+    fn update_bundle(&self) -> Result<()> {
+        let (plan, layout) = (self.plan.get_copy(), &self.plan.layout);
+        if plan.joined_hosts.is_empty() {
+            return Ok(());
+        }
+        let mut bundle = Bundle::read_file(&layout.get_bundle_path())?;
+        let previous_plan = bundle.plan.clone();
+        bundle.copy_hosts(&plan);
+        let has_changed = bundle.plan.joined_hosts != previous_plan.joined_hosts
+            || bundle.plan.iter_remaining_hosts().ne(previous_plan.iter_remaining_hosts());
+        if has_changed { bundle.write_file(layout) } else { Ok(()) }
+    }
+
     fn record_start(&self, lineage: &Lineage) {
         let (plan, mut status) = (self.plan.get_copy(), self.get_status());
         (status.wait_cause, status.has_pending_losses) = (None, false);
         let Some((_, restart)) = lineage.generations.last() else { return };
         status.bound = status.bound.max(restart.time - 1);
-        match &restart.mode {
-            StartMode::Replay(_) => self.gate.set_replay_end(restart.time),
-            StartMode::Restart(cause) if restart.time > 0 && *cause != RestartCause::NoReplay => status
-                .warnings
-                .push(format!("every node restarts from its disk, which disturbs the run, because {cause}")),
-            StartMode::Restart(_) => {}
+        if restart.get_replay().is_some() {
+            self.gate.set_replay_end(restart.time);
         }
-        for index in BTreeSet::from_iter(restart.moves.iter().map(|node_move| node_move.from_host)) {
-            status.warnings.push(format!("{} is lost; its nodes start on the other hosts", plan.get_host_name(index)));
-        }
-        let losses = restart.losses.iter().filter(|(_, cause)| **cause != LossCause::HostSilent);
-        for (index, cause) in
-            BTreeSet::from_iter(losses.map(|(node, cause)| (lineage.node_hosts[node.as_usize()], cause)))
-        {
-            status
-                .warnings
-                .push(format!("data of {} is {cause}, and counts as a lost disk", plan.get_host_name(index)));
-        }
+        status.notifications.extend(describe_start(&plan, lineage));
     }
 
     fn start_shard_audit(

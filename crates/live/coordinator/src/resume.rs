@@ -12,12 +12,13 @@ use slotsim_clock::ClockMode;
 use slotsim_control::bundle::Bundle;
 use slotsim_control::host_state::HostState;
 use slotsim_control::layout::{Layout, iter_nodes};
-use slotsim_control::plan::Plan;
+use slotsim_control::plan::{Plan, merge_joined_hosts};
 use slotsim_control::setup::{parse_scenario, reserve_loopback_ports};
 use slotsim_node::{Genesis, PortReservation, Secrets};
 use slotsim_preflight::{Preflight, check_coordinator_disk, estimate_coordinator_disk, wait_for_disk_space};
 use slotsim_results::{Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
+use slotsim_supervisor::HostIndex;
 use slotsim_types::NodeId;
 
 use crate::checking::create_recorder_options;
@@ -25,7 +26,10 @@ use crate::coordinator::OpenRun;
 use crate::disk_timeouts::start_disk_probe;
 use crate::migration::{is_evidence_unwritten, restore_builder_states};
 use crate::options::{Deployment, DeploymentChanges, Notification, RunOptions, StartError};
-use crate::remote::{Launcher, are_hosts_silent, list_admitted_hosts, release_hosts};
+use crate::remote::{
+    Launch, Launcher, are_hosts_silent, describe_assignment, list_admitted_hosts, list_current_machines, release_hosts,
+    relocate_hosts,
+};
 use crate::replay::resume_recorder;
 use crate::run::{PreparedRun, check_local_host};
 use crate::start_files::StartFiles;
@@ -172,14 +176,16 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
             self.genesis.addresses = ports.get_addresses().to_vec();
             self.write_genesis()?;
         }
-        reset_endpoints(&self.layout, &self.genesis, &self.plan.membership)?;
+        reset_endpoints(&self.layout, &self.genesis, &self.plan)?;
         let (run, options) = self.into_open_run(recorder, false);
         run.run_to_end(options)
     }
 
     fn resume_on_hosts(mut self, changes: &DeploymentChanges) -> Result<Summary> {
         let mut bundle = Bundle::read_file(&self.layout.get_bundle_path()).map_err(StartError::from)?;
-        let launcher = Launcher::select(&self.layout, changes);
+        merge_joined_hosts(&mut self.plan.joined_hosts, &bundle.plan.joined_hosts);
+        bundle.cluster.learn_hosts(&self.plan.joined_hosts);
+        let launcher = Launcher::select(&self.layout, &self.plan, changes);
         self.follow_relocated_hosts(&mut bundle, changes)?;
         self.wait_for_silent_hosts(&bundle, changes);
         let (hosts, has_launcher) = (list_admitted_hosts(&bundle.cluster), matches!(launcher, Ok(Some(_))));
@@ -188,15 +194,16 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
             && !hosts.iter().any(|host| host.is_exiting);
         let recorder = self.read_evidence()?;
         let launcher = if has_running_hosts {
-            if changes.has_launch_options() {
+            if changes.hosts.is_some() || changes.first_port.is_some() {
                 self.warn("the run's hosts are still running, so the options that start them are ignored");
             }
-            None
+            // It only replaces the hosts that fail from now on.
+            launcher.ok().flatten().map(|launcher| Launch { launcher, assignment: None })
         } else {
             let launcher = launcher.map_err(StartError::from)?;
             release_hosts(&bundle.cluster, |host| host.is_admitted || host.is_stop_requested || has_launcher)?;
-            self.prepare_launch(&mut bundle, changes, launcher.as_ref())?;
-            launcher
+            let assignment = Some(self.prepare_launch(&mut bundle, changes, launcher.as_ref())?);
+            launcher.map(|launcher| Launch { launcher, assignment })
         };
         // The previous coordinator may have been lost during the final check.
         let (run, options) =
@@ -204,17 +211,22 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         OpenRun { cluster: Some(bundle.cluster), launcher, has_running_hosts, ..run }.run_to_end(options)
     }
 
-    /// Writes the files from which the hosts start.
+    /// Writes the files from which the hosts start, and returns the hosts of each machine.
     fn prepare_launch(
         &mut self,
         bundle: &mut Bundle,
         changes: &DeploymentChanges,
         launcher: Option<&Launcher>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Vec<HostIndex>>> {
         ensure!(!self.options.interrupt.load(Ordering::Relaxed), "interrupted before the hosts were started");
         check_secrets(&self.genesis, self.plan.clock, &bundle.secrets, |_| self.layout.get_bundle_path())
             .map_err(StartError::from)?;
-        self.relocate_hosts(bundle, changes).map_err(StartError::from)?;
+        let machines = launcher.map(|launcher| &launcher.machines).or(changes.hosts.as_ref());
+        let machines = machines.cloned().unwrap_or_else(|| list_current_machines(&self.plan));
+        // The coordinator may be on another machine even if the hosts are not.
+        let assignment =
+            relocate_hosts(bundle, &mut self.plan, &machines, changes.first_port).map_err(StartError::from)?;
+        self.genesis.addresses.clone_from(&bundle.genesis.addresses);
         if bundle.manifest.is_none() {
             // `resume --bundle` needs the manifest, and what had happened before the replicated log began.
             let plan = Plan { origin: Some(self.plan.get_origin()), ..self.plan.clone() };
@@ -224,26 +236,30 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         }
         bundle.write_file(&self.layout)?;
         self.write_genesis()?;
-        reset_endpoints(&self.layout, &self.genesis, &self.plan.membership)?;
+        reset_endpoints(&self.layout, &self.genesis, &self.plan)?;
         Launcher::record(launcher, &self.layout)?;
-        (self.options.on_notification)(Notification::StartingHosts { launcher: launcher.map(|it| it.command.clone()) });
-        Ok(())
+        (self.options.on_notification)(Notification::StartingHosts {
+            launcher: launcher.map(|it| it.method.get_command().into()),
+        });
+        let instructions = describe_assignment(&assignment, &machines).filter(|_| launcher.is_none());
+        instructions.map(Notification::Notice).into_iter().for_each(&mut *self.options.on_notification);
+        Ok(assignment)
     }
 
     /// Takes the addresses of `changes` if the hosts already run there, after a `resume` that this run directory predates.
     fn follow_relocated_hosts(&mut self, bundle: &mut Bundle, changes: &DeploymentChanges) -> Result<()> {
         let mut relocated = Bundle::read_file(&self.layout.get_bundle_path())?;
-        let hosts = changes.hosts.as_ref().unwrap_or(&self.plan.hosts);
+        relocated.cluster.learn_hosts(&self.plan.joined_hosts);
+        let (mut plan, machines) =
+            (self.plan.clone(), changes.hosts.clone().unwrap_or_else(|| list_current_machines(&self.plan)));
         if changes.has_host_options()
-            && hosts.len() == self.plan.hosts.len()
-            && relocated.relocate(hosts, changes.first_port).is_ok()
+            && relocate_hosts(&mut relocated, &mut plan, &machines, changes.first_port).is_ok()
             && relocated.cluster.host_addresses != bundle.cluster.host_addresses
             && list_admitted_hosts(&relocated.cluster)
                 .iter()
                 .any(|host| host.host_addresses == relocated.cluster.host_addresses)
         {
-            *bundle = relocated;
-            (self.plan.hosts, self.plan.host_addresses) = (hosts.clone(), bundle.cluster.host_addresses.clone());
+            (*bundle, self.plan) = (relocated, plan);
             self.genesis.addresses.clone_from(&bundle.genesis.addresses);
             self.write_genesis()?;
             bundle.write_file(&self.layout)?;
@@ -256,7 +272,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         let (started_at, timeout) = (Instant::now(), self.plan.host_timeout);
         // A stop alone does not rule them out, because the plan may be from a backup that predates their generation.
         let is_moving = (self.plan.is_interrupted || self.plan.is_released)
-            && changes.hosts.as_ref().is_some_and(|hosts| *hosts != self.plan.hosts);
+            && changes.hosts.as_ref().is_some_and(|hosts| *hosts != list_current_machines(&self.plan));
         if is_moving || !are_hosts_silent(&bundle.cluster, &self.plan) {
             return;
         }
@@ -267,16 +283,6 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         {
             sleep(HOST_POLL_INTERVAL);
         }
-    }
-
-    /// Assigns the addresses again, because the coordinator may be on another machine even if the hosts are not.
-    fn relocate_hosts(&mut self, bundle: &mut Bundle, changes: &DeploymentChanges) -> Result<()> {
-        let (hosts, host_count) = (changes.hosts.as_ref().unwrap_or(&self.plan.hosts), self.plan.hosts.len());
-        ensure!(hosts.len() == host_count, "--hosts names {} hosts, and the run has {host_count}", hosts.len());
-        bundle.relocate(hosts, changes.first_port)?;
-        (self.plan.hosts, self.plan.host_addresses) = (hosts.clone(), bundle.cluster.host_addresses.clone());
-        self.genesis.addresses.clone_from(&bundle.genesis.addresses);
-        Ok(())
     }
 
     /// Returns a recorder that has written nothing yet. On several hosts it fails unless the results fit.

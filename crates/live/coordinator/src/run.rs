@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::{Bundle, ClusterSettings, assign_addresses};
 use slotsim_control::layout::{Durability, Layout, iter_nodes, write_json};
+use slotsim_control::machines::assign_hosts;
 use slotsim_control::plan::Plan;
 use slotsim_control::setup::{create_genesis, create_unkeyed_config, reserve_loopback_ports, write_node_files};
 use slotsim_preflight::Preflight;
@@ -19,7 +20,7 @@ use crate::checking::create_recorder_options;
 use crate::coordinator::OpenRun;
 use crate::disk_timeouts::start_disk_probe;
 use crate::options::{Deployment, Notification, RunOptions};
-use crate::remote::Launcher;
+use crate::remote::{Launch, Launcher};
 
 /// Fails if the slots from `first_slot` on cannot run on this machine alone, with their data in `directory`.
 pub fn check_local_host(
@@ -100,7 +101,7 @@ impl PreparedRun {
         let (plan, Deployment { launcher, host_directory, .. }) = (deployment.create_plan(), deployment);
         let layout = Layout::new(directory.get_path())?;
         let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
-        let launcher = launcher.map(|command| Launcher::new(command, host_directory));
+        let launcher = launcher.map(|method| Launcher::new(method, plan.hosts.clone(), host_directory));
         match &local {
             Some((preflight, _)) => {
                 Plan { is_setup_pending: true, ..plan.clone() }.write(&layout)?;
@@ -122,13 +123,15 @@ impl PreparedRun {
         write_node_files(&layout, &genesis, own_nodes)?;
         if let Some(cluster) = cluster.clone() {
             let manifest = Some(directory.read_manifest()?);
-            Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets, manifest }.write_file(&layout)?;
-            let launcher = launcher.as_ref().map(|launcher| launcher.command.clone());
+            Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets, manifest, tasks: Vec::new() }
+                .write_file(&layout)?;
+            let launcher = launcher.as_ref().map(|launcher| launcher.method.get_command().into());
             (options.on_notification)(Notification::StartingHosts { launcher });
         }
         let faults = scenario.create_shared_fault_schedule();
         let recorder = Recorder::create(directory, create_recorder_options(&scenario, &genesis, faults)?)?;
         let (has_running_hosts, declared_lost_hosts) = Default::default();
+        let launcher = launcher.map(|launcher| Launch { launcher, assignment: Some(assign_hosts(&plan, &plan.hosts)) });
         OpenRun {
             directory,
             scenario,

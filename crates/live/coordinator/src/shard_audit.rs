@@ -9,7 +9,6 @@ use slotsim_agent::host_part::HostPart;
 use slotsim_agent::messages::Request;
 use slotsim_agent::part_transfer::{compute_identity, create_part_id};
 use slotsim_agent::rebuild_hosts::{RunHosts, open_host_files};
-use slotsim_channel::Client;
 use slotsim_checkpoint::{PartId, PartStore};
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::layout::Layout;
@@ -51,7 +50,8 @@ impl ShardAudit<'_> {
             let store = PartStore::new(&self.layout.get_host_directory(host_index), compute_identity(self.config)?);
             return HostPart::read(&store, part)?.catalog.list_held_slots(self.config, &nodes);
         };
-        Client::new(cluster.host_addresses[host_index], cluster.key)
+        cluster
+            .create_client(host_index)
             .with_response_timeout(PART_READ_TIMEOUT)
             .send_request(&Request::HeldSlots { part, nodes })
     }

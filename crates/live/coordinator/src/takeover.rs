@@ -2,7 +2,8 @@
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::RecvTimeoutError;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,19 +12,23 @@ use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::Bundle;
 use slotsim_control::layout::Layout;
+use slotsim_control::plan::merge_joined_hosts;
 use slotsim_control::setup::parse_scenario;
 use slotsim_node::Genesis;
 use slotsim_preflight::{check_coordinator_disk, estimate_coordinator_disk, wait_for_disk_space};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{MANIFEST_FILE, Recorder, RunDirectory};
-use slotsim_supervisor::{Cause, CoordinatorSettings, Output};
+use slotsim_supervisor::{Cause, CoordinatorSettings, JoinedHost, Output};
 use slotsim_types::Slot;
 
 use crate::checking::create_recorder_options;
 use crate::options::DeploymentChanges;
 use crate::recovery::create_coordinator_settings;
+use crate::remote::introduce_standby;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A coordinator that runs reaches a new host well within this time.
+const INTRODUCTION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A run of which this machine has only `bundle.json`.
 pub struct BundledRun(Bundle);
@@ -55,9 +60,12 @@ impl BundledRun {
     }
 
     /// Makes `path` the run's directory as of its start, unless it is one already. [`crate::resume`] gets the rest from the hosts.
-    pub fn create_directory(&self, path: &Path) -> Result<()> {
+    pub fn create_directory(&mut self, path: &Path) -> Result<()> {
+        self.0.plan.joined_hosts = self.0.cluster.list_joined_hosts();
         let Bundle { genesis, plan, manifest, .. } = &self.0;
-        let Some(manifest) = manifest.as_ref().filter(|_| !path.join(MANIFEST_FILE).exists()) else { return Ok(()) };
+        let Some(manifest) = manifest.as_ref().filter(|_| !path.join(MANIFEST_FILE).exists()) else {
+            return add_joined_hosts(&Layout::new(path)?, &plan.joined_hosts);
+        };
         let scenario = parse_scenario(&genesis.get_effective_scenario())?;
         if plan.clock != ClockMode::Wall {
             slotsim_files::enable_full_disk_wait();
@@ -78,16 +86,27 @@ impl BundledRun {
     pub fn wait_for_takeover(&self, changes: &DeploymentChanges, interrupt: &AtomicBool) -> Result<bool> {
         let (mut plan, log_directory) = (self.0.plan.clone(), tempfile::tempdir()?);
         changes.update_plan(&mut plan);
+        let cluster = &self.0.cluster;
+        plan.coordinator_id = u64::from_le_bytes(generate_random_bytes()?).max(1);
+        plan.joined_hosts = cluster.list_joined_hosts();
         let (supervisor, outputs) = SupervisorHandle::start_coordinator(
             log_directory.path(),
             plan.create_supervisor_settings(&self.0.genesis.config),
             CoordinatorSettings { is_standby: true, ..create_coordinator_settings(&plan, &self.0.genesis.config)? },
-            u64::from_le_bytes(generate_random_bytes()?).max(1),
-            create_transport(self.0.cluster.clone()),
+            plan.coordinator_id,
+            create_transport(cluster.clone()),
         )?;
+        let (_introduction_guard, end) = mpsc::channel::<()>();
+        let (peers, mut waiting_processes) = (cluster.clone(), Default::default());
+        thread::spawn(move || {
+            while end.recv_timeout(INTRODUCTION_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                introduce_standby(&peers, &plan, &mut waiting_processes);
+            }
+        });
         let wait_for_decision = || {
             while !interrupt.load(Ordering::Relaxed) {
                 match outputs.recv_timeout(POLL_INTERVAL) {
+                    Ok(Output::LearnHosts(hosts)) => cluster.learn_hosts(&hosts),
                     Ok(Output::TakeOver) => return Ok(true),
                     Ok(Output::Stop(Cause::SilentHosts(_))) => return Ok(false),
                     Ok(Output::Stop(cause)) => return Err(cause.into()),
@@ -101,6 +120,16 @@ impl BundledRun {
         supervisor.stop();
         result
     }
+}
+
+/// Adds `hosts` to the bundle of a run directory, whose own hosts may all have left.
+fn add_joined_hosts(layout: &Layout, hosts: &[JoinedHost]) -> Result<()> {
+    let mut bundle = Bundle::read_file(&layout.get_bundle_path())?;
+    if hosts.len() <= bundle.plan.joined_hosts.len() {
+        return Ok(());
+    }
+    merge_joined_hosts(&mut bundle.plan.joined_hosts, hosts);
+    bundle.write_file(layout)
 }
 
 /// Returns whether a coordinator has ended with `error` because another one has taken over its hosts.

@@ -115,9 +115,12 @@ pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     Ok(contents)
 }
 
+pub fn serialize_versioned(contents: &impl Serialize) -> Result<Vec<u8>> {
+    Ok(serde_json::to_vec(&Versioned { format_version: FORMAT_VERSION, contents })?)
+}
+
 fn write_versioned(path: &Path, contents: &impl Serialize, mode: u32) -> Result<()> {
-    let bytes = serde_json::to_vec(&Versioned { format_version: FORMAT_VERSION, contents })?;
-    replace_file_with_mode(path, &bytes, Durability::Synced, mode)
+    replace_file_with_mode(path, &serialize_versioned(contents)?, Durability::Synced, mode)
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

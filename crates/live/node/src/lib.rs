@@ -30,7 +30,9 @@ mod wall;
 pub use api_addresses::write_api_addresses;
 pub use common_tables::CommonTables;
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem, remove_uncommitted_events};
-pub use genesis::{Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, write_secret_file};
+pub use genesis::{
+    Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, serialize_versioned, write_secret_file,
+};
 pub use genesis_cache::DecodedGenesis;
 pub use launch::{
     CORRUPT_CHAIN_EXIT_STATUS, Command, DISK_FAILURE_EXIT_STATUS, INVALID_CHECKPOINT_EXIT_STATUS, NodeArguments,

@@ -22,22 +22,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use slotsim_supervisor::{
-    CoordinatorSettings, HostIndex, Input, LossCause, Message, Output, ProcessId, Settings, StoreReport, StoredState,
-    Supervisor,
+    CoordinatorSettings, HostIndex, Input, LossCause, Output, ProcessId, Settings, StoreReport, StoredState, Supervisor,
 };
 use slotsim_types::{Nanos, NodeId};
 
 pub use crate::archive::ARCHIVE_FILE_NAME;
 pub use crate::log_file::LOG_FILE_NAME;
 use crate::log_file::LogFile;
+use crate::transport::Request;
 pub use crate::transport::{Caller, Connector};
-use crate::transport::{Request, start_collector};
 use crate::worker::{Shared, Worker};
 
 /// The limit on the uncommitted inputs of one process.
 pub const MAX_PENDING_INPUT_BYTES: usize = 4 << 20;
-/// Further messages are dropped while the worker waits for its disk.
-const MAX_QUEUED_MESSAGE_COUNT: usize = 4096;
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub enum Transport {
@@ -94,18 +91,9 @@ impl SupervisorHandle {
         transport: Transport,
     ) -> Result<(SupervisorHandle, Receiver<Output>)> {
         let (connector, node_count) = (transport.into_connector(), settings.node_hosts.len());
-        let callers = Vec::from_iter(settings.hosts.iter().map(|&host| connector(host)));
         let create_supervisor =
             |stored| Supervisor::create_coordinator(settings, coordinator_settings, process, stored);
-        let (handle, outputs) = start_worker(directory, node_count, process, connector, create_supervisor)?;
-        for caller in callers {
-            let handle = handle.clone();
-            start_collector(caller, process, move |messages| {
-                handle.queue_messages(messages);
-                !handle.shared.is_stop_requested.load(Ordering::Acquire)
-            });
-        }
-        Ok((handle, outputs))
+        start_worker(directory, node_count, process, connector, create_supervisor)
     }
 
     pub fn send_input(&self, input: Input) {
@@ -159,7 +147,7 @@ impl SupervisorHandle {
     pub fn answer_request(&self, request: &[u8]) -> Result<Vec<u8>> {
         let mut response = Vec::new();
         match postcard::from_bytes(request).context("invalid request to the supervisor")? {
-            Request::Deliver(messages) => self.queue_messages(messages),
+            Request::Deliver(messages) => self.shared.queue_messages(&self.inputs, messages),
             Request::Collect(coordinator) => response = self.shared.mailboxes.wait_for_messages(coordinator),
         }
         Ok(postcard::to_stdvec(&response)?)
@@ -170,13 +158,6 @@ impl SupervisorHandle {
         self.shared.is_stop_requested.store(true, Ordering::Release);
         _ = self.inputs.send(None);
         _ = self.worker_exit.lock().recv_timeout(STOP_TIMEOUT);
-    }
-
-    fn queue_messages(&self, messages: Vec<Message>) {
-        if self.shared.queued_message_count.load(Ordering::Relaxed) < MAX_QUEUED_MESSAGE_COUNT {
-            self.shared.queued_message_count.fetch_add(messages.len(), Ordering::Relaxed);
-            messages.into_iter().for_each(|message| self.send_input(Input::Message(message)));
-        }
     }
 }
 
@@ -200,10 +181,13 @@ fn start_worker(
     });
     let ((input_sender, inputs), (outputs, output_receiver)) = (mpsc::channel(), mpsc::channel());
     let (exit_guard, worker_exit) = mpsc::channel();
-    let handle =
-        SupervisorHandle { shared: shared.clone(), inputs: input_sender, worker_exit: Arc::new(worker_exit.into()) };
+    let handle = SupervisorHandle {
+        shared: shared.clone(),
+        inputs: input_sender.clone(),
+        worker_exit: Arc::new(worker_exit.into()),
+    };
     let (directory, senders) = (directory.to_owned(), Default::default());
-    let worker = Worker { shared, directory, node_count, file, connector, senders, inputs, outputs };
+    let worker = Worker { shared, directory, node_count, file, connector, senders, input_sender, inputs, outputs };
     thread::Builder::new().name("supervisor".into()).spawn(move || {
         worker.run_until_stopped();
         drop(exit_guard);

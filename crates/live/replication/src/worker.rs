@@ -10,15 +10,17 @@ use std::thread;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use slotsim_supervisor::{Address, HostIndex, Input, LogWrite, Output, ProcessId, Supervisor, TICK_INTERVAL};
+use slotsim_supervisor::{Address, HostIndex, Input, LogWrite, Message, Output, ProcessId, Supervisor, TICK_INTERVAL};
 use slotsim_types::Nanos;
 
 use crate::archive::ARCHIVE_FILE_NAME;
 use crate::log_file::LogFile;
-use crate::transport::{Connector, Mailboxes, start_sender};
+use crate::transport::{Connector, Mailboxes, start_collector, start_sender};
 
 /// One sync covers at most this many inputs.
 const MAX_BATCH_INPUT_COUNT: usize = 1024;
+/// Further messages are dropped while the worker waits for its disk.
+const MAX_QUEUED_MESSAGE_COUNT: usize = 4096;
 
 /// What the worker shares with the handles.
 pub(crate) struct Shared {
@@ -31,6 +33,15 @@ pub(crate) struct Shared {
     pub write_count: AtomicU64,
     pub write_error: Mutex<Option<String>>,
     pub is_stop_requested: AtomicBool,
+}
+
+impl Shared {
+    pub fn queue_messages(&self, inputs: &Sender<Option<Input>>, messages: Vec<Message>) {
+        if self.queued_message_count.load(Ordering::Relaxed) < MAX_QUEUED_MESSAGE_COUNT {
+            self.queued_message_count.fetch_add(messages.len(), Ordering::Relaxed);
+            messages.into_iter().for_each(|message| _ = inputs.send(Some(Input::Message(message))));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -46,7 +57,8 @@ pub(crate) struct Worker {
     pub node_count: usize,
     pub file: LogFile,
     pub connector: Connector,
-    pub senders: HashMap<HostIndex, SyncSender<slotsim_supervisor::Message>>,
+    pub senders: HashMap<HostIndex, SyncSender<Message>>,
+    pub input_sender: Sender<Option<Input>>,
     /// `None` only wakes the thread.
     pub inputs: Receiver<Option<Input>>,
     pub outputs: Sender<Output>,
@@ -123,6 +135,17 @@ impl Worker {
         true
     }
 
+    fn connect_host(&mut self, host: HostIndex, is_coordinator: bool) {
+        self.senders.insert(host, start_sender((self.connector)(host)));
+        if is_coordinator {
+            let (shared, inputs) = (self.shared.clone(), self.input_sender.clone());
+            start_collector((self.connector)(host), shared.process, move |messages| {
+                shared.queue_messages(&inputs, messages);
+                !shared.is_stop_requested.load(Ordering::Acquire)
+            });
+        }
+    }
+
     fn execute_output(&mut self, output: Output) -> io::Result<()> {
         if let Output::ApplyInput(input) = &output
             && input.process == self.shared.process
@@ -135,7 +158,10 @@ impl Worker {
                 self.shared.mailboxes.push_message(process, message);
             }
             Output::Send { to: Address::Host(host), message } => {
-                _ = self.senders.entry(host).or_insert_with(|| start_sender((self.connector)(host))).try_send(message);
+                if !self.senders.contains_key(&host) {
+                    self.connect_host(host, message.from.get_host().is_none());
+                }
+                _ = self.senders[&host].try_send(message);
             }
             Output::SendSnapshot { to, message } => {
                 let inputs = self.file.archive.read_batch(message.get_input_range())?;

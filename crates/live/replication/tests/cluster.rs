@@ -47,7 +47,8 @@ impl Cluster {
             hosts: indices.clone().collect(),
             node_hosts: indices.collect(),
             is_wall_clock: false,
-            saved_time: None,
+            initial_host_count: self.host_count,
+            ..Settings::default()
         };
         let transport = Transport::Remote(Box::new(move |index| {
             let hosts = hosts.clone();
@@ -90,6 +91,7 @@ impl Cluster {
             is_start_manual: false,
             lease_duration: Duration::ZERO,
             declared_lost_hosts: [].into(),
+            surplus_hosts: [].into(),
             reached_time: None,
             replay: None,
             is_standby: false,

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use crate::cause::Cause;
 use crate::checkpoint::{Checkpoint, CheckpointId, Party, Verification};
 use crate::entry::{Entry, InputEntry, RestartCause};
-use crate::generation::{Address, Generation, GenerationId};
+use crate::generation::{Address, Generation, GenerationId, list_remaining_hosts};
 use crate::input::Input;
 use crate::log::Log;
 use crate::message::{Body, Message, SealedHost};
 use crate::output::{Output, ShardQuery};
+use crate::placement::Placement;
 use crate::quorum::{Answer, Survey};
 use crate::replica::{RETRY_TICKS, Replica};
 use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
@@ -22,6 +23,10 @@ pub(crate) struct Attempt {
     pub phase: Phase,
     /// Whether a running process has seen a committed entry that no sealed log has.
     pub has_lost_entries: bool,
+    pub placement: Placement,
+    /// The hosts that may lose their nodes without being members, because they have timed out or depart.
+    absent_hosts: BTreeSet<HostIndex>,
+    excluded_hosts: BTreeSet<HostIndex>,
     /// The members that must end their nodes before they answer the seal.
     stopping_hosts: BTreeSet<HostIndex>,
     sealed_hosts: BTreeMap<HostIndex, Arc<SealedHost>>,
@@ -61,6 +66,8 @@ pub(crate) enum Abort {
     StaleStatus,
     /// The next attempt must stop every node.
     StopAllNodes,
+    /// The planned moves need a replay with every store intact. The next attempt recovers without them.
+    Unplanned,
 }
 
 impl Attempt {
@@ -70,12 +77,17 @@ impl Attempt {
         members: BTreeMap<HostIndex, ProcessId>,
         stopping_hosts: BTreeSet<HostIndex>,
         seen_position: Option<CommitPosition>,
+        absent_hosts: BTreeSet<HostIndex>,
+        placement: Placement,
     ) -> Attempt {
         replica.seal_log(generation);
         let mut attempt = Attempt {
             members: Arc::new(members),
             phase: Phase::Sealing,
             has_lost_entries: false,
+            placement,
+            absent_hosts,
+            excluded_hosts: BTreeSet::new(),
             stopping_hosts,
             sealed_hosts: BTreeMap::new(),
             installed_hosts: BTreeSet::new(),
@@ -113,9 +125,11 @@ impl Attempt {
         (self.phase, self.requested_at) = (phase, replica.tick);
         for host in self.list_awaited_hosts() {
             let request = match phase {
-                Phase::Sealing => {
-                    Body::Seal { members: self.members.clone(), must_stop_nodes: self.stopping_hosts.contains(&host) }
-                }
+                Phase::Sealing => Body::Seal {
+                    members: self.members.clone(),
+                    joined_hosts: replica.joined_hosts.as_slice().into(),
+                    must_stop_nodes: self.stopping_hosts.contains(&host),
+                },
                 Phase::Fetching(_) => Body::FetchSealed(self.log.get_fetch_position()),
                 Phase::VerifyingCheckpoint => {
                     Body::Verify { checkpoint: self.checkpoint.clone().into(), nodes: self.assessment.list_nodes(host) }
@@ -139,7 +153,7 @@ impl Attempt {
                 if generation == replica.generation =>
             {
                 self.verifications.insert(Party::Coordinator, Verification { intact_parts, mismatched_nodes });
-                self.prepare_replay(replica, settings);
+                self.prepare_replay(replica, settings)?;
             }
             (Input::FaultyValidators { generation, validators }, Phase::ListingFaultyValidators)
                 if generation == replica.generation =>
@@ -196,7 +210,7 @@ impl Attempt {
             }
             (Body::Verified(verification), Some(host), Phase::VerifyingCheckpoint) => {
                 self.verifications.insert(Party::Host(host), verification.clone());
-                self.prepare_replay(replica, settings);
+                self.prepare_replay(replica, settings)?;
             }
             (Body::Installed, Some(host), Phase::Installing) => {
                 self.installed_hosts.insert(host);
@@ -259,10 +273,26 @@ impl Attempt {
                 return Err(Abort::Refused(Cause::OtherTimeline(outside_hosts)));
             }
         }
+        // A log that was not adopted may have given the same indices to other hosts.
+        let common_count =
+            replica.joined_hosts.iter().zip(&state.joined_hosts).take_while(|(own, it)| own == it).count();
+        if replica.joined_hosts.drain(common_count..).len() > 0 {
+            return Err(Abort::StaleStatus);
+        }
+        let previous = state.get_generation().map(Arc::as_ref);
+        let absent_hosts = &list_remaining_hosts(&replica.settings, previous) - &self.members.keys().copied().collect();
+        if !absent_hosts.is_subset(&self.absent_hosts) {
+            return Err(Abort::StaleStatus);
+        }
+        if !replica.settings.is_wall_clock {
+            self.excluded_hosts =
+                previous.iter().flat_map(|it| &it.excluded_hosts).copied().chain(absent_hosts).collect();
+        }
         self.assessment = Assessment::new(replica, &state, &self.sealed_hosts, settings).map_err(Abort::Refused)?;
         if self.has_lost_entries {
             return Err(Abort::Refused(Cause::LostEntries));
         }
+        self.assessment.move_orphans(&replica.settings, &self.placement);
         match self.assessment.select_checkpoint(&state, settings) {
             Ok(checkpoint) => {
                 self.assessment.check_timeline(&replica.settings).map_err(Abort::Refused)?;
@@ -271,16 +301,22 @@ impl Attempt {
                 replica.outputs.push(Output::VerifyCheckpoint { generation, checkpoint, nodes: BTreeSet::new() });
                 self.enter_phase(replica, Phase::VerifyingCheckpoint);
             }
-            Err(cause) => self.prepare_restart(replica, cause),
+            Err(cause) => self.prepare_restart(replica, cause)?,
         }
         Ok(())
     }
 
     /// Continues once the members and the coordinator have verified the checkpoint.
-    fn prepare_replay(&mut self, replica: &mut Replica, settings: &CoordinatorSettings) {
+    fn prepare_replay(&mut self, replica: &mut Replica, settings: &CoordinatorSettings) -> Result<(), Abort> {
         let Some(settings) = settings.replay.as_ref().filter(|_| self.verifications.len() > self.members.len()) else {
-            return;
+            return Ok(());
         };
+        let has_mismatch = self.verifications.values().any(|it| !it.mismatched_nodes.is_empty());
+        if self.placement.is_planned
+            && (has_mismatch || !self.assessment.plan_moves(&replica.settings, &self.placement))
+        {
+            return Err(Abort::Unplanned);
+        }
         let Some(sources) = self.assessment.plan_replay(&self.checkpoint, &self.verifications, settings) else {
             return self.prepare_restart(replica, RestartCause::PartLost);
         };
@@ -297,9 +333,13 @@ impl Attempt {
             replica.outputs.push(Output::CountShards { generation: replica.generation, query });
             self.phase = Phase::CheckingShards;
         }
+        Ok(())
     }
 
-    fn prepare_restart(&mut self, replica: &mut Replica, cause: RestartCause) {
+    fn prepare_restart(&mut self, replica: &mut Replica, cause: RestartCause) -> Result<(), Abort> {
+        if self.placement.is_planned {
+            return Err(Abort::Unplanned);
+        }
         self.assessment.plan_restart(cause);
         self.phase = Phase::AwaitingLeaseExpiry;
         if self.assessment.needs_count(&replica.settings) {
@@ -310,16 +350,17 @@ impl Attempt {
             replica.outputs.push(Output::ListFaultyValidators { generation, time, pending_inputs });
             self.phase = Phase::ListingFaultyValidators;
         }
+        Ok(())
     }
 
     /// The first step of an attempt that changes a file.
     fn install_log(&mut self, replica: &mut Replica) {
-        let is_excluded = |host: &HostIndex| !replica.settings.is_wall_clock && !self.members.contains_key(host);
         self.log.append_entry(Entry::Generation(Arc::new(Generation {
             id: replica.generation,
             coordinator: replica.process,
             members: (*self.members).clone(),
-            excluded_hosts: replica.settings.hosts.iter().copied().filter(is_excluded).collect(),
+            excluded_hosts: self.excluded_hosts.clone(),
+            joined_hosts: replica.joined_hosts.clone(),
             build: self.assessment.build.clone(),
         })));
         replica.log = std::mem::take(&mut self.log);

@@ -15,6 +15,8 @@ const COMPLETION_TIMEOUT_TICKS: u64 = 600;
 
 #[derive(Default)]
 pub(crate) struct Checkpointer {
+    /// Whether the next checkpoint does not wait for its interval.
+    pub is_urgent: bool,
     begun_at: u64,
     timeout_count: u32,
 }
@@ -58,7 +60,8 @@ impl Checkpointer {
         let previous = state.last_begun_checkpoint;
         // After a recovery there is no checkpoint, or the next failure would repeat the same replay.
         let has_recovered = previous.generation != generation.id && start.time > 0;
-        let is_due = elapsed_ticks >= convert_to_ticks(settings.checkpoint_interval) && state.bound >= previous.time;
+        let has_interval_passed = elapsed_ticks >= convert_to_ticks(settings.checkpoint_interval);
+        let is_due = (has_interval_passed || self.is_urgent) && state.bound >= previous.time;
         let is_far = settings.checkpoint_spacing.is_some_and(|it| state.bound >= previous.time + it.due_duration);
         if !(has_recovered || is_due || is_far) {
             return None;

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::attempt::{Abort, Attempt, Phase};
+use crate::balancer::Balancer;
 use crate::cause::Cause;
 use crate::checkpointer::Checkpointer;
 use crate::detector::{FailureDetector, SILENCE_TICKS};
-use crate::generation::{Address, GenerationId};
+use crate::generation::{Address, GenerationId, list_remaining_hosts};
 use crate::input::Input;
 use crate::message::{Body, HostStatus, Message};
 use crate::output::Output;
+use crate::placement::Placement;
 use crate::quorum::{Answer, Survey};
 use crate::replica::Replica;
 use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
@@ -28,6 +30,8 @@ pub(crate) struct Coordinator {
     remaining_hosts: BTreeSet<HostIndex>,
     /// Those of them that have timed out.
     lost_hosts: BTreeSet<HostIndex>,
+    /// The hosts that have joined and answer, and were never members.
+    spare_hosts: BTreeSet<HostIndex>,
     /// It stays while its generation runs.
     attempt: Option<Attempt>,
     /// They answer, but `attempt` leaves them out. Their peers stop reporting the broken links then, which is no return.
@@ -41,6 +45,7 @@ pub(crate) struct Coordinator {
     /// The latest in the log of any process that has started a generation.
     seen_position: Option<CommitPosition>,
     checkpointer: Checkpointer,
+    balancer: Balancer,
     /// A standby that has not taken over.
     is_standing_by: bool,
 }
@@ -50,11 +55,13 @@ impl Coordinator {
         Coordinator {
             is_standing_by: settings.is_standby,
             checkpointer: Checkpointer::default(),
+            balancer: Balancer::default(),
             settings,
             statuses: BTreeMap::new(),
             detector: FailureDetector::default(),
             remaining_hosts: replica.settings.hosts.clone(),
             lost_hosts: BTreeSet::new(),
+            spare_hosts: BTreeSet::new(),
             attempt: None,
             cut_off_processes: BTreeSet::new(),
             next_attempt_at: 0,
@@ -80,7 +87,7 @@ impl Coordinator {
         if replica.has_had_generation() {
             self.seen_position = self.seen_position.max(CommitPosition::new(&replica.log.create_summary()));
         }
-        for host in replica.settings.hosts.clone() {
+        for host in replica.settings.hosts.clone().into_iter().chain(replica.list_joined_hosts()) {
             if !replica.state.get_generation().is_some_and(|it| it.excluded_hosts.contains(&host)) {
                 replica.send_message(
                     Address::Host(host),
@@ -91,12 +98,14 @@ impl Coordinator {
                     },
                 );
             } else if replica.tick.is_multiple_of(EXCLUSION_INTERVAL_TICKS) {
-                replica.send_message(Address::Host(host), Body::Exclude);
+                replica.send_message(Address::Host(host), Body::Exclude(host));
             }
         }
         self.review_hosts(replica)?;
+        self.review_placement(replica)?;
         self.advance_attempt(replica, Input::Tick)?;
         if let Some(settings) = self.settings.replay.as_ref().filter(|_| self.is_running(replica)) {
+            self.checkpointer.is_urgent = self.balancer.needs_checkpoint();
             self.checkpointer.handle_tick(replica, settings, &self.statuses);
         }
         self.check_timeout(replica)
@@ -124,7 +133,13 @@ impl Coordinator {
         }
         self.update_lost_hosts(replica);
         let statuses = Vec::from_iter(self.iter_statuses(replica).map(|(_, status)| status));
-        let mut preempted = statuses.iter().filter(|status| status.generation > replica.generation).peekable();
+        let spare_statuses = self.spare_hosts.iter().map(|host| &self.statuses[host]);
+        let mut preempted = statuses
+            .iter()
+            .copied()
+            .chain(spare_statuses)
+            .filter(|status| status.generation > replica.generation)
+            .peekable();
         let is_preempted = preempted.peek().is_some();
         if replica.has_had_generation() && preempted.any(|status| status.log.has_generation(status.generation)) {
             return Err(Cause::Replaced);
@@ -139,7 +154,13 @@ impl Coordinator {
 
             // Nothing moves on the wall clock, so a generation without a lost host would gain nothing.
             let may_keep_lost_hosts = self.is_running(replica) && replica.settings.is_wall_clock;
-            let has_lost_member = attempt.members.keys().any(|host| self.lost_hosts.contains(host));
+            let is_spare_lost =
+                |host, process| !self.spare_hosts.contains(host) || self.statuses[host].process != process;
+            let has_lost_member =
+                attempt.members.iter().any(|(host, &process)| match self.remaining_hosts.contains(host) {
+                    true => self.lost_hosts.contains(host),
+                    false => is_spare_lost(host, process),
+                });
             let has_new_process = self.iter_candidates(replica).any(|(host, process)| {
                 attempt.members.get(&host) != Some(&process) && !self.cut_off_processes.contains(&process)
             });
@@ -159,7 +180,34 @@ impl Coordinator {
             }
             return Ok(());
         }
-        if replica.tick >= self.next_attempt_at { self.begin_attempt(replica, false) } else { Ok(()) }
+        if replica.tick >= self.next_attempt_at { self.begin_attempt(replica, false, None) } else { Ok(()) }
+    }
+
+    /// Replaces a running generation if a host joins, leaves or is slow.
+    fn review_placement(&mut self, replica: &mut Replica) -> Result<(), Cause> {
+        let hosts = &self.remaining_hosts | &self.spare_hosts;
+        let is_leaving = |host: &HostIndex| self.statuses.get(host).is_some_and(|status| status.is_leaving);
+        let is_surplus = |host: &HostIndex| is_leaving(host) || self.settings.surplus_hosts.contains(host);
+        let leaving_hosts = [&is_surplus as &dyn Fn(&HostIndex) -> bool, &is_leaving]
+            .map(|is_selected| BTreeSet::from_iter(hosts.iter().copied().filter(is_selected)))
+            .into_iter()
+            .find(|selected| self.settings.replay.is_some() && *selected != hosts);
+        if leaving_hosts.is_none() && !self.is_standing_by {
+            let hosts = hosts.iter().filter(|host| is_leaving(host));
+            hosts.for_each(|&host| replica.send_message(Address::Host(host), Body::RefuseHandover));
+        }
+        self.balancer.leaving_hosts = leaving_hosts.unwrap_or_default();
+        if !self.is_running(replica) || self.settings.replay.is_none() {
+            return Ok(());
+        }
+        if self.attempt.as_ref().is_some_and(|attempt| attempt.placement.is_planned) {
+            self.balancer.reset_backoff();
+        }
+        let hosts = hosts.into_iter().filter(|&host| self.detector.is_answering(host, replica.tick));
+        let statuses = hosts.map(|host| (host, &self.statuses[&host])).collect();
+        self.balancer.measure_speeds(replica, &statuses);
+        let Some(placement) = self.balancer.plan_change(replica, &statuses) else { return Ok(()) };
+        self.begin_attempt(replica, false, Some(placement))
     }
 
     /// Returns whether most hosts, or all that answer, have timed out on the coordinator.
@@ -170,16 +218,28 @@ impl Coordinator {
         timeout_count > 0 && (timeout_count == statuses.len() || 2 * timeout_count > self.remaining_hosts.len())
     }
 
-    fn update_lost_hosts(&mut self, replica: &Replica) {
+    fn update_lost_hosts(&mut self, replica: &mut Replica) {
+        let tick = replica.tick;
+        let answering_hosts = self.statuses.keys().copied().filter(|&host| self.detector.is_answering(host, tick));
         let generation = if self.is_running(replica) {
             replica.state.get_generation().cloned()
         } else {
             let own_log = replica.log.create_summary();
-            let hosts = self.statuses.keys().copied().filter(|&host| self.detector.is_answering(host, replica.tick));
-            self.create_survey(replica, &own_log, hosts).get_latest_log().started_generation.clone()
+            let survey = self.create_survey(replica, &own_log, answering_hosts.clone());
+            let LogSummary { started_generation, later_generations, .. } = survey.get_latest_log();
+            started_generation.iter().chain(later_generations).for_each(|it| replica.learn_hosts(&it.joined_hosts));
+            started_generation.clone()
         };
-        self.remaining_hosts.clone_from(&replica.settings.hosts);
-        self.remaining_hosts.retain(|host| generation.as_ref().is_none_or(|it| !it.excluded_hosts.contains(host)));
+        self.remaining_hosts = list_remaining_hosts(&replica.settings, generation.as_deref());
+        // A process that has started in an unknown generation is of another timeline.
+        let is_spare = |host: &HostIndex| {
+            generation.as_ref().is_some_and(|it| !it.excluded_hosts.contains(host))
+                && !self.remaining_hosts.contains(host)
+                && replica.list_joined_hosts().contains(host)
+                && !self.statuses[host].has_started
+        };
+        self.spare_hosts = answering_hosts.filter(is_spare).collect();
+        replica.list_joined_hosts().for_each(|host| self.detector.add_host(host, tick));
         // No peer talks to a process that has not been sealed.
         for (&host, _) in self.statuses.iter().filter(|(_, status)| status.generation == GenerationId::default()) {
             self.detector.reset_links(host);
@@ -188,8 +248,14 @@ impl Coordinator {
         self.lost_hosts = self.detector.list_lost_hosts(&self.remaining_hosts, timeout_ticks, replica.tick);
     }
 
-    fn begin_attempt(&mut self, replica: &mut Replica, must_stop_all_nodes: bool) -> Result<(), Cause> {
-        let members = BTreeMap::from_iter(self.iter_candidates(replica));
+    fn begin_attempt(
+        &mut self,
+        replica: &mut Replica,
+        must_stop_all_nodes: bool,
+        planned_placement: Option<Placement>,
+    ) -> Result<(), Cause> {
+        let departing_hosts = planned_placement.as_ref().map(|it| it.departing_hosts.clone()).unwrap_or_default();
+        let mut members = BTreeMap::from_iter(self.iter_candidates(replica));
         let absent_hosts = &self.remaining_hosts - &members.keys().copied().collect();
         if members.is_empty() || !absent_hosts.is_subset(&self.lost_hosts) {
             if replica.tick >= SILENCE_TICKS {
@@ -197,6 +263,12 @@ impl Coordinator {
             }
             return Ok(());
         }
+        // Its log may show that those of all others are old copies.
+        if !replica.has_had_generation() && self.detector.has_unheard_host(replica.tick) {
+            return Ok(());
+        }
+        members.extend(self.spare_hosts.iter().map(|&host| (host, self.statuses[&host].process)));
+        members.retain(|host, _| !departing_hosts.contains(host));
         let own_log = replica.log.create_summary();
         let survey = self.create_survey(replica, &own_log, members.keys().copied());
         let latest_log = survey.get_latest_log();
@@ -219,7 +291,18 @@ impl Coordinator {
         let cut_off_hosts = self.iter_statuses(replica).filter(|(host, _)| !members.contains_key(host));
         self.cut_off_processes = cut_off_hosts.map(|(_, status)| status.process).collect();
         self.unconfirmed_refusal = None;
-        self.attempt = Some(Attempt::begin(replica, generation, members, stopping_hosts, self.seen_position));
+        let placement = planned_placement
+            .unwrap_or_else(|| self.balancer.create_placement(&replica.settings, &members.keys().copied().collect()));
+        let absent_hosts = &absent_hosts | &departing_hosts;
+        self.attempt = Some(Attempt::begin(
+            replica,
+            generation,
+            members,
+            stopping_hosts,
+            self.seen_position,
+            absent_hosts,
+            placement,
+        ));
         Ok(())
     }
 
@@ -245,12 +328,17 @@ impl Coordinator {
             }
             return Ok(());
         };
-        (self.attempt, self.next_attempt_at) = (None, replica.tick + BACKOFF_TICKS);
+        let was_planned = attempt.placement.is_planned;
+        (self.attempt, self.next_attempt_at) = (None, replica.tick + if was_planned { 0 } else { BACKOFF_TICKS });
         match abort {
-            Abort::StaleStatus => Ok(()),
+            Abort::Refused(Cause::TooFewShards { error, .. }) if was_planned => {
+                replica.outputs.push(Output::PostponeMoves(error));
+                Ok(())
+            }
+            Abort::StaleStatus | Abort::Unplanned => Ok(()),
             Abort::StopAllNodes => {
                 self.update_lost_hosts(replica);
-                self.begin_attempt(replica, true)
+                self.begin_attempt(replica, true, None)
             }
             Abort::Refused(cause) => self.handle_refusal(replica, cause),
         }
@@ -267,7 +355,10 @@ impl Coordinator {
     /// A `resume` that has heard every host fails at once. A running run gives the user time to restart a host.
     fn handle_refusal(&mut self, replica: &mut Replica, cause: Cause) -> Result<(), Cause> {
         let is_resuming = !replica.has_had_generation() && !self.settings.is_standby;
-        if cause == Cause::Replaced || (is_resuming && self.lost_hosts.is_empty()) {
+        let is_silent = |host: &HostIndex| !self.detector.is_answering(*host, replica.tick);
+        let awaits_spare =
+            matches!(&cause, Cause::NoMajority(hosts) if hosts.difference(&self.remaining_hosts).any(is_silent));
+        if cause == Cause::Replaced || (is_resuming && self.lost_hosts.is_empty() && !awaits_spare) {
             return Err(cause);
         }
         self.report_wait(replica, cause);

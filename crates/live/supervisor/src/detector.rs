@@ -13,6 +13,8 @@ type Link = [HostIndex; 2];
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     answer_ticks: BTreeMap<HostIndex, u64>,
+    /// When the coordinator learned of each host that has joined. It has polled the others from tick 0 on.
+    first_ticks: BTreeMap<HostIndex, u64>,
     /// The tick at which each was first reported.
     broken_links: BTreeMap<Link, u64>,
     /// The hosts that have timed out and have not returned, also while another broken link defers their failover.
@@ -22,6 +24,17 @@ pub(crate) struct FailureDetector {
 }
 
 impl FailureDetector {
+    pub fn add_host(&mut self, host: HostIndex, tick: u64) {
+        self.first_ticks.entry(host).or_insert(tick);
+    }
+
+    /// Returns whether a host that has joined may not have had the time for its first answer.
+    pub fn has_unheard_host(&self, tick: u64) -> bool {
+        self.first_ticks
+            .iter()
+            .any(|(host, first)| !self.answer_ticks.contains_key(host) && tick - first < SILENCE_TICKS)
+    }
+
     pub fn record_answer(&mut self, host: HostIndex, silent_peers: &BTreeSet<HostIndex>, tick: u64) {
         self.answer_ticks.insert(host, tick);
         self.broken_links.retain(|[reporter, peer], _| *reporter != host || silent_peers.contains(peer));
@@ -61,7 +74,8 @@ impl FailureDetector {
         if !cut_hosts.iter().all(|host| unexplained_links.extract_if(.., |link| link.contains(host)).count() > 0) {
             cut_hosts.clear();
         }
-        let has_timed_out = |host: &HostIndex| tick - self.answer_ticks.get(host).unwrap_or(&0) >= timeout_ticks;
+        let get_last_tick = |host| self.answer_ticks.get(&host).or(self.first_ticks.get(&host)).unwrap_or(&0);
+        let has_timed_out = |host: &HostIndex| tick - get_last_tick(*host) >= timeout_ticks;
         let silent_hosts = hosts.iter().copied().filter(has_timed_out);
         let failed_hosts = BTreeSet::from_iter(silent_hosts.clone().chain(select_cut_hosts(timed_out_links)));
         let lost_hosts = BTreeSet::from_iter(silent_hosts.chain(cut_hosts));

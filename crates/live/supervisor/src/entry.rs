@@ -9,7 +9,7 @@ use slotsim_types::{Nanos, NodeId, Slot};
 use crate::checkpoint::{Checkpoint, CheckpointId, PartHolders};
 use crate::failure::Failure;
 use crate::generation::Generation;
-use crate::settings::{HostIndex, ProcessId};
+use crate::settings::{HostIndex, JoinedHost, ProcessId};
 
 /// Starts a generation.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -95,6 +95,9 @@ pub enum LossCause {
     /// Only a refusal names it, because it is unknown which of these stores had more.
     #[error("older than the last saved slot")]
     Lagging,
+    /// The host has handed the node over.
+    #[error("left on the previous host")]
+    Moved,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,6 +134,7 @@ pub(crate) enum Entry {
     CompleteCheckpoint(Arc<Checkpoint>),
     /// A node has saved this slot, so a quorum has a durable lock on a later block.
     SavedSlot(Slot),
+    Join(Arc<JoinedHost>),
 }
 
 impl Entry {
@@ -140,6 +144,6 @@ impl Entry {
 
     /// Returns whether its proposal ends with the generation.
     pub fn is_of_one_generation(&self) -> bool {
-        !matches!(self, Entry::Bound(_) | Entry::Input(_))
+        !matches!(self, Entry::Bound(_) | Entry::Input(_) | Entry::Join(_))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::settings::{HostIndex, ProcessId};
+use crate::settings::{HostIndex, JoinedHost, ProcessId, Settings};
 
 const MAX_VOTING_HOST_COUNT: usize = 5;
 
@@ -39,6 +39,8 @@ pub struct Generation {
     pub excluded_hosts: BTreeSet<HostIndex>,
     /// The build of all its processes. `None` if they have several, or run on the wall clock.
     pub build: Option<String>,
+    /// The hosts that had joined before, so that a process which lacks those entries can reach the members.
+    pub joined_hosts: Vec<JoinedHost>,
 }
 
 impl Generation {
@@ -54,4 +56,10 @@ impl Generation {
     pub(crate) fn iter_addresses(&self) -> impl Iterator<Item = Address> {
         self.members.keys().copied().map(Address::Host).chain([Address::Coordinator(self.coordinator)])
     }
+}
+
+/// Returns the hosts whose nodes have not moved away by `generation`. On the wall clock some may not be members.
+pub(crate) fn list_remaining_hosts(settings: &Settings, generation: Option<&Generation>) -> BTreeSet<HostIndex> {
+    let Some(generation) = generation else { return settings.hosts.clone() };
+    settings.hosts.difference(&generation.excluded_hosts).chain(generation.members.keys()).copied().collect()
 }

@@ -7,13 +7,16 @@ use crate::checkpoint::Verification;
 use crate::generation::Address;
 use crate::input::Input;
 use crate::log::Span;
-use crate::message::{Body, HostStatus, Message, SealedHost};
+use crate::message::{Body, HostLoad, HostStatus, Message, SealedHost};
 use crate::output::Output;
 use crate::replica::Replica;
 use crate::settings::HostIndex;
 use crate::store::StoreVersions;
 use crate::summary::LogSummary;
 use crate::witness::Witnesses;
+
+/// A leaving host waits this long for a silent coordinator.
+const HANDOVER_SILENCE_TICKS: u64 = 50;
 
 #[derive(Default)]
 pub(crate) struct Host {
@@ -33,6 +36,8 @@ pub(crate) struct Host {
     coordinator_heard_at: u64,
     silent_peers: BTreeSet<HostIndex>,
     witnesses: Witnesses,
+    load: Option<HostLoad>,
+    is_leaving: bool,
 }
 
 impl Host {
@@ -57,6 +62,11 @@ impl Host {
             {
                 self.verification = Some(Verification { intact_parts, mismatched_nodes });
                 self.answer_verification(replica);
+            }
+            Input::Load(load) => self.load = Some(load),
+            Input::Leave => self.is_leaving = true,
+            Input::Tick if replica.tick - self.coordinator_heard_at >= HANDOVER_SILENCE_TICKS => {
+                self.refuse_handover(replica)
             }
             Input::StoreVersions(versions) => publish_versions(replica, versions),
             // A wall clock does not wait for a link.
@@ -87,12 +97,14 @@ impl Host {
                     silent_peers: self.silent_peers.clone(),
                     needs_recovery: replica.needs_recovery,
                     stored_parts: replica.stored_parts.clone(),
+                    load: self.load,
+                    is_leaving: self.is_leaving,
                     coordinator_silence_ticks: replica.tick - self.coordinator_heard_at,
                 };
                 replica.send_message(from, Body::Status(Box::new(status)));
             }
             Body::Seal { .. } if is_current => self.answer_seal(replica),
-            Body::Seal { members, must_stop_nodes }
+            Body::Seal { members, joined_hosts, must_stop_nodes }
                 if generation > replica.generation && members.values().any(|&process| process == replica.process) =>
             {
                 self.is_running = (self.is_running || replica.is_started()) && !must_stop_nodes;
@@ -100,6 +112,7 @@ impl Host {
                 (self.is_verifying, self.verification, self.coordinator_heard_at) = (false, None, replica.tick);
                 self.versions_at_seal.clone_from(&replica.recorded_versions);
                 replica.seal_log(generation);
+                replica.learn_hosts(&joined_hosts);
                 let members = Arc::unwrap_or_clone(members);
                 replica.outputs.push(Output::Fence { generation, members, must_stop_nodes });
             }
@@ -120,9 +133,16 @@ impl Host {
                     self.continue_installation(replica, from);
                 }
             }
-            Body::Exclude if generation >= replica.generation => replica.outputs.push(Output::Exit),
+            Body::Exclude(host) if generation >= replica.generation && replica.address == Address::Host(host) => {
+                replica.outputs.push(Output::Exit)
+            }
+            Body::RefuseHandover => self.refuse_handover(replica),
             _ => replica.handle_message(message),
         }
+    }
+
+    fn refuse_handover(&mut self, replica: &mut Replica) {
+        replica.outputs.extend(std::mem::take(&mut self.is_leaving).then_some(Output::RefuseHandover));
     }
 
     fn answer_seal(&self, replica: &mut Replica) {

@@ -9,8 +9,8 @@ use crate::checkpoint::{CheckpointId, PartDigest, Party};
 use crate::failure::Failure;
 use crate::generation::GenerationId;
 use crate::log::Log;
-use crate::message::Message;
-use crate::settings::HostIndex;
+use crate::message::{HostLoad, Message};
+use crate::settings::{HostIndex, JoinedHost};
 use crate::store::{Inventory, StoreVersions};
 
 #[derive(Clone, Debug)]
@@ -28,6 +28,8 @@ pub enum Input {
         /// See [`InputEntry::is_transient`](crate::InputEntry::is_transient).
         is_transient: bool,
     },
+    /// Appends the host to the log exactly once, which gives it an index. Only a run that can replay admits it.
+    Join(JoinedHost),
     /// Asks for a bound of at least this time.
     RequestBound(Nanos),
     /// Asks for a new generation, because a store or a part is not as it was validated.
@@ -66,6 +68,11 @@ pub enum Input {
     ReportSavedSlot(Slot),
     /// Host: the members that its nodes' messages do not reach now.
     SilentPeers(BTreeSet<HostIndex>),
+    /// Host: its recent load. No nodes are moved for a join, a leave or a slow host until every member has reported one.
+    Load(HostLoad),
+    /// Host: asks the other hosts to take its nodes. [`Output::Exit`](crate::Output::Exit) or
+    /// [`Output::RefuseHandover`](crate::Output::RefuseHandover) follows.
+    Leave,
     /// Host: its directory has other contents than at its start, as after a late mount. A driver sends this only before the
     /// first [`Output::WriteLog`](crate::Output::WriteLog).
     DirectoryChanged(StoredState),

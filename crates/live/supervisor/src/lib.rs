@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod attempt;
+mod balancer;
 mod cause;
 mod checkpoint;
 mod checkpointer;
@@ -23,11 +24,13 @@ mod lineage;
 mod log;
 mod message;
 mod output;
+mod placement;
 mod publication;
 mod quorum;
 mod replica;
 mod settings;
 mod snapshot;
+mod speed;
 mod state;
 mod store;
 mod summary;
@@ -48,13 +51,13 @@ use crate::host::Host;
 pub use crate::input::{Input, StoredState};
 pub use crate::lineage::Lineage;
 pub use crate::log::{InvalidWrite, Log, LogWrite};
-pub use crate::message::{Message, SnapshotMessage};
+pub use crate::message::{HostLoad, Message, SnapshotMessage};
 pub use crate::output::{Output, ShardQuery};
 use crate::publication::Publication;
 use crate::replica::Replica;
 pub use crate::settings::{
-    CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, ProcessId, ReplaySettings,
-    Settings, TICK_INTERVAL,
+    CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, JoinedHost, ProcessId,
+    ReplaySettings, Settings, TICK_INTERVAL,
 };
 pub use crate::store::{Inventory, StoreReport, StoreVersion, StoreVersions};
 
@@ -65,7 +68,7 @@ pub struct Supervisor {
 }
 
 enum Role {
-    Host(Host),
+    Host(Box<Host>),
     Coordinator(Box<Coordinator>),
     /// After [`Output::Exit`] or [`Output::Stop`].
     Ended,
@@ -74,7 +77,7 @@ enum Role {
 impl Supervisor {
     pub fn create_host(settings: Settings, host: HostIndex, process: ProcessId, stored: StoredState) -> Supervisor {
         let replica = Replica::new(settings, Address::Host(host), process, stored.log, stored.recorded_versions);
-        Supervisor { replica, role: Role::Host(Host::default()), publication: Publication::default() }
+        Supervisor { replica, role: Role::Host(Box::default()), publication: Publication::default() }
     }
 
     pub fn create_coordinator(
@@ -111,6 +114,7 @@ impl Supervisor {
                     is_transient,
                 }));
             }
+            (Input::Join(host), _) => replica.request_join(host),
             (Input::RequestBound(time), _) => replica.add_superseding_proposal(Entry::Bound(time)),
             (Input::ReportSavedSlot(slot), _) if replica.is_started() => {
                 replica.add_superseding_proposal(Entry::SavedSlot(slot));

@@ -13,7 +13,7 @@ use crate::entry::{Entry, InputEntry};
 use crate::failure::Failure;
 use crate::generation::{Address, GenerationId};
 use crate::log::{CommittedBatch, Span};
-use crate::settings::{HostIndex, ProcessId};
+use crate::settings::{HostIndex, JoinedHost, ProcessId};
 use crate::snapshot::{FetchPosition, SnapshotBatch};
 use crate::store::{Inventory, StoreVersions};
 use crate::summary::LogSummary;
@@ -62,6 +62,7 @@ pub(crate) enum Body {
     /// The coordinator asks a host to accept nothing more from older generations.
     Seal {
         members: Arc<BTreeMap<HostIndex, ProcessId>>,
+        joined_hosts: Arc<[JoinedHost]>,
         must_stop_nodes: bool,
     },
     Sealed(Arc<SealedHost>),
@@ -78,8 +79,9 @@ pub(crate) enum Body {
         suffix: Span,
     },
     Installed,
-    /// The recipient's nodes have moved.
-    Exclude,
+    /// The nodes of this host have moved. Another host may have its address by now.
+    Exclude(HostIndex),
+    RefuseHandover,
 
     Propose(Entry),
     Paxos(Box<PaxosMessage>),
@@ -106,8 +108,19 @@ pub(crate) struct HostStatus {
     pub silent_peers: BTreeSet<HostIndex>,
     pub needs_recovery: bool,
     pub stored_parts: StoredParts,
+    pub load: Option<HostLoad>,
+    pub is_leaving: bool,
     /// For how long only standbys have polled.
     pub coordinator_silence_ticks: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HostLoad {
+    pub generation: GenerationId,
+    /// Whether its nodes replay, or any of their stores is being rebuilt.
+    pub is_rebuilding: bool,
+    /// The fraction of the wall time in which its validators had work. `None` during a replay.
+    pub busy_share: Option<f32>,
 }
 
 /// All that a recovery needs to know about one host.

@@ -11,7 +11,7 @@ use crate::generation::{Address, GenerationId};
 use crate::lineage::Lineage;
 use crate::log::LogWrite;
 use crate::message::{Message, SnapshotMessage};
-use crate::settings::{HostIndex, ProcessId};
+use crate::settings::{HostIndex, JoinedHost, ProcessId};
 
 #[derive(Clone, Debug)]
 pub enum Output {
@@ -22,6 +22,8 @@ pub enum Output {
     Send { to: Address, message: Message },
     /// Read a batch of the archived inputs from [`SnapshotMessage::get_input_range`], and send the message with it.
     SendSnapshot { to: Address, message: SnapshotMessage },
+    /// The hosts that have joined, in the order of their indices. It precedes every output that names one of them.
+    LearnHosts(Vec<JoinedHost>),
     /// A committed input. A process gets all of them, from the run's first on, each before any bound that reaches its time.
     /// Their times never decrease. It may miss the transient inputs of other processes.
     ApplyInput(InputEntry),
@@ -46,6 +48,8 @@ pub enum Output {
     Fence { generation: GenerationId, members: BTreeMap<HostIndex, ProcessId>, must_stop_nodes: bool },
     /// Host: the run continues without this process. End the nodes and exit.
     Exit,
+    /// Host: no other host or no coordinator remains to answer [`Input::Leave`](crate::Input::Leave).
+    RefuseHandover,
 
     /// Coordinator: answer with the validators that are Byzantine, or whose disks a fault damages at `time` or later. The
     /// answer must include the effect of `pending_inputs`, which have not been in an `ApplyInput` yet.
@@ -55,6 +59,10 @@ pub enum Output {
     CheckShards { generation: GenerationId, holders: BTreeSet<NodeId>, node_hosts: Vec<HostIndex> },
     /// Coordinator: like `CheckShards`, for a replay.
     CountShards { generation: GenerationId, query: Box<ShardQuery> },
+    /// Coordinator: the hosts for which the others wait most of the time have changed.
+    SlowHosts(BTreeSet<HostIndex>),
+    /// Coordinator: the nodes stay on their hosts for now, because too few shards would remain.
+    PostponeMoves(String),
     /// Standby: it has sealed the hosts, and is the coordinator from now on.
     TakeOver,
     /// Coordinator: the cause for which the recovery waits has changed. `Start` ends the wait.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cause::Cause;
-use crate::generation::{Address, Generation};
+use crate::generation::{Address, Generation, list_remaining_hosts};
 use crate::settings::{HostIndex, ProcessId, Settings};
 use crate::summary::LogSummary;
 
@@ -72,8 +72,8 @@ impl<'a> Survey<'a> {
     ) -> Result<(), Cause> {
         self.check_single_timeline()?;
         let mut missing_hosts = BTreeSet::new();
-        let list_silent_hosts = |excluded_hosts: &BTreeSet<HostIndex>| {
-            let hosts = settings.hosts.difference(excluded_hosts).copied();
+        let list_silent_hosts = |generation: Option<&Generation>| {
+            let hosts = list_remaining_hosts(settings, generation).into_iter();
             BTreeSet::from_iter(
                 hosts.filter(|it| !self.processes.contains_key(it) && !declared_lost_hosts.contains(it)),
             )
@@ -81,11 +81,11 @@ impl<'a> Survey<'a> {
         for generation in latest_log.started_generation.iter().chain(&latest_log.later_generations) {
             // A new process may run from an old copy, so it is no witness. Among all hosts, one current disk is enough.
             if !is_majority(generation, |voter| self.is_same_process(generation, voter)) {
-                missing_hosts.extend(list_silent_hosts(&generation.excluded_hosts));
+                missing_hosts.extend(list_silent_hosts(Some(generation)));
             }
         }
         let Some(generation) = &latest_log.started_generation else {
-            let silent_hosts = list_silent_hosts(&BTreeSet::new());
+            let silent_hosts = list_silent_hosts(None);
             return if silent_hosts.is_empty() { Ok(()) } else { Err(Cause::SilentHosts(silent_hosts)) };
         };
         let is_declared_lost = |voter| matches!(voter, Address::Host(host) if declared_lost_hosts.contains(&host));

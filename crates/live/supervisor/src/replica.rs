@@ -1,5 +1,6 @@
 //! The part of the supervisor that every process has: its copy of the log, its proposals and its outputs.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::checkpoint::{CheckpointId, StoredParts};
@@ -10,7 +11,7 @@ use crate::generation::{Address, Generation, GenerationId};
 use crate::log::Log;
 use crate::message::{Body, Message, SnapshotMessage};
 use crate::output::Output;
-use crate::settings::{ProcessId, Settings};
+use crate::settings::{HostIndex, JoinedHost, ProcessId, Settings};
 use crate::snapshot::{FetchPosition, SnapshotBatch};
 use crate::state::{INITIAL_BOUND, LogState};
 use crate::store::StoreVersions;
@@ -36,6 +37,8 @@ pub(crate) struct Replica {
     pub state: LogState,
     /// The process takes part in no earlier generation.
     pub generation: GenerationId,
+    /// The longest list that this process has seen. It may be ahead of `state`.
+    pub joined_hosts: Vec<JoinedHost>,
     pub recorded_versions: StoreVersions,
     pub stored_parts: StoredParts,
     pub failure_record: FailureRecord,
@@ -69,6 +72,7 @@ impl Replica {
     pub fn new(settings: Settings, address: Address, process: ProcessId, log: Log, versions: StoreVersions) -> Replica {
         Replica {
             state: LogState::new(&settings),
+            joined_hosts: settings.joined_hosts.clone(),
             settings,
             address,
             process,
@@ -145,6 +149,25 @@ impl Replica {
         if !self.iter_proposals().any(|proposal| includes_entry(proposal, &entry)) {
             self.proposals.retain(|(proposal, _)| !includes_entry(&entry, proposal));
             self.add_proposal(entry);
+        }
+    }
+
+    pub fn request_join(&mut self, host: JoinedHost) {
+        let entry = Entry::Join(Arc::new(host));
+        if !self.state.contains_entry(&entry) && !self.iter_proposals().any(|it| *it == entry) {
+            self.add_proposal(entry);
+        }
+    }
+
+    pub fn list_joined_hosts(&self) -> Range<HostIndex> {
+        self.settings.initial_host_count..self.settings.initial_host_count + self.joined_hosts.len()
+    }
+
+    /// `hosts` are from committed entries. They replace a list of another timeline.
+    pub fn learn_hosts(&mut self, hosts: &[JoinedHost]) {
+        if !self.joined_hosts.starts_with(hosts) {
+            self.joined_hosts = hosts.to_vec();
+            self.outputs.push(Output::LearnHosts(hosts.to_vec()));
         }
     }
 
@@ -298,6 +321,9 @@ impl Replica {
         let (previous_begun_id, previous_complete_id) =
             (self.state.last_begun_checkpoint, self.state.checkpoint.as_ref().map(|it| it.id));
         let mut inputs = self.log.advance_state(&mut self.state, self.log.get_committed_length());
+        if !self.joined_hosts.starts_with(&self.state.joined_hosts) {
+            self.learn_hosts(&self.state.joined_hosts.clone());
+        }
         // A snapshot may have dropped a transient input of this process.
         for (entry, _) in self.proposals.iter().filter(|(entry, _)| self.state.contains_entry(entry)) {
             if let Entry::Input(input @ InputEntry { is_transient: true, .. }) = entry

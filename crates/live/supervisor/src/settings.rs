@@ -1,8 +1,10 @@
 //! The constants of a run that the supervisor needs.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use slotsim_types::{Config, Nanos, NodeId};
 
 /// The interval between two [`Input::Tick`](crate::Input::Tick).
@@ -30,15 +32,35 @@ impl CheckpointSpacing {
     }
 }
 
-/// The position of a host in `--hosts`.
+/// The position of a host in `--hosts`. The hosts that join get the following indices, and none is used twice.
 pub type HostIndex = usize;
 /// A random number that a process draws at its start.
 pub type ProcessId = u64;
 
+/// A host that was added to the running run. It is a *spare* until a generation has it as a member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinedHost {
+    /// Random, so that a repeated request gets the same index.
+    pub id: u64,
+    pub name: String,
+    pub address: SocketAddr,
+}
+
+/// `resume` can give a host another name and address than the log has.
+impl PartialEq for JoinedHost {
+    fn eq(&self, other: &JoinedHost) -> bool {
+        self.id == other.id
+    }
+}
+
 /// Describes the run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Settings {
     pub validator_count: u32,
+    /// The index of the first host that joins.
+    pub initial_host_count: usize,
+    /// The hosts that this process knows to have joined.
+    pub joined_hosts: Vec<JoinedHost>,
     /// The hosts before the log's first entry.
     pub hosts: BTreeSet<HostIndex>,
     /// The host of each node before the log's first entry.
@@ -60,6 +82,8 @@ pub struct CoordinatorSettings {
     pub lease_duration: Duration,
     /// `--lost-hosts`: this coordinator's first generation does not need the logs of these hosts.
     pub declared_lost_hosts: BTreeSet<HostIndex>,
+    /// These hosts hand over their nodes without having asked for that.
+    pub surplus_hosts: BTreeSet<HostIndex>,
     /// A protocol time that the run's recorded events have reached.
     pub reached_time: Option<Nanos>,
     /// `None` on the wall clock.

@@ -10,7 +10,7 @@ use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan};
 use crate::entry::{Entry, InputEntry, Start};
 use crate::generation::{Generation, GenerationId};
 use crate::lineage::Lineage;
-use crate::settings::{ProcessId, Settings};
+use crate::settings::{JoinedHost, ProcessId, Settings};
 
 /// The bound of a run whose clock has never been allowed to start.
 pub(crate) const INITIAL_BOUND: Nanos = -1;
@@ -29,6 +29,7 @@ pub(crate) struct LogState {
     /// `saved_slot` at the last `Start`.
     pub saved_slot_at_start: Slot,
     pub lineage: Lineage,
+    pub joined_hosts: Vec<JoinedHost>,
     /// The generation in which each node last lost its store.
     pub loss_generations: BTreeMap<NodeId, GenerationId>,
     /// The last complete checkpoint, unless nodes have restarted from their disks since.
@@ -72,6 +73,7 @@ impl LogState {
             saved_slot: Slot::GENESIS,
             saved_slot_at_start: Slot::GENESIS,
             lineage: Lineage { generations: Vec::new(), node_hosts: settings.node_hosts.clone() },
+            joined_hosts: Vec::new(),
             loss_generations: BTreeMap::new(),
             checkpoint: Some(Checkpoint::default()),
             pending_checkpoint: None,
@@ -107,6 +109,7 @@ impl LogState {
                 (self.checkpoint, self.pending_checkpoint) = (Some((**checkpoint).clone()), None);
                 self.incomplete_nodes.clear();
             }
+            Entry::Join(host) => self.joined_hosts.push((**host).clone()),
             Entry::Bound(time) => self.bound = *time,
             Entry::SavedSlot(slot) => self.saved_slot = *slot,
             Entry::Input(input) => {
@@ -138,6 +141,7 @@ impl LogState {
             Entry::Generation(_) | Entry::Start(_) => false,
             Entry::BeginCheckpoint { previous, .. } => *previous != self.last_begun_checkpoint,
             Entry::CompleteCheckpoint(it) => self.pending_checkpoint.as_ref().is_none_or(|plan| plan.id != it.id),
+            Entry::Join(host) => self.joined_hosts.iter().any(|it| it.id == host.id),
             Entry::Bound(time) => *time <= self.bound,
             Entry::SavedSlot(slot) => *slot <= self.saved_slot,
             Entry::Input(input) => {

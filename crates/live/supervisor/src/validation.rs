@@ -10,6 +10,7 @@ use crate::checkpoint::{Checkpoint, PartHolders, Party, Verification, select_hol
 use crate::entry::{LossCause, NodeMove, Replay, RestartCause, Start, StartMode};
 use crate::failure::Failure;
 use crate::message::SealedHost;
+use crate::placement::Placement;
 use crate::replica::Replica;
 use crate::settings::{CoordinatorSettings, HostIndex, ReplaySettings, Settings};
 use crate::state::LogState;
@@ -41,6 +42,7 @@ pub(crate) struct Assessment {
     pub start_time: Nanos,
     pub node_hosts: Vec<HostIndex>,
     pub losses: HostLosses,
+    moves: Vec<NodeMove>,
     /// See [`Generation::build`](crate::Generation::build).
     pub build: Option<String>,
     mode: StartMode,
@@ -181,6 +183,28 @@ impl Assessment {
         self.losses.retain(|_, nodes| !nodes.is_empty());
     }
 
+    /// Assigns the nodes of the hosts that are not members.
+    pub fn move_orphans(&mut self, settings: &Settings, placement: &Placement) {
+        // On the wall clock nodes have fixed addresses, so they stay down until their host returns.
+        if !settings.is_wall_clock {
+            self.moves = placement.list_orphan_moves(&self.node_hosts, &self.members);
+        }
+    }
+
+    /// Adds the moves of a planned `placement`. Returns false if any store is not intact, because they discard further ones.
+    pub fn plan_moves(&mut self, settings: &Settings, placement: &Placement) -> bool {
+        if !self.incomplete_nodes.is_empty() || self.losses.keys().any(|it| !placement.departing_hosts.contains(it)) {
+            return false;
+        }
+        if placement.departing_hosts.is_empty() {
+            self.moves = placement.list_balancing_moves(settings, &self.node_hosts, &self.members);
+        }
+        for it in &self.moves {
+            self.losses.entry(it.from_host).or_default().insert(it.node, LossCause::Moved);
+        }
+        true
+    }
+
     fn list_lost_nodes(&self) -> BTreeSet<NodeId> {
         self.losses.values().flat_map(BTreeMap::keys).copied().collect()
     }
@@ -251,7 +275,7 @@ impl Assessment {
         // Only hosts serve parts.
         holders.retain(|owner, _| sources[owner].iter().any(|party| *party != Party::Coordinator));
         let mut node_hosts = self.node_hosts.clone();
-        list_moves(&self.node_hosts, &self.members).iter().for_each(|it| node_hosts[it.node.as_usize()] = it.to_host);
+        self.moves.iter().for_each(|it| node_hosts[it.node.as_usize()] = it.to_host);
         for (&owner, host) in self.part_owners.iter().zip(node_hosts) {
             holders.entry(Party::Host(owner)).and_modify(|parties| _ = parties.insert(Party::Host(host)));
         }
@@ -324,44 +348,16 @@ impl Assessment {
 
     pub fn create_start(&self, settings: &Settings) -> Start {
         let mut losses = BTreeMap::from_iter(self.losses.values().flatten().map(|(&node, &cause)| (node, cause)));
-        let mut moves = Vec::new();
         if settings.is_wall_clock {
-            // Nodes have fixed addresses there, so they stay down until their host returns.
             losses.retain(|_, cause| *cause != LossCause::HostSilent);
-        } else {
-            moves = list_moves(&self.node_hosts, &self.members);
         }
         Start {
             time: self.start_time,
             restarted_hosts: self.restarted_hosts.clone(),
             losses,
-            moves,
+            moves: self.moves.clone(),
             failures: self.failures.clone(),
             mode: self.mode.clone(),
         }
-    }
-}
-
-/// Assigns each node that no host of `members` has in `node_hosts` to the member with the fewest nodes.
-fn list_moves(node_hosts: &[HostIndex], members: &BTreeSet<HostIndex>) -> Vec<NodeMove> {
-    let count_nodes = |&member| (node_hosts.iter().filter(|&&host| host == member).count(), member);
-    let mut node_counts: BTreeSet<_> = members.iter().map(count_nodes).collect();
-    let move_node = |(node, &from_host)| {
-        let (count, to_host) = node_counts.pop_first().expect("a generation has a member");
-        node_counts.insert((count + 1, to_host));
-        NodeMove { node, from_host, to_host }
-    };
-    (0..).map(NodeId).zip(node_hosts).filter(|(_, host)| !members.contains(host)).map(move_node).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn nodes_move_to_the_members_with_the_fewest_nodes() {
-        let moves = list_moves(&[0, 0, 0, 1, 2, 2, 2, 2], &[0, 1].into());
-        let targets = Vec::from_iter(moves.iter().map(|it| (it.node.0, it.from_host, it.to_host)));
-        assert_eq!(targets, [(4, 2, 1), (5, 2, 1), (6, 2, 0), (7, 2, 1)]);
     }
 }

@@ -59,7 +59,7 @@ impl ProtocolClock {
         let table = Arc::new(plan.clock_table_path.as_deref().map_or_else(ClockTable::create, ClockTable::open)?);
         let window = create_window(config, scenario);
         let settings = SwitchSettings {
-            window: Arc::new(if plan.get_host_count() > 1 { window.without_steps() } else { window }),
+            window: Arc::new(if cluster.is_some() { window.without_steps() } else { window }),
             slot_duration: config.timing.slot_duration,
             is_paced: plan.clock == ClockMode::Paced,
             core_count: thread::available_parallelism()?.get(),
@@ -94,10 +94,10 @@ impl ProtocolClock {
     /// Connects host `host_index` to the other members, and refuses every other process from now on.
     pub fn connect_members(&self, members: &BTreeMap<usize, u64>, host_index: usize) {
         let Some((mesh, cluster)) = &self.mesh else { return };
-        let create_peer = |(index, &address)| {
+        let create_peer = |(index, address)| {
             let &process_id = members.get(&index).filter(|_| index != host_index)?;
             Some(Peer { address, process_id })
         };
-        mesh.set_peers(&cluster.host_addresses.iter().enumerate().map(create_peer).collect::<Vec<_>>());
+        mesh.set_peers(&cluster.list_host_addresses().into_iter().enumerate().map(create_peer).collect::<Vec<_>>());
     }
 }

@@ -172,9 +172,7 @@ impl JobContext {
     /// Iterates over clients of the other hosts among `parties`.
     pub fn iter_peer_clients(&self, parties: Option<&BTreeSet<Party>>) -> impl Iterator<Item = Client> {
         parties.into_iter().flatten().filter_map(|&party| match (party, &self.bundle) {
-            (Party::Host(index), Some(bundle)) if index != self.host_index => {
-                Some(Client::new(bundle.cluster.host_addresses[index], bundle.cluster.key))
-            }
+            (Party::Host(index), Some(bundle)) if index != self.host_index => Some(bundle.cluster.create_client(index)),
             _ => None,
         })
     }
@@ -186,7 +184,10 @@ impl JobContext {
 
     /// On several hosts: writes the genesis file and the keys of `nodes` from the bundle.
     pub fn write_node_files(&self, nodes: &[NodeId]) -> Result<()> {
-        let Some(bundle) = self.bundle.as_ref().filter(|_| !nodes.is_empty()) else { return Ok(()) };
+        let Some(bundle) = self.bundle.as_ref() else { return Ok(()) };
+        if nodes.is_empty() && self.layout.get_genesis_path().exists() {
+            return Ok(());
+        }
         write_node_files(
             &self.layout,
             &bundle.genesis,

@@ -64,7 +64,7 @@ impl JobContext {
     ) -> Result<()> {
         let Some(ProtocolClock { journal, table, .. }) = self.clock.clone() else { return Ok(()) };
         previous.iter().try_for_each(|previous| self.finish_journal_recovery(previous.durable_time))?;
-        let host_count = self.bundle.as_ref().map_or(1, |bundle| bundle.plan.get_host_count());
+        let host_count = self.bundle.as_ref().map_or(1, |bundle| bundle.plan.hosts.len());
         let (path, id) = (self.get_journal_path(), u64::from_le_bytes(generate_random_bytes()?));
         (journal.create_file(&path, id, select_journal_capacity(&self.config, host_count)))
             .and_then(|()| journal.write_durable_time(start_time))

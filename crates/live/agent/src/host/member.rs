@@ -1,17 +1,21 @@
 //! One of several hosts: the host agent, with the service that connects it to the rest of the run.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
+use std::process::Child;
 use std::sync::Arc;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::Bundle;
-use slotsim_control::layout::{Durability, Layout, get_host_root, write_json};
+use slotsim_control::layout::{Durability, Layout, get_host_root, iter_nodes, write_json};
+use slotsim_control::machines::MachineTask;
 use slotsim_control::plan::Plan;
+use slotsim_control::process::{create_child_command, spawn_with_input};
 use slotsim_control::stopwatch::{ChangeTimer, Stopwatch};
 use slotsim_node::wait_for_ports;
 use slotsim_preflight::{DiskRequirement, Preflight, wait_for_disk_space};
@@ -19,9 +23,10 @@ use slotsim_preflight::{DiskRequirement, Preflight, wait_for_disk_space};
 use super::UnstampedData;
 use super::agent::AgentEvent;
 use super::directory::{has_other_run, lock_directory, remove_other_run};
+use super::join::join_run;
 use super::migration::read_latest_proofs;
 use super::process::HostProcess;
-use crate::data_service::DataService;
+use crate::data_service::{DataService, bind_listener};
 use crate::host_part::remove_checkpoints;
 use crate::messages::HostReport;
 use crate::requests::report_failure;
@@ -29,23 +34,58 @@ use crate::requests::report_failure;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WAITING_NOTICE_DELAY: Duration = Duration::from_secs(10);
 
-/// Runs host `host_index` of the run that `bundle_path` describes, in a directory of its own below `parent_directory`.
+pub enum HostRole {
+    /// The index of a host, or the position of this machine if a launcher has passed the bundle.
+    Index(usize),
+    /// See [`join_run`] for the `address`.
+    Join { address: Option<String> },
+}
+
+/// Runs a host of the run that `bundle_path` describes, in a directory of its own below `parent_directory`.
 ///
 /// After its nodes have stopped it serves their events and stores, until the check has ended or no coordinator has asked
 /// for them for `linger_time`.
 pub fn run_cluster_host(
     bundle_path: &Path,
-    host_index: usize,
+    role: HostRole,
     parent_directory: &Path,
     linger_time: Duration,
 ) -> Result<()> {
-    let bundle = Arc::new(Bundle::read_file(bundle_path)?);
-    let host_count = bundle.plan.hosts.len();
+    let mut bundle = Bundle::read_file(bundle_path)?;
+    let (tasks, mut children) = (std::mem::take(&mut bundle.tasks), Vec::new());
+    let (host_index, listener) = match role {
+        HostRole::Join { address } => {
+            join_run(&bundle, u64::from_le_bytes(generate_random_bytes()?), address.as_deref(), linger_time)?
+        }
+        HostRole::Index(index) if tasks.is_empty() => (index, None),
+        HostRole::Index(position) => match tasks.get(position) {
+            None => bail!("host index {position} is out of range: the run has {} hosts", tasks.len()),
+            Some(MachineTask::Join { id, name }) => join_run(&bundle, *id, Some(name), linger_time)?,
+            Some(MachineTask::Run(hosts)) => {
+                let Some((&first, others)) = hosts.split_first() else { return Ok(()) };
+                children = others.iter().map(|&it| spawn_host(&bundle, it, parent_directory)).collect::<Result<_>>()?;
+                (first, None)
+            }
+        },
+    };
+    let (host_count, bundle) = (bundle.cluster.list_host_addresses().len(), Arc::new(bundle));
     ensure!(host_index < host_count, "host index {host_index} is out of range: the run has {host_count} hosts");
+    if listener.is_some() {
+        eprintln!("host {host_index}: it has joined the run, and takes nodes at the next checkpoint");
+    }
     Layout::new_uncreated(&get_host_root(parent_directory, host_index))
-        .and_then(|layout| run_host(&bundle, host_index, layout, linger_time))
+        .and_then(|layout| run_host(&bundle, (host_index, listener), layout, linger_time))
         .inspect_err(|error| report_failure(&bundle.cluster, host_index, error))
-        .with_context(|| format!("on host {host_index}"))
+        .with_context(|| format!("on host {host_index}"))?;
+    children.iter_mut().try_for_each(|child| child.wait().map(drop))?;
+    Ok(())
+}
+
+/// Starts a further host on this machine.
+fn spawn_host(bundle: &Bundle, host_index: usize, parent_directory: &Path) -> Result<Child> {
+    let mut command = create_child_command("host");
+    command.args(["-", "--index", &host_index.to_string(), "--directory"]).arg(parent_directory);
+    spawn_with_input(&mut command, bundle.serialize_input()?).with_context(|| format!("cannot start host {host_index}"))
 }
 
 fn wait_for_coordinator(plan: &Mutex<Plan>, address: SocketAddr, host_index: usize, timeout: Duration) -> Result<Plan> {
@@ -71,7 +111,7 @@ fn create_linger_timer(service: Arc<DataService>, linger_time: Duration) -> impl
 /// Returns the addresses on which the nodes of host `host_index` listen.
 fn list_node_ports(bundle: &Bundle, plan: &Plan, host_index: usize) -> Vec<SocketAddr> {
     let (genesis, mut addresses) = (&bundle.genesis, Vec::new());
-    let api_addresses = plan.membership.list_api_addresses(&genesis.addresses);
+    let api_addresses = plan.list_api_addresses(genesis);
     for node in plan.list_host_nodes(&genesis.config, host_index) {
         addresses.push(api_addresses[node.as_usize()]);
         addresses.extend((plan.clock == ClockMode::Wall).then_some(genesis.addresses[node.as_usize()].peer));
@@ -79,43 +119,53 @@ fn list_node_ports(bundle: &Bundle, plan: &Plan, host_index: usize) -> Vec<Socke
     addresses
 }
 
-fn run_host(bundle: &Arc<Bundle>, host_index: usize, layout: Layout, linger_time: Duration) -> Result<()> {
+fn run_host(
+    bundle: &Arc<Bundle>,
+    (host_index, listener): (usize, Option<TcpListener>),
+    layout: Layout,
+    linger_time: Duration,
+) -> Result<()> {
     let Bundle { cluster, genesis, .. } = &**bundle;
-    let (config, address) = (&genesis.config, cluster.host_addresses[host_index]);
+    let (config, address) = (&genesis.config, cluster.list_host_addresses()[host_index]);
     // A killed process keeps its ports until its disk I/O has ended. Whatever binds a port that stays in use reports the error.
     if layout.get_host_directory(host_index).exists() {
         lock_directory(&layout, host_index)?;
     }
-    wait_for_ports(vec![address]);
+    wait_for_ports(listener.is_none().then_some(address));
     let initial_plan = Plan { coordinator_id: 0, ..bundle.plan.clone() };
     let mut host = HostProcess::new(layout.clone(), host_index, genesis.clone(), Some(bundle.clone()), initial_plan)?;
     let report = Arc::new(Mutex::new(HostReport::default()));
     let run = (&layout, config, &host.scenario);
+    let listener = listener.map_or_else(|| bind_listener(address), Ok);
     let service = DataService::start(
-        cluster,
+        (cluster, listener.context("if this machine was not in --hosts, pass the current machines as --hosts")?),
         run,
         (host_index, host.state.process_id),
         host.plan.clone(),
         report.clone(),
         host.get_mesh(),
         host.parts.clone(),
-    )
-    .context("if this machine was not in --hosts, pass the current machines as --hosts")?;
+    )?;
 
     let plan = wait_for_coordinator(&host.plan, address, host_index, linger_time)?;
     if plan.is_released {
         eprintln!("host {host_index}: the coordinator has already ended the run");
         return Ok(());
     }
+    cluster.learn_hosts(&plan.joined_hosts);
     ensure!(
-        plan.host_addresses.is_empty() || plan.host_addresses == cluster.host_addresses,
+        (plan.host_addresses.is_empty() || plan.host_addresses == cluster.host_addresses)
+            && plan.joined_hosts.iter().zip(cluster.list_joined_hosts()).all(|(it, known)| it.address == known.address),
         "`slotsim resume` has changed the hosts' addresses; copy bundle.json from the run directory again"
     );
     if has_other_run(&layout, genesis, host_index)? {
         remove_other_run(&layout, host_index)?;
     }
     let first_slot = config.get_slot_at(host.state.time.max(plan.checked_time).max(plan.get_time().unwrap_or(0)));
-    let nodes = plan.list_host_nodes(config, host_index);
+    let nodes = match plan.is_spare(host_index) {
+        true => iter_nodes(config).step_by(plan.iter_remaining_hosts().count() + 1).collect(),
+        false => plan.list_host_nodes(config, host_index),
+    };
     let estimate_usage = || Preflight::estimate(&host.scenario, &nodes, plan.clock, first_slot, layout.get_root());
     if plan.generation.number > 0 {
         wait_for_disk_space(&format!("host {host_index}"), || Ok(estimate_usage()?.requirements));

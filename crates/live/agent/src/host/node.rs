@@ -214,6 +214,13 @@ impl HostedNode {
         switch.update_scheduler(|scheduler| scheduler.hold_node(self.id))
     }
 
+    /// Ends the clock's wait for a node that has moved to another host.
+    pub fn release_clock(self, switch: &Switch) {
+        if self.attachment != Attachment::Detached {
+            switch.update_scheduler(|scheduler| scheduler.detach_node(self.id));
+        }
+    }
+
     /// Tells the clock whether to wait for the node.
     pub fn update_attachment(&mut self, switch: &Switch) {
         let attachment = match &self.state {

@@ -123,8 +123,12 @@ impl HostProcess {
             transport,
         )?;
         let (plan, events, read_barrier) = (self.plan.clone(), self.event_sender.clone(), self.read_barrier.clone());
+        let cluster = self.bundle.as_ref().map(|bundle| bundle.cluster.clone());
         let mut convert_output = move |output: Output| match follower.apply_output(&output) {
             Ok(log) => {
+                if let (Output::LearnHosts(hosts), Some(cluster)) = (&output, &cluster) {
+                    cluster.learn_hosts(hosts);
+                }
                 log.into_iter().for_each(|log| plan.lock().apply_log(log));
                 read_barrier.record_output(&output);
                 AgentEvent::Supervisor(output)
@@ -201,7 +205,11 @@ impl HostProcess {
 
 fn forward_signals(events: Sender<AgentEvent>) -> Result<()> {
     let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM]).context("cannot install signal handlers")?;
-    let convert_signal = |signal| if signal == SIGCHLD { AgentEvent::ChildChanged } else { AgentEvent::StopRequested };
+    let convert_signal = |signal| match signal {
+        SIGCHLD => AgentEvent::ChildChanged,
+        SIGTERM => AgentEvent::HandoverRequested,
+        _ => AgentEvent::StopRequested,
+    };
     thread::spawn(move || signals.forever().try_for_each(|signal| events.send(convert_signal(signal))));
     Ok(())
 }

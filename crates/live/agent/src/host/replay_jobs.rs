@@ -95,6 +95,7 @@ impl JobContext {
             }
             return Ok(Preparation::Failed(Failure::ReplayFailed(format!("{error:#}"))));
         }
+        self.isolate_moved_nodes(lineage)?;
         self.write_node_files(stopped_nodes)?;
         stopped_nodes.par_iter().try_for_each(|&node| {
             let loss = start.losses.get(&node);

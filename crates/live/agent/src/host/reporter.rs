@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::{Durability, Layout, get_role_and_index, read_json, write_checked_json, write_json};
-use slotsim_control::membership::Membership;
+use slotsim_control::plan::Plan;
 use slotsim_control::resources::{self, ResourceSample, SampledProcess};
 use slotsim_node::Genesis;
 use slotsim_types::NodeId;
@@ -70,7 +70,7 @@ impl Reporter {
                 && state.phase != HostPhase::Starting
                 && pids != published_pids
             {
-                write_endpoints(&self.layout, &self.genesis, &Membership::default(), &raw_pids, |_| &self.layout)?;
+                write_endpoints(&self.layout, &self.genesis, &Plan::default(), &raw_pids, |_| &self.layout)?;
                 published_pids.clone_from(&pids);
             }
             if state.phase == HostPhase::Running && sampled_at.is_none_or(|time| time.elapsed() >= SAMPLE_INTERVAL) {
@@ -118,11 +118,11 @@ impl Reporter {
 }
 
 /// Gives the entries of `endpoints.json` the nodes' current addresses, and marks every node as down.
-pub fn reset_endpoints(layout: &Layout, genesis: &Genesis, membership: &Membership) -> Result<()> {
+pub fn reset_endpoints(layout: &Layout, genesis: &Genesis, plan: &Plan) -> Result<()> {
     let path = layout.get_endpoints_path();
     // The file is absent until the nodes first listen, and a power loss can leave it empty.
     let Ok(Some(mut endpoints)) = read_json::<Vec<Endpoint>>(&path) else { return Ok(()) };
-    for (endpoint, address) in endpoints.iter_mut().zip(membership.list_api_addresses(&genesis.addresses)) {
+    for (endpoint, address) in endpoints.iter_mut().zip(plan.list_api_addresses(genesis)) {
         (endpoint.url, endpoint.pid) = (format_url(address), None);
     }
     write_json(&path, &endpoints, Durability::Unsynced)
@@ -136,11 +136,11 @@ fn format_url(address: SocketAddr) -> String {
 pub fn write_endpoints<'a>(
     layout: &Layout,
     genesis: &Genesis,
-    membership: &Membership,
+    plan: &Plan,
     pids: &[(NodeId, Option<i32>)],
     get_node_layout: impl Fn(NodeId) -> &'a Layout,
 ) -> Result<()> {
-    let addresses = membership.list_api_addresses(&genesis.addresses);
+    let addresses = plan.list_api_addresses(genesis);
     let create_endpoint = |&(node, pid): &(NodeId, Option<i32>)| {
         let (role, index) = get_role_and_index(&genesis.config, node);
         let url = format_url(*addresses.get(node.as_usize())?);

@@ -157,6 +157,11 @@ impl HostedStores {
         *self.stores[node.as_usize()].report.lock()
     }
 
+    /// Call it when `node` has moved to another host.
+    pub fn forget_store(&self, node: NodeId) {
+        *self.stores[node.as_usize()].report.lock() = None;
+    }
+
     /// Returns the durable version of each store that this process has stamped.
     pub fn read_versions(&self) -> StoreVersions {
         let read_version = |node: NodeId| {

@@ -16,7 +16,7 @@ use super::{Coordinator, ObservedHosts, POLL_INTERVAL};
 use crate::hosts::{Hosts, LocalHost};
 use crate::options::{Notification, StartError};
 use crate::recovery::Recovery;
-use crate::remote::{ClusterHosts, Launcher, serve_failures};
+use crate::remote::{ClusterHosts, Launch, serve_failures};
 
 /// Time between the choice of the start time and slot 0, for nodes to connect to their peers.
 const START_LEAD: Nanos = 200 * MILLISECOND;
@@ -27,16 +27,17 @@ const REMOTE_START_LEAD: Nanos = SECOND;
 impl Coordinator<'_> {
     pub(super) fn launch_hosts(
         &mut self,
-        launcher: Option<&Launcher>,
+        launcher: Option<Launch>,
         is_start_manual: bool,
         states: &[HostState],
     ) -> Result<Box<dyn Hosts>> {
         let Some(cluster_client) = self.cluster_client.clone() else {
             return Ok(Box::new(LocalHost::launch(self.plan.clone())?));
         };
+        let is_launching = launcher.as_ref().is_some_and(|launch| launch.assignment.is_some());
         match serve_failures(cluster_client.clone()) {
             // A run may be resumed on another machine than the one that started it.
-            Err(error) if launcher.is_none() && (!is_start_manual || self.plan.get_copy().generation.number > 0) => {
+            Err(error) if !is_launching && (!is_start_manual || self.plan.get_copy().generation.number > 0) => {
                 (self.options.on_notification)(Notification::Warning(format!(
                     "{error:#}; only a host itself can say why it exits"
                 )))
@@ -55,8 +56,8 @@ impl Coordinator<'_> {
     ) -> Result<bool> {
         let mut shown_refusal = None;
         while !self.is_interrupted() {
-            hosts.read_states(self.options.on_notification)?;
             let plan = self.plan.get_copy();
+            hosts.read_states(self.options.on_notification)?;
             self.are_disks_checked = self.are_disks_checked || self.check_host_disks(&plan)?;
             if plan.iter_members().all(|index| is_ready(&plan, index, &hosts.states[index])) {
                 return Ok(true);
@@ -84,7 +85,9 @@ impl Coordinator<'_> {
         hosts: &mut ObservedHosts,
         lost_hosts: &BTreeSet<usize>,
     ) -> Result<()> {
-        let Some(client) = self.cluster_client.clone().filter(|_| self.plan.get_copy().generation.number == 0) else {
+        // Only a generation lets hosts join.
+        let is_first = |plan: &Plan| plan.generation.number == 0 && plan.joined_hosts.is_empty();
+        let Some(client) = self.cluster_client.clone().filter(|_| is_first(&self.plan.get_copy())) else {
             return Ok(());
         };
         let has_generation = |index| {
@@ -167,7 +170,7 @@ impl Coordinator<'_> {
         };
         self.plan.start_clock(get_monotonic_time() - start_time);
         let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
-        let states: Vec<_> = plan.iter_remaining_hosts().map(|index| &hosts.states[index]).collect();
+        let states: Vec<_> = plan.iter_remaining_hosts().filter_map(|index| hosts.states.get(index)).collect();
         let ratio = self.cluster_client.as_ref().map(|_| estimate_cluster_ratio(&states, config.timing.slot_duration));
         let estimate =
             ratio.map(|ratio| estimate_duration(&self.scenario, plan.clock, plan.get_start_slot(config), ratio));

@@ -31,7 +31,7 @@ impl FaultServer {
         let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
         let address = listener.local_addr().unwrap();
         slotsim_channel::serve_requests(listener, key, None, |_: Request| Ok(Vec::new()));
-        let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 4] };
+        let cluster = ClusterSettings::new(key, address, vec![address; 4]);
         let scenario = parse_scenario("slots = 1000000\nvalidators.count = 12").unwrap();
         let (config, faults) = (Arc::new(create_unkeyed_config(&scenario)), scenario.create_shared_fault_schedule());
         let plan =
@@ -106,7 +106,8 @@ fn every_accepted_plan_fits_a_request_to_a_host() {
 #[test]
 fn wipe_is_refused_while_the_validators_of_a_failover_are_unrepaired() {
     let moves = [3, 7, 11].map(|node| NodeMove { node: NodeId(node), from_host: 3, to_host: 0 });
-    let membership = Membership { moves: moves.into(), lost_hosts: [(3, Some(SECOND))].into() };
+    let membership =
+        Membership { moves: moves.into(), lost_hosts: [(3, Some(SECOND))].into(), ..Membership::default() };
     let server = FaultServer::start(Plan { membership, ..Plan::default() });
     (0..3).for_each(|index| server.cluster_client.get_contact(index).report.state.time = 2 * SECOND);
     server.cluster_client.get_contact(0).report.state.unrepaired_nodes = moves.map(|it| it.node).into();
@@ -119,7 +120,8 @@ fn wipe_is_refused_while_the_validators_of_a_failover_are_unrepaired() {
 #[test]
 fn wipe_counts_moved_and_otherwise_unrepaired_validators_together() {
     let moves = [3, 7].map(|node| NodeMove { node: NodeId(node), from_host: 3, to_host: 0 });
-    let membership = Membership { moves: moves.into(), lost_hosts: [(3, Some(SECOND))].into() };
+    let membership =
+        Membership { moves: moves.into(), lost_hosts: [(3, Some(SECOND))].into(), ..Membership::default() };
     // The limit is 3 validators, and node 13 is a builder.
     for (unrepaired_node, wiped_validator, expected) in
         [(1, 0, "wait until the 2 validators"), (1, 1, "accepted"), (13, 0, "accepted")]

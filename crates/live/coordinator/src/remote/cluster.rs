@@ -1,7 +1,6 @@
 //! Starts several hosts through a launcher, and copies their reports into the run directory.
 
 use std::fs;
-use std::process::Child;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -10,13 +9,14 @@ use anyhow::{Context, Result, bail};
 use slotsim_agent::host::write_endpoints;
 use slotsim_agent::messages::HostReport;
 use slotsim_control::host_state::{HostPhase, HostState};
-use slotsim_control::layout::{Durability, Layout, iter_nodes, write_checked_json};
+use slotsim_control::layout::{Durability, Layout, create_directory, iter_nodes, write_checked_json};
+use slotsim_control::plan::Plan;
 use slotsim_control::resources;
 use slotsim_node::Genesis;
 use slotsim_types::{Nanos, NodeId};
 
 use super::cluster_client::ClusterClient;
-use super::launcher::Launcher;
+use super::launched_hosts::{Launch, LaunchedHosts};
 use super::plan_sender::send_plans;
 use super::totals::merge_totals;
 use crate::hosts::Hosts;
@@ -25,9 +25,8 @@ const FILE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a host may be silent before the user is told, after its first answer and before it.
 const SILENCE_WARNING_DELAY: Duration = Duration::from_secs(3);
 const STARTUP_WARNING_DELAY: Duration = Duration::from_secs(30);
-/// Time for every host to fetch the plan that releases it, and then for the launcher to end.
+/// Time for every host to fetch the plan that releases it.
 const RELEASE_TIME: Duration = Duration::from_secs(1);
-const LAUNCHER_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Reachability {
@@ -51,7 +50,7 @@ pub struct ClusterHosts {
     layout: Layout,
     genesis: Arc<Genesis>,
     cluster_client: Arc<ClusterClient>,
-    launcher: Option<Child>,
+    launcher: Option<LaunchedHosts>,
     hosts: Vec<KnownHost>,
     /// The time in each host's `state.json` in the run directory.
     stored_times: Vec<Nanos>,
@@ -60,26 +59,26 @@ pub struct ClusterHosts {
 }
 
 impl ClusterHosts {
-    /// Runs `launcher`, if there is one. `states` holds the hosts' last reports in the run directory.
+    /// `states` holds the hosts' last reports in the run directory.
     pub fn launch(
         layout: &Layout,
         genesis: Arc<Genesis>,
         cluster_client: Arc<ClusterClient>,
-        launcher: Option<&Launcher>,
+        launch: Option<Launch>,
         states: &[HostState],
     ) -> Result<ClusterHosts> {
         for directory in (0..states.len()).map(|index| layout.get_host_directory(index)) {
             fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         }
-        for index in 0..states.len() {
-            let (cluster_client, slot_duration) = (cluster_client.clone(), genesis.config.timing.slot_duration);
-            std::thread::spawn(move || send_plans(&cluster_client, index, slot_duration));
-        }
+        let slot_duration = genesis.config.timing.slot_duration;
+        cluster_client.spawn_for_each_host(move |client, index| send_plans(client, index, slot_duration));
         Ok(ClusterHosts {
-            launcher: launcher.map(|launcher| launcher.spawn_hosts(layout)).transpose()?,
+            launcher: launch
+                .map(|launch| LaunchedHosts::start(launch, layout, &cluster_client.get_plan()))
+                .transpose()?,
             stored_times: states.iter().map(|state| state.time).collect(),
             layout: layout.clone(),
-            hosts: vec![KnownHost::default(); cluster_client.get_host_count()],
+            hosts: vec![KnownHost::default(); states.len()],
             published_pids: Vec::new(),
             files_updated_at: Instant::now(),
 
@@ -101,7 +100,7 @@ impl ClusterHosts {
             Some(_) => Reachability::Silent,
             None => Reachability::Answering,
         };
-        if self.cluster_client.is_excluded(index) {
+        if self.cluster_client.is_excluded(index) || self.cluster_client.get_plan().is_spare(index) {
             host.announced = Reachability::Lost;
         }
         let (previous, exit_count) =
@@ -142,13 +141,13 @@ impl ClusterHosts {
             }
             Reachability::Answering => "answers again".into(),
         };
-        let ip = self.cluster_client.cluster.host_addresses[first_index].ip();
+        let ip = self.cluster_client.cluster.get_host_address(first_index)?.ip();
         let others =
             if other_indices.is_empty() { String::new() } else { format!("; likewise hosts {other_indices:?}") };
         Some(format!("host {first_index} ({ip}) {text}{others}"))
     }
 
-    fn update_files(&mut self, states: &[HostState]) -> Result<()> {
+    fn update_files(&mut self, states: &[HostState], plan: &Plan) -> Result<()> {
         for (index, state) in states.iter().enumerate() {
             if state.generation.is_some() && state.time > self.stored_times[index] {
                 self.store_state(index, state)?;
@@ -165,16 +164,11 @@ impl ClusterHosts {
             }
         }
         let is_started = |index: usize| self.hosts[index].report.state.phase != HostPhase::Starting;
-        let has_started = self.cluster_client.get_plan().iter_members().all(is_started);
+        let has_started = plan.iter_members().all(is_started);
         if pids != self.published_pids && (has_started || !self.published_pids.is_empty()) {
-            let get_layout = |node: NodeId| &self.hosts[self.cluster_client.get_node_host(node)].report.layout;
-            write_endpoints(
-                &self.layout,
-                &self.genesis,
-                &self.cluster_client.get_plan().membership,
-                &pids,
-                get_layout,
-            )?;
+            let node_hosts = plan.list_node_hosts(&self.genesis.config);
+            let get_layout = |node: NodeId| &self.hosts[node_hosts[node.as_usize()]].report.layout;
+            write_endpoints(&self.layout, &self.genesis, plan, &pids, get_layout)?;
             self.published_pids = pids;
         }
         Ok(())
@@ -182,24 +176,36 @@ impl ClusterHosts {
 }
 
 impl Hosts for ClusterHosts {
-    fn read_states(&mut self, states: &mut [HostState]) -> Result<Vec<String>> {
+    fn read_states(&mut self, states: &mut Vec<HostState>) -> Result<Vec<String>> {
+        let plan = self.cluster_client.get_plan();
+        for index in states.len()..plan.get_host_count() {
+            create_directory(&self.layout.get_host_directory(index))?;
+            states.push(HostState::default());
+            self.hosts.push(KnownHost::default());
+            self.stored_times.push(0);
+        }
         states.iter_mut().enumerate().try_for_each(|(index, state)| self.update_host(index, state))?;
         if self.files_updated_at.elapsed() < FILE_UPDATE_INTERVAL {
             return Ok(Vec::new());
         }
         self.files_updated_at = Instant::now();
-        if self.cluster_client.get_plan().is_admitted() {
-            self.update_files(states)?;
+        if plan.is_admitted() {
+            self.update_files(states, &plan)?;
         }
+        let relaunch = self.launcher.as_mut().map(|it| it.replace_failed_hosts(&self.cluster_client)).transpose()?;
         let reachabilities = [Reachability::Silent, Reachability::Lost, Reachability::Answering];
-        Ok(reachabilities.into_iter().filter_map(|reachability| self.take_warning(reachability)).collect())
+        Ok(reachabilities
+            .into_iter()
+            .filter_map(|reachability| self.take_warning(reachability))
+            .chain(relaunch.flatten())
+            .collect())
     }
 
     fn check_start(&mut self) -> Result<()> {
         // A host reports its failure before it exits, so the launcher's status is read first.
-        let launcher_status = self.launcher.as_mut().map(Child::try_wait).transpose()?.flatten();
+        let launcher_status = self.launcher.as_mut().map(LaunchedHosts::find_early_exit).transpose()?.flatten();
         let describe_host =
-            |index: usize| format!("host {index} ({})", self.cluster_client.cluster.host_addresses[index].ip());
+            |index: usize| format!("host {index} ({})", self.cluster_client.cluster.list_host_addresses()[index].ip());
         for index in self.cluster_client.get_plan().iter_members() {
             let (is_lost, contact) = (self.cluster_client.has_timed_out(index), self.cluster_client.get_contact(index));
             match (&contact.exit_cause, &contact.failure) {
@@ -222,7 +228,12 @@ impl Hosts for ClusterHosts {
             Reachability::Silent if self.cluster_client.is_interrupted() => true,
             _ => host.report.state.phase == HostPhase::Stopped,
         };
-        Ok(self.hosts.iter().all(has_stopped))
+        // A host that was a spare at the last read may have been admitted since.
+        let is_current =
+            |index| self.hosts.get(index).is_some_and(|it: &KnownHost| it.reachability != Reachability::Lost);
+        let plan = self.cluster_client.get_plan();
+        Ok(self.hosts.iter().all(has_stopped)
+            && plan.iter_remaining_hosts().filter(|&it| it >= plan.hosts.len()).all(is_current))
     }
 
     fn get_answer_count(&self, host_index: usize) -> Option<u64> {
@@ -233,16 +244,7 @@ impl Hosts for ClusterHosts {
         // Hosts cannot fetch the plan from a coordinator on another machine, so the requests for events must carry it.
         sleep(RELEASE_TIME);
         self.cluster_client.close_connections();
-        let started_at = Instant::now();
-        while let Some(launcher) = &mut self.launcher
-            && launcher.try_wait()?.is_none()
-        {
-            if started_at.elapsed() > LAUNCHER_EXIT_TIMEOUT {
-                launcher.kill()?;
-            }
-            sleep(RELEASE_TIME / 20);
-        }
-        Ok(())
+        self.launcher.iter_mut().try_for_each(LaunchedHosts::wait_for_exit)
     }
 }
 

@@ -20,13 +20,20 @@ use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::ClockFigures;
 use slotsim_control::plan::{Plan, PlanVersion};
 use slotsim_control::stopwatch::ProcessStopwatch;
-use slotsim_supervisor::ProcessId;
+use slotsim_supervisor::{JoinedHost, ProcessId};
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
 
 use crate::shared_plan::SharedPlan;
 
+/// More than a small run has hosts at its start, because others may join.
+const MIN_PARALLEL_REQUEST_COUNT: usize = 8;
 const MAX_PARALLEL_REQUEST_COUNT: usize = 128;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A process that ends with the others at Ctrl-C, or is about to start, refuses connections for less than this.
+const MIN_REFUSAL_DURATION: Duration = Duration::from_secs(2);
+
+/// Starts a thread for the host with an index.
+type HostTask = Box<dyn Fn(usize) + Send>;
 
 #[derive(Clone, Copy)]
 pub struct HostClock {
@@ -37,7 +44,7 @@ pub struct HostClock {
 }
 
 /// What the coordinator last learned from a host.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct HostContact {
     pub report: HostReport,
     /// `None` until the clock of a process of the host has been measured.
@@ -49,6 +56,8 @@ pub struct HostContact {
 
     /// When the latest request failed, and why.
     pub failure: Option<(Duration, String)>,
+    /// Whether nothing listened on the host's port at that failure.
+    was_refused: bool,
     /// The error with which the host said that it exits.
     pub exit_cause: Option<String>,
     /// Whether the host was lost when its events were last passed to the checker.
@@ -58,6 +67,18 @@ pub struct HostContact {
 impl HostContact {
     pub fn record_answer(&mut self, now: Duration) {
         (self.answered_at, self.answer_count) = (now, self.answer_count + 1);
+    }
+
+    pub fn record_failure(&mut self, now: Duration, error: &anyhow::Error) {
+        self.failure = Some((now, format!("{error:#}")));
+        self.was_refused =
+            error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::ConnectionRefused);
+    }
+
+    /// Returns whether the machine of the host runs, and its process has ended.
+    pub fn is_refusing_connections(&self) -> bool {
+        self.was_refused
+            && self.failure.as_ref().is_some_and(|(failed_at, _)| *failed_at > self.answered_at + MIN_REFUSAL_DURATION)
     }
 
     fn has_failed_last(&self) -> bool {
@@ -74,8 +95,10 @@ pub struct ClusterClient {
     /// How far the protocol clock may run. It goes to the hosts with each request for events.
     checker_limit: Mutex<Nanos>,
     limit_change: Condvar,
-    contacts: Vec<Mutex<HostContact>>,
-    store_clients: Vec<Mutex<Client>>,
+    /// Each host's contact and the client of its stores.
+    hosts: boxcar::Vec<(Mutex<HostContact>, Mutex<Client>)>,
+    /// Locked while a host is added.
+    host_tasks: Mutex<Vec<HostTask>>,
     pool: ThreadPool,
     is_interrupted: Arc<AtomicBool>,
     has_failed: AtomicBool,
@@ -94,24 +117,17 @@ impl ClusterClient {
         config: &Arc<Config>,
         is_interrupted: Arc<AtomicBool>,
     ) -> Result<Arc<ClusterClient>> {
-        let (addresses, answered_at) = (&cluster.host_addresses, Duration::ZERO);
-        let create_contact = |_| {
-            Mutex::new(HostContact {
-                report: HostReport::default(),
-                clock: None,
-                answered_at,
-                answer_count: 0,
-                plan_version: PlanVersion::default(),
-
-                failure: None,
-                exit_cause: None,
-                was_lost_at_check: false,
-            })
-        };
-        Ok(Arc::new(ClusterClient {
-            contacts: addresses.iter().map(create_contact).collect(),
-            store_clients: addresses.iter().map(|&address| Mutex::new(Client::new(address, cluster.key))).collect(),
-            pool: ThreadPoolBuilder::new().num_threads(addresses.len().min(MAX_PARALLEL_REQUEST_COUNT)).build()?,
+        let client = Arc::new(ClusterClient {
+            hosts: boxcar::Vec::new(),
+            host_tasks: Mutex::default(),
+            pool: ThreadPoolBuilder::new()
+                .num_threads(
+                    plan.get_copy()
+                        .iter_remaining_hosts()
+                        .count()
+                        .clamp(MIN_PARALLEL_REQUEST_COUNT, MAX_PARALLEL_REQUEST_COUNT),
+                )
+                .build()?,
             config: config.clone(),
             plan,
             checker_limit: Mutex::new(0),
@@ -124,15 +140,39 @@ impl ClusterClient {
             is_final_audit: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             cluster,
-        }))
+        });
+        client.add_hosts(&client.get_plan().joined_hosts);
+        Ok(client)
+    }
+
+    /// Call it before the plan has the hosts.
+    pub fn add_hosts(&self, joined_hosts: &[JoinedHost]) {
+        let tasks = self.host_tasks.lock();
+        self.cluster.learn_hosts(joined_hosts);
+        for index in self.get_host_count()..self.cluster.list_host_addresses().len() {
+            let contact = HostContact { answered_at: self.stopwatch.read_time(), ..HostContact::default() };
+            self.hosts.push((contact.into(), self.cluster.create_client(index).into()));
+            tasks.iter().for_each(|start_task| start_task(index));
+        }
+    }
+
+    /// Runs `task` on a thread for each host, including those that join later.
+    pub fn spawn_for_each_host(self: &Arc<Self>, task: impl Fn(&ClusterClient, usize) + Clone + Send + 'static) {
+        let (client, mut tasks) = (Arc::downgrade(self), self.host_tasks.lock());
+        let start_task = move |index| {
+            let (client, task) = (client.upgrade(), task.clone());
+            std::thread::spawn(move || client.map(|client| task(&client, index)));
+        };
+        (0..self.get_host_count()).for_each(&start_task);
+        tasks.push(Box::new(start_task));
     }
 
     pub fn get_host_count(&self) -> usize {
-        self.contacts.len()
+        self.hosts.count()
     }
 
     pub fn get_contact(&self, host_index: usize) -> parking_lot::MutexGuard<'_, HostContact> {
-        self.contacts[host_index].lock()
+        self.hosts[host_index].0.lock()
     }
 
     pub fn get_plan(&self) -> Arc<Plan> {
@@ -179,7 +219,9 @@ impl ClusterClient {
 
     /// Returns whether the check continues without the host.
     pub fn is_lost(&self, host_index: usize) -> bool {
-        self.is_excluded(host_index) || (self.get_plan().clock == ClockMode::Wall && self.has_timed_out(host_index))
+        self.is_excluded(host_index)
+            || self.get_plan().is_spare(host_index)
+            || (self.get_plan().clock == ClockMode::Wall && self.has_timed_out(host_index))
     }
 
     /// Like [`ClusterClient::is_lost`], for the caller that tells the checker of the loss.
@@ -248,7 +290,7 @@ impl ClusterClient {
     /// restarting as absent would report a violation that did not happen.
     fn request_from_store<T: BorshDeserialize>(&self, host_index: usize, request: &Request) -> Option<T> {
         while !self.is_lost(host_index) && !self.is_closed() {
-            let mut client = self.store_clients[host_index].lock();
+            let mut client = self.hosts[host_index].1.lock();
             if self.is_abandoned() {
                 break;
             }
@@ -273,12 +315,12 @@ impl ClusterClient {
         validators: &Bitmap,
         create_request: impl Fn(Bitmap) -> Request + Sync,
     ) -> Vec<T> {
-        let mut shares = vec![Bitmap::default(); self.get_host_count()];
+        let mut shares = BTreeMap::<_, Bitmap>::new();
         for validator in validators.iter() {
-            shares[self.get_node_host(validator)].insert(validator);
+            shares.entry(self.get_node_host(validator)).or_default().insert(validator);
         }
         self.pool.install(|| {
-            let shares = shares.into_par_iter().enumerate().with_max_len(1).filter(|(_, share)| !share.is_empty());
+            let shares = Vec::from_iter(shares).into_par_iter().with_max_len(1);
             shares.filter_map(|(index, share)| self.request_from_store(index, &create_request(share))).collect()
         })
     }
@@ -356,7 +398,7 @@ mod tests {
         let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
         let address = listener.local_addr().unwrap();
         serve_requests(listener, key, None, |_: Request| anyhow::bail!("the host is exiting"));
-        let cluster = ClusterSettings { key, coordinator_address: address, host_addresses: vec![address; 2] };
+        let cluster = ClusterSettings::new(key, address, vec![address; 2]);
         let (hosts, host_timeout) = (vec![String::new(); 2], Duration::from_secs(10));
         let plan = Plan { clock: ClockMode::Wall, hosts, host_timeout, ..Plan::default() };
         let config = Arc::new(slotsim_control::setup::create_unkeyed_config(

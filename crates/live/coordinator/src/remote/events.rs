@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::thread::{self, sleep};
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use slotsim_agent::event_sink::EventSink;
 use slotsim_agent::messages::{EventBatch, EventCursor, HostStatus, Json, Request};
 use slotsim_agent::tail::EventSource;
-use slotsim_channel::{Client, generate_random_bytes};
+use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
@@ -45,6 +45,20 @@ struct HostBuffer {
 }
 
 impl HostBuffer {
+    fn new(nodes: Vec<NodeId>, event_gaps: EventGaps, reader_id: [u8; 8], watermark: Nanos) -> HostBuffer {
+        let cursor = EventCursor { reader_id, batch_index: 0, time: event_gaps.get_event_end(watermark) };
+        HostBuffer {
+            queues: nodes.into_iter().map(|node| (node, VecDeque::new())).collect(),
+            end_time: cursor.time,
+            needed_time: watermark,
+            has_later_entries: true,
+            is_loss_recorded: false,
+            event_gaps,
+            cursor,
+            process_id: None,
+        }
+    }
+
     /// Returns whether the host was active later than a check that follows the clock can lag.
     fn is_far_ahead_of_check(&self, slot_duration: Nanos) -> bool {
         let max_time = self.needed_time.max(0).saturating_add((MAX_UNCHECKED_SLOTS + 1) as Nanos * slot_duration);
@@ -128,11 +142,22 @@ impl HostBuffer {
     }
 }
 
+/// Indexed by host.
+type HostBuffers = RwLock<Vec<Arc<Mutex<HostBuffer>>>>;
+
+/// A host that has just joined gets a buffer without nodes, whose entries begin at `watermark`.
+fn get_or_add_buffer(buffers: &HostBuffers, host_index: usize, watermark: Nanos) -> Arc<Mutex<HostBuffer>> {
+    let mut buffers = buffers.write();
+    while buffers.len() <= host_index {
+        buffers.push(Arc::new(HostBuffer::new(Vec::new(), EventGaps::default(), [0; 8], watermark).into()));
+    }
+    buffers[host_index].clone()
+}
+
 pub struct RemoteEvents {
     layout: Layout,
     cluster_client: Arc<ClusterClient>,
-    buffers: Vec<Arc<Mutex<HostBuffer>>>,
-
+    buffers: Arc<HostBuffers>,
     config: Config,
 }
 
@@ -145,11 +170,11 @@ impl RemoteEvents {
         watermark: Nanos,
     ) -> Result<RemoteEvents> {
         let buffers = create_buffers(&cluster_client.get_plan(), layout, config, watermark)?;
-        let buffers = Vec::from_iter(buffers.into_iter().map(|buffer| Arc::new(Mutex::new(buffer))));
-        for (host_index, buffer) in buffers.iter().cloned().enumerate() {
-            let cluster_client = cluster_client.clone();
-            thread::spawn(move || gather_events(&cluster_client, host_index, &buffer));
-        }
+        let buffers = Arc::new(RwLock::new(Vec::from_iter(buffers.into_iter().map(|it| Arc::new(Mutex::new(it))))));
+        let shared_buffers = buffers.clone();
+        cluster_client.spawn_for_each_host(move |client, host_index| {
+            gather_events(client, host_index, &get_or_add_buffer(&shared_buffers, host_index, watermark))
+        });
         Ok(RemoteEvents { layout: layout.clone(), cluster_client, buffers, config: config.clone() })
     }
 }
@@ -163,26 +188,15 @@ fn create_buffers(plan: &Plan, layout: &Layout, config: &Config, watermark: Nano
         let is_loss_unchecked =
             plan.membership.lost_hosts.get(&host_index).is_some_and(|time| time.is_none_or(|time| time >= watermark))
                 && plan.get_replay_start().is_none_or(|time| time > watermark.max(0));
-        let moves = plan.membership.moves.iter().filter(|it| it.from_host == host_index && is_loss_unchecked);
-        let nodes = plan.list_host_nodes(config, host_index).into_iter().chain(moves.map(|it| it.node));
-        let event_gaps = stored_gaps.get(host_index).cloned().unwrap_or_default();
-        let cursor = EventCursor { reader_id, batch_index: 0, time: event_gaps.get_event_end(watermark) };
-        HostBuffer {
-            queues: nodes.map(|node| (node, VecDeque::new())).collect(),
-            end_time: cursor.time,
-            needed_time: watermark,
-            has_later_entries: true,
-            is_loss_recorded: false,
-            event_gaps,
-            cursor,
-            process_id: None,
-        }
+        let last_nodes = if is_loss_unchecked { plan.list_last_nodes(host_index) } else { Vec::new() };
+        let nodes = [plan.list_host_nodes(config, host_index), last_nodes].concat();
+        HostBuffer::new(nodes, stored_gaps.get(host_index).cloned().unwrap_or_default(), reader_id, watermark)
     };
     Ok((0..plan.get_host_count()).map(create_buffer).collect())
 }
 
 fn gather_events(cluster_client: &ClusterClient, host_index: usize, buffer: &Mutex<HostBuffer>) {
-    let mut client = Client::new(cluster_client.cluster.host_addresses[host_index], cluster_client.cluster.key);
+    let mut client = cluster_client.cluster.create_client(host_index);
     let max_entry_count = MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count();
 
     while !cluster_client.is_closed() && !cluster_client.is_excluded(host_index) {
@@ -203,7 +217,7 @@ fn gather_events(cluster_client: &ClusterClient, host_index: usize, buffer: &Mut
         let response = response.and_then(|is_needed| is_needed.map(request_batch).transpose());
         let now = cluster_client.stopwatch.read_time();
         match response {
-            Err(error) => cluster_client.get_contact(host_index).failure = Some((now, format!("{error:#}"))),
+            Err(error) => cluster_client.get_contact(host_index).record_failure(now, &error),
             Ok(None) => cluster_client.get_contact(host_index).record_answer(now),
             Ok(Some(_)) if cluster_client.is_excluded(host_index) => {}
             Ok(Some(batch)) => {
@@ -243,7 +257,7 @@ fn gather_events(cluster_client: &ClusterClient, host_index: usize, buffer: &Mut
 impl EventSource for RemoteEvents {
     fn has_entries_until(&mut self, time: Nanos) -> bool {
         let mut is_complete = true;
-        for (index, buffer) in self.buffers.iter().enumerate() {
+        for (index, buffer) in self.buffers.read().iter().enumerate() {
             let mut buffer = buffer.lock();
             buffer.needed_time = time;
             is_complete &= buffer.end_time >= time || self.cluster_client.is_lost(index);
@@ -264,7 +278,7 @@ impl EventSource for RemoteEvents {
         );
         let mut has_later_entries = false;
         // The entries of a node's lost host precede those of its new one.
-        let mut buffers: Vec<_> = self.buffers.iter().enumerate().collect();
+        let mut buffers: Vec<_> = self.buffers.read().iter().cloned().enumerate().collect();
         buffers.sort_by_cached_key(|&(index, _)| !self.cluster_client.is_lost(index));
         for (index, buffer) in buffers {
             let (is_lost, mut buffer) = (self.cluster_client.sample_loss(index), buffer.lock());
@@ -289,14 +303,16 @@ impl EventSource for RemoteEvents {
             }
         }
         // This file must be ahead of the evidence.
-        let hosts = self.buffers.iter().map(|buffer| buffer.lock().event_gaps.clone()).collect();
+        let hosts = self.buffers.read().iter().map(|buffer| buffer.lock().event_gaps.clone()).collect();
         EventGapFile { hosts }.write_file(&self.layout)?;
         Ok(has_later_entries)
     }
 
     fn reopen_logs(&mut self, start_time: Nanos) -> Result<()> {
         let new_buffers = create_buffers(&self.cluster_client.get_plan(), &self.layout, &self.config, start_time)?;
-        self.buffers.iter().zip(new_buffers).for_each(|(buffer, new_buffer)| *buffer.lock() = new_buffer);
+        for (index, buffer) in new_buffers.into_iter().enumerate() {
+            *get_or_add_buffer(&self.buffers, index, start_time).lock() = buffer;
+        }
         Ok(())
     }
 }

@@ -1,10 +1,11 @@
-//! The coordinator's service, through which a host that cannot start reports its cause.
+//! The coordinator's service, through which a host that cannot start reports its cause. It also tells a joining host the
+//! addresses of the others.
 
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use slotsim_agent::data_service::bind_listener;
-use slotsim_agent::messages::Request;
+use slotsim_agent::messages::{JoinResponse, Json, Request};
 use slotsim_channel::serve_requests;
 
 use super::cluster_client::ClusterClient;
@@ -17,6 +18,7 @@ pub fn serve_failures(cluster_client: Arc<ClusterClient>) -> Result<()> {
             cluster_client.get_contact(host_index).exit_cause = Some(cause);
             Ok(Vec::new())
         }
+        Request::Join(_) => Ok(borsh::to_vec(&Json(JoinResponse::Ok(cluster_client.cluster.list_joined_hosts())))?),
         _ => bail!("the coordinator accepts only the failure of a host"),
     });
     Ok(())

@@ -1,6 +1,6 @@
 //! The command that starts the hosts. The run directory records it for `resume`.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -9,15 +9,24 @@ use std::process::{Child, Command};
 use anyhow::{Context, Result, bail, ensure};
 use nix::unistd::Uid;
 use serde::{Deserialize, Serialize};
+use slotsim_control::bundle::Bundle;
 use slotsim_control::layout::{Durability, Layout, read_json};
+use slotsim_control::machines::MachineTask;
+use slotsim_control::plan::Plan;
+use slotsim_control::process::spawn_with_input;
 use slotsim_files::replace_file_with_mode;
 
-use crate::options::DeploymentChanges;
+use super::relocation::list_current_machines;
+use super::ssh::create_ssh_command;
+use crate::options::{DeploymentChanges, LaunchMethod};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launcher {
-    /// A shell command that runs its arguments once on every host.
-    pub command: String,
+    #[serde(rename = "command")]
+    pub method: LaunchMethod,
+    /// In the order of the command's tasks. Empty before version 0.6.0.
+    #[serde(default)]
+    pub machines: Vec<String>,
     /// The default is in the run directory.
     pub host_directory: Option<PathBuf>,
     /// Where the command first ran, which gives relative paths their meaning. `None` before version 0.5.0.
@@ -45,8 +54,8 @@ impl RecordedLauncher {
             return Ok(());
         };
         bail!(
-            "the run directory {cause}, so its launcher {:?} is not run; pass --launcher or --no-launcher",
-            self.launcher.command
+            "the run directory {cause}, so its launcher {:?} is not run; pass --launcher, --ssh or --no-launcher",
+            self.launcher.method.get_command()
         )
     }
 }
@@ -59,10 +68,24 @@ fn is_extracted(metadata: &fs::Metadata) -> Result<bool> {
 }
 
 impl Launcher {
-    pub fn new(command: String, host_directory: Option<PathBuf>) -> Launcher {
+    pub fn new(method: LaunchMethod, machines: Vec<String>, host_directory: Option<PathBuf>) -> Launcher {
         // JSON cannot hold other paths.
         let working_directory = std::env::current_dir().ok().filter(|path| path.to_str().is_some());
-        Launcher { command, host_directory, working_directory }
+        Launcher { method, machines, host_directory, working_directory }
+    }
+
+    pub fn is_ssh(&self) -> bool {
+        self.method == LaunchMethod::Ssh
+    }
+
+    /// Returns the machines on which the hosts of `plan` start again. `ssh` also reaches those that have joined.
+    fn list_machines(recorded: Option<&Launcher>, method: &LaunchMethod, plan: &Plan) -> Vec<String> {
+        let machines = recorded.map(|launcher| &launcher.machines).filter(|machines| !machines.is_empty());
+        let mut machines = machines.cloned().unwrap_or_else(|| list_current_machines(plan));
+        for name in list_current_machines(plan).into_iter().filter(|_| !plan.joined_hosts.is_empty()) {
+            machines.extend((*method == LaunchMethod::Ssh && !machines.contains(&name)).then_some(name));
+        }
+        machines
     }
 
     /// Returns the host directory for a command that runs elsewhere. One that is not found here may be relative to a remote shell.
@@ -81,39 +104,59 @@ impl Launcher {
     }
 
     /// Returns the recorded launcher with `changes`; `None` if the user starts the hosts.
-    pub fn select(layout: &Layout, changes: &DeploymentChanges) -> Result<Option<Launcher>> {
+    pub fn select(layout: &Layout, plan: &Plan, changes: &DeploymentChanges) -> Result<Option<Launcher>> {
         let recorded: Option<RecordedLauncher> = read_json(&layout.get_launcher_path())?;
-        let command = match (&changes.launcher, &recorded) {
-            (Some(command), _) => command.clone(),
+        let method = match (&changes.launcher, &recorded) {
+            (Some(method), _) => method.clone(),
             (None, None) => None,
             (None, Some(recorded)) => {
                 recorded.check_origin(layout, Uid::effective())?;
-                if changes.host_directory.is_none() {
-                    return Ok(Some(recorded.launcher.clone()));
-                }
-                Some(recorded.launcher.command.clone())
+                Some(recorded.launcher.method.clone())
             }
         };
-        ensure!(command.is_some() || changes.host_directory.is_none(), "--host-directory needs --launcher");
-        let host_directory =
-            changes.host_directory.clone().or(recorded.and_then(|found| found.launcher.resolve_host_directory()));
-        Ok(command.map(|command| Launcher::new(command, host_directory)))
+        ensure!(method.is_some() || changes.host_directory.is_none(), "--host-directory needs --launcher or --ssh");
+        let (Some(method), recorded) = (method, recorded.map(|recorded| recorded.launcher)) else { return Ok(None) };
+        let machines =
+            changes.hosts.clone().unwrap_or_else(|| Launcher::list_machines(recorded.as_ref(), &method, plan));
+        Ok(Some(match (recorded, &changes.launcher, changes.host_directory.clone()) {
+            (Some(recorded), None, None) => Launcher { machines, ..recorded },
+            (recorded, _, directory) => {
+                Launcher::new(method, machines, directory.or(recorded.and_then(Launcher::resolve_host_directory)))
+            }
+        }))
     }
 
-    /// Runs `slotsim host` through the command, with the bundle as its standard input.
-    pub fn spawn_hosts(&self, layout: &Layout) -> Result<Child> {
-        let mut command = Command::new("sh");
-        if let Some(path) = self.working_directory.as_ref().filter(|path| path.is_dir()) {
-            command.current_dir(path);
-        }
-        // It shares the coordinator's standard streams, and must outlive their reader.
-        let script = format!("trap '' PIPE; exec {} \"$@\"", self.command);
-        command.arg("-c").arg(script).arg("sh").arg(std::env::current_exe()?);
-        command.args(["host", "-", "--directory"]);
-        command.arg(self.host_directory.as_ref().unwrap_or(&layout.get_host_data_directory()));
-        // In a process group of its own it does not receive Ctrl-C, which would end the hosts before the check.
-        command.stdin(File::open(layout.get_bundle_path())?).process_group(0);
-        command.spawn().with_context(|| format!("cannot start `{}`", self.command))
+    /// Runs `slotsim host` on the machines, with the bundle and their `tasks` as its standard input.
+    pub fn spawn_tasks(&self, layout: &Layout, tasks: Vec<MachineTask>) -> Result<Vec<Child>> {
+        let bundle = Bundle { tasks, ..Bundle::read_file(&layout.get_bundle_path())? };
+        let directory = self.host_directory.clone().unwrap_or_else(|| layout.get_host_data_directory());
+        let commands = match &self.method {
+            LaunchMethod::Command(text) => {
+                let mut command = Command::new("sh");
+                // It shares the coordinator's standard streams, and must outlive their reader.
+                command
+                    .arg("-c")
+                    .arg(format!("trap '' PIPE; exec {text} \"$@\""))
+                    .arg("sh")
+                    .arg(std::env::current_exe()?);
+                command.args(["host", "-", "--directory"]).arg(directory);
+                vec![command]
+            }
+            LaunchMethod::Ssh => {
+                let positions = (0..bundle.tasks.len()).filter(|&it| bundle.tasks[it] != MachineTask::Run(Vec::new()));
+                positions.map(|it| create_ssh_command(&self.machines[it], it, &directory)).collect::<Result<_>>()?
+            }
+        };
+        let input = bundle.serialize_input()?;
+        let spawn_command = |mut command: Command| {
+            if let Some(path) = self.working_directory.as_ref().filter(|path| path.is_dir()) {
+                command.current_dir(path);
+            }
+            // In a process group of its own it does not receive Ctrl-C, which would end the hosts before the check.
+            spawn_with_input(command.process_group(0), input.clone())
+                .with_context(|| format!("cannot start `{}`", self.method.get_command()))
+        };
+        commands.into_iter().map(spawn_command).collect()
     }
 }
 
@@ -125,7 +168,8 @@ mod tests {
     fn command_that_another_user_recorded_is_not_run() {
         let directory = tempfile::tempdir().unwrap();
         let layout = Layout::new(directory.path()).unwrap();
-        Launcher::record(Some(&Launcher::new("srun".into(), None)), &layout).unwrap();
+        Launcher::record(Some(&Launcher::new(LaunchMethod::Command("srun".into()), Vec::new(), None)), &layout)
+            .unwrap();
         let recorded: RecordedLauncher = read_json(&layout.get_launcher_path()).unwrap().unwrap();
         recorded.check_origin(&layout, Uid::effective()).unwrap();
         let error = recorded.check_origin(&layout, Uid::from_raw(Uid::effective().as_raw() + 1)).unwrap_err();
@@ -136,14 +180,15 @@ mod tests {
     fn command_of_an_extracted_file_is_not_run_although_the_inode_number_matches() {
         let directory = tempfile::tempdir().unwrap();
         let layout = Layout::new(directory.path()).unwrap();
-        Launcher::record(Some(&Launcher::new("srun".into(), None)), &layout).unwrap();
-        Launcher::select(&layout, &DeploymentChanges::default()).unwrap();
-        let (file, hour) = (File::open(layout.get_launcher_path()).unwrap(), std::time::Duration::from_secs(3600));
+        Launcher::record(Some(&Launcher::new(LaunchMethod::Command("srun".into()), Vec::new(), None)), &layout)
+            .unwrap();
+        Launcher::select(&layout, &Plan::default(), &DeploymentChanges::default()).unwrap();
+        let (file, hour) = (fs::File::open(layout.get_launcher_path()).unwrap(), std::time::Duration::from_secs(3600));
         let metadata = file.metadata().unwrap();
         let earlier_time = metadata.created().map(|time| time - hour);
         for time in earlier_time.into_iter().chain([metadata.modified().unwrap() + hour]) {
             file.set_modified(time).unwrap();
-            let error = Launcher::select(&layout, &DeploymentChanges::default()).unwrap_err();
+            let error = Launcher::select(&layout, &Plan::default(), &DeploymentChanges::default()).unwrap_err();
             assert!(error.to_string().contains("is a copy"), "{error}");
         }
     }

@@ -7,7 +7,6 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use slotsim_agent::messages::{HostStatus, Json, Request};
-use slotsim_channel::Client;
 use slotsim_clock::{ClockMode, get_monotonic_time};
 use slotsim_control::host_state::ClockFigures;
 use slotsim_control::plan::{Plan, PlanUpdate};
@@ -70,7 +69,7 @@ impl ClockEstimator {
 
 /// Runs until the connections of `cluster_client` are closed.
 pub fn send_plans(cluster_client: &ClusterClient, host_index: usize, slot_duration: Nanos) {
-    let mut client = Client::new(cluster_client.cluster.host_addresses[host_index], cluster_client.cluster.key);
+    let mut client = cluster_client.cluster.create_client(host_index);
     let (mut estimator, mut known_status) = (ClockEstimator::default(), None::<HostStatus>);
     while !cluster_client.is_closed() {
         let plan = cluster_client.get_plan();

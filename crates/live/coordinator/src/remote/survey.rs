@@ -1,5 +1,6 @@
-//! Tells `resume` whether it has to launch the hosts.
+//! Finds out which hosts run, for `resume` and for a standby.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -9,7 +10,8 @@ use slotsim_agent::messages::{HostStatus, Json, Request};
 use slotsim_agent::requests::call_hosts;
 use slotsim_channel::Client;
 use slotsim_control::bundle::ClusterSettings;
-use slotsim_control::plan::Plan;
+use slotsim_control::plan::{Plan, PlanUpdate};
+use slotsim_supervisor::ProcessId;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,4 +63,19 @@ pub fn release_hosts(cluster: &ClusterSettings, is_selected: impl Fn(&HostStatus
         );
     }
     Ok(())
+}
+
+/// Sends `plan` to each host that has had none in two calls in a row, whose processes are in `waiting_processes`. A host starts
+/// its supervisor only then, and a standby would otherwise take it for silent.
+pub fn introduce_standby(cluster: &ClusterSettings, plan: &Plan, waiting_processes: &mut BTreeSet<ProcessId>) {
+    let introduce_to_host = |mut client| {
+        let status = request_status(&mut client).ok().filter(|status| status.plan_version.0 == 0)?;
+        if waiting_processes.contains(&status.process_id) {
+            let (coordinator_id, plan) = (plan.coordinator_id, Some(plan.clone()));
+            let update = Box::new(Json(PlanUpdate { coordinator_id, plan, genesis_monotonic_time: None }));
+            _ = client.send_request::<Json<HostStatus>>(&Request::Status { update: Some((status.process_id, update)) });
+        }
+        Some(status.process_id)
+    };
+    *waiting_processes = call_hosts(cluster, introduce_to_host).into_iter().flatten().collect();
 }

@@ -140,7 +140,7 @@ fn iter_clients<'a>(
     parties: impl IntoIterator<Item = &'a Party>,
 ) -> impl Iterator<Item = Client> {
     parties.into_iter().filter_map(|party| match *party {
-        Party::Host(index) => Some(Client::new(cluster.host_addresses[index], cluster.key)),
+        Party::Host(index) => Some(cluster.create_client(index)),
         Party::Coordinator => None,
     })
 }

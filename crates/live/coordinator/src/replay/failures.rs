@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use slotsim_results::{FailureKind, ReplayedFailure};
-use slotsim_supervisor::{Failure, Lineage};
+use slotsim_supervisor::{Failure, Lineage, LossCause};
 use slotsim_types::{Bitmap, Nanos, NodeId};
 
 /// Lists the failures that the generations after `generation_number` have replayed. The clock had reached `time`, and then
@@ -34,7 +34,11 @@ pub fn list_replayed_failures(
             Failure::NodeHung(node) => Some((FailureKind::NodeTimeout, node)),
             Failure::ReplayDiffers(_) | Failure::ReplayFailed(_) => None,
         });
-        let lost_nodes = start.losses.keys().map(|&node| (FailureKind::HostLost, node));
+        let lost_nodes = start
+            .losses
+            .iter()
+            .filter(|(_, cause)| **cause != LossCause::Moved)
+            .map(|(&node, _)| (FailureKind::HostLost, node));
         for (kind, node) in
             restarted_nodes.map(|node| (FailureKind::HostRestart, node)).chain(failed_nodes).chain(lost_nodes)
         {
@@ -56,7 +60,7 @@ pub fn list_replayed_failures(
 
 #[cfg(test)]
 mod tests {
-    use slotsim_supervisor::{Generation, GenerationId, LossCause, NodeMove, Start, StartMode};
+    use slotsim_supervisor::{Generation, GenerationId, NodeMove, Start, StartMode};
 
     use super::*;
 
@@ -80,8 +84,10 @@ mod tests {
             (2, Start { restarted_hosts: [0].into(), ..replay }),
         ];
         let generations = (1..).zip(starts).map(|(number, (coordinator, start))| {
-            let (id, (members, excluded_hosts, build)) = (GenerationId { number, id: 0 }, Default::default());
-            (Generation { id, coordinator, members, excluded_hosts, build }.into(), start.into())
+            (
+                Generation { id: GenerationId { number, id: 0 }, coordinator, ..Generation::default() }.into(),
+                start.into(),
+            )
         });
         let lineage = Lineage { generations: generations.collect(), node_hosts: vec![0, 0] };
         let expected = [

@@ -23,8 +23,7 @@ fn report_replay(plan: &SharedPlan, replay_time: Option<Nanos>) {
     let (failures, mode) = ([Failure::NodeKilled(NodeId(0))].into(), StartMode::Replay(Default::default()));
     let generations = [(1, Start::default()), (2, Start { time: 9 * SECOND, failures, mode, ..Start::default() })];
     let generations = generations.map(|(number, start)| {
-        let (id, (coordinator, members, excluded_hosts, build)) = (GenerationId { number, id: 0 }, Default::default());
-        (Generation { id, coordinator, members, excluded_hosts, build }.into(), start.into())
+        (Generation { id: GenerationId { number, id: 0 }, ..Generation::default() }.into(), start.into())
     });
     let lineage = Lineage { generations: generations.into(), node_hosts: vec![0; 5] };
     plan.update(|plan| plan.apply_log(AppliedLog { lineage, ..AppliedLog::default() }.into())).unwrap();

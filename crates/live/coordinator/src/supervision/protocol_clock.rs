@@ -49,6 +49,7 @@ pub struct StallMonitor {
 impl Monitor for StallMonitor {
     fn watch_hosts(&mut self, hosts: &dyn Hosts, states: &[HostState], plan: &Plan) -> Vec<Reaction> {
         let (now, time) = (self.stopwatch.read_time(), plan.get_time().unwrap_or(0));
+        self.healths.resize(states.len(), HostHealth::default());
         for (index, (health, state)) in self.healths.iter_mut().zip(states).enumerate() {
             health.update_timers(state, hosts.get_answer_count(index), now);
         }

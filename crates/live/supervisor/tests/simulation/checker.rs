@@ -40,7 +40,7 @@ pub struct Checker {
     pub published_slot: Slot,
     pub published_time: Option<Nanos>,
     /// The state after each slot.
-    states: BTreeMap<Nanos, u64>,
+    pub states: BTreeMap<Nanos, u64>,
     pub recoveries: RecoveryChecker,
     /// The next generation that starts defines the history before it.
     pub is_timeline_unknown: bool,
@@ -128,15 +128,18 @@ impl Checker {
             _ => None,
         };
         if let Some(violation) = violation {
-            assert!(is_new || knowledge.generation_count <= self.forked_generation_count, "{violation}");
+            let is_forked = knowledge.generation_count <= self.forked_generation_count
+                || self.is_declared_lost(generation, knowledge.generation_count);
+            assert!(is_new || is_forked, "{violation}");
             if is_new && !self.is_declared_lost(generation, common_count) {
                 let mut forks = self.list_forks(&disk.read_state().log);
                 assert!(!forks.is_empty(), "{violation}");
                 forks.retain(|fork| {
-                    self.lineage
-                        .node_hosts
-                        .iter()
-                        .all(|host| fork.hosts.contains_key(host) || fork.declared_lost_hosts.contains(host))
+                    self.lineage.node_hosts.iter().all(|host| {
+                        fork.hosts.contains_key(host)
+                            || fork.declared_lost_hosts.contains(host)
+                            || !self.knows_member(fork, *host)
+                    })
                 });
                 assert!(!forks.is_empty(), "{violation}, and a host was not asked");
                 forks.retain(|fork| {
@@ -149,7 +152,11 @@ impl Checker {
                 });
                 assert!(!forks.is_empty(), "{violation}, although a member had it");
                 if knowledge.published_slot < known.published_slot {
-                    forks.retain(|fork| fork.hosts.values().all(|host| host.disk.is_restored));
+                    // A host that was excluded or a spare has not confirmed the slot.
+                    let members = &self.lineage.generations.last().unwrap().0.members;
+                    forks.retain(|fork| {
+                        fork.hosts.iter().all(|(host, it)| it.disk.is_restored || !members.contains_key(host))
+                    });
                     assert!(!forks.is_empty(), "a published slot is lost, although a member is no old copy");
                 }
                 forks.retain(|fork| !self.shows_later_generation(fork, common_count));
@@ -205,13 +212,15 @@ impl Checker {
         for (_, attempt) in self.attempts.iter().filter(|&(&id, _)| is_new(id) && log.has_generation(id)) {
             if let AttemptRecord { hosts, coordinator: Some((process, coordinator)), .. } = attempt {
                 let declared_lost_hosts = &self.declared_lost_hosts[process];
+                let fork = Fork { hosts, coordinator, declared_lost_hosts };
                 let is_lost = |voter: &&Address| match voter.get_host() {
                     // The user has resumed a copy, and has declared that it may discard the log of this host.
                     Some(host) if self.has_foreign_log(&coordinator.disk) && declared_lost_hosts.contains(&host) => {
                         true
                     }
                     Some(host) => {
-                        hosts.get(&host).map_or(declared_lost_hosts.contains(&host), |it| it.disk.is_restored)
+                        let is_unasked = declared_lost_hosts.contains(&host) || !self.knows_member(&fork, host);
+                        hosts.get(&host).map_or(is_unasked, |it| it.disk.is_restored)
                     }
                     None => {
                         coordinator.disk.is_restored
@@ -219,7 +228,7 @@ impl Checker {
                     }
                 };
                 if 2 * voters.iter().filter(is_lost).count() > voters.len() {
-                    forks.push(Fork { hosts, coordinator, declared_lost_hosts });
+                    forks.push(fork);
                 }
             }
         }
@@ -234,6 +243,15 @@ impl Checker {
         let hosts = voters.iter().filter_map(|voter| voter.get_host());
         let lost_hosts = hosts.filter(|host| declared_lost_hosts.contains(host) && !other.members.contains_key(host));
         2 * lost_hosts.count() > voters.len()
+    }
+
+    /// Returns false for a host that has joined, and is a member in none of the logs of `fork`.
+    fn knows_member(&self, fork: &Fork, host: usize) -> bool {
+        let has_member = |snapshot: &Snapshot| {
+            let (lineage, ..) = snapshot.disk.read_state().log.read_contents(&self.settings);
+            lineage.generations.iter().any(|(generation, _)| generation.members.contains_key(&host))
+        };
+        host < self.settings.initial_host_count || fork.hosts.values().chain([fork.coordinator]).any(has_member)
     }
 
     fn shows_later_generation(&self, fork: &Fork, generation_count: usize) -> bool {
@@ -272,7 +290,8 @@ impl Checker {
             "the generation's number is not new"
         );
         let lease_end = attempt.hosts.values().map(|snapshot| snapshot.step).max().unwrap() + self.lease_steps;
-        assert!(start.moves.is_empty() || step >= lease_end, "nodes moved while their host may have had a lease");
+        let are_donors_fenced = start.moves.iter().all(|it| attempt.hosts.contains_key(&it.from_host));
+        assert!(are_donors_fenced || step >= lease_end, "nodes moved while their host may have had a lease");
         match self.recoveries.check_start(&self.settings, &self.lineage, attempt, (generation, start)) {
             true if self.settings.is_wall_clock => self.excess = Some(Excess::UnrecordedFlushesLost),
             true if self.published_slot == Slot::GENESIS => self.published_count = 0,

@@ -70,7 +70,14 @@ fn load_checkpoint(world: &mut World, index: usize, Replay { checkpoint, sources
         };
         world.machines[index].disk.parts.insert((checkpoint.id, owner), part);
     }
-    let state = world.machines[index].disk.find_part(checkpoint, party).map_or(0, |part| part.state);
+    let find_state = |&owner: &Party| Some(world.machines[index].disk.find_part(checkpoint, owner)?.state);
+    let state = match checkpoint.digests.get_key_value(&party) {
+        Some((owner, _)) => find_state(owner),
+        // A host that has joined since loads the part of another. One without nodes needs none.
+        None => (checkpoint.digests.keys().filter(|owner| **owner != Party::Coordinator).find_map(find_state))
+            .or(world.checker.states.get(&(checkpoint.id.time - 1)).copied()),
+    };
+    let state = state.unwrap_or(0);
     world.get_process(index).state = Some(state);
 }
 

@@ -9,6 +9,7 @@ use slotsim_supervisor::{
 use slotsim_types::NodeId;
 
 use crate::checkpoints::{has_enough_shards, prune_checkpoints, run_background_work, verify_checkpoint};
+use crate::elasticity::report_load;
 use crate::machine::{Machine, Store};
 use crate::nodes::{create_version_report, run_slot};
 use crate::recovery_checker::Snapshot;
@@ -45,6 +46,7 @@ fn run_process(world: &mut World, index: usize) {
             let report = create_version_report(&world.machines[index]);
             world.get_process(index).inputs.push_back(report);
         }
+        report_load(&mut world.machines[index]);
         run_background_work(world, index);
     }
     let mut outputs = Vec::new();
@@ -176,7 +178,18 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
             Output::Wait(cause) => world.cause = Some(cause),
             Output::Stop(Cause::Replaced) if index >= world.host_count + 2 => world.start_process(index),
             Output::Stop(cause) => (world.cause, world.machines[index].process) = (Some(cause), None),
-            Output::Exit => world.machines[index].process = None,
+            Output::Exit | Output::RefuseHandover => world.machines[index].process = None,
+            Output::LearnHosts(hosts) => {
+                if index >= world.host_count && !process.is_standing_by {
+                    (disk.joined_hosts, world.bundle_hosts) = (hosts.clone(), hosts.clone());
+                }
+                process.joined_count = hosts.len();
+                let count = (world.settings.initial_host_count + hosts.len()).min(world.host_count);
+                (world.known_host_count..count).for_each(|host| world.machines[host].restart_at = Some(world.step));
+                world.known_host_count = world.known_host_count.max(count);
+            }
+            Output::SlowHosts(hosts) => assert!(hosts.iter().all(|&host| world.machines[host].is_slow)),
+            Output::PostponeMoves(_) => {}
         }
     }
 }
@@ -187,7 +200,7 @@ fn send_message(world: &mut World, sender: usize, to: Address, message: Message)
     }
     let has_process = |machine: &Machine, id| machine.process.as_ref().is_some_and(|process| process.id == id);
     let (recipient, process) = match to {
-        Address::Host(index) => (Some(index), None),
+        Address::Host(index) => ((index < world.host_count).then_some(index), None),
         Address::Coordinator(id) => (world.machines.iter().rposition(|machine| has_process(machine, id)), Some(id)),
     };
     let Some(recipient) = recipient.filter(|&recipient| !world.is_cut(sender, recipient)) else { return };
@@ -248,10 +261,11 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
     disk.parts.retain(|&(id, _), _| Some(id) == checkpoint || id.generation == generation.id);
     (process.replay, process.node_count) = (replay.cloned().map(Rc::new), nodes.len());
     (process.time, process.state) = checkpoint.map_or((restart.time, Some(restart.time as u64)), |id| (id.time, None));
-    // A host may start its nodes after they have moved.
-    let is_current = world.checker.lineage.node_hosts.contains(&index);
+    process.running_nodes.retain(|node| nodes.contains(node));
     let part_owners = lineage.list_node_hosts_at(checkpoint.unwrap_or_default());
     for node in nodes {
+        // A host may start its nodes after they have moved.
+        let is_current = world.checker.lineage.node_hosts[node.as_usize()] == index;
         let (store, is_lost) = (disk.stores.entry(node).or_default(), restart.losses.contains_key(&node));
         if is_lost {
             let id = checkpoint.unwrap_or_default();

@@ -227,8 +227,10 @@ pub fn replace_store(world: &mut World, host: usize, node: NodeId, store: Option
 
 /// Resumes a copy of `backup` elsewhere, and returns the disks of that timeline.
 pub fn create_foreign_disks(world: &mut World, backup: &[Disk]) -> Vec<Disk> {
-    let mut copy = World::with_node_hosts(world.rng.u64(..), world.settings.node_hosts.clone(), world.mode);
-    (copy.build, copy.has_clients) = (world.build, world.has_clients);
+    let spare_count = world.host_count - world.settings.initial_host_count;
+    let mut copy =
+        World::with_spare_machines(world.rng.u64(..), world.settings.node_hosts.clone(), world.mode, spare_count);
+    (copy.build, copy.has_clients, copy.known_host_count) = (world.build, world.has_clients, world.known_host_count);
     // The checker of the copy lacks the history before the backup.
     copy.checker.excess = Some(Excess::LogLost);
     for _ in 0..world.rng.usize(1..4) {

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
-use slotsim_supervisor::{Cause, Input, LossCause};
+use slotsim_supervisor::{Cause, Input};
 use slotsim_types::{NodeId, Slot};
 
 use crate::checker::{Checker, Excess};
 use crate::driver::{run_step, run_ticks};
+use crate::elasticity::{can_change_hosts, change_hosts, has_pending_change};
 use crate::failures::{FAILURES, create_foreign_disks, inject_failure};
 use crate::machine::{Disk, Machine};
 use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, Mode, STEPS_PER_TICK, World};
@@ -15,6 +16,8 @@ use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, Mode, STEPS_PER_TICK, Wor
 /// Enough for a failover and a timeout to follow a timeout.
 const MAX_WAIT_TICKS: u64 = 2 * (FAILOVER_TICKS + HOST_TIMEOUT_TICKS);
 const MAX_WAIT_COUNT: usize = 16;
+/// Enough for several steps of moves, and for two measurements of a slow host.
+const MAX_CHANGE_TICKS: u64 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
@@ -25,7 +28,16 @@ pub enum Outcome {
 
 /// See [`World::has_clients`]. The messages for clients change every later draw.
 pub fn run_history(seed: u64, has_clients: bool) -> (Outcome, World) {
-    let (outcome, mut world) = run_first_timeline(seed, has_clients);
+    run_timelines(seed, has_clients, false)
+}
+
+/// Like [`run_history`], on the protocol clock, while hosts also join and leave.
+pub fn run_elastic_history(seed: u64) -> (Outcome, World) {
+    run_timelines(seed, true, true)
+}
+
+fn run_timelines(seed: u64, has_clients: bool, is_elastic: bool) -> (Outcome, World) {
+    let (outcome, mut world) = run_first_timeline(seed, has_clients, is_elastic);
     if matches!(outcome, Outcome::LeftFaultModel(_)) {
         run_new_timeline(&mut world);
     }
@@ -51,10 +63,11 @@ fn run_new_timeline(world: &mut World) {
     world.checker = first_checker;
 }
 
-fn run_first_timeline(seed: u64, has_clients: bool) -> (Outcome, World) {
+fn run_first_timeline(seed: u64, has_clients: bool, is_elastic: bool) -> (Outcome, World) {
     let mut rng = Rng::with_seed(seed);
     let host_count = rng.choice([1, 2, 3, 4, 4, 5, 5, 7]).unwrap();
     let mode = rng.choice([Mode::WallClock, Mode::Restart, Mode::Replay, Mode::Replay]).unwrap();
+    let mode = if is_elastic && mode == Mode::WallClock { Mode::Replay } else { mode };
     let mut world = World::new(rng.u64(..), host_count, rng.u32(host_count.max(4) as u32..=13), mode);
     if rng.u8(..3) == 0 {
         // With weights, most voters can fail although few validators do.
@@ -62,6 +75,10 @@ fn run_first_timeline(seed: u64, has_clients: bool) -> (Outcome, World) {
         node_hosts[host_count..].fill(rng.usize(..host_count));
         world = World::with_node_hosts(rng.u64(..), node_hosts, mode);
     }
+    if is_elastic {
+        world = World::with_spare_machines(rng.u64(..), world.settings.node_hosts, mode, rng.usize(..=4));
+    }
+    let host_count = world.host_count;
     world.loss_probability = rng.choice([0.0, 0.01, 0.05, 0.15]).unwrap();
     world.slot_probability = rng.choice([0.1, 0.4, 1.0]).unwrap();
     world.checker.recoveries.byzantine_validators.extend((rng.u8(..4) == 0).then_some(NodeId(3)));
@@ -72,6 +89,8 @@ fn run_first_timeline(seed: u64, has_clients: bool) -> (Outcome, World) {
         failures.sort_by_key(|failure| failure.can_prevent_replay());
     }
     let (failures, failure_probability) = (&failures[..rng.usize(2..9)], rng.choice([0.01, 0.02, 0.05]).unwrap());
+    // A planned move needs a checkpoint, which frequent failures prevent.
+    let failure_probability = failure_probability / if is_elastic { rng.choice([1.0, 5.0]).unwrap() } else { 1.0 };
 
     let (mut backups, mut may_lack_data, mut last_attempt) = (vec![world.copy_disks()], false, (0, 0));
     run_ticks(&mut world, rng.u64(..12));
@@ -87,6 +106,9 @@ fn run_first_timeline(seed: u64, has_clients: bool) -> (Outcome, World) {
                 backups.push(create_foreign_disks(&mut world, rng.choice(&backups).unwrap()));
             }
             inject_failure(&mut world, failure, &backups);
+        }
+        if is_elastic && rng.u8(..50) == 0 {
+            change_hosts(&mut world);
         }
         if rng.u8(..30) == 0 {
             backups.push(world.copy_disks());
@@ -106,16 +128,20 @@ fn run_first_timeline(seed: u64, has_clients: bool) -> (Outcome, World) {
         world.start_process(host_count + rng.usize(..2));
         outcome = wait_for_outcome(&mut world);
     }
-    let lost_host_count = host_count - BTreeSet::from_iter(&world.checker.lineage.node_hosts).len();
+    let lost_host_count = world.checker.lineage.generations.last().map_or(0, |(it, _)| it.excluded_hosts.len());
     let must_replay =
         mode == Mode::Replay && !failures.iter().any(|it| it.can_prevent_replay()) && lost_host_count <= 2;
     assert!(!must_replay || world.checker.recoveries.last_restart.is_none(), "the run is disturbed");
     if outcome == Outcome::Refused {
-        // A replay has discarded the stores of a lost host, and cannot end.
+        // A replay has discarded the stores of moved nodes, and cannot end.
+        let has_moved_node = world.checker.lineage.generations.iter().any(|(_, start)| !start.moves.is_empty());
         may_lack_data |=
-            mode == Mode::Replay && !must_replay && (lost_host_count > 0 || is_refusal_caused_by_failover(&world));
+            mode == Mode::Replay && !must_replay && (has_moved_node || is_refusal_caused_by_failover(&world));
         let is_explained = may_lack_data && !matches!(world.cause, Some(Cause::SilentHosts(_) | Cause::Replaced));
         assert!(is_explained, "resume has failed without a reason: {:?}", world.cause);
+    }
+    if outcome == Outcome::Running && is_elastic {
+        outcome = finish_host_changes(&mut world);
     }
     if outcome == Outcome::Running
         && rng.u8(..3) == 0
@@ -132,15 +158,27 @@ fn run_first_timeline(seed: u64, has_clients: bool) -> (Outcome, World) {
     (outcome, world)
 }
 
+/// Runs until the spares have joined and the leaving hosts have left, if the run can replay. A slow host must lose nodes.
+fn finish_host_changes(world: &mut World) -> Outcome {
+    let mut outcome = Outcome::Running;
+    let slow_host = Some(world.checker.lineage.node_hosts[0]).filter(|_| world.rng.u8(..10) == 0);
+    slow_host.iter().for_each(|&host| world.machines[host].is_slow = true);
+    let last_step = world.step + MAX_CHANGE_TICKS * STEPS_PER_TICK;
+    while outcome == Outcome::Running && can_change_hosts(world) && has_pending_change(world) {
+        assert!(world.step < last_step, "a join, a handover or a slow host's move has not ended");
+        run_ticks(world, 10);
+        outcome = wait_for_outcome(world);
+    }
+    outcome
+}
+
 /// Returns whether the run has stopped only for the nodes of a failover that some voter has accepted. No process need have
 /// seen it committed, but the next generation cannot rule that out, because the other voters may be old copies.
 fn is_refusal_caused_by_failover(world: &World) -> bool {
     let Some(Cause::TooManyLosses { losses, .. }) = &world.cause else { return false };
     let read_lineage = |machine: &Machine| machine.disk.read_state().log.read_contents(&world.settings).0;
     let mut starts = world.machines.iter().flat_map(|machine| read_lineage(machine).generations);
-    starts.any(|(_, start)| {
-        losses.values().flatten().all(|(node, _)| start.losses.get(node) == Some(&LossCause::HostSilent))
-    })
+    starts.any(|(_, start)| losses.values().flatten().all(|(node, _)| start.moves.iter().any(|it| it.node == *node)))
 }
 
 /// Makes one host of three or two of five fail for good, if the run must survive that. The coordinator's disk may be on

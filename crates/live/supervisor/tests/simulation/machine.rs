@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use slotsim_supervisor::{
-    Address, Checkpoint, CheckpointId, CheckpointPlan, Failure, Generation, Input, InputEntry, Log, LogWrite, Output,
-    PartDigest, Party, Replay, StoreReport, StoreVersions, StoredState, Supervisor,
+    Address, Checkpoint, CheckpointId, CheckpointPlan, Failure, Generation, Input, InputEntry, JoinedHost, Log,
+    LogWrite, Output, PartDigest, Party, Replay, StoreReport, StoreVersions, StoredState, Supervisor,
 };
 use slotsim_types::{Nanos, NodeId, Slot};
 
@@ -80,6 +80,7 @@ pub struct Disk {
     pub synced: (usize, StoreVersions),
     pub stores: BTreeMap<NodeId, Store>,
     pub parts: BTreeMap<(CheckpointId, Party), Part>,
+    pub joined_hosts: Vec<JoinedHost>,
     pub evidence_time: Option<Nanos>,
     pub saved_time: Option<Nanos>,
     /// What the processes that used this disk have acted on. Only the checker reads it.
@@ -141,6 +142,9 @@ pub struct Process {
     pub running_nodes: BTreeSet<NodeId>,
     pub unready_nodes: BTreeSet<NodeId>,
     pub applied_inputs: Vec<InputEntry>,
+    pub is_leaving: bool,
+    /// The number of hosts of whose join it has learned.
+    pub joined_count: usize,
     pub request_count: u64,
     pub pending_requests: BTreeSet<u64>,
 }
@@ -175,6 +179,8 @@ impl Process {
             running_nodes: BTreeSet::new(),
             unready_nodes: BTreeSet::new(),
             applied_inputs: Vec::new(),
+            is_leaving: false,
+            joined_count: 0,
             request_count: 0,
             pending_requests: BTreeSet::new(),
         }
@@ -189,6 +195,8 @@ pub struct Machine {
     pub stalled_until: u64,
     pub disk_full_until: u64,
     pub restart_at: Option<u64>,
+    /// Its validators have work all the time, and those of other machines for a tenth of it.
+    pub is_slow: bool,
 }
 
 impl Machine {

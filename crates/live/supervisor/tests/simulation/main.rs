@@ -5,6 +5,8 @@
 mod checker;
 mod checkpoints;
 mod driver;
+mod elastic_scenarios;
+mod elasticity;
 mod failures;
 mod history;
 mod machine;
@@ -21,9 +23,11 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use rayon::prelude::*;
+use slotsim_supervisor::LossCause;
 
 use crate::checker::Excess;
-use crate::history::{Outcome, run_history};
+use crate::history::{Outcome, run_elastic_history, run_history};
+use crate::world::World;
 
 static SEEDS: LazyLock<Range<u64>> = LazyLock::new(|| {
     let seeds = std::env::var("SEEDS").unwrap_or("0..2000".into());
@@ -37,14 +41,29 @@ fn is_traced() -> bool {
 
 #[test]
 fn random_histories_keep_every_property() {
+    check_histories(|seed| run_history(seed, true));
+}
+
+#[test]
+fn elastic_histories_keep_every_property() {
+    let totals = check_histories(run_elastic_history);
+    assert!(is_traced() || 4 * totals["planned generations"] > SEEDS.clone().count(), "too few nodes have moved");
+}
+
+/// Returns the totals of all histories.
+fn check_histories(run_history: fn(u64) -> (Outcome, World)) -> BTreeMap<String, usize> {
     let run_seed = |seed| {
-        let (outcome, world) = std::panic::catch_unwind(|| run_history(seed, true)).map_err(|_| seed)?;
+        let (outcome, world) = std::panic::catch_unwind(|| run_history(seed)).map_err(|_| seed)?;
         let restarts = || world.checker.lineage.generations.iter().map(|(_, restart)| restart);
         Ok(BTreeMap::from([
             (format!("{outcome:?}"), 1),
             ("generations".into(), restarts().count()),
             ("generations with losses".into(), restarts().filter(|it| !it.losses.is_empty()).count()),
             ("generations with moves".into(), restarts().filter(|it| !it.moves.is_empty()).count()),
+            (
+                "planned generations".into(),
+                restarts().filter(|it| it.losses.values().any(|it| *it == LossCause::Moved)).count(),
+            ),
             ("replays".into(), restarts().filter(|it| it.get_replay().is_some()).count()),
             ("checkpoints".into(), world.checker.recoveries.complete_checkpoints.len()),
             ("disturbed histories".into(), usize::from(world.checker.recoveries.last_restart.is_some())),
@@ -62,6 +81,7 @@ fn random_histories_keep_every_property() {
     println!("{totals:#?}");
     let running_count = totals.get(&format!("{:?}", Outcome::Running)).copied().unwrap_or(0);
     assert!(is_traced() || 2 * running_count > SEEDS.clone().count(), "most histories must recover");
+    totals
 }
 
 /// Every log is an old copy from before a failover, and the build has changed.

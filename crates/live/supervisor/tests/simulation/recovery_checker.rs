@@ -101,6 +101,7 @@ impl RecoveryChecker {
     ) -> bool {
         assert!(attempt.hosts.keys().eq(generation.members.keys()), "a member was not fenced");
         self.check_stores(settings, lineage, attempt, start);
+        check_planned_moves(settings, attempt, start);
         let builds = BTreeSet::from_iter(attempt.iter_snapshots().map(|it| it.build));
         let has_other_build = (&builds | &self.builds).len() > 1;
         let is_replay_excluded = has_other_build || attempt.iter_snapshots().any(|it| it.has_replay_failed);
@@ -125,11 +126,15 @@ impl RecoveryChecker {
     fn check_stores(&self, settings: &Settings, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) {
         for (node, host) in (0..).map(NodeId).zip(&lineage.node_hosts) {
             let (Some(snapshot), loss) = (attempt.hosts.get(host), start.losses.get(&node)) else {
-                assert_eq!(start.losses.get(&node), (!settings.is_wall_clock).then_some(&LossCause::HostSilent));
+                let loss = start.losses.get(&node).filter(|cause| **cause != LossCause::Moved);
+                assert_eq!(start.losses.contains_key(&node), !settings.is_wall_clock);
+                assert!(loss.is_none_or(|cause| *cause == LossCause::HostSilent));
                 continue;
             };
             let (store, replay) = (snapshot.disk.stores.get(&node).copied().unwrap_or_default(), start.get_replay());
-            if loss.is_some() {
+            if loss == Some(&LossCause::Moved) {
+                continue;
+            } else if loss.is_some() {
                 // Only a checkpoint proves that a replay has ended.
                 let may_be_incomplete =
                     store.report.is_rebuilding || self.replayed_losses.get(&node) > Some(&self.get_checkpoint());
@@ -204,4 +209,23 @@ impl RecoveryChecker {
         // Nothing excuses a host that joins a running wall clock.
         !unnoticed.is_empty() && is_third(&(&known_faulty | &unnoticed)) && !has_running_host && !is_loss_visible
     }
+}
+
+/// A planned move discards an intact store, so no other store may be lost, and most must remain.
+fn check_planned_moves(settings: &Settings, attempt: &AttemptRecord, start: &Start) {
+    if !start.losses.values().any(|cause| *cause == LossCause::Moved) {
+        return;
+    }
+    assert!(start.get_replay().is_some(), "a planned move disturbs the run");
+    assert!(start.losses.values().all(|cause| *cause == LossCause::Moved), "nodes move beside a loss");
+    assert!(start.losses.keys().eq(&BTreeSet::from_iter(start.moves.iter().map(|it| it.node))));
+    assert!(
+        attempt.rebuildable_nodes.iter().all(|node| start.losses.contains_key(node)),
+        "nodes move during a rebuild"
+    );
+    let has_departure = start.moves.iter().any(|it| !attempt.hosts.contains_key(&it.from_host));
+    let (count, total_count) =
+        (start.losses.range(..NodeId(settings.validator_count)).count() as u32, settings.validator_count);
+    let is_within_limit = if has_departure { count <= total_count.div_ceil(2) } else { 3 * count < total_count };
+    assert!(is_within_limit, "{count} of {total_count} validators move at once");
 }

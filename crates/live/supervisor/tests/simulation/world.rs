@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use fastrand::Rng;
 use slotsim_supervisor::{
-    Cause, CoordinatorSettings, Input, Party, ReplaySettings, Settings, Supervisor, TICK_INTERVAL,
+    Cause, CoordinatorSettings, Input, JoinedHost, Party, ReplaySettings, Settings, Supervisor, TICK_INTERVAL,
 };
 use slotsim_types::{Nanos, NodeId};
 
@@ -47,7 +47,14 @@ pub struct World {
     pub rng: Rng,
     pub step: u64,
     pub settings: Settings,
+    /// Includes the machines of the hosts that may join.
     pub host_count: usize,
+    /// The hosts that have an index, so that they can start.
+    pub known_host_count: usize,
+    /// The joined hosts in the latest `bundle.json`, from which a coordinator without a run directory starts.
+    pub bundle_hosts: Vec<JoinedHost>,
+    /// The id of each request for a join.
+    pub join_ids: Vec<u64>,
     pub machines: Vec<Machine>,
     /// By sender and recipient: the step at which the cut ends.
     pub cut_until: Vec<Vec<u64>>,
@@ -78,9 +85,15 @@ impl World {
     }
 
     pub fn with_node_hosts(seed: u64, node_hosts: Vec<usize>, mode: Mode) -> World {
+        World::with_spare_machines(seed, node_hosts, mode, 0)
+    }
+
+    pub fn with_spare_machines(seed: u64, node_hosts: Vec<usize>, mode: Mode, spare_count: usize) -> World {
         let (validator_count, hosts) = (node_hosts.len() as u32 - 1, BTreeSet::from_iter(node_hosts.clone()));
-        let (host_count, is_wall_clock) = (hosts.len(), mode == Mode::WallClock);
-        let settings = Settings { validator_count, hosts, node_hosts, is_wall_clock, saved_time: None };
+        let (initial_host_count, is_wall_clock) = (hosts.len(), mode == Mode::WallClock);
+        let host_count = initial_host_count + spare_count;
+        let settings =
+            Settings { validator_count, initial_host_count, hosts, node_hosts, is_wall_clock, ..Settings::default() };
         let mut world = World {
             mode,
             build: 0,
@@ -94,6 +107,9 @@ impl World {
             checker: Checker::new(settings.clone(), LEASE_TICKS * STEPS_PER_TICK),
             settings,
             host_count,
+            known_host_count: initial_host_count,
+            bundle_hosts: Vec::new(),
+            join_ids: Vec::new(),
             machines: (0..host_count + 4).map(|_| Machine::default()).collect(),
             cut_until: vec![vec![0; host_count + 4]; host_count + 4],
             loss_probability: 0.0,
@@ -115,6 +131,9 @@ impl World {
 
     /// Replaces any process of the machine.
     pub fn start_process_with_lost_hosts(&mut self, index: usize, declared_lost_hosts: BTreeSet<usize>) {
+        if (self.known_host_count..self.host_count).contains(&index) {
+            return;
+        }
         let (id, machine, settings) = (self.rng.u64(..), &mut self.machines[index], self.settings.clone());
         let (build, is_standby) =
             (if self.mode == Mode::Restart { id } else { self.build }, index >= self.host_count + 2);
@@ -128,6 +147,7 @@ impl World {
                 is_start_manual: false,
                 lease_duration: TICK_INTERVAL * LEASE_TICKS as u32,
                 declared_lost_hosts,
+                surplus_hosts: BTreeSet::new(),
                 reached_time: machine.disk.evidence_time,
                 replay: (!settings.is_wall_clock).then(|| ReplaySettings {
                     build: build.to_string(),
@@ -137,7 +157,10 @@ impl World {
                 }),
                 is_standby,
             };
-            let settings = Settings { saved_time: machine.disk.saved_time, ..settings };
+            let joined_hosts =
+                if machine.disk.writes.is_empty() { &self.bundle_hosts } else { &machine.disk.joined_hosts };
+            let settings =
+                Settings { saved_time: machine.disk.saved_time, joined_hosts: joined_hosts.clone(), ..settings };
             Supervisor::create_coordinator(settings, coordinator_settings, id, machine.disk.read_state())
         };
         supervisor.set_compaction_threshold(self.rng.choice([0, 0, 1000, usize::MAX]).unwrap());

@@ -50,8 +50,26 @@ impl Agent {
                 eprintln!("host {index}: its nodes have moved to the other hosts, and the run continues without it");
                 self.request_exit()?;
             }
+            Output::RefuseHandover if !self.is_exit_requested => {
+                eprintln!("host {}: no other host can take its nodes now, so it stops them", self.context.host_index);
+                self.request_exit()?;
+            }
             _ => {}
         }
+        Ok(())
+    }
+
+    /// Asks the other hosts to take the nodes. If they cannot, or at a second request, the host exits at once.
+    pub(super) fn begin_handover(&mut self) -> Result<()> {
+        let can_move_nodes = self.context.bundle.is_some() && self.context.clock.is_some() && self.has_clock_started;
+        if !can_move_nodes || self.stop_requested_at.is_some() || std::mem::replace(&mut self.is_leaving, true) {
+            return self.request_exit();
+        }
+        eprintln!(
+            "host {}: it hands its nodes to the other hosts; a second signal stops it at once",
+            self.context.host_index
+        );
+        self.context.supervisor.send_input(Input::Leave);
         Ok(())
     }
 
@@ -123,7 +141,7 @@ impl Agent {
             let (members, node_hosts) = (generation.members.clone(), lineage.node_hosts.as_slice().into());
             self.pending_generation = Some(SwitchGeneration { number: generation.id.number, members, node_hosts });
         }
-        self.api_addresses = self.plan.membership.list_api_addresses(&context.genesis.addresses);
+        self.api_addresses = self.plan.list_api_addresses(&context.genesis);
         if context.bundle.is_some() {
             slotsim_node::write_api_addresses(
                 &context.layout.get_genesis_cache_path(context.host_index),

@@ -35,6 +35,7 @@ use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
 use super::cancellation::CancellationGuard;
 use super::jobs::{JobContext, NodeProcess, find_broken_seal};
+use super::load::LoadMeter;
 use super::node::{ActiveFaults, HostedNode, NodeState, RestartBlocker, RunningNode};
 use super::replay_jobs::Preparation;
 use super::reporter::Report;
@@ -64,6 +65,7 @@ pub enum AgentEvent {
     ReplayFinished(GenerationId, Result<Option<BTreeMap<NodeId, ReplayOutcome>>>),
     ChildChanged,
     BarrierReached,
+    HandoverRequested,
     StopRequested,
     Failed(anyhow::Error),
 }
@@ -162,6 +164,9 @@ pub struct Agent {
     stop_requested_at: Option<Instant>,
     /// Whether the process ends with its nodes, although the check may still need it.
     is_exit_requested: bool,
+    /// Whether it has asked the other hosts to take its nodes.
+    is_leaving: bool,
+    load_meter: LoadMeter,
 }
 
 impl Agent {
@@ -219,6 +224,8 @@ impl Agent {
             is_polling_readiness: false,
             stop_requested_at: None,
             is_exit_requested: false,
+            is_leaving: false,
+            load_meter: LoadMeter::default(),
         })
     }
 
@@ -231,6 +238,7 @@ impl Agent {
         while self.state.phase != HostPhase::Stopped || (!self.is_exit_requested && is_needed(&self.plan)) {
             self.reload_plan()?;
             let has_ended = self.replay.is_none() && self.plan.has_ended(&self.context.config, &self.scenario);
+            self.is_exit_requested |= self.is_leaving && self.plan.is_interrupted;
             if has_ended || self.plan.is_interrupted || self.plan.is_released {
                 self.begin_stop()?;
             }
@@ -390,6 +398,7 @@ impl Agent {
             AgentEvent::Supervisor(output) => self.handle_supervisor_output(output)?,
             AgentEvent::ReadinessPolled(starts) => self.record_ready_nodes(&starts),
             AgentEvent::ChildChanged | AgentEvent::BarrierReached => {}
+            AgentEvent::HandoverRequested => self.begin_handover()?,
             AgentEvent::StopRequested => self.request_exit()?,
             AgentEvent::Failed(error) => return Err(error),
         }
@@ -447,6 +456,7 @@ impl Agent {
             self.postpone_disk_faults();
             (self.stop_requested_at, self.state.phase) = (Some(Instant::now()), HostPhase::Stopping);
             self.is_report_due = true;
+            self.report_load();
         }
         Ok(())
     }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use slotsim_rebuild::Rebuilder;
-use slotsim_supervisor::{Failure, Input};
+use slotsim_supervisor::{Failure, HostLoad, Input};
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::NodeId;
 
-use super::Agent;
+use super::{Agent, POLL_INTERVAL};
 use crate::host::clock::ProtocolClock;
 use crate::host::node::HostedNode;
 
@@ -89,6 +90,8 @@ impl Agent {
                 self.nodes.values().filter(|node| !self.is_halted && node.is_awaited(scheduler.is_busy(node.id)));
             nodes.map(|node| (node.id, scheduler.get_answer_count(node.id) + node.start_count)).collect()
         });
+        let is_busy = awaited_nodes.keys().any(|&node| self.context.config.is_validator(node));
+        self.load_meter.add_sample(Instant::now(), is_busy, Duration::from_nanos(POLL_INTERVAL as u64));
         let write_step_count = self.write_step_count.load(Ordering::Relaxed);
         self.idle_disk_count += u64::from(write_step_count.is_multiple_of(2));
         let diagnosis = self.watchdog.diagnose_host(
@@ -121,6 +124,15 @@ impl Agent {
             (watermark > clock.table.get_durable_bound(), "the replicated log"),
         ];
         limits.into_iter().find_map(|(is_reached, name)| is_reached.then(|| name.into()))
+    }
+
+    pub(super) fn report_load(&mut self) {
+        let busy_share = self.load_meter.take_busy_share().filter(|_| self.replay.is_none() && !self.is_halted);
+        if let Some((generation, rebuilder)) = self.state.generation.zip(self.context.rebuilder.get()) {
+            // The nodes of a run that is stopping stay where they are.
+            let is_rebuilding = self.replay.is_some() || !rebuilder.is_complete() || self.get_running_time().is_none();
+            self.context.supervisor.send_input(Input::Load(HostLoad { generation, is_rebuilding, busy_share }));
+        }
     }
 
     pub(super) fn update_clock_state(&mut self, clock: &ProtocolClock) {

@@ -1,6 +1,6 @@
 //! Carries out a replay. Every node has a process meanwhile, and applies its own crashes, disk modes and restarts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 
 use anyhow::{Context, Result};
@@ -31,12 +31,14 @@ impl Agent {
         for id in self.list_new_nodes(lineage) {
             self.nodes.insert(id, HostedNode::new(id, true, Default::default()));
         }
-        self.nodes.values_mut().for_each(|node| node.enter_replay(start.losses.contains_key(&node.id)));
+        let moved_nodes = self.nodes.keys().filter(|id| lineage.node_hosts[id.as_usize()] != self.context.host_index);
+        let lost_nodes = BTreeSet::from_iter(start.losses.keys().chain(moved_nodes).copied());
+        self.nodes.values_mut().for_each(|node| node.enter_replay(lost_nodes.contains(&node.id)));
         self.replay = Some(ActiveReplay {
             generation: generation.id,
             start_time: replay.checkpoint.id.time,
             end_time,
-            lost_nodes: start.losses.keys().copied().collect(),
+            lost_nodes,
             phase: ReplayPhase::StoppingLostNodes(lineage.clone()),
         });
         self.prune_checkpoints(replay.checkpoint.id, CheckpointId { generation: generation.id, time: 0 });
@@ -53,6 +55,12 @@ impl Agent {
             ReplayPhase::StoppingLostNodes(lineage)
                 if lost_nodes.iter().flat_map(|id| self.nodes.get(id)).all(HostedNode::is_idle) =>
             {
+                let has_moved = |id: &NodeId, _: &mut _| lineage.node_hosts[id.as_usize()] != context.host_index;
+                for (id, node) in self.nodes.extract_if(.., has_moved) {
+                    node.release_clock(&switch);
+                    context.stores.forget_store(id);
+                    self.missed_restarts.remove(&id);
+                }
                 let stopped_nodes = Vec::from_iter(self.nodes.values().filter(|it| it.is_idle()).map(|it| it.id));
                 let (lineage, nodes) = (std::mem::take(lineage), list_nodes(&self.nodes));
                 *phase = ReplayPhase::Preparing;

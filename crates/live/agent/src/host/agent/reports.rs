@@ -64,7 +64,7 @@ impl Agent {
             self.update_stopped_nodes();
             self.reported_at = Instant::now();
             self.measure_cpu_time()?;
-
+            self.report_load();
             self.poll_readiness();
         } else if !self.is_report_due {
             return Ok(());

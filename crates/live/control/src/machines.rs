@@ -1,0 +1,55 @@
+//! Which hosts each machine of `--hosts` runs.
+
+use serde::{Deserialize, Serialize};
+use slotsim_supervisor::HostIndex;
+
+use crate::plan::Plan;
+
+/// What `slotsim host` does on one machine of a launcher.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MachineTask {
+    /// Without any host, the process exits at once.
+    Run(Vec<HostIndex>),
+    Join {
+        id: u64,
+        name: String,
+    },
+}
+
+/// Returns the hosts that each of `machines` runs. A host stays on a machine with its name, and the others take the unused
+/// machines in order. Any further ones share a machine, so that their data is still read.
+pub fn assign_hosts(plan: &Plan, machines: &[String]) -> Vec<Vec<HostIndex>> {
+    if machines.len() == plan.hosts.len() && plan.joined_hosts.is_empty() {
+        return (0..machines.len()).map(|index| vec![index]).collect();
+    }
+    let (mut assignment, mut other_hosts) = (vec![Vec::new(); machines.len()], Vec::new());
+    for host in plan.iter_remaining_hosts() {
+        let mut positions = 0..machines.len();
+        match positions.find(|&it| assignment[it].is_empty() && Some(&machines[it]) == plan.get_machine_name(host)) {
+            Some(position) => assignment[position].push(host),
+            None => other_hosts.push(host),
+        }
+    }
+    for host in other_hosts {
+        assignment.iter_mut().min_by_key(|hosts| hosts.len()).into_iter().for_each(|hosts| hosts.push(host));
+    }
+    assignment
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_keep_their_machines_unless_as_many_replace_them() {
+        let mut plan = Plan { hosts: ["a", "b", "c", "d"].map(String::from).into(), ..Plan::default() };
+        plan.membership.lost_hosts.insert(1, None);
+        for (machines, expected) in [
+            ("d c b a", vec![vec![0], vec![1], vec![2], vec![3]]),
+            ("x d y z c", vec![vec![0], vec![3], vec![], vec![], vec![2]]),
+            ("c x", vec![vec![2, 3], vec![0]]),
+        ] {
+            assert_eq!(assign_hosts(&plan, &Vec::from_iter(machines.split(' ').map(String::from))), expected);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Runs the launcher, and runs it again for the machines whose hosts have failed.
+
+use std::process::{Child, ExitStatus};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use slotsim_channel::generate_random_bytes;
+use slotsim_clock::ClockMode;
+use slotsim_control::layout::Layout;
+use slotsim_control::machines::MachineTask;
+use slotsim_control::plan::Plan;
+use slotsim_supervisor::{HostIndex, LossCause};
+
+use super::cluster_client::ClusterClient;
+use super::launcher::Launcher;
+
+/// The delay after a launch doubles up to the maximum, and starts again if a host has outlasted twice that.
+const MIN_LAUNCH_DELAY: Duration = Duration::from_secs(5);
+const MAX_LAUNCH_DELAY: Duration = Duration::from_secs(300);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A launcher with the hosts of each of its machines.
+pub struct Launch {
+    pub launcher: Launcher,
+    /// `None` if the hosts already run.
+    pub assignment: Option<Vec<Vec<HostIndex>>>,
+}
+
+#[derive(Default)]
+struct Machine {
+    hosts: Vec<HostIndex>,
+    /// The id with which its next host joins.
+    join_id: Option<u64>,
+    /// The time of the last launch after a failure, and the delay until the next.
+    relaunch: Option<(Instant, Duration)>,
+}
+
+pub struct LaunchedHosts {
+    launcher: Launcher,
+    layout: Layout,
+    /// Empty until the admission, if another coordinator has started the hosts.
+    machines: Vec<Machine>,
+    /// Each with whether the start of the run needs it.
+    children: Vec<(Child, bool)>,
+}
+
+impl Machine {
+    fn create_join_task(&mut self, name: &str) -> Result<MachineTask> {
+        let id = *self.join_id.get_or_insert(u64::from_le_bytes(generate_random_bytes()?));
+        Ok(MachineTask::Join { id, name: name.into() })
+    }
+
+    /// Returns what the machine must run. A host that has handed over its nodes is not replaced.
+    fn find_task(&mut self, name: &str, client: &ClusterClient, plan: &Plan) -> Result<Option<MachineTask>> {
+        if let Some(host) = self.join_id.and_then(|id| client.cluster.find_joined_host(id)) {
+            (self.hosts, self.join_id) = (vec![host], None);
+        }
+        let is_remaining = |host: &HostIndex| !plan.membership.lost_hosts.contains_key(host);
+        if self.hosts.iter().any(is_remaining) {
+            // A host that only does not answer may still run.
+            let has_exited =
+                |host: &HostIndex| is_remaining(host) && client.get_contact(*host).is_refusing_connections();
+            let hosts = Vec::from_iter(self.hosts.iter().copied().filter(has_exited));
+            return Ok((!hosts.is_empty()).then_some(MachineTask::Run(hosts)));
+        }
+        match self.hosts.first().is_some_and(|&host| has_handed_over(plan, host)) {
+            true => Ok(None),
+            false => self.create_join_task(name).map(Some),
+        }
+    }
+}
+
+/// Returns whether `host` has left under this coordinator without a failure.
+fn has_handed_over(plan: &Plan, host: HostIndex) -> bool {
+    let mut generations = plan.log.iter().flat_map(|log| &log.lineage.generations);
+    generations.find(|(generation, _)| generation.excluded_hosts.contains(&host)).is_some_and(|(generation, start)| {
+        generation.coordinator == plan.coordinator_id && start.losses.values().all(|cause| *cause == LossCause::Moved)
+    })
+}
+
+impl LaunchedHosts {
+    pub fn start(Launch { launcher, assignment }: Launch, layout: &Layout, plan: &Plan) -> Result<LaunchedHosts> {
+        let create_machine = |hosts| Machine { hosts, ..Machine::default() };
+        let mut machines = Vec::from_iter(assignment.into_iter().flatten().map(create_machine));
+        let create_task = |(machine, name): (&mut Machine, &String)| match machine.hosts.is_empty() {
+            true => machine.create_join_task(name),
+            false => Ok(MachineTask::Run(machine.hosts.clone())),
+        };
+        let tasks = machines.iter_mut().zip(&launcher.machines).map(create_task).collect::<Result<Vec<_>>>()?;
+        // `resume` continues without a machine that `ssh` cannot reach, as it does after any failure of a host.
+        let is_required = !launcher.is_ssh() || plan.generation.number == 0;
+        let children = if tasks.is_empty() { Vec::new() } else { launcher.spawn_tasks(layout, tasks)? };
+        let children = children.into_iter().map(|child| (child, is_required)).collect();
+        Ok(LaunchedHosts { launcher, layout: layout.clone(), machines, children })
+    }
+
+    /// Returns the status of a process that the start of the run needs, if one has ended.
+    pub fn find_early_exit(&mut self) -> Result<Option<ExitStatus>> {
+        let mut children = self.children.iter_mut().filter(|(_, is_required)| *is_required);
+        Ok(children.find_map(|(child, _)| child.try_wait().transpose()).transpose()?)
+    }
+
+    /// Starts the hosts that have exited again, and a new one on each machine whose host is lost. Returns a message for the user.
+    pub fn replace_failed_hosts(&mut self, client: &ClusterClient) -> Result<Option<String>> {
+        let plan = client.get_plan();
+        let is_running = plan.is_admitted() && plan.genesis_monotonic_time.is_some() && !plan.is_stop_requested;
+        if plan.clock == ClockMode::Wall || !is_running || client.is_interrupted() {
+            return Ok(None);
+        }
+        self.children.retain_mut(|(child, _)| matches!(child.try_wait(), Ok(None)));
+        if self.machines.is_empty() {
+            self.find_running_hosts(&plan);
+        }
+        let (mut tasks, mut names) = (Vec::new(), Vec::new());
+        for (machine, name) in self.machines.iter_mut().zip(&self.launcher.machines) {
+            let task = machine.find_task(name, client, &plan)?;
+            let task = task.filter(|_| machine.relaunch.is_none_or(|(time, delay)| time.elapsed() >= delay));
+            if task.is_some() {
+                let previous = machine.relaunch.filter(|(time, _)| time.elapsed() < 2 * MAX_LAUNCH_DELAY);
+                let delay = previous.map_or(MIN_LAUNCH_DELAY, |(_, delay)| MAX_LAUNCH_DELAY.min(2 * delay));
+                machine.relaunch = Some((Instant::now(), delay));
+                names.push(name.as_str());
+            }
+            tasks.push(task.unwrap_or(MachineTask::Run(Vec::new())));
+        }
+        if names.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(match self.launcher.spawn_tasks(&self.layout, tasks) {
+            Ok(children) => {
+                self.children.extend(children.into_iter().map(|child| (child, false)));
+                format!("the launcher starts a host again on {}", names.join(", "))
+            }
+            Err(error) => format!("{error:#}"),
+        }))
+    }
+
+    /// Gives each machine a host with its name.
+    fn find_running_hosts(&mut self, plan: &Plan) {
+        let mut hosts = Vec::from_iter(plan.iter_remaining_hosts());
+        let create_machine = |name| {
+            let hosts = hosts.extract_if(.., |host| plan.get_machine_name(*host) == Some(name)).take(1).collect();
+            Machine { hosts, ..Machine::default() }
+        };
+        self.machines = self.launcher.machines.iter().map(create_machine).collect();
+    }
+
+    /// Kills the processes that have not ended after a timeout.
+    pub fn wait_for_exit(&mut self) -> Result<()> {
+        let started_at = Instant::now();
+        for (child, _) in &mut self.children {
+            while child.try_wait()?.is_none() {
+                if started_at.elapsed() > EXIT_TIMEOUT {
+                    child.kill()?;
+                }
+                sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+}

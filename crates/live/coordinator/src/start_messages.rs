@@ -1,0 +1,39 @@
+//! Tells the user what the start of a generation has changed.
+
+use std::collections::BTreeSet;
+
+use slotsim_control::plan::Plan;
+use slotsim_supervisor::{Lineage, LossCause, RestartCause, StartMode};
+
+use crate::options::Notification::{self, Notice, Warning};
+
+/// Describes the last generation of `lineage`.
+pub fn describe_start(plan: &Plan, lineage: &Lineage) -> Vec<Notification> {
+    let Some(((generation, start), earlier)) = lineage.generations.split_last() else { return Vec::new() };
+    let (previous, mut messages) = (earlier.last().map(|(generation, _)| generation), Vec::new());
+    if let StartMode::Restart(cause) = &start.mode
+        && start.time > 0
+        && *cause != RestartCause::NoReplay
+    {
+        messages.push(Warning(format!("every node restarts from its disk, which disturbs the run, because {cause}")));
+    }
+    for &index in generation.members.keys().filter(|&&index| index >= plan.hosts.len().max(1)) {
+        let is_new = previous.is_none_or(|it| !it.members.contains_key(&index));
+        messages.extend(is_new.then(|| Notice(format!("{} has joined", plan.get_host_name(index)))));
+    }
+    let is_planned = start.losses.values().any(|cause| *cause == LossCause::Moved);
+    for index in BTreeSet::from_iter(start.moves.iter().map(|it| it.from_host)) {
+        let (name, count) = (plan.get_host_name(index), start.moves.iter().filter(|it| it.from_host == index).count());
+        messages.push(match (is_planned, generation.members.contains_key(&index)) {
+            (false, _) => Warning(format!("{name} is lost; its nodes start on the other hosts")),
+            (true, false) => Notice(format!("{name} has handed over its nodes, and leaves")),
+            (true, true) => Notice(format!("{name} hands {count} of its nodes to other hosts")),
+        });
+    }
+    let losses = start.losses.iter().filter(|(_, cause)| !matches!(cause, LossCause::HostSilent | LossCause::Moved));
+    for (index, cause) in BTreeSet::from_iter(losses.map(|(node, cause)| (lineage.node_hosts[node.as_usize()], cause)))
+    {
+        messages.push(Warning(format!("data of {} is {cause}, and counts as a lost disk", plan.get_host_name(index))));
+    }
+    messages
+}

@@ -1,0 +1,130 @@
+//! The coordinator's decision to change a running generation, because a host joins, leaves or is slow.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::checkpoint::CheckpointId;
+use crate::message::HostStatus;
+use crate::output::Output;
+use crate::placement::{Placement, count_nodes};
+use crate::replica::Replica;
+use crate::settings::{HostIndex, Settings};
+use crate::speed::{LoadSample, SpeedMonitor};
+
+/// A change that has failed is repeated after this many ticks. Each failure doubles that, because it costs a replay.
+const MIN_BACKOFF_TICKS: u64 = 20;
+const MAX_BACKOFF_TICKS: u64 = 6000;
+/// A leaving host has a weight, because it may be the only one that remains after a failure.
+const LEAVING_WEIGHT: f64 = 1e-9;
+
+#[derive(Default)]
+pub(crate) struct Balancer {
+    speed_monitor: SpeedMonitor,
+    /// The hosts that hand over their nodes.
+    pub leaving_hosts: BTreeSet<HostIndex>,
+    /// While a change is due: the last checkpoint that had begun before. The change follows a later one.
+    previous_checkpoint: Option<CheckpointId>,
+    backoff_ticks: u64,
+    next_change_at: u64,
+}
+
+/// Returns the number of nodes with which each of `hosts` has started, or the mean for one that has joined.
+fn list_base_weights(settings: &Settings, hosts: &BTreeSet<HostIndex>) -> BTreeMap<HostIndex, f64> {
+    let (counts, mean) = (
+        count_nodes(&settings.node_hosts, &settings.hosts),
+        settings.node_hosts.len() as f64 / settings.hosts.len() as f64,
+    );
+    hosts.iter().map(|host| (*host, counts.get(host).map_or(mean, |&count| count as f64))).collect()
+}
+
+impl Balancer {
+    /// Returns the placement of a recovery with `members`. Its weights are equal in a run that has only lost hosts.
+    pub fn create_placement(&self, settings: &Settings, members: &BTreeSet<HostIndex>) -> Placement {
+        let mut weights = BTreeMap::new();
+        if !(members.is_subset(&settings.hosts)
+            && self.leaving_hosts.is_empty()
+            && self.speed_monitor.speeds.is_empty())
+        {
+            weights = list_base_weights(settings, members);
+            for (host, weight) in &mut weights {
+                let speed = self.speed_monitor.speeds.get(host).copied().unwrap_or(1.0);
+                *weight *= if self.leaving_hosts.contains(host) { LEAVING_WEIGHT } else { speed };
+            }
+        }
+        Placement { weights, ..Placement::default() }
+    }
+
+    /// Call it at each tick of a running generation.
+    pub fn measure_speeds(&mut self, replica: &mut Replica, statuses: &BTreeMap<HostIndex, &HostStatus>) {
+        let members = replica.state.get_generation().iter().flat_map(|it| it.members.keys().copied()).collect();
+        let counts = count_nodes(&replica.state.lineage.node_hosts, &members);
+        let create_sample = |(host, weight)| {
+            let load = statuses.get(&host)?.load.filter(|load| load.generation == replica.generation)?;
+            Some((
+                host,
+                LoadSample { busy_share: load.busy_share?.into(), relative_node_count: counts[&host] as f64 / weight },
+            ))
+        };
+        let samples: Option<_> =
+            list_base_weights(&replica.settings, &members).into_iter().map(create_sample).collect();
+        let known_hosts = self.speed_monitor.slow_hosts.clone();
+        samples.iter().for_each(|samples| self.speed_monitor.record_samples(replica.generation, samples));
+        if self.speed_monitor.slow_hosts != known_hosts {
+            replica.outputs.push(Output::SlowHosts(self.speed_monitor.slow_hosts.clone()));
+        }
+    }
+
+    pub fn needs_checkpoint(&self) -> bool {
+        self.previous_checkpoint.is_some()
+    }
+
+    /// Returns the placement of a generation that must begin now. Call it at each tick of a running generation. `statuses`
+    /// are those of the members and of the hosts that wait to become one.
+    pub fn plan_change(&mut self, replica: &Replica, statuses: &BTreeMap<HostIndex, &HostStatus>) -> Option<Placement> {
+        let state = &replica.state;
+        let is_settled = |host| {
+            let load = statuses.get(host).and_then(|status| status.load);
+            load.is_some_and(|load| load.generation == replica.generation && !load.is_rebuilding)
+        };
+        let is_possible = replica.tick >= self.next_change_at && state.get_generation()?.members.keys().all(is_settled);
+        let placement = is_possible.then(|| self.find_change(replica, &statuses.keys().copied().collect()));
+        let Some(Some(placement)) = placement else {
+            self.previous_checkpoint = None;
+            return None;
+        };
+        let previous = *self.previous_checkpoint.get_or_insert(state.last_begun_checkpoint);
+        let id = state.checkpoint.as_ref()?.id;
+        (id > previous && id.generation == replica.generation).then(|| {
+            self.backoff_ticks = (2 * self.backoff_ticks).clamp(MIN_BACKOFF_TICKS, MAX_BACKOFF_TICKS);
+            (self.previous_checkpoint, self.next_change_at) = (None, replica.tick + self.backoff_ticks);
+            placement
+        })
+    }
+
+    /// Call it when a generation from [`Balancer::plan_change`] runs.
+    pub fn reset_backoff(&mut self) {
+        (self.backoff_ticks, self.next_change_at) = (0, 0);
+    }
+
+    fn find_change(&self, Replica { settings, state, .. }: &Replica, hosts: &BTreeSet<HostIndex>) -> Option<Placement> {
+        let (generation, node_hosts) = (state.get_generation()?, &state.lineage.node_hosts);
+        let mut placement = Placement { is_planned: true, ..self.create_placement(settings, hosts) };
+        if placement.weights.is_empty() {
+            return None;
+        }
+        // The hosts that stay must have most votes, a copy of each part, and half of the validators' stores.
+        let max_host_count = generation.list_voters().len() / 2;
+        let mut store_count = settings.validator_count.div_ceil(2) as usize;
+        for (host, count) in count_nodes(&node_hosts[..settings.validator_count as usize], &self.leaving_hosts) {
+            if placement.departing_hosts.len() < max_host_count
+                && count <= store_count
+                && generation.members.contains_key(&host)
+            {
+                placement.departing_hosts.insert(host);
+                store_count -= count;
+            }
+        }
+        let has_new_host = hosts.iter().any(|host| !generation.members.contains_key(host));
+        (has_new_host || !placement.departing_hosts.is_empty() || !placement.is_balanced(node_hosts, hosts))
+            .then_some(placement)
+    }
+}

@@ -1,0 +1,117 @@
+//! Finds the hosts for which the others wait, and estimates their speeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::generation::GenerationId;
+use crate::settings::HostIndex;
+
+/// The load of each host is averaged over this many ticks.
+const WINDOW_TICKS: u32 = 100;
+/// A speed changes after this many windows in a row have shown the need.
+const MIN_WINDOW_COUNT: u32 = 3;
+/// A host that is busy for less of the time does not limit the run.
+const MIN_BUSY_SHARE: f64 = 0.5;
+/// A slow host is busy for at least this many times as long as the median of the others.
+const MIN_BUSY_RATIO: f64 = 2.0;
+/// Smaller shares are below the resolution of the measurement.
+const BUSY_SHARE_RESOLUTION: f64 = 0.01;
+
+/// What one tick shows of a member.
+pub(crate) struct LoadSample {
+    pub busy_share: f64,
+    /// Its number of nodes, divided by its weight at full speed.
+    pub relative_node_count: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct SpeedMonitor {
+    /// As a fraction of the full speed, for each host that has been slow.
+    pub speeds: BTreeMap<HostIndex, f64>,
+    /// Those of the last window.
+    pub slow_hosts: BTreeSet<HostIndex>,
+    generation: GenerationId,
+    tick_count: u32,
+    busy_sums: BTreeMap<HostIndex, f64>,
+    /// The number of windows in a row in which each host was slow, or else faster than its speed.
+    streaks: BTreeMap<(HostIndex, bool), u32>,
+}
+
+fn find_median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values.get(values.len().checked_sub(1)? / 2).copied()
+}
+
+impl SpeedMonitor {
+    /// `samples` has every member of `generation`.
+    pub fn record_samples(&mut self, generation: GenerationId, samples: &BTreeMap<HostIndex, LoadSample>) {
+        if std::mem::replace(&mut self.generation, generation) != generation {
+            (self.tick_count, self.busy_sums, self.streaks) = Default::default();
+        }
+        samples.iter().for_each(|(&host, sample)| *self.busy_sums.entry(host).or_default() += sample.busy_share);
+        self.tick_count += 1;
+        if self.tick_count == WINDOW_TICKS {
+            self.end_window(samples);
+            (self.tick_count, self.busy_sums) = Default::default();
+        }
+    }
+
+    fn end_window(&mut self, samples: &BTreeMap<HostIndex, LoadSample>) {
+        let get_share = |host| (self.busy_sums[&host] / f64::from(WINDOW_TICKS)).max(BUSY_SHARE_RESOLUTION);
+        let get_rate = |host| samples[&host].relative_node_count / get_share(host);
+        let previous_streaks = std::mem::take(&mut self.streaks);
+        for &host in samples.keys() {
+            let others = || samples.iter().filter(|it| *it.0 != host && it.1.relative_node_count > 0.0).map(|it| *it.0);
+            let (Some(median_share), Some(median_rate)) =
+                (find_median(others().map(get_share)), find_median(others().map(get_rate)))
+            else {
+                continue;
+            };
+            let (share, speed) = (get_share(host), self.speeds.get(&host).copied().unwrap_or(1.0));
+            let is_slow = share >= MIN_BUSY_SHARE.max(MIN_BUSY_RATIO * median_share);
+            if !is_slow && (speed == 1.0 || MIN_BUSY_RATIO * share > median_share) {
+                continue;
+            }
+            let count = previous_streaks.get(&(host, is_slow)).map_or(1, |count| count + 1);
+            self.streaks.insert((host, is_slow), count);
+            // A host without nodes shows no speed, and one that was slow gets its nodes back gradually.
+            if count >= MIN_WINDOW_COUNT && samples[&host].relative_node_count > 0.0 {
+                self.speeds.insert(host, (get_rate(host) / median_rate).min(4.0 * speed).min(1.0));
+            }
+        }
+        self.slow_hosts = self.streaks.keys().filter(|(_, is_slow)| *is_slow).map(|(host, _)| *host).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each host has a busy share and a relative number of nodes.
+    fn record_window(monitor: &mut SpeedMonitor, hosts: [(f64, f64); 3]) {
+        let samples = hosts.map(|(busy_share, relative_node_count)| LoadSample { busy_share, relative_node_count });
+        let samples = samples.into_iter().enumerate().collect();
+        (0..WINDOW_TICKS).for_each(|_| monitor.record_samples(GenerationId::default(), &samples));
+    }
+
+    #[test]
+    fn slow_host_is_named_after_one_window_and_its_speed_follows_after_three() {
+        let mut monitor = SpeedMonitor::default();
+        for expected in [None, None, Some(0.25)] {
+            record_window(&mut monitor, [(0.125, 1.0), (1.0, 1.0), (0.25, 1.0)]);
+            assert_eq!(monitor.slow_hosts, [1].into());
+            assert_eq!(monitor.speeds.get(&1).copied(), expected);
+        }
+        (0..3).for_each(|_| record_window(&mut monitor, [(1.0, 1.0), (0.25, 0.25), (1.0, 1.0)]));
+        assert_eq!((monitor.slow_hosts, monitor.speeds), ([].into(), [(1, 1.0)].into()));
+    }
+
+    #[test]
+    fn speed_stays_after_an_interrupted_streak_or_while_the_run_waits_for_its_pace() {
+        let mut monitor = SpeedMonitor::default();
+        for busy_share in [1.0, 1.0, 0.1, 1.0, 1.0, 0.4, 0.4, 0.4] {
+            record_window(&mut monitor, [(0.1, 1.0), (busy_share, 1.0), (0.1, 1.0)]);
+        }
+        assert!(monitor.speeds.is_empty() && monitor.slow_hosts.is_empty());
+    }
+}

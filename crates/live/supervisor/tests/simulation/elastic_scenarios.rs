@@ -1,0 +1,98 @@
+//! Histories in which hosts join, leave or are slow.
+
+use std::collections::BTreeMap;
+
+use slotsim_supervisor::LossCause;
+
+use crate::driver::run_ticks;
+use crate::elasticity::{request_join, request_leave};
+use crate::machine::Disk;
+use crate::scripting::*;
+use crate::world::{Mode, World};
+
+fn start_elastic_run(host_count: usize, spare_count: usize) -> World {
+    let node_hosts = (0..24).map(|node| node % host_count).collect();
+    let mut world = World::with_spare_machines(1, node_hosts, Mode::Replay, spare_count);
+    assert_running(&mut world);
+    world
+}
+
+fn count_nodes(world: &World) -> Vec<(usize, usize)> {
+    let mut counts = BTreeMap::new();
+    world.checker.lineage.node_hosts.iter().for_each(|&host| *counts.entry(host).or_default() += 1);
+    counts.into_iter().collect()
+}
+
+#[test]
+fn every_host_and_then_the_coordinator_is_replaced_without_a_restart() {
+    let mut world = start_elastic_run(1, 3);
+    let standby = world.host_count + 2;
+    world.start_process(standby);
+    (0..3).for_each(|_| request_join(&mut world, 0));
+    run_ticks(&mut world, 300);
+    assert_eq!(count_nodes(&world), [(0, 6), (1, 6), (2, 6), (3, 6)]);
+    request_leave(&mut world, 0);
+    run_until(&mut world, |world| world.machines[0].process.is_none());
+    assert_eq!(count_nodes(&world), [(1, 8), (2, 8), (3, 8)]);
+    world.restore_disk(world.host_count, &Disk::default());
+    assert_running(&mut world);
+    let mut losses = world.checker.lineage.generations.iter().flat_map(|(_, start)| start.losses.values());
+    assert!(losses.all(|cause| *cause == LossCause::Moved) && world.checker.recoveries.last_restart.is_none());
+}
+
+#[test]
+fn leaving_host_stays_until_a_rebuild_has_ended() {
+    let mut world = start_elastic_run(2, 0);
+    pause_slots(&mut world);
+    world.rebuild_probability = 0.0;
+    world.update_stores(0, |_, store| store.report.is_rebuilding = true);
+    request_leave(&mut world, 1);
+    world.slot_probability = 1.0;
+    run_ticks(&mut world, 100);
+    assert_eq!((world.checker.attempts.len(), count_nodes(&world).len()), (1, 2));
+    world.rebuild_probability = 1.0;
+    run_until(&mut world, |world| world.machines[1].process.is_none());
+    assert_eq!(count_nodes(&world), [(0, 24)]);
+}
+
+#[test]
+fn hosts_exit_at_once_if_all_leave() {
+    let mut world = start_elastic_run(3, 0);
+    (0..3).for_each(|host| request_leave(&mut world, host));
+    run_ticks(&mut world, 5);
+    assert!(world.machines[..3].iter().all(|machine| machine.process.is_none()));
+    assert_eq!(world.checker.attempts.len(), 1);
+}
+
+#[test]
+fn spare_takes_the_nodes_of_a_lost_host() {
+    let mut world = start_elastic_run(3, 1);
+    request_join(&mut world, 0);
+    run_until(&mut world, |world| world.known_host_count == 4);
+    world.machines[2].stalled_until = u64::MAX;
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    assert_eq!(count_nodes(&world), [(0, 8), (1, 8), (3, 8)]);
+}
+
+#[test]
+fn resume_from_before_a_join_continues_the_log_of_the_new_hosts() {
+    let mut world = start_elastic_run(1, 2);
+    (0..2).for_each(|_| request_join(&mut world, 0));
+    run_ticks(&mut world, 3);
+    let backup = world.copy_disks();
+    run_ticks(&mut world, 200);
+    world.cut_until[1][3] = world.step + 20;
+    world.cut_until[2][3] = world.step + 20;
+    restart_from_copies(&mut world, [0, 3], &backup);
+    assert_running(&mut world);
+}
+
+#[test]
+fn slow_host_keeps_a_share_in_proportion_to_its_speed() {
+    let mut world = start_elastic_run(3, 0);
+    world.machines[1].is_slow = true;
+    run_ticks(&mut world, 290);
+    assert_eq!(count_nodes(&world)[1], (1, 8));
+    run_ticks(&mut world, 100);
+    assert_eq!(count_nodes(&world)[1], (1, 1));
+}
