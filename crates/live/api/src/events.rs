@@ -69,8 +69,7 @@ async fn read_next_text(shared: &Shared, from: Slot) -> (String, Option<Slot>) {
     if tokio::time::timeout(KEEP_ALIVE_INTERVAL, wait_until_visible(shared, from)).await.is_err() {
         return (":\n".into(), Some(from));
     }
-    let result = shared.read_records(from, BATCH_RECORD_COUNT);
-    match shared.sync_journal().await.and(result) {
+    match shared.read_records(from, BATCH_RECORD_COUNT) {
         Ok(records) => (records.iter().map(format_event).collect(), Some(from + records.len() as u64)),
         Err(error) => (format_error_comment(&error), None),
     }

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use slotsim_backend::PublicKeys;
-use slotsim_journal::HostJournal;
+use slotsim_journal::{HostJournal, Ticket};
 use slotsim_store::{Reader, StoreError};
 use slotsim_types::{Backend, Bitmap, Config, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status, Transfer};
 use std::{
@@ -53,7 +53,7 @@ pub struct ApiOptions {
     pub reader: Reader,
     /// Unlike `reader`, it must not tell the store of a missing shard, because that would start a repair.
     pub shard_reader: Reader,
-    /// It is synced before each answer, which may depend on any flush of the host.
+    /// It is synced before an answer if the node's readiness or its missing shards have changed since the latest sync.
     pub journal: Option<Arc<HostJournal>>,
     /// Called when a reader fails, before the request is answered with `disk_error`.
     pub on_read_failure: fn(&StoreError),
@@ -106,6 +106,8 @@ pub(crate) struct Progress {
     pub is_started: bool,
     /// The saved slot with which the node caught up. Clients may have read it from another node.
     caught_up_slot: Slot,
+    /// Covers the flushes on which `status` depends, apart from its saved slot, which is published only once it is durable.
+    journal_ticket: Ticket,
 }
 
 /// An admitted transfer on its way to the input log.
@@ -165,11 +167,9 @@ impl Shared {
 
     /// Returns once everything that the node has shown so far is durable.
     pub async fn sync_journal(&self) -> Result<(), ApiError> {
-        let Some(journal) = self.options.journal.clone() else { return Ok(()) };
-        let (ticket, _guard) = (journal.create_ticket(), self.journal_lock.lock().await);
-        if journal.is_durable(ticket) {
-            return Ok(());
-        }
+        let ticket = self.progress.borrow().journal_ticket;
+        let Some(journal) = self.options.journal.clone().filter(|it| !it.is_durable(ticket)) else { return Ok(()) };
+        let _guard = self.journal_lock.lock().await;
         let result = tokio::task::spawn_blocking(move || journal.sync_ticket(ticket)).await;
         (result.unwrap_or_else(|error| Err(error.into())))
             .map_err(|error| ApiError::new(ErrorCode::DiskError, format!("cannot sync the host journal: {error}")))
@@ -243,7 +243,12 @@ impl ApiHandle {
         self.shared.ledger.lock().update_status(status, (self.shared.options.get_published_slot)());
         self.shared.progress.send_if_modified(|progress| {
             let caught_up_slot = if progress.status.is_caught_up { progress.caught_up_slot } else { status.saved_slot };
-            let previous = std::mem::replace(progress, Progress { status, is_started: true, caught_up_slot });
+            let get_readiness = |it: Status| (it.is_caught_up, it.is_ready, it.missing_shard_count);
+            let has_changed = get_readiness(progress.status) != get_readiness(status);
+            let journal = self.shared.options.journal.as_ref().filter(|_| has_changed);
+            let journal_ticket = journal.map_or(progress.journal_ticket, |journal| journal.create_ticket());
+            let previous =
+                std::mem::replace(progress, Progress { status, is_started: true, caught_up_slot, journal_ticket });
             previous.status.saved_slot != status.saved_slot
         });
     }

@@ -1014,20 +1014,16 @@ fn transfer_is_unknown_only_after_a_read_barrier_that_started_after_the_request(
 }
 
 #[test]
-fn response_and_streamed_event_follow_a_sync_of_the_host_journal() {
+fn response_follows_a_sync_of_the_host_journal_unless_only_the_published_slot_has_changed() {
     let (directory, owner) = (tempfile::tempdir().unwrap(), HostJournal::create(1).unwrap());
     owner.create_file(&directory.path().join("journal"), 7, 4096).unwrap();
     let journal = Arc::new(HostJournal::open(&owner.get_table_path(), 0).unwrap());
     let node = TestNode::start_with(BUILDER, |options| options.journal = Some(journal.clone()));
     let append_record = || journal.write_record(journal.reserve_record(0).unwrap(), &[]).unwrap();
-    node.publish_status(true, 4);
-    let ticket = append_record();
-    let mut stream = node.send_request("GET", "/v1/events?from=5", "", "");
-    assert_stream_head(&mut stream);
-    assert!(owner.is_durable(ticket));
-
-    let ticket = append_record();
-    node.publish_status(true, 5);
-    assert!(stream.lines().any(|line| line.unwrap() == "id: 5"));
-    assert!(owner.is_durable(ticket));
+    for (is_caught_up, saved_slot, expected) in [(true, 4, true), (true, 5, false), (false, 5, true)] {
+        let ticket = append_record();
+        node.publish_status(is_caught_up, saved_slot);
+        assert_eq!(node.get_json("/v1/status").1["saved_slot"], saved_slot);
+        assert_eq!(owner.is_durable(ticket), expected);
+    }
 }
