@@ -16,6 +16,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Payloads that are being retrieved. A link of 1 Gbit/s takes about this many of 2 MB in the time of
 /// one retrieval (journal/decisions/one-machine.md).
 const MAX_RETRIEVALS: usize = 32;
+/// The payloads that are being decoded from their shards, each on a thread.
+const MAX_REBUILDS: usize = 3;
 const MAX_MEMORY_BUFFERS: usize = 8;
 
 enum Contents {
@@ -90,6 +92,7 @@ impl Tier {
 
 pub(crate) struct BufferPool {
     permits: Arc<Semaphore>,
+    rebuild_permits: Arc<Semaphore>,
     /// For the one payload that is being copied to a buffer, or written to a file in exchange.
     copy_permit: Arc<Semaphore>,
     memory: Tier,
@@ -101,6 +104,7 @@ impl BufferPool {
     pub fn new(spill_directory: PathBuf, max_file_count: usize) -> BufferPool {
         BufferPool {
             permits: Arc::new(Semaphore::new(MAX_RETRIEVALS)),
+            rebuild_permits: Arc::new(Semaphore::new(MAX_REBUILDS)),
             copy_permit: Arc::new(Semaphore::new(1)),
             memory: Tier::new(MAX_MEMORY_BUFFERS),
             files: Tier::new(max_file_count),
@@ -111,6 +115,10 @@ impl BufferPool {
     /// Permits are granted in the order of the requests.
     pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
         self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    pub async fn acquire_rebuild_permit(&self) -> OwnedSemaphorePermit {
+        self.rebuild_permits.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
     pub async fn acquire_copy_permit(&self) -> OwnedSemaphorePermit {

@@ -20,6 +20,7 @@ mod payload_cache;
 mod payloads;
 mod proofs;
 mod records;
+mod request_queue;
 mod retrieval;
 mod routes;
 mod server;

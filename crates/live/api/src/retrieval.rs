@@ -48,13 +48,14 @@ async fn retrieve_payload(
         }
         Err(_) => return Err(create_timeout_error(id, timeout)),
     };
-    let copy_permit = buffers.acquire_copy_permit().await;
+    let rebuild_permit = buffers.acquire_rebuild_permit().await;
     let rebuild = tokio::task::spawn_blocking(move || {
         let encoded = backend.rebuild_payload(id, &shards)?;
-        Some((backend.get_payload_bytes(&encoded.get_payload()), copy_permit))
+        Some((backend.get_payload_bytes(&encoded.get_payload()), rebuild_permit))
     });
-    let (bytes, copy_permit) = (rebuild.await.expect("a rebuild does not panic"))
+    let (bytes, _rebuild_permit) = (rebuild.await.expect("a rebuild does not panic"))
         .ok_or_else(|| create_unavailable_error(id, "its shards do not encode it"))?;
+    let copy_permit = buffers.acquire_copy_permit().await;
     shared.payloads.success_count.fetch_add(1, Ordering::Relaxed);
     Ok(buffers.insert_buffer(bytes, copy_permit))
 }

@@ -8,7 +8,7 @@ use crate::{
     handle::{ApiHandle, ApiOptions, Shared},
     routes::create_router,
     shard_fetcher::run_shard_fetcher,
-    shard_service::{self, serve_shard},
+    shard_service::{self, serve_shards},
     submissions::{MAX_BATCH_SIZE, commit_submissions, follow_saved_slots},
 };
 use axum::{
@@ -155,8 +155,8 @@ async fn serve_connection(
     let get_router = &get_router;
     let handle_request = |request: hyper::Request<Incoming>| async move {
         shared.is_paused.subscribe().wait_for(|is_paused| !is_paused).await.expect("`shared` holds the sender");
-        if let Some(encoded_name) = request.uri().path().strip_prefix(shard_service::PATH_PREFIX) {
-            return Ok(serve_shard(shared, encoded_name));
+        if let Some(encoded_names) = request.uri().path().strip_prefix(shard_service::PATH_PREFIX) {
+            return Ok(serve_shards(shared, encoded_names));
         }
         // The response to HEAD has the headers of an event stream, but ends with them.
         let has_body = request.method() != hyper::Method::HEAD;

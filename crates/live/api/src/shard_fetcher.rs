@@ -1,20 +1,26 @@
 //! Drives the node's scheduler of shard requests in wall time, for all of its downloads.
 
 use crate::{
-    descriptors::count_spare_descriptors, handle::Shared, payload_cache::ShardJob, shard_service::fetch_shard,
+    descriptors::count_spare_descriptors,
+    handle::Shared,
+    payload_cache::ShardJob,
+    request_queue::{RequestBatch, RequestQueue},
+    shard_service::fetch_shards,
 };
-use slotsim_core::{RequestPolicy, ShardRequest, ShardResponse, ShardScheduler};
+use slotsim_core::{RequestPolicy, ShardResponse, ShardScheduler};
 use slotsim_spec::draws::iter_shard_holders;
-use slotsim_types::{Bitmap, MILLISECOND, Nanos, PayloadId, SECOND};
+use slotsim_types::{Bitmap, MILLISECOND, Nanos, NodeId, PayloadId, SECOND};
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
-    task::{AbortHandle, JoinSet},
+    task::{self, AbortHandle, JoinSet},
     time::{Instant, sleep_until, timeout},
 };
 
 /// The connections to validators. They take at most a quarter of the spare descriptors.
 const MAX_CONNECTIONS: u64 = 64;
+/// The requests that have a connection or wait for one.
+const MAX_REQUEST_COUNT: usize = 8192;
 /// While a download runs, timeouts, faults and addresses are checked at this interval.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -25,13 +31,12 @@ const POLICY: RequestPolicy = RequestPolicy {
     max_attempt_count: u32::MAX,
     spare_count: 0,
     max_active_count: usize::MAX,
-    peer_window_size: 8,
+    peer_window_size: 32,
     is_urgent: false,
 };
 
 struct RunningJob {
     job: ShardJob,
-    requests: Vec<AbortHandle>,
     /// Since when the faults have left fewer than W sources, on the wall clock and on the run's clock.
     blocked_since: Option<(Instant, Nanos)>,
 }
@@ -40,7 +45,10 @@ struct ShardFetcher {
     shared: Arc<Shared>,
     scheduler: ShardScheduler,
     jobs: HashMap<PayloadId, RunningJob>,
-    requests: JoinSet<(ShardRequest, Option<ShardResponse>)>,
+    queue: RequestQueue,
+    tasks: JoinSet<Vec<ShardResponse>>,
+    connections: HashMap<task::Id, (RequestBatch, AbortHandle)>,
+    max_connection_count: usize,
     /// The validators that the current faults leave up and reachable.
     sources: Bitmap,
     addresses: Arc<[SocketAddr]>,
@@ -49,12 +57,15 @@ struct ShardFetcher {
 }
 
 pub(crate) async fn run_shard_fetcher(shared: Arc<Shared>, mut jobs: mpsc::UnboundedReceiver<ShardJob>) {
-    let max_request_count = MAX_CONNECTIONS.min(count_spare_descriptors(&shared.options.config) / 4);
+    let max_connection_count = MAX_CONNECTIONS.min(count_spare_descriptors(&shared.options.config) / 4) as usize;
     let mut fetcher = ShardFetcher {
         shared,
-        scheduler: ShardScheduler::new(max_request_count as usize),
+        scheduler: ShardScheduler::new(MAX_REQUEST_COUNT),
         jobs: HashMap::new(),
-        requests: JoinSet::new(),
+        queue: RequestQueue::default(),
+        tasks: JoinSet::new(),
+        connections: HashMap::new(),
+        max_connection_count,
         sources: Bitmap::default(),
         addresses: Arc::default(),
         started_at: Instant::now(),
@@ -63,10 +74,12 @@ pub(crate) async fn run_shard_fetcher(shared: Arc<Shared>, mut jobs: mpsc::Unbou
     loop {
         tokio::select! {
             job = jobs.recv() => fetcher.start_job(job.expect("`shared` holds the sender")),
-            Some(result) = fetcher.requests.join_next() => {
+            Some(result) = fetcher.tasks.join_next_with_id() => {
                 // The scheduler has its own timeouts, and knows which requests were aborted.
-                if let Ok((request, Some(response))) = result {
-                    fetcher.handle_response(request, response);
+                let (id, responses) = result.unwrap_or_else(|error| (error.id(), Vec::new()));
+                let (batch, _) = fetcher.connections.remove(&id).expect("each task has a connection");
+                for (payload, response) in batch.payloads.into_iter().zip(responses) {
+                    fetcher.handle_response(batch.validator, payload, response);
                 }
             }
             () = sleep_until(fetcher.refreshed_at + REFRESH_INTERVAL), if !fetcher.jobs.is_empty() => {
@@ -83,14 +96,19 @@ impl ShardFetcher {
         // The clients of an earlier job for this payload have left.
         self.remove_job(&payload);
         let (config, node) = (&self.shared.options.config, self.shared.options.node);
-        self.scheduler.start_collection(payload, iter_shard_holders(config, node, payload.slot.0), POLICY);
-        self.jobs.insert(payload, RunningJob { job, requests: Vec::new(), blocked_since: None });
+        // All jobs ask the same validators first, so that their requests share connections.
+        self.scheduler.start_collection(payload, iter_shard_holders(config, node, 0), POLICY);
+        self.jobs.insert(payload, RunningJob { job, blocked_since: None });
         self.refresh_jobs();
     }
 
     fn remove_job(&mut self, payload: &PayloadId) -> Option<ShardJob> {
-        let RunningJob { job, requests, .. } = self.jobs.remove(payload)?;
-        requests.iter().for_each(AbortHandle::abort);
+        let RunningJob { job, .. } = self.jobs.remove(payload)?;
+        for (batch, handle) in self.connections.values() {
+            if !batch.payloads.iter().any(|payload| self.jobs.contains_key(payload)) {
+                handle.abort();
+            }
+        }
         self.scheduler.end_collection(payload);
         self.scheduler.cancel_requests(payload);
         Some(job)
@@ -118,7 +136,7 @@ impl ShardFetcher {
         }
     }
 
-    fn handle_response(&mut self, ShardRequest { validator, payload, .. }: ShardRequest, response: ShardResponse) {
+    fn handle_response(&mut self, validator: NodeId, payload: PayloadId, response: ShardResponse) {
         let result = self.scheduler.handle_response(&self.shared.options.config, validator, &payload, response);
         if let Some(result) = result
             && let Some(job) = self.remove_job(&payload)
@@ -130,17 +148,21 @@ impl ShardFetcher {
 
     fn send_requests(&mut self) {
         let (config, now) = (&self.shared.options.config, self.started_at.elapsed().as_nanos() as Nanos);
-        for request in self.scheduler.poll_requests(config, now, |validator, _| self.sources.contains(validator)) {
-            let (shared, address) = (self.shared.clone(), self.addresses[request.validator.as_usize()]);
-            let handle = self.requests.spawn(async move {
-                let response = fetch_shard(&shared, request.validator, address, request.payload);
-                (request, timeout(Duration::from_nanos(request.timeout as u64), response).await.ok())
+        let requests = self.scheduler.poll_requests(config, now, |validator, _| self.sources.contains(validator));
+        requests.into_iter().for_each(|request| self.queue.push_request(request));
+        while self.connections.len() < self.max_connection_count
+            && let Some(batch) = self.queue.pop_batch(config, |request| {
+                self.sources.contains(request.validator)
+                    && self.scheduler.needs_shard(&request.payload, request.validator)
+            })
+        {
+            let (shared, address) = (self.shared.clone(), self.addresses[batch.validator.as_usize()]);
+            let RequestBatch { validator, payloads, timeout: duration } = batch.clone();
+            let handle = self.tasks.spawn(async move {
+                let responses = fetch_shards(&shared, validator, address, &payloads);
+                timeout(Duration::from_nanos(duration as u64), responses).await.unwrap_or_default()
             });
-            let handles = &mut self.jobs.get_mut(&request.payload).expect("each collection has a job").requests;
-            if handles.len() == handles.capacity() {
-                handles.retain(|handle| !handle.is_finished());
-            }
-            handles.push(handle);
+            self.connections.insert(handle.id(), (batch, handle));
         }
     }
 }

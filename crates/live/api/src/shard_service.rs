@@ -1,8 +1,8 @@
-//! The request with which one node's API gets a shard from a validator's API. It changes no state and uses no modelled link.
+//! The request with which one node's API gets shards from a validator's API. It changes no state and uses no modelled link.
 //!
 //! Each request has a connection of its own, so an idle node holds none. It is no part of the public API.
 
-use crate::handle::Shared;
+use crate::handle::{ApiOptions, Shared};
 use axum::{
     body::{Body, to_bytes},
     http::{Request, StatusCode},
@@ -10,34 +10,52 @@ use axum::{
 };
 use hyper_util::rt::TokioIo;
 use slotsim_core::ShardResponse;
-use slotsim_types::{Digest, Fragment, NodeId, PayloadId};
+use slotsim_types::{Config, Digest, Fragment, NodeId, PayloadId};
 use socket2::SockRef;
 use std::{net::SocketAddr, time::Duration};
 use tokio::net::TcpStream;
 
-/// The hexadecimal Borsh encoding of a [`ShardName`] follows it. The body of the response is an `Option<Fragment>`.
+/// The hexadecimal Borsh encoding of a [`ShardNames`] follows it. The body of the response has a [`ShardAnswer`] for each payload.
 pub(crate) const PATH_PREFIX: &str = "/internal/shards/";
-/// Bounds what a response holds besides the contents of the shard.
+/// Bounds what a response holds for each shard besides its contents.
 const MAX_OVERHEAD_BYTES: usize = 4096;
+/// The limits of a request for several shards.
+const MAX_PAYLOAD_COUNT: usize = 32;
+const MAX_BATCH_BYTES: usize = 256 << 10;
 
-/// The chain id, the validator and the payload. Another run or node may have taken the port, and must deny nothing.
-type ShardName = (Digest, NodeId, PayloadId);
+/// The chain id, the validator and the payloads. Another run or node may have taken the port, and must deny nothing.
+type ShardNames = (Digest, NodeId, Vec<PayloadId>);
+/// `None` if the validator cannot tell whether it holds the shard.
+type ShardAnswer = Option<Option<Fragment>>;
 
-/// Answers the request whose path is [`PATH_PREFIX`] and `encoded_name`.
-pub(crate) fn serve_shard(shared: &Shared, encoded_name: &str) -> Response {
-    let name = hex::decode(encoded_name).ok().and_then(|bytes| borsh::from_slice::<ShardName>(&bytes).ok());
-    let own_name = (shared.options.config.chain_id, shared.options.node);
-    let Some((.., payload)) = name.filter(|&(chain_id, validator, _)| (chain_id, validator) == own_name) else {
-        return StatusCode::NOT_FOUND.into_response();
-    };
-    match read_own_shard(shared, payload) {
-        Some(shard) => borsh::to_vec(&shard).expect("a shard is serializable").into_response(),
-        None => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+/// Answers the request whose path is [`PATH_PREFIX`] and `encoded_names`.
+pub(crate) fn serve_shards(shared: &Shared, encoded_names: &str) -> Response {
+    let (names, ApiOptions { config, node, .. }) = (hex::decode(encoded_names).unwrap_or_default(), &shared.options);
+    match borsh::from_slice::<ShardNames>(&names) {
+        Ok((chain_id, validator, payloads))
+            if (chain_id, validator) == (config.chain_id, *node) && is_within_limits(config, &payloads) =>
+        {
+            borsh::to_vec(&read_own_shards(shared, &payloads)).expect("a shard is serializable").into_response()
+        }
+        _ => StatusCode::NOT_FOUND.into_response(),
     }
 }
 
-/// Returns `None` if this validator cannot tell whether it holds the shard.
-fn read_own_shard(shared: &Shared, payload: PayloadId) -> Option<Option<Fragment>> {
+/// Returns whether one request may name `payloads`.
+pub(crate) fn is_within_limits(config: &Config, payloads: &[PayloadId]) -> bool {
+    payloads.len() == 1
+        || (payloads.len() <= MAX_PAYLOAD_COUNT && sum_shard_lengths(config, payloads) <= MAX_BATCH_BYTES)
+}
+
+fn sum_shard_lengths(config: &Config, payloads: &[PayloadId]) -> usize {
+    payloads.iter().map(|payload| config.get_shard_length(payload.length.min(config.max_payload_bytes)) as usize).sum()
+}
+
+fn read_own_shards(shared: &Shared, payloads: &[PayloadId]) -> Vec<ShardAnswer> {
+    payloads.iter().map(|&payload| read_own_shard(shared, payload)).collect()
+}
+
+fn read_own_shard(shared: &Shared, payload: PayloadId) -> ShardAnswer {
     let (reader, progress) = (&shared.options.shard_reader, shared.get_progress());
     if payload.length > shared.options.config.max_payload_bytes {
         return None;
@@ -56,37 +74,37 @@ fn read_own_shard(shared: &Shared, payload: PayloadId) -> Option<Option<Fragment
     }
 }
 
-/// Gets and verifies the shard of `validator`, whose API is at `address`.
-pub(crate) async fn fetch_shard(
+/// Gets and verifies the shards of `validator`, whose API is at `address`. Returns a response for each of `payloads`.
+pub(crate) async fn fetch_shards(
     shared: &Shared,
     validator: NodeId,
     address: SocketAddr,
-    payload: PayloadId,
-) -> ShardResponse {
-    let options = &shared.options;
-    let response = if validator == options.node {
-        read_own_shard(shared, payload)
+    payloads: &[PayloadId],
+) -> Vec<ShardResponse> {
+    let ApiOptions { config, node, backend, .. } = &shared.options;
+    let answers = if validator == *node {
+        read_own_shards(shared, payloads)
     } else {
-        let max_bytes = options.config.get_shard_length(payload.length) as usize + MAX_OVERHEAD_BYTES;
-        send_request(address, (options.config.chain_id, validator, payload), max_bytes).await
+        let max_bytes = sum_shard_lengths(config, payloads) + payloads.len() * MAX_OVERHEAD_BYTES;
+        send_request(address, (config.chain_id, validator, payloads.into()), max_bytes).await.unwrap_or_default()
     };
-    match response {
+    let mut answers = answers.into_iter();
+    let verify_answer = |&payload| match answers.next().flatten() {
         Some(None) => ShardResponse::Denial,
-        Some(Some(shard))
-            if (shard.payload, shard.index) == (payload, validator.0) && options.backend.verify_shard(&shard) =>
-        {
+        Some(Some(shard)) if (shard.payload, shard.index) == (payload, validator.0) && backend.verify_shard(&shard) => {
             ShardResponse::Shard(shard)
         }
         _ => ShardResponse::Failure,
-    }
+    };
+    payloads.iter().map(verify_answer).collect()
 }
 
-async fn send_request(address: SocketAddr, name: ShardName, max_bytes: usize) -> Option<Option<Fragment>> {
+async fn send_request(address: SocketAddr, names: ShardNames, max_bytes: usize) -> Option<Vec<ShardAnswer>> {
     let stream = TcpStream::connect(address).await.ok()?;
     // A reset leaves no socket in TIME_WAIT, of which downloads would create thousands a second.
     SockRef::from(&stream).set_linger(Some(Duration::ZERO)).ok()?;
     let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await.ok()?;
-    let request = Request::get(format!("{PATH_PREFIX}{}", hex::encode(borsh::to_vec(&name).ok()?)));
+    let request = Request::get(format!("{PATH_PREFIX}{}", hex::encode(borsh::to_vec(&names).ok()?)));
     let exchange = async {
         let response = sender.send_request(request.body(Body::empty()).ok()?).await.ok()?;
         let body = response.status().is_success().then(|| Body::new(response.into_body()))?;

@@ -638,24 +638,26 @@ fn validator_serves_a_shard_of_its_log_only_to_its_own_chain_and_not_while_it_is
     holder.store.append(Write::Shard(shard.clone())).unwrap();
     holder.store.get_flusher().flush().unwrap();
     let chain_id = Config::new_uniform(4, 1).chain_id;
-    let request_shard = |chain_id: Digest, validator: u32, payload: PayloadId| {
-        let name = hex::encode(borsh::to_vec(&(chain_id, validator, payload)).unwrap());
+    let request_shards = |chain_id: Digest, validator: u32, payloads: &[PayloadId]| {
+        let name = hex::encode(borsh::to_vec(&(chain_id, validator, payloads)).unwrap());
         holder.send_request("GET", &format!("/internal/shards/{name}"), "", "")
     };
+    let payloads = [holder.payload.id, shard.payload];
+    let create_response = |first_answer| (200, borsh::to_vec(&vec![first_answer, Some(Some(&shard))]).unwrap());
     // Before its first status, as during a replay, it denies no shard.
-    assert_eq!(read_response(request_shard(chain_id, 1, holder.payload.id)).0, 503);
-    assert_eq!(read_response(request_shard(chain_id, 1, shard.payload)), (200, borsh::to_vec(&Some(&shard)).unwrap()));
+    assert_eq!(read_response(request_shards(chain_id, 1, &payloads)), create_response(None));
     holder.publish_status(true, 199);
-    assert_eq!(read_response(request_shard(chain_id, 1, holder.payload.id)), (200, vec![0]));
-    assert_eq!(read_response(request_shard(chain_id, 2, shard.payload)).0, 404);
-    assert_eq!(read_response(request_shard(Digest([7; 32]), 1, shard.payload)).0, 404);
+    assert_eq!(read_response(request_shards(chain_id, 1, &payloads)), create_response(Some(None)));
+    assert_eq!(read_response(request_shards(chain_id, 2, &payloads)).0, 404);
+    assert_eq!(read_response(request_shards(Digest([7; 32]), 1, &payloads)).0, 404);
+    assert_eq!(read_response(request_shards(chain_id, 1, &[shard.payload; 33])).0, 404);
     holder.api.set_paused(true);
-    let client = request_shard(chain_id, 1, shard.payload);
+    let client = request_shards(chain_id, 1, &payloads);
     client.get_ref().set_read_timeout(Some(Duration::from_millis(200))).unwrap();
     assert!(client.get_ref().peek(&mut [0]).is_err(), "a paused node has answered");
     client.get_ref().set_read_timeout(Some(TIMEOUT)).unwrap();
     holder.api.set_paused(false);
-    assert_eq!(read_response(client), (200, borsh::to_vec(&Some(shard)).unwrap()));
+    assert_eq!(read_response(client), create_response(Some(None)));
 }
 
 #[test]

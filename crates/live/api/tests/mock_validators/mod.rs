@@ -22,7 +22,7 @@ pub enum MockResponse {
 #[derive(Default)]
 struct MockState {
     requested_payloads: HashSet<PayloadId>,
-    /// A request for any other payload waits.
+    /// A request for none of these payloads waits.
     responses: HashMap<PayloadId, Box<dyn Fn(NodeId) -> MockResponse + Send>>,
 }
 
@@ -61,18 +61,22 @@ fn answer_request((state, changed): &(Mutex<MockState>, Condvar), mut stream: Tc
     let lines = BufReader::new(&stream).lines().map_while(Result::ok);
     let head: String = lines.take_while(|line| !line.is_empty()).collect();
     let name = hex::decode(head.split(' ').nth(1)?.strip_prefix("/internal/shards/")?).unwrap();
-    let (_, validator, payload): (Digest, NodeId, PayloadId) = borsh::from_slice(&name).unwrap();
+    let (_, validator, payloads): (Digest, NodeId, Vec<PayloadId>) = borsh::from_slice(&name).unwrap();
     let mut state = state.lock();
-    state.requested_payloads.insert(payload);
+    state.requested_payloads.extend(&payloads);
     changed.notify_all();
-    changed.wait_while_for(&mut state, |state| !state.responses.contains_key(&payload), TIMEOUT);
-    let shard = match state.responses.get(&payload)?(validator) {
-        MockResponse::Shard(shard) => Some(shard),
-        MockResponse::Denial => None,
-        MockResponse::Disconnect => return None,
-    };
+    changed.wait_while_for(&mut state, |state| !payloads.iter().any(|it| state.responses.contains_key(it)), TIMEOUT);
+    let mut answers = Vec::new();
+    for payload in &payloads {
+        answers.push(match state.responses.get(payload).map(|create_response| create_response(validator)) {
+            Some(MockResponse::Shard(shard)) => Some(Some(shard)),
+            Some(MockResponse::Denial) => Some(None),
+            Some(MockResponse::Disconnect) => return None,
+            None => None,
+        });
+    }
     drop(state);
-    let body = borsh::to_vec(&shard).unwrap();
+    let body = borsh::to_vec(&answers).unwrap();
     write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len()).ok()?;
     stream.write_all(&body).ok()
 }
