@@ -111,7 +111,8 @@ impl RealBackend {
 
     /// Encodes `bytes`, and returns the result if its commitment is that of `id`.
     fn encode_matching(&self, id: PayloadId, bytes: Vec<u8>) -> Option<RealPayload> {
-        let payload = RealPayload::encode_as(self.config.clone(), self.code.clone(), (id.slot, id.length), bytes);
+        let payload =
+            RealPayload::encode_as(self.config.clone(), self.code.clone(), (id.slot, id.length), bytes.into());
         (payload.get_id() == id).then_some(payload)
     }
 
@@ -222,7 +223,7 @@ impl Backend for RealBackend {
 
     fn encode_snapshot(&self, slot: Slot, root: &Digest, snapshot: &Blob) -> Option<Arc<dyn EncodedPayload>> {
         self.decode_snapshot(snapshot).filter(|state| state.get_root() == *root)?;
-        Some(Arc::new(RealPayload::encode_snapshot(self.config.clone(), self.code.clone(), slot, snapshot.0.to_vec())))
+        Some(Arc::new(RealPayload::encode_snapshot(self.config.clone(), self.code.clone(), slot, snapshot.0.clone())))
     }
 
     fn decode_coded_snapshot(&self, snapshot: &Payload) -> Option<Arc<dyn ExecutionState>> {

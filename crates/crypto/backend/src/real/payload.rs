@@ -121,14 +121,15 @@ pub struct RealPayload {
 
 impl RealPayload {
     pub fn encode(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: Vec<u8>) -> RealPayload {
-        RealPayload::encode_as(config, code, (slot, bytes.len() as u32), bytes)
+        RealPayload::encode_as(config, code, (slot, bytes.len() as u32), bytes.into())
     }
 
     /// Pads a snapshot with receipts to whole shards, whose length then tells a rebuild that it is extended.
-    pub fn encode_snapshot(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, mut bytes: Vec<u8>) -> RealPayload {
+    pub fn encode_snapshot(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, mut bytes: Bytes) -> RealPayload {
         if bytes.len() > SNAPSHOT_BYTES as usize {
             let pad_length = |length| get_padded_length(&config, length);
-            bytes.resize(pad_length((bytes.len() as u32).max(pad_length(SNAPSHOT_BYTES) + 1)) as usize, 0);
+            let length = pad_length((bytes.len() as u32).max(pad_length(SNAPSHOT_BYTES) + 1)) as usize;
+            bytes = [&bytes[..], &vec![0; length - bytes.len()]].concat().into();
         }
         RealPayload::encode_as(config, code, (slot, SNAPSHOT_BYTES), bytes)
     }
@@ -138,13 +139,12 @@ impl RealPayload {
         config: Arc<Config>,
         code: Arc<ErasureCode>,
         (slot, length): (Slot, u32),
-        bytes: Vec<u8>,
+        bytes: Bytes,
     ) -> RealPayload {
         let content_length = bytes.len() as u32;
         let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, length, &bytes));
         let shards = Bytes::from(code.encode(content_length, [&bytes[..]]));
-        let shard_prefix =
-            Some(if config.get_custody_count() == 1 { shards.slice(..bytes.len()) } else { bytes.into() });
+        let shard_prefix = Some(if config.get_custody_count() == 1 { shards.slice(..bytes.len()) } else { bytes });
         let shard_length = config.get_shard_length(content_length) as usize;
         let shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
         let commitment = compute_commitment(slot, length, chunk_tree.get_root(), shard_tree.get_root());

@@ -6,7 +6,7 @@ use super::connection::SwitchConnection;
 use crate::clock::Clock;
 use crate::process::{Incarnation, Process};
 use crate::prover::{Prover, select_thread_count};
-use crate::{Command, NodeError};
+use crate::{Command, NodeError, sys};
 use anyhow::Context;
 use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, NO_INPUT, PendingEvent, ScheduledEvent, Storage};
 use slotsim_results::Measurement;
@@ -170,6 +170,8 @@ impl Storage for LiveEngine<'_> {
             Write::Snapshot(SnapshotWrite::Certificate(certificate)) => {
                 self.store.stage_snapshot_certificate(certificate.snapshot.slot)
             }
+            // Coding the snapshot has taken several times the validator's usual memory.
+            Write::Snapshot(SnapshotWrite::Shard(_)) => sys::release_freed_memory(),
             _ => {}
         }
         Ok(())
