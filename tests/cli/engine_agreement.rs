@@ -216,3 +216,55 @@ fn fault_command_takes_effect_after_the_work_that_nodes_have_begun() {
     });
     assert_eq!(digest, expected);
 }
+
+#[test]
+fn another_code_with_withheld_shards_and_impaired_validators_gives_the_virtual_rows() {
+    let settings = "protocol = { coding_rate = '5/7', custody_count = 3, availability = 'sampling', sample_count = 1 }
+        faults = [
+            { kind = 'withhold-shards', slots = '3-5' },
+            { kind = 'late-proposer', validators = 'all', slots = '7', amount = '10%' },
+            { kind = 'no-forward', validators = '0-1', slots = '6-9' },
+            { kind = 'clock-drift', validators = '2', slots = '4-9', amount = '3%' },
+            { kind = 'bandwidth', validators = '3', builders = '0', slots = '8-10', uplink = '1Mbit/s', downlink = '1Mbit/s' },
+            { kind = 'crash', validators = '4', builders = '1', slots = '11', disk = 'empty' },
+        ]";
+    let workspace = Workspace::new(20, settings);
+    assert_engines_agree(&workspace, "--clock fast");
+    assert_eq!(workspace.open_run().read_summary().unwrap().slots.false_acceptances.unwrap().block_count, 3);
+}
+
+const FORK_PARTITION: &str =
+    "{ kind = 'partition', slots = '3-12', groups = [{ validators = '3-4', builders = '0' }] }";
+
+#[test]
+fn every_strategy_of_less_than_a_third_gives_the_virtual_rows() {
+    let strategies = [
+        ("fork", "3-12", ""),
+        ("choose-winner", "14-16", ", builders = '1'"),
+        ("withhold-block", "17-25", ", builders = '1'"),
+        ("secret-proof", "26-34", ", builders = '1'"),
+        ("withhold-certificate", "36-44", ", builders = '1', certificate = 'prevote'"),
+        ("replay-messages", "45-48", ", builders = '1', share = '100%'"),
+    ];
+    let faults = strategies
+        .map(|(kind, slots, keys)| format!("{{ kind = '{kind}', slots = '{slots}', validators = '0-1'{keys} }}"));
+    let workspace = Workspace::new(52, &format!("faults = [{FORK_PARTITION}, {}]", faults.join(", ")));
+    assert_engines_agree(&workspace, "--clock fast");
+    let attacks = workspace.open_run().read_summary().unwrap().attacks;
+    assert!(attacks.len() == 5 && attacks.values().all(|attack| attack.first_miss.is_none()), "{attacks:#?}");
+}
+
+#[test]
+fn third_of_the_validators_forks_the_chain_on_both_engines() {
+    let faults = format!("faults = [{FORK_PARTITION}, {{ kind = 'fork', slots = '3-12', validators = '0-2' }}]");
+    let workspace = Workspace::new(16, &faults);
+    let [live, virtual_run] = [("out", "--clock fast"), ("virtual", "--engine virtual")].map(|(name, options)| {
+        for command in [format!("run small.toml --output {name} {options}"), format!("check {name}")] {
+            assert_output(&workspace.execute(&command), 1, "3 Byzantine (validators 0-2)");
+        }
+        let agreement =
+            RunDirectory::open(&workspace.get_path(name)).unwrap().read_summary().unwrap().promises.agreement;
+        agreement.first_violation.unwrap().slot
+    });
+    assert_eq!(live, virtual_run);
+}

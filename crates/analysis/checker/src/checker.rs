@@ -191,7 +191,8 @@ impl Checker {
 
     /// No node's actions depend on those of another node in the same batch.
     fn apply_histories(&mut self, batch: &SlotBatch) {
-        let (run, has_equivocation) = (&mut self.run, batch.faults.has_kind("equivocate"));
+        let (run, has_equivocation) =
+            (&mut self.run, batch.faults.iter_kinds().any(|kind| matches!(kind, "equivocate" | "fork")));
         for history in &batch.histories {
             for node in history.nodes.iter() {
                 let role = run.timeline.get_role(node, has_equivocation);

@@ -41,7 +41,7 @@ struct ClockEffects {
 
 impl ClockEffects {
     fn add_batch(&mut self, batch: &SlotBatch) {
-        self.has_offset |= batch.faults.has_kind("clock-offset");
+        self.has_offset |= batch.faults.iter_kinds().any(|kind| matches!(kind, "clock-offset" | "clock-drift"));
         let get_active_slot = |action: &Action| match action {
             Action::Attested(statement) => Some(statement.block.slot),
             Action::Saved(_) | Action::Started { .. } => Some(action.get_slot() + 1),

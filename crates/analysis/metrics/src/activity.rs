@@ -241,6 +241,14 @@ impl BlockActivity {
         deciders
     }
 
+    /// Counts the validators that regarded the payload as available at the deadline; `None` unless its builder released a part
+    /// of it, from which it cannot be rebuilt.
+    pub fn count_false_acceptances(&self) -> Option<u32> {
+        self.get_milestone_time(MilestoneKind::PayloadPartlyReleased)?;
+        let is_rebuildable = self.get_milestone_time(MilestoneKind::PayloadRebuildable).is_some();
+        (!is_rebuildable).then(|| self.viewers.subtract(&self.viewers_without_payload).len() as u32)
+    }
+
     /// Returns the earliest true time of a milestone.
     pub fn get_milestone_time(&self, kind: MilestoneKind) -> Option<Nanos> {
         self.milestones.iter().find(|(known, _)| *known == kind).map(|&(_, time)| time)

@@ -4,6 +4,7 @@ use crate::{
     activities::Activities,
     activity::BlockActivity,
     attacks::{AttackOutcome, AttackTally},
+    coding::{compute_false_acceptance_bound, count_tolerated_failures},
     delays::Deliveries,
     explanation::explain_outcome,
     failure_log::FailureLog,
@@ -18,7 +19,7 @@ use slotsim_checker::{Checker, OutcomeVerdict, RunHistory};
 use slotsim_recording::{ArrivalKey, Arrivals, EngineReport, Entry, SampleKind, SlotBatch, to_milliseconds};
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot};
+use slotsim_types::{Backend, Bitmap, BlockRef, Config, NodeId, Slot, View};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The validators over which a row's arrival percentiles are computed.
@@ -174,6 +175,11 @@ impl Analysis {
             queue_drop_count: statistics.queue_drop_count,
             proven_bytes_per_second: None,
             proposer_revenue: 0,
+            false_acceptance_percent: None,
+            false_acceptance_bound_percent: (statistics.slots.false_acceptances)
+                .and(compute_false_acceptance_bound(config))
+                .map(|bound| 100.0 * bound),
+            tolerated_failure_count: count_tolerated_failures(config),
             transaction_latency_p50_ms: None,
             transaction_latency_p99_ms: None,
             time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::Saved),
@@ -292,6 +298,12 @@ impl Analysis {
                 timely_count: explanation.timely_count,
                 proof_on_time_count: block.proof_on_time_count,
                 payload_on_time_count: block.payload_on_time_count,
+                block_on_time_count: block.receivers.len(),
+                vote_count: block.voters.len(),
+                has_prevote_certificate: block.is_certified(),
+                has_vote_certificate: row.vote_certificate_ms.is_some(),
+                has_proven_bid: (self.activities.slots.get(&(slot + 1)))
+                    .is_some_and(|next| next.bid_times.iter().any(|&(view, _)| view == View::Timely)),
                 proposer: NodeId(row.proposer),
                 proposed_block_count: activity.blocks.iter().filter(|block| block.proposal.is_some()).count(),
             };

@@ -18,11 +18,17 @@ pub struct AttackResult {
     pub first_miss: Option<String>,
 }
 
-/// What happened to the block that a row describes. The first three counts are of validators at the deadline.
+/// What happened to the block that a row describes. The first four counts are of validators at the deadline.
 pub(crate) struct AttackOutcome {
     pub timely_count: usize,
     pub proof_on_time_count: usize,
     pub payload_on_time_count: usize,
+    pub block_on_time_count: usize,
+    pub vote_count: usize,
+    pub has_prevote_certificate: bool,
+    pub has_vote_certificate: bool,
+    /// Whether the next proposer got a bid that carries the proof.
+    pub has_proven_bid: bool,
     pub proposer: NodeId,
     pub proposed_block_count: usize,
 }
@@ -38,6 +44,9 @@ fn evaluate_outcome(target: &AttackTarget, outcome: &AttackOutcome) -> Option<(F
         (proof_on_time_count >= payload_on_time_count.max(1))
             .then(|| "the proof was on time for every validator that had the payload".into())
     };
+    let describe_auction = |has_won: bool| (!has_won).then(|| "another builder won the auction".into());
+    let describe_single_block =
+        || (outcome.proposed_block_count < 2).then(|| "the proposer signed only one block".into());
     Some(match *target {
         AttackTarget::SplitView { recipient_count } => (
             FaultKind::SplitView,
@@ -52,12 +61,33 @@ fn evaluate_outcome(target: &AttackTarget, outcome: &AttackOutcome) -> Option<(F
         }
         AttackTarget::ProverKiller => (FaultKind::ProverKiller, describe_timely_proof()),
         AttackTarget::SlowBuilder => (FaultKind::SlowBuilder, describe_timely_proof()),
-        AttackTarget::OmitProof { has_won_auction } => {
-            (FaultKind::OmitProof, (!has_won_auction).then(|| "another builder won the auction".into()))
+        AttackTarget::OmitProof { has_won_auction } => (FaultKind::OmitProof, describe_auction(has_won_auction)),
+        AttackTarget::ChooseWinner { has_won_auction } => (FaultKind::ChooseWinner, describe_auction(has_won_auction)),
+        AttackTarget::Equivocate { candidate }
+        | AttackTarget::Fork { candidate }
+        | AttackTarget::WithholdBlock { proposer: candidate, .. }
+        | AttackTarget::WithholdCertificate { proposer: candidate, .. }
+            if candidate != outcome.proposer =>
+        {
+            return None;
         }
-        AttackTarget::Equivocate { .. } => (
-            FaultKind::Equivocate,
-            (outcome.proposed_block_count < 2).then(|| "the proposer signed only one block".into()),
+        AttackTarget::Equivocate { .. } => (FaultKind::Equivocate, describe_single_block()),
+        AttackTarget::Fork { .. } => (FaultKind::Fork, describe_single_block()),
+        AttackTarget::WithholdBlock { recipient_count, .. } => {
+            (FaultKind::WithholdBlock, describe_leak("block", outcome.block_on_time_count, recipient_count))
+        }
+        AttackTarget::WithholdCertificate { is_vote_certificate, max_vote_count, .. } => (
+            FaultKind::WithholdCertificate,
+            match if is_vote_certificate { outcome.has_vote_certificate } else { outcome.has_prevote_certificate } {
+                true => max_vote_count.and_then(|count| describe_leak("certificate", outcome.vote_count, count)),
+                false => Some("the proposer formed no certificate to withhold".into()),
+            },
+        ),
+        AttackTarget::SecretProof { has_won_auction, member_count } => (
+            FaultKind::SecretProof,
+            describe_auction(has_won_auction)
+                .or_else(|| describe_leak("proof", proof_on_time_count, member_count))
+                .or_else(|| (!outcome.has_proven_bid).then(|| "no bid for the next slot carried the proof".into())),
         ),
         AttackTarget::LateRelease(_) => return None,
     })
@@ -90,12 +120,11 @@ impl AttackTally {
     /// Counts the attacks on `block`, at most one of each kind. The slots must increase.
     pub fn add_outcome(&mut self, block: BlockRef, outcome: &AttackOutcome) {
         let targets = self.pending_targets.remove(&block.slot).unwrap_or_default();
-        let is_applicable = |(id, target): &&(Digest, AttackTarget)| {
-            *id == block.id
-                && !matches!(target, AttackTarget::Equivocate { candidate } if *candidate != outcome.proposer)
-        };
-        let misses: BTreeMap<_, _> =
-            targets.iter().filter(is_applicable).filter_map(|(_, target)| evaluate_outcome(target, outcome)).collect();
+        let misses: BTreeMap<_, _> = targets
+            .iter()
+            .filter(|(id, _)| *id == block.id)
+            .filter_map(|(_, target)| evaluate_outcome(target, outcome))
+            .collect();
         for (kind, miss) in misses {
             let result = self.results.entry(kind).or_default();
             result.attack_count += 1;

@@ -7,8 +7,8 @@ use slotsim_types::{Availability, Bitmap, BlockRef, Nanos};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The faults under which a block's builder is not an honest holder of its payload, and of its proof.
-pub(crate) const PAYLOAD_FAULTS: [&str; 1] = ["withhold-payload"];
-pub(crate) const PROOF_FAULTS: [&str; 2] = ["withhold-proof", "split-view"];
+pub(crate) const PAYLOAD_FAULTS: [&str; 3] = ["withhold-payload", "withhold-shards", "withhold-block"];
+pub(crate) const PROOF_FAULTS: [&str; 4] = ["withhold-proof", "split-view", "secret-proof", "withhold-block"];
 /// The faults under which a builder can report a publication although nothing valid leaves it.
 const UNSENT_PAYLOAD_FAULTS: [&str; 1] = ["vanish"];
 const UNSENT_PROOF_FAULTS: [&str; 4] = ["vanish", "invalid-proof", "replay-proof", "bad-encoding"];

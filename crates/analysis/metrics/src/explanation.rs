@@ -119,6 +119,9 @@ fn explain_missing_data(config: &Config, slot: Slot, activity: &SlotActivity, bl
 
 fn explain_noop(data: &SlotData, later_activities: &Activities) -> Reason {
     let SlotData { run, slot, activity, block, .. } = *data;
+    if activity.has_fault(&["withhold-shards"]) && block.count_false_acceptances().is_some() {
+        return Reason::ShardsWithheld;
+    }
     let reason = explain_missing_data(&run.config, slot, activity, block);
     // A payload that too few validators had is the more specific cause.
     let is_open = reason == Reason::SplitView || block.timely.len() >= run.quorum;

@@ -9,6 +9,7 @@ mod activity;
 mod analysis;
 mod attacks;
 mod clock_steps;
+mod coding;
 mod column;
 mod delays;
 mod explanation;

@@ -68,6 +68,8 @@ pub enum Reason {
     ViewsEarly,
     /// Proven or no-op. The payload and the proof were on time, but another condition of the voting rule made views `late`.
     RuleRefused,
+    /// No-op: the builder released some shards, but too few for a rebuild.
+    ShardsWithheld,
 }
 
 impl std::fmt::Display for Reason {

@@ -189,6 +189,8 @@ define_row! {
     option_exercised: Option<bool> [Model] = data.is_option_exercised(),
     /// The transactions that wait when the builders bid.
     backlog_bytes: Option<u64> [OptionalModel] = data.backlog_bytes,
+    /// Validators that regarded as available a payload that cannot be rebuilt; `None` for any other payload.
+    false_acceptance_count: Option<u32> [OptionalModel] = data.block.count_false_acceptances(),
 }
 
 impl SlotRow {

@@ -64,6 +64,10 @@ define_statistics! {
     /// The payloads of proven blocks; `None` in a file before format version 5, or without rows.
     #[serde(default)]
     proven_bytes: Option<u64> [Unmarked] = *proven_bytes.get_or_insert(0) += u64::from(row.get_proven_bytes()),
+    /// Absent unless a builder released too little of a payload for a rebuild.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    false_acceptances: Option<FalseAcceptances> [Unmarked] =
+        if let Some(count) = row.false_acceptance_count { false_acceptances.get_or_insert_default().add_block(count) },
     traffic: Traffic [Unmarked] = traffic.add_row(row),
     builders: Vec<BuilderResult> [Unmarked] =
         if let Some(builder) = row.builder.and_then(|index| builders.get_mut(index as usize)) { builder.add_row(row) },
@@ -108,6 +112,20 @@ impl FaultFreeSlots {
             self.proven_count += u64::from(is_proven);
             self.proven_and_saved_in_next_slot_count += u64::from(is_proven && row.saved_in_slot == Some(row.slot + 1));
         }
+    }
+}
+
+/// The blocks whose payloads cannot be rebuilt, and the sum of their `false_acceptance_count`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, Saveable)]
+pub struct FalseAcceptances {
+    pub block_count: u64,
+    pub acceptance_count: u64,
+}
+
+impl FalseAcceptances {
+    fn add_block(&mut self, acceptance_count: u32) {
+        self.block_count += 1;
+        self.acceptance_count += u64::from(acceptance_count);
     }
 }
 

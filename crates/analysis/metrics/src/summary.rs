@@ -82,6 +82,14 @@ pub struct Summary {
     pub transaction_latency_p50_ms: Option<f64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub transaction_latency_p99_ms: Option<f64>,
+    /// The mean share of the validators that accepted a payload that cannot be rebuilt, and its bound under `sampling`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub false_acceptance_percent: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub false_acceptance_bound_percent: Option<f64>,
+    /// The validators that may fail while a proven payload stays retrievable; absent under the default code.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tolerated_failure_count: Option<i64>,
     pub time_to_save_ms: Option<SaveTimePercentiles>,
     /// The mode of the live engine's clock. All times without `wall` in their name are on that clock.
     #[serde(default)]
@@ -130,6 +138,8 @@ impl Summary {
             self.slots.proven_bytes.map(|byte_count| (1e3 * byte_count as f64 / seconds).round() / 1e3);
         [self.transaction_latency_p50_ms, self.transaction_latency_p99_ms] =
             [50, 99].map(|percent| self.histograms.find_transaction_latency_ms(percent));
+        self.false_acceptance_percent = (self.slots.false_acceptances)
+            .map(|it| 100.0 * it.acceptance_count as f64 / (it.block_count as f64 * f64::from(self.validator_count)));
         self.proposer_revenue =
             self.slots.builders.iter().map(|builder| builder.bids_paid).fold(0, u64::saturating_add);
     }

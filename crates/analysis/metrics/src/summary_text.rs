@@ -56,6 +56,20 @@ impl Summary {
                 .map(|latency| latency.map_or("unknown".into(), |latency| format!("{latency:.0} ms")));
             lines.push(("transactions", format!("latency p50 {p50}, p99 {p99}; {unsaved_count} still wait")));
         }
+        if let Some(percent) = self.false_acceptance_percent {
+            let bound = self.false_acceptance_bound_percent.map(|bound| format!("; the sampling bound is {bound:.4}%"));
+            let text = format!("{percent:.4}% of the validators accepted a payload that cannot be rebuilt, on average");
+            lines.push(("sampling", text + &bound.unwrap_or_default()));
+        }
+        if let Some(count) = self.tolerated_failure_count {
+            let third = i64::from(self.validator_count / 3);
+            let relation = if count < third { "is BELOW" } else { "covers" };
+            let text = match count {
+                0.. => format!("a proven payload survives any {count} failed validators"),
+                _ => "a proven payload can be lost with no failed validator".into(),
+            };
+            lines.push(("tolerance", format!("{text}, which {relation} the promised third of {third}")));
+        }
         lines.extend(describe_options(&slots.builders).map(|text| ("free option", text)));
         let time_base = if self.has_protocol_times() { " (protocol time)" } else { "" };
         for (label, times, suffix) in

@@ -2,11 +2,11 @@
 
 use crate::batch::{MilestoneKind, SampleKind, SlotBatch};
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_scenario::kinds::Equivocate;
-use slotsim_scenario::{BuilderFaults, FaultSchedule, VanishPoint, Withholding};
+use slotsim_scenario::kinds::{ChooseWinner, Equivocate, Fork, SecretProof, WithholdBlock, WithholdCertificate};
+use slotsim_scenario::{BuilderFaults, FaultSchedule, NodeSet, VanishPoint, Withholding};
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{BlockRef, Config, NodeId};
+use slotsim_types::{BlockRef, Config, NodeId, Slot, StatementKind};
 
 /// What an attack on one block is meant to achieve.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Saveable)]
@@ -32,6 +32,27 @@ pub enum AttackTarget {
     /// It accompanies the target of an item that the builder first sends at the deadline or later, and is not counted as an
     /// attack. The release can follow the row or the end of the run, so no event shows that arrivals of this kind are due.
     LateRelease(SampleKind),
+    ChooseWinner {
+        has_won_auction: bool,
+    },
+    /// Like the next one, it applies only if `proposer` turns out to be the proposer.
+    WithholdBlock {
+        proposer: NodeId,
+        recipient_count: usize,
+    },
+    WithholdCertificate {
+        proposer: NodeId,
+        is_vote_certificate: bool,
+        /// Set for a prevote certificate that is withheld until the deadline.
+        max_vote_count: Option<usize>,
+    },
+    SecretProof {
+        has_won_auction: bool,
+        member_count: usize,
+    },
+    Fork {
+        candidate: NodeId,
+    },
 }
 
 /// Returns the targets of the attacks on the blocks that were proposed during `batch`.
@@ -51,7 +72,43 @@ pub fn list_attack_targets(
             .filter(|&candidate| schedule.get_node_faults(slot, candidate).contains::<Equivocate>())
             .map(|candidate| AttackTarget::Equivocate { candidate });
         let block_targets = list_release_targets(config, &faults).into_iter().chain(omission).chain(equivocations);
+        let block_targets = block_targets.chain(list_coalition_targets(config, schedule, slot, builder));
         targets.extend(block_targets.map(|target| (milestone.block, target)));
+    }
+    targets
+}
+
+/// Returns the targets of the coalitions that attack the block of `builder` in `slot`.
+fn list_coalition_targets(config: &Config, schedule: &FaultSchedule, slot: Slot, builder: NodeId) -> Vec<AttackTarget> {
+    let (attacks, mut targets) = (schedule.get_coalition_attacks(slot), Vec::new());
+    if attacks.is_empty() {
+        return targets;
+    }
+    let proposer = config.get_scheduled_proposer(slot);
+    // A release before the deadline asks for no particular count.
+    let is_withheld = |it: &Withholding| it.release_at.is_none_or(|time| time >= config.timing.observation_deadline);
+    if let Some(ChooseWinner(coalition)) = attacks.find_fault() {
+        targets.push(AttackTarget::ChooseWinner { has_won_auction: coalition.contains(builder) });
+    }
+    if let Some(WithholdBlock { coalition, withholding }) = attacks.find_fault()
+        && is_withheld(withholding)
+    {
+        let recipient_count = coalition.count_validators(config, &withholding.recipients);
+        targets.push(AttackTarget::WithholdBlock { proposer, recipient_count });
+    }
+    if let Some(WithholdCertificate { coalition, kind, withholding }) = attacks.find_fault() {
+        let is_vote_certificate = *kind == StatementKind::Vote;
+        let max_vote_count = (!is_vote_certificate && is_withheld(withholding))
+            .then(|| coalition.count_validators(config, &withholding.recipients));
+        targets.push(AttackTarget::WithholdCertificate { proposer, is_vote_certificate, max_vote_count });
+    }
+    if let Some(SecretProof(coalition)) = attacks.find_fault() {
+        let member_count = coalition.count_validators(config, &NodeSet::default());
+        targets.push(AttackTarget::SecretProof { has_won_auction: coalition.contains(builder), member_count });
+    }
+    if let Some(Fork(coalition)) = attacks.find_fault() {
+        let candidates = config.iter_proposer_candidates(slot).filter(|&candidate| coalition.contains(candidate));
+        targets.extend(candidates.map(|candidate| AttackTarget::Fork { candidate }));
     }
     targets
 }

@@ -221,6 +221,8 @@ pub enum MilestoneKind {
     },
     ProofOverdue,
     OmittedObservationsRequested,
+    PayloadPartlyReleased,
+    PayloadRebuildable,
 }
 
 /// A time measured from the start of the slot that it concerns; for `Saved`, from the start of the following slot.

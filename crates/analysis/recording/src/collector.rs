@@ -157,6 +157,12 @@ impl EventCollector {
             }
             Event::MessageSent { .. } | Event::MessageReceived { .. } => {}
             Event::DeletionOverdue => batch.add_count(batch.slot, CounterKind::OverdueDeletions, 1),
+            &Event::PayloadPartlyReleased(block) => {
+                batch.milestones.push(create_milestone(block, MilestoneKind::PayloadPartlyReleased))
+            }
+            &Event::PayloadRebuildable(block) => {
+                batch.milestones.push(create_milestone(block, MilestoneKind::PayloadRebuildable))
+            }
             &Event::ProofOverdue(block) => batch.milestones.push(create_milestone(block, MilestoneKind::ProofOverdue)),
         }
     }

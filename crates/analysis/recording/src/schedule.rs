@@ -163,7 +163,7 @@ impl ScheduleReader {
         // A fault applies while the validator's own clock is in one of its slots.
         let is_dormant = |&node: &NodeId| {
             let mut slots = self.clocks.iter_shown_slots(&self.config, node, batch.slot);
-            slots.all(|slot| schedule.get_node_faults(slot, node).is_empty())
+            slots.all(|slot| !schedule.has_byzantine_fault(slot, node))
         };
         SlotConditions {
             dormant_byzantine: self.byzantine.iter().filter(is_dormant).collect(),

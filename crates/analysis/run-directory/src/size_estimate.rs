@@ -1,7 +1,7 @@
 //! Predicts the size of the result files, for the preflight of a run or a sweep.
 
 use crate::{directory::TRACE_FILE, trace::MAX_TRACE_BYTES};
-use slotsim_scenario::{FaultKind, Scenario};
+use slotsim_scenario::Scenario;
 use slotsim_types::Slot;
 use std::path::Path;
 
@@ -27,7 +27,7 @@ pub fn estimate_result_bytes(scenario: &Scenario) -> u64 {
     // The scenario is in `scenario.toml`, in the recording's seal and in the report.
     let data_bytes: usize = settings.data_files.iter().map(|file| file.bytes.len()).sum();
     let scenario_bytes = (3 * scenario.to_toml().len() + data_bytes) as u64;
-    let offset_fault_count = settings.faults.iter().filter(|fault| fault.kind == FaultKind::ClockOffset).count();
+    let offset_fault_count = settings.faults.iter().filter(|fault| fault.kind.get_definition().changes_clock).count();
     // Each combination of those faults can give a distinct offset.
     let offset_count = 2u64.saturating_pow(offset_fault_count as u32).min(node_count + 1) - 1;
     let group_bytes = BYTES_PER_MAX_OFFSET + 8 * node_count.div_ceil(64);

@@ -156,6 +156,8 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
         Event::MessageReceived { from, message } => ("message_received", describe_message(message, "from", *from)),
         Event::ChainRestored(tip) => ("chain_restored", json!({"block": describe_block(*tip)})),
         Event::DeletionOverdue => ("deletion_overdue", json!({})),
+        Event::PayloadPartlyReleased(block) => ("payload_partly_released", json!({"block": describe_block(*block)})),
+        Event::PayloadRebuildable(block) => ("payload_rebuildable", json!({"block": describe_block(*block)})),
         Event::ProofOverdue(block) => ("proof_overdue", json!({"block": describe_block(*block)})),
         Event::BidReceived { slot, parent, view } => {
             ("bid_received", json!({"slot": slot, "parent": describe_block(*parent), "view": view}))

@@ -16,6 +16,7 @@ pub fn get_fragment_data(message: &mut Message) -> Option<&mut Blob> {
         | Message::ShardRange(fragment)
         | Message::Repair(RepairMessage::Shard(fragment))
         | Message::PayloadChunk(fragment) => Some(&mut fragment.data),
+        Message::Twin(message) => get_fragment_data(message),
         Message::ProofGossip(gossip) => match &mut gossip.message {
             GossipMessage::Chunk(padding) => Some(&mut padding.data),
             _ => None,

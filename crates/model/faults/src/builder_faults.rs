@@ -52,6 +52,10 @@ pub struct BuilderFaults {
     pub snapshot_recipients: Option<NodeSet>,
     /// The snapshots that the builder sends during the slot are of another state.
     pub false_snapshot: bool,
+    /// `withhold-shards`: the number of coded shards that the builder sends.
+    pub released_shard_count: Option<usize>,
+    /// A coalition has chosen the builder to win the slot. The workload applies it.
+    pub bids_whole_value: bool,
 }
 
 /// A payload or proof that only some validators get on schedule.

@@ -14,6 +14,15 @@ pub enum Scope {
     Node,
     /// The link model applies it between `groups`, from `offset` for `duration`.
     Network,
+    /// The wrappers of `validators` and `builders`, for whole slots.
+    Coalition,
+}
+
+impl Scope {
+    /// Returns whether a fault with this scope applies to what `other` names.
+    pub(crate) fn includes(self, other: Scope) -> bool {
+        self == other || (self == Scope::Coalition && matches!(other, Scope::Builder | Scope::Validator))
+    }
 }
 
 /// Creates and loads the part of a node's wrapper that carries out a fault.
@@ -30,6 +39,11 @@ pub struct Definition {
     pub(crate) layer: Option<LayerType>,
     /// The layer also gets the inputs of the slots before and after those of the fault.
     pub(crate) reads_adjacent_slots: bool,
+    /// Its keys are resolved again for each slot.
+    pub(crate) varies_by_slot: bool,
+    /// A validator with this fault counts toward the third that the promises tolerate.
+    pub(crate) is_byzantine: bool,
+    pub changes_clock: bool,
     /// Messages between honest nodes may miss the delay bound.
     pub impairs_communication: bool,
     /// Retrievals may fail, so the engines request more of them.
@@ -45,7 +59,10 @@ impl Definition {
             scope,
             keys,
             layer: None,
-            reads_adjacent_slots: false,
+            reads_adjacent_slots: matches!(scope, Scope::Coalition),
+            varies_by_slot: false,
+            is_byzantine: matches!(scope, Scope::Validator | Scope::Coalition),
+            changes_clock: false,
             impairs_communication: is_network,
             hinders_retrievals: is_network,
             causes_outage: is_network,
@@ -65,6 +82,7 @@ impl Definition {
         let scope_keys: &[&str] = match self.scope {
             Scope::Builder => &["builders"],
             Scope::Validator => &["validators"],
+            Scope::Coalition => &["validators", "builders"],
             Scope::Node => &["validators", "builders", "offset", "duration"],
             Scope::Network => &["groups", "one_way", "offset", "duration"],
         };

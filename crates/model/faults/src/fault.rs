@@ -1,7 +1,8 @@
 //! What a kind of fault implements.
 
+use crate::coalition::Coalition;
 use crate::{builder_faults::BuilderFaults, node_condition::NodeCondition, resolver::Resolver};
-use slotsim_link::NetworkRule;
+use slotsim_link::{NetworkRule, RateLimit};
 use slotsim_types::Slot;
 use slotsim_values::error::SettingResult;
 use std::{any::Any, fmt::Debug, sync::Arc};
@@ -18,6 +19,20 @@ pub trait Fault: Any + Debug + Send + Sync {
 
     /// Applies a node fault. `sign` is 1 when the fault starts, and -1 when it ends.
     fn change_node_condition(&self, _condition: &mut NodeCondition, _sign: i64) {}
+
+    /// Returns the limit of a node fault on the nodes' links.
+    fn get_rate_limit(&self) -> Option<RateLimit> {
+        None
+    }
+
+    fn get_coalition(&self) -> Option<&Coalition> {
+        None
+    }
+
+    /// Returns whether a builder of the coalition bids the whole value of each block that the coalition attacks.
+    fn outbids_others(&self) -> bool {
+        false
+    }
 
     /// Returns the rule of a network fault.
     fn get_network_rule(&self) -> Option<&NetworkRule> {

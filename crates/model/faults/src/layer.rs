@@ -1,8 +1,10 @@
 //! The parts of a node's wrapper. Each carries out one kind of fault.
 
-use crate::{delay::DelayedOutputs, fault::ActiveFaults};
+use crate::delay::DelayedOutputs;
+use crate::fault::{ActiveFaults, Fault};
 use slotsim_state::{Saveable, Saver};
-use slotsim_types::{Announcement, BlockRef, Context, Input, Message, Node, Output, Timer};
+use slotsim_types::{Announcement, BlockRef, Context, Input, Message, Node, NodeConstructor, Output, Slot, Timer};
+use std::any::Any;
 
 /// The state of one kind of fault on one node. A kind that is registered later wraps the earlier ones.
 pub trait Layer: SaveableLayer + Send {
@@ -21,6 +23,30 @@ impl<L: Saveable> SaveableLayer for L {
     }
 }
 
+/// Creates a further instance of a node with its other faults, before its start. Loading a node takes it from the environment.
+#[derive(Clone)]
+pub struct TwinFactory(pub(crate) NodeConstructor);
+
+/// What a layer knows of the slots around the one that the node's clock shows.
+#[derive(Default)]
+pub struct SlotPlan {
+    /// The node's faults in the previous, the current and the next slot.
+    pub(crate) faults: [ActiveFaults; 3],
+    /// The group of each node, if the current slot starts during a partition.
+    pub node_groups: Option<std::sync::Arc<[u8]>>,
+}
+
+impl SlotPlan {
+    /// Returns the strategy of type `F` with which this node's coalition attacks `slot`, if that is one of the three slots.
+    pub fn find_attack<F: Fault>(&self, context: &Context, slot: Slot) -> Option<&F> {
+        let faults =
+            self.faults.get(slot.0.checked_add(1)?.checked_sub(context.get_slot().0)? as usize)?.0.iter().rev();
+        let mut attacks =
+            faults.filter(|it| it.get_coalition().is_some_and(|it| it.attacks_slot(context.config, slot)));
+        attacks.find_map(|fault| (&**fault as &dyn Any).downcast_ref())
+    }
+}
+
 /// The honest node with the layers inside the current one.
 pub struct InnerNode<'a, 'b> {
     pub(crate) layers: &'a mut [&'b mut dyn Layer],
@@ -30,6 +56,8 @@ pub struct InnerNode<'a, 'b> {
     /// What it releases passes no further layer.
     pub delayed_outputs: &'a mut DelayedOutputs,
     pub genesis: BlockRef,
+    pub plan: &'a SlotPlan,
+    pub create_twin: &'a dyn Fn() -> Box<dyn Node>,
 }
 
 impl InnerNode<'_, '_> {

@@ -8,6 +8,7 @@
 
 mod builder;
 mod builder_faults;
+mod coalition;
 mod definition;
 mod delay;
 mod fault;
@@ -17,6 +18,7 @@ pub mod kinds;
 mod layer;
 mod node_condition;
 mod proof_assembly;
+mod publication;
 mod resolver;
 pub mod schedule;
 mod wrapper;
@@ -25,6 +27,7 @@ pub use builder_faults::{BuilderFaults, InjectedCost, VanishPoint, Withholding};
 pub use definition::Definition;
 pub use fault::ActiveFaults;
 pub use kinds::FaultKind;
+pub use layer::TwinFactory;
 pub use node_condition::DiskMode;
 pub use resolver::FaultContext;
 pub use wrapper::NodeFactory;

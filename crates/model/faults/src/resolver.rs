@@ -1,5 +1,6 @@
 //! Resolves the keys of one `[[faults]]` entry against its scenario.
 
+use crate::coalition::{Coalition, Trigger};
 use crate::key::Key;
 use serde::de::DeserializeOwned;
 use slotsim_link::{NetworkEffect, NetworkRule, Topology};
@@ -34,6 +35,8 @@ pub struct Resolver<'a> {
     pub median_cost: f64,
     /// The seed of this entry's draws.
     pub seed: u64,
+    /// For how many slots a kind that sets `varies_by_slot` has applied without a break.
+    pub consecutive_slot_count: u64,
     pub(crate) kind_name: &'static str,
     pub(crate) parameters: &'a BTreeMap<String, toml::Value>,
     /// The entry's `validators` and `builders`.
@@ -99,6 +102,19 @@ impl Resolver<'_> {
         }
         let default_selection = NodeSelection::Ranked(NodeOrder::Random, SelectionSize::Share(default_share));
         recipients.unwrap_or(Recipients(default_selection)).select_validators(self.scope, self.seed)
+    }
+
+    /// Selects the entry's `validators` and `builders`. Equal random selections give equal members in all entries, so that
+    /// one coalition can combine strategies.
+    pub fn select_coalition(&self, trigger: Trigger) -> SettingResult<Coalition> {
+        if trigger != Trigger::Always {
+            self.require_key("validators", self.nodes.validators.as_ref())?;
+        }
+        Ok(Coalition { members: self.select_nodes(derive_random(self.config.seed, "coalition", &[]))?, trigger })
+    }
+
+    pub fn require_builders(&self) -> SettingResult {
+        self.require_key("builders", self.nodes.builders.as_ref()).map(drop)
     }
 
     /// Returns the rule that applies `effect` between the entry's `groups`.

@@ -1,9 +1,9 @@
 //! Passes the inputs of a node through the layers of its faults. A fault applies while the node's clock is in its slots.
 
-use crate::layer::{InnerNode, Layer};
+use crate::layer::{InnerNode, Layer, SlotPlan, TwinFactory};
 use crate::proof_assembly::{ProofAssembly, is_proof_part};
 use crate::schedule::SharedFaultSchedule;
-use crate::{ActiveFaults, FaultKind, builder::BuilderWrapper, definition::LayerType, delay::DelayedOutputs};
+use crate::{FaultKind, builder::BuilderWrapper, definition::LayerType, delay::DelayedOutputs};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver, Section};
 use slotsim_types::{
     BlockRef, Context, Input, Nanos, Node, NodeConstructor, NodeId, Payload, PayloadId, SavedNode, Snapshot, Status,
@@ -23,12 +23,20 @@ pub struct NodeFactory {
 
 impl NodeFactory {
     pub fn create_node(&self, node: NodeId) -> Box<dyn Node> {
+        self.wrap_node(node, false)
+    }
+
+    pub fn into_twin_factory(self) -> TwinFactory {
+        TwinFactory(Arc::new(move |node| self.wrap_node(node, true)))
+    }
+
+    fn wrap_node(&self, node: NodeId, is_twin: bool) -> Box<dyn Node> {
         let mut honest_node = (self.create_honest_node)(node);
         if self.schedule.load().get_config().is_builder(node) {
             honest_node = Box::new(BuilderWrapper::new(honest_node, self.schedule.clone(), self.workload.clone()));
         }
         let (slot_faults, state) = Default::default();
-        let details = Box::new(WrapperDetails { factory: self.clone(), slot_faults, state });
+        let details = Box::new(WrapperDetails { factory: self.clone(), is_twin, slot_faults, state });
         Box::new(NodeWrapper { honest_node, honest_times: 0..0, details })
     }
 }
@@ -43,6 +51,8 @@ struct NodeWrapper {
 
 struct WrapperDetails {
     factory: NodeFactory,
+    /// A twin has only the layers inside that of `fork`, because its outputs pass the member's other layers.
+    is_twin: bool,
     slot_faults: SlotFaults,
     state: FaultState,
 }
@@ -51,7 +61,8 @@ struct WrapperDetails {
 #[derive(Default)]
 struct SlotFaults {
     times: Range<Nanos>,
-    faults: ActiveFaults,
+    /// Set only if `layer_kinds` is not empty.
+    plan: SlotPlan,
     layer_kinds: Vec<FaultKind>,
 }
 
@@ -85,7 +96,7 @@ impl Saveable for Layers {
 impl NodeWrapper {
     #[inline(never)]
     fn handle_input_with_faults(&mut self, context: &mut Context, input: Input) {
-        let WrapperDetails { factory, slot_faults, state } = &mut *self.details;
+        let WrapperDetails { factory, is_twin, slot_faults, state } = &mut *self.details;
         let FaultState { layers, proof_assembly, delayed_outputs } = state;
         if let Input::Timer(Timer::Fault(timer_id)) = input {
             delayed_outputs.handle_timer(context, timer_id);
@@ -93,11 +104,16 @@ impl NodeWrapper {
         let Some(input) = proof_assembly.assemble_input(input) else { return };
         if !slot_faults.times.contains(&context.now) {
             let (config, slot, schedule) = (context.config, context.get_slot(), factory.schedule.load());
-            *slot_faults = SlotFaults {
-                times: config.get_slot_start(slot)..config.get_slot_start(slot + 1),
-                faults: schedule.get_node_faults(slot, context.node),
-                layer_kinds: schedule.list_layer_kinds(slot, context.node),
-            };
+            let (mut layer_kinds, mut plan) = (schedule.list_layer_kinds(slot, context.node), SlotPlan::default());
+            layer_kinds.retain(|&kind| !*is_twin || kind < FaultKind::Fork);
+            if !layer_kinds.is_empty() {
+                plan.faults = [slot - 1, slot, slot + 1].map(|slot| schedule.get_node_faults(slot, context.node));
+            }
+            if layer_kinds.contains(&FaultKind::Fork) {
+                plan.node_groups = schedule.find_partition_groups(slot);
+            }
+            let times = config.get_slot_start(slot)..config.get_slot_start(slot + 1);
+            *slot_faults = SlotFaults { times, plan, layer_kinds };
             for &kind in &slot_faults.layer_kinds {
                 layers.0.entry(kind).or_insert_with(get_layer_type(kind).create_layer);
             }
@@ -105,8 +121,9 @@ impl NodeWrapper {
         }
         let active_layers = layers.0.iter_mut().filter(|(kind, _)| slot_faults.layer_kinds.contains(kind));
         let layers = &mut Vec::from_iter(active_layers.map(|(_, layer)| &mut **layer as &mut dyn Layer));
-        let (honest_node, faults) = (&mut *self.honest_node, &slot_faults.faults);
-        InnerNode { layers, honest_node, faults, delayed_outputs, genesis: factory.genesis }
+        let (honest_node, plan, node) = (&mut *self.honest_node, &slot_faults.plan, context.node);
+        let (faults, create_twin) = (&plan.faults[1], &|| factory.wrap_node(node, true));
+        InnerNode { layers, honest_node, faults, delayed_outputs, genesis: factory.genesis, plan, create_twin }
             .handle_input(context, input);
     }
 }

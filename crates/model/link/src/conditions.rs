@@ -1,7 +1,8 @@
 //! Injected network faults, as they apply at one instant.
 
+use crate::topology::Topology;
 use slotsim_state::Saveable;
-use slotsim_types::{Nanos, NodeId, mix_bits};
+use slotsim_types::{Bitmap, Nanos, NodeId, mix_bits};
 use std::sync::Arc;
 
 /// Why a message does not leave an uplink, or does not arrive.
@@ -14,9 +15,13 @@ pub enum DropCause {
 }
 
 /// The network faults in effect. The default is a healthy network.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct NetworkConditions {
     pub rules: Vec<NetworkRule>,
+    /// The nodes whose messages, sent or received, pass every partition.
+    pub unpartitioned_nodes: Bitmap,
+    /// It replaces the topology of the run while a fault limits any rate.
+    pub limited_topology: Option<Arc<Topology>>,
 }
 
 /// One effect, and the pairs of nodes that it applies to.
@@ -68,6 +73,11 @@ impl NetworkRule {
 }
 
 impl NetworkConditions {
+    #[inline]
+    pub fn select_topology<'a>(&'a self, unlimited_topology: &'a Topology) -> &'a Topology {
+        self.limited_topology.as_deref().unwrap_or(unlimited_topology)
+    }
+
     /// Returns whether a partition drops every message from `from` to `to`.
     pub fn is_partitioned(&self, from: NodeId, to: NodeId) -> bool {
         self.get_impairment(from, to, 0).is_partitioned
@@ -79,7 +89,9 @@ impl NetworkConditions {
         let mut impairment = Impairment::default();
         for rule in self.rules.iter().filter(|rule| rule.applies_to(from, to)) {
             match rule.effect {
-                NetworkEffect::Partition => impairment.is_partitioned = true,
+                NetworkEffect::Partition => {
+                    impairment.is_partitioned = ![from, to].iter().any(|&node| self.unpartitioned_nodes.contains(node))
+                }
                 NetworkEffect::Delay(delay) => impairment.delay += delay,
                 NetworkEffect::Loss { parts_per_billion } => {
                     random_bits = mix_bits(random_bits);

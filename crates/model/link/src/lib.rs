@@ -32,4 +32,4 @@ pub use profile::{LinkClass, NodeAssignment, Profile, Region};
 pub use queue::{Downlink, Uplink};
 pub use sockets::SocketQueues;
 pub use tcp::MAX_IDLE_CONNECTION_COUNT;
-pub use topology::{Topology, TopologyOptions};
+pub use topology::{RateLimit, Topology, TopologyOptions};

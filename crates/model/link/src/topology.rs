@@ -42,6 +42,27 @@ pub struct TopologyOptions {
     pub uplink_buffer: Option<Nanos>,
 }
 
+impl TopologyOptions {
+    fn scale_rate(&self, bits_per_second: u64) -> u64 {
+        ((bits_per_second as f64 * self.time_scale) as u64).max(1)
+    }
+
+    /// Returns fixed-point ticks for a real-world rate.
+    fn get_time_per_byte(&self, bits_per_second: u64) -> u64 {
+        ((8 * SECOND as u64) << RATE_FRACTION_BITS) * PACKET_BYTES
+            / self.transport.get_packet_data_bytes()
+            / self.scale_rate(bits_per_second)
+            / self.tick as u64
+    }
+}
+
+/// The highest real-world rates of a link, in bits per second.
+#[derive(Clone, Copy, Debug)]
+pub struct RateLimit {
+    pub uplink: Option<u64>,
+    pub downlink: Option<u64>,
+}
+
 /// The links of all nodes. Its size is linear in the node count.
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -75,6 +96,7 @@ pub struct Topology {
     region_names: Vec<String>,
     class_names: Vec<String>,
     assignments: Vec<NodeAssignment>,
+    options: TopologyOptions,
 }
 
 /// Its times are in ticks.
@@ -95,14 +117,6 @@ impl Topology {
     pub fn new(profile: &Profile, assignments: &[NodeAssignment], options: TopologyOptions) -> Topology {
         let tick = options.tick;
         let count_ticks = |time: Nanos| (time as f64 / (options.time_scale * tick as f64)).round() as Nanos;
-        let scale_rate = |bits_per_second: u64| ((bits_per_second as f64 * options.time_scale) as u64).max(1);
-        let data_bytes = options.transport.get_packet_data_bytes();
-        let get_time_per_byte = |bits_per_second| {
-            ((8 * SECOND as u64) << RATE_FRACTION_BITS) * PACKET_BYTES
-                / data_bytes
-                / scale_rate(bits_per_second)
-                / tick as u64
-        };
         let convert_share = |share: f64| (share * f64::from(1 << SHARE_FRACTION_BITS)) as i64;
         let convert_to_threshold = |probability: f64| (probability * u64::MAX as f64) as u64;
         let mut links: Vec<NodeLink> = Vec::new();
@@ -111,23 +125,17 @@ impl Topology {
             .map(|&NodeAssignment { region, class }| {
                 let class = &profile.classes[class];
                 let link = NodeLink {
-                    uplink_time_per_byte: get_time_per_byte(class.uplink_bits_per_second),
-                    downlink_time_per_byte: get_time_per_byte(class.downlink_bits_per_second),
+                    uplink_time_per_byte: options.get_time_per_byte(class.uplink_bits_per_second),
+                    downlink_time_per_byte: options.get_time_per_byte(class.downlink_bits_per_second),
                     access_latency: count_ticks(class.access_latency),
                     region,
                     packet_loss_threshold: convert_to_threshold(class.packet_loss),
                 };
-                let uplink_bits_per_second = scale_rate(class.uplink_bits_per_second);
-                let link_index = links.iter().position(|other| *other == link).unwrap_or_else(|| {
-                    links.push(link);
-                    links.len() - 1
-                });
-                let downlink_bits_per_second =
-                    Some(scale_rate(class.downlink_bits_per_second)).filter(|&rate| rate < uplink_bits_per_second);
-                (
-                    link_index as u32,
-                    Placement { region: region as u16, uplink_bits_per_second, downlink_bits_per_second },
-                )
+                let uplink_bits_per_second = options.scale_rate(class.uplink_bits_per_second);
+                let link_index = find_or_add_link(&mut links, link);
+                let downlink_bits_per_second = Some(options.scale_rate(class.downlink_bits_per_second))
+                    .filter(|&rate| rate < uplink_bits_per_second);
+                (link_index, Placement { region: region as u16, uplink_bits_per_second, downlink_bits_per_second })
             })
             .unzip();
         let region_count = profile.regions.len();
@@ -158,12 +166,22 @@ impl Topology {
             region_names: profile.regions.iter().map(|region| region.name.clone()).collect(),
             class_names: profile.classes.iter().map(|class| class.name.clone()).collect(),
             assignments: assignments.into(),
+            options,
         }
     }
 
     /// Returns these links with `segment_count` segments, instead of Linux's ten, in the window of a new connection.
     pub fn with_initial_window(self, segment_count: u32) -> Topology {
         Topology { initial_window_bytes: segment_count * SEGMENT_BYTES, ..self }
+    }
+
+    /// Slows the link of `node` to at most `limit`. Its [`Placement`], which the nodes know, stays.
+    pub fn limit_rates(&mut self, node: NodeId, limit: RateLimit) {
+        let get_time_per_byte = |rate: Option<u64>| rate.map_or(0, |rate| self.options.get_time_per_byte(rate));
+        let mut link = *self.get_link(node);
+        link.uplink_time_per_byte = link.uplink_time_per_byte.max(get_time_per_byte(limit.uplink));
+        link.downlink_time_per_byte = link.downlink_time_per_byte.max(get_time_per_byte(limit.downlink));
+        self.link_indices[node.as_usize()] = find_or_add_link(&mut self.links, link);
     }
 
     pub fn get_region_name(&self, node: NodeId) -> &str {
@@ -353,6 +371,14 @@ impl Topology {
     fn get_region_latency(&self, from_region: usize, to_region: usize) -> Nanos {
         self.region_latencies[from_region * self.region_count + to_region]
     }
+}
+
+/// Returns the index of `link` in `links`.
+fn find_or_add_link(links: &mut Vec<NodeLink>, link: NodeLink) -> u32 {
+    links.iter().position(|other| *other == link).unwrap_or_else(|| {
+        links.push(link);
+        links.len() - 1
+    }) as u32
 }
 
 /// Returns a fixed-point share that is uniform in `0..1`.

@@ -53,7 +53,10 @@ fn send_empty_message(conditions: &NetworkConditions, from: u32, to: u32) -> Opt
 }
 
 fn create_conditions(effect: NetworkEffect, one_way: bool) -> NetworkConditions {
-    NetworkConditions { rules: vec![NetworkRule { effect, node_groups: Some([0, 0, 1, 1, 1].into()), one_way }] }
+    NetworkConditions {
+        rules: vec![NetworkRule { effect, node_groups: Some([0, 0, 1, 1, 1].into()), one_way }],
+        ..Default::default()
+    }
 }
 
 #[test]
@@ -184,7 +187,10 @@ fn losses_depend_on_the_slot_and_not_on_other_messages() {
     let mut topology = create_uniform_topology(EXACT_OPTIONS);
     topology.restart_draws_each_slot(SECOND);
     let effect = NetworkEffect::Loss { parts_per_billion: 500_000_000 };
-    let conditions = NetworkConditions { rules: vec![NetworkRule { effect, node_groups: None, one_way: false }] };
+    let conditions = NetworkConditions {
+        rules: vec![NetworkRule { effect, node_groups: None, one_way: false }],
+        ..Default::default()
+    };
     let list_losses = |time, other_messages: &[(Nanos, u32, usize)]| {
         let mut uplink = Uplink::new(NodeId(0));
         let is_lost = |&(now, to, wire_size): &(Nanos, u32, usize)| {

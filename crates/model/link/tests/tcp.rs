@@ -209,7 +209,10 @@ fn lost_packet_of_a_small_message_costs_a_timeout_but_the_loss_fault_drops_the_m
     assert!((5..35).contains(&count_delays(900)), "{delays:?}");
 
     let effect = NetworkEffect::Loss { parts_per_billion: 1_000_000_000 };
-    let conditions = NetworkConditions { rules: vec![NetworkRule { effect, node_groups: None, one_way: false }] };
+    let conditions = NetworkConditions {
+        rules: vec![NetworkRule { effect, node_groups: None, one_way: false }],
+        ..Default::default()
+    };
     let result = sender.uplink.send_message(&sender.topology, &conditions, 0, NodeId(2), 300_000, Priority::Bulk);
     assert_eq!(result, Err(DropCause::Fault));
 }

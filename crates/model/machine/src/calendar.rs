@@ -1,8 +1,8 @@
 //! The upcoming faults of a set of machines.
 
 use crate::event::{EventClass, EventKind, ScheduledEvent};
-use slotsim_link::NetworkConditions;
-use slotsim_scenario::{FaultSchedule, IntervalCache, NodeAction, NodeActionCursor, TimedNodeAction};
+use slotsim_link::{NetworkConditions, Topology};
+use slotsim_scenario::{FaultKind, FaultSchedule, IntervalCache, NodeAction, NodeActionCursor, TimedNodeAction};
 use slotsim_types::{Nanos, NodeId};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,6 +18,7 @@ pub struct FaultCalendar {
     /// The loaded actions that have not happened, earliest first. No queue is empty.
     pending_actions: BTreeMap<NodeId, VecDeque<TimedNodeAction>>,
     network_conditions: IntervalCache<NetworkConditions>,
+    has_rate_limits: bool,
 }
 
 impl FaultCalendar {
@@ -26,7 +27,8 @@ impl FaultCalendar {
         let mut cursor = NodeActionCursor::new(schedule.clone());
         cursor.take_actions(applied_time).for_each(drop);
         let (pending_actions, network_conditions) = Default::default();
-        FaultCalendar { schedule, cursor, horizon: applied_time, pending_actions, network_conditions }
+        let has_rate_limits = schedule.has_fault(FaultKind::Bandwidth);
+        FaultCalendar { schedule, cursor, horizon: applied_time, pending_actions, network_conditions, has_rate_limits }
     }
 
     /// Continues with `schedule`, which equals the previous one up to and including `time`. Later actions must be loaded again.
@@ -71,6 +73,12 @@ impl FaultCalendar {
             self.pending_actions.remove(&node);
         }
         Some(action.action)
+    }
+
+    /// Returns the links at `time`, if a `bandwidth` fault makes them differ from the run's.
+    #[inline(always)]
+    pub(crate) fn find_limited_topology(&mut self, time: Nanos) -> Option<Arc<Topology>> {
+        if self.has_rate_limits { self.get_network_conditions(time).limited_topology.clone() } else { None }
     }
 
     #[inline]

@@ -24,5 +24,6 @@ pub fn create_node_environment(
         .with_value(protocol.clone())
         .with_value(protocol.config.clone())
         .with_value(schedule.clone())
+        .with_value(create_node_factory(protocol, schedule).into_twin_factory())
         .with_value(backend)
 }

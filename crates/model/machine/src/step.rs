@@ -60,6 +60,8 @@ impl<E: Engine> Step<'_, E> {
                 return Ok(());
             }
             EventKind::Arrival { wire_size, priority } => {
+                let limited_topology = self.engine.get_calendar().find_limited_topology(self.now);
+                let topology = limited_topology.as_deref().unwrap_or(topology);
                 let Some(time) = machine.downlink.receive_message(topology, self.now, wire_size as usize, priority)
                 else {
                     let input = self.engine.take_input();

@@ -6,13 +6,12 @@ use slotsim_link::{LinkClass, NodeAssignment, Profile, Region, Topology, Topolog
 use slotsim_types::{Config, CongestionControl, MILLISECOND, Nanos, Placement, SECOND, TransportModel, derive_random};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
 use slotsim_values::selection::{LabelKind, NodeGroup, NodeLabels, NodeSet, SelectionScope};
-use slotsim_values::units::{Bandwidth, Duration, Proportion, Share};
+use slotsim_values::units::BANDWIDTH_RANGE;
+use slotsim_values::units::{Duration, Proportion, Share};
 use std::ops::RangeInclusive;
 
 /// The most regions, and the most classes.
 pub(crate) const MAX_ENTRY_COUNT: usize = 256;
-
-const BANDWIDTH_RANGE: RangeInclusive<Bandwidth> = Bandwidth(10_000)..=Bandwidth(1_000_000_000_000);
 
 const PACKET_LOSS_RANGE: RangeInclusive<Share> = Share::ZERO..=Share::from_percent(20);
 

@@ -218,7 +218,9 @@ impl ScenarioWorkload {
         let draw = -libm::log(uniform) / self.win_shares[builder_index];
         let mut bid_share = MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw);
         let kept_share = self.get_kept_share(slot, builder, basis);
-        if self.economics.strategies[builder_index] != Strategy::Naive {
+        if self.faults.load().get_builder_faults(slot, builder).bids_whole_value {
+            bid_share = 1.0;
+        } else if self.economics.strategies[builder_index] != Strategy::Naive {
             let min_proving_time = self.draw_proving_cost(slot) / self.max_speed;
             bid_share *= self.economics.compute_break_even_share(
                 kept_share * self.estimate_proving_time(slot, builder),

@@ -3,6 +3,7 @@
 use slotsim_types::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use std::{fmt, str::FromStr};
 
+pub const BANDWIDTH_RANGE: std::ops::RangeInclusive<Bandwidth> = Bandwidth(10_000)..=Bandwidth(1_000_000_000_000);
 /// The valid proving costs.
 pub const COST_RANGE: std::ops::RangeInclusive<Duration> = Duration(0)..=Duration(3600 * slotsim_types::SECOND);
 

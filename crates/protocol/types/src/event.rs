@@ -89,6 +89,10 @@ pub enum Event {
     OmittedObservationsRequested(BlockRef),
     /// It follows the `Started` of a restart. The node serves the records of the chain that ends with this block.
     ChainRestored(BlockRef),
+    /// A builder that withholds its payload has sent a part of it. Only a fault's wrapper reports this event and the next.
+    PayloadPartlyReleased(BlockRef),
+    /// What that builder has sent during the slot can rebuild the payload.
+    PayloadRebuildable(BlockRef),
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.

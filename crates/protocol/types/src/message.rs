@@ -7,7 +7,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 /// Bytes of transport framing that the link model adds to every message.
 const FRAME_OVERHEAD_BYTES: usize = 64;
@@ -47,6 +47,8 @@ pub enum PayloadPart {
 /// A message. Delivery is unreliable and unordered, and the sender is authenticated.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub enum Message {
+    /// Between the second nodes of two members of a `fork`, so the core does not handle it. It must be the first variant.
+    Twin(#[borsh(deserialize_with = "read_twin_message")] Box<Message>),
     /// From a builder to a proposer.
     Bid(Arc<Bid>),
     /// From an origin to a relay, which forwards it to the members of its group except `skipped`.
@@ -143,6 +145,16 @@ pub enum Message {
     LateVote(Slot, Box<Attestation>, Option<Box<Attestation>>),
 }
 
+/// Refuses a nested [`Message::Twin`], whose depth a sender could otherwise choose.
+fn read_twin_message<R: io::Read>(reader: &mut R) -> io::Result<Box<Message>> {
+    let tag @ 1.. = u8::deserialize_reader(reader)? else {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a twin's message contains another one"));
+    };
+    let tag = [tag];
+    let mut reader: &mut dyn io::Read = &mut io::Read::chain(&tag[..], reader);
+    Box::deserialize_reader(&mut reader)
+}
+
 impl Config {
     /// Returns whether proofs travel inside bids and blocks. A larger proof is only named there, by its claim.
     pub fn has_small_proofs(&self) -> bool {
@@ -195,6 +207,7 @@ impl Message {
     pub fn get_wire_size(&self, config: &Config) -> usize {
         FRAME_OVERHEAD_BYTES
             + match self {
+                Message::Twin(message) => message.get_wire_size(config) - FRAME_OVERHEAD_BYTES,
                 Message::Bid(bid) => bid.get_wire_size() + config.get_proof_padding(&bid.header),
                 Message::Relay { announcement, skipped, .. } => {
                     size_of::<BroadcastId>()
@@ -245,6 +258,7 @@ impl Message {
         match self {
             _ if self.is_gossip_chunk() => Priority::Bulk,
             Message::Shard(_) | Message::ShardRange(_) => Priority::Bulk,
+            Message::Twin(message) => message.get_priority(config),
             Message::Repair(message) => message.get_priority(),
             Message::PayloadChunk(_) | Message::Snapshot(_) => Priority::Background,
             Message::SyncResponse(segment) if segment.blocks.len() > 8 => Priority::Background,
@@ -289,5 +303,18 @@ impl Message {
             (Message::ProofPrefix(proof), _) | (_, Some(Announcement::Proof(proof))) => Some(proof),
             _ => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn twin_message_is_decoded_unless_it_is_nested() {
+        let twin = Message::Twin(Box::new(Message::Heartbeat(Slot(7))));
+        let decode_again = |message: &Message| borsh::from_slice::<Message>(&borsh::to_vec(message).unwrap()).ok();
+        assert_eq!(decode_again(&twin).as_ref(), Some(&twin));
+        assert_eq!(decode_again(&Message::Twin(Box::new(twin))), None);
     }
 }

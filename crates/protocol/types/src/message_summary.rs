@@ -81,6 +81,7 @@ fn summarize_message(message: &Message) -> MessageSummary {
         | Message::SnapshotCertificate(_) => create_summary("snapshot", None),
         Message::Heartbeat(slot) => create_summary("heartbeat", *slot),
         Message::ObservationDemand(slot) => create_summary("observation_demand", *slot),
+        Message::Twin(message) => summarize_message(message),
         Message::Repair(_) => create_summary("repair", None),
     }
 }

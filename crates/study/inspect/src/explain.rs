@@ -10,7 +10,7 @@ use crate::{
 };
 use anyhow::{Context, Result, anyhow};
 use slotsim_results::{ARRIVALS_CSV_FILE, RunDirectory, SlotRow, TRACE_FILE, read_traced_arrivals};
-use slotsim_scenario::{FaultCommand, FaultKind, Scenario, TraceFilter};
+use slotsim_scenario::{FaultCommand, Scenario, TraceFilter};
 use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, Slot};
 use slotsim_virtual::RunOptions;
 
@@ -103,7 +103,7 @@ impl SlotQuery {
         for command in commands.iter().flatten() {
             schedule = schedule.apply_command(command)?.into();
         }
-        if !schedule.has_fault(FaultKind::ClockOffset) {
+        if !schedule.has_clock_fault() {
             return Ok(0);
         }
         let [first_slot, .., last_slot] = self.list_slots();

@@ -131,6 +131,16 @@ function createFigureCards(run) {
     const note = `p50 ${p50}; ${formatCount(waitingCount, "transaction")} still waiting`;
     cards.push(createCard("Transaction latency, p99", p99, note));
   }
+  if (summary?.false_acceptance_percent != null) {
+    const [percent, bound] = [summary.false_acceptance_percent, summary.false_acceptance_bound_percent];
+    const note = `of the validators, in ${formatCount(summary.false_acceptances.block_count, "block")}`;
+    const boundNote = bound == null ? "" : `; the sampling bound is ${d3.format(".3~r")(bound)}%`;
+    cards.push(createCard("False acceptance", `${d3.format(".3~r")(percent)}%`, note + boundNote));
+  }
+  if (summary?.tolerated_failure_count != null) {
+    const count = formatNumber(Math.max(summary.tolerated_failure_count, 0));
+    cards.push(createCard("Tolerated failures", count, `of ${formatCount(summary.validator_count, "validator")}`));
+  }
   if (state === "ended") {
     cards.push(
       createCard(

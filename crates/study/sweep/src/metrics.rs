@@ -427,6 +427,15 @@ pub const METRICS: &[Metric] = &[
     },
     define_arrival_percentile("transaction_latency_p50_ms", "Transaction latency, p50", 50, get_transaction_latencies),
     define_arrival_percentile("transaction_latency_p99_ms", "Transaction latency, p99", 99, get_transaction_latencies),
+    Metric {
+        name: "false_acceptance_percent",
+        title: "False acceptance",
+        unit: "% of validators",
+        source: Source::Figure(|run| run.false_acceptance_percent, 0.0..=100.0),
+    },
+    define_metric("false_acceptance_bound_percent", "False acceptance, analytic bound", "% of validators", |run| {
+        run.false_acceptance_bound_percent
+    }),
     define_metric("cpu_seconds_per_slot", "Simulator CPU time", "s per slot", |run| Some(run.cpu_seconds_per_slot)),
 ];
 

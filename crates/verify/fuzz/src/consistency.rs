@@ -38,6 +38,10 @@ fn has_fault(row: &SlotRow, kind: &str) -> bool {
     row.fault.split('+').any(|known| known == kind)
 }
 
+fn has_clock_fault(row: &SlotRow) -> bool {
+    has_fault(row, "clock-offset") || has_fault(row, "clock-drift")
+}
+
 fn has_block(row: &SlotRow) -> bool {
     row.block_id.or(row.victim_block_id).is_some() || row.block_received_count > 0 || row.prevote_count > 0
 }
@@ -96,6 +100,14 @@ impl Results<'_> {
             ("payload_received_count", self.fits_percentiles(row, &payload)),
             ("proof_received_count", self.fits_percentiles(row, &proof)),
             ("the time to save", save_times.is_sorted() && save_times[2] >= first_save_ms),
+            // Only `withhold-payload` releases the rest after the slot.
+            (
+                "false_acceptance_count",
+                row.false_acceptance_count.is_none_or(|count| {
+                    count >= row.timely_count
+                        && (row.outcome != RowOutcome::Proven || has_fault(row, "withhold-payload"))
+                }),
+            ),
             ("the reason", self.fits_reason(row)),
             (
                 "loss_cause",
@@ -178,6 +190,7 @@ impl Results<'_> {
             Reason::PayloadEvicted | Reason::ViewsEarly | Reason::RuleRefused => {
                 has_late_view && has_payload && row.proof_received_count >= view_count
             }
+            Reason::ShardsWithheld => is_noop && row.false_acceptance_count.is_some(),
             Reason::PayloadMissing => is_all_late && !has_payload,
             Reason::PayloadLate => {
                 has_late_view && self.can_be_late(row.payload_received_count, row.payload_max_ms, payload_deadline_ms)
@@ -226,7 +239,7 @@ impl Results<'_> {
                 LossCause::ParentProofLate => has_reason(Reason::ParentProofMissing),
                 LossCause::ClocksDiffer => {
                     (row.reason == Reason::NoBlock || lacks_prevotes)
-                        && self.rows.iter().any(|other| other.slot <= row.slot && has_fault(other, "clock-offset"))
+                        && self.rows.iter().any(|other| other.slot <= row.slot && has_clock_fault(other))
                 }
                 LossCause::PrevotesLate => row.reason == Reason::PrevotesLate,
                 LossCause::CertificateLate => row.reason == Reason::Orphaned,
@@ -241,13 +254,13 @@ impl Results<'_> {
     fn fits_stall(&self, stall: &Stall) -> bool {
         let slots = stall.first_slot..=stall.last_slot;
         let shows_cause = |row: &SlotRow| match stall.cause {
-            StallCause::ClocksAhead => self.rows.iter().any(|row| has_fault(row, "clock-offset")),
+            StallCause::ClocksAhead => self.rows.iter().any(has_clock_fault),
             StallCause::ValidatorsDown => self.can_lack_validators(row),
             StallCause::BuildersDown | StallCause::BuildersWithoutState => !has_block(row),
             StallCause::BlocksRefused => has_block(row) && !is_certified(row),
             StallCause::Partition => has_fault(row, "partition"),
             StallCause::ProposersDown => row.proposer_down || has_fault(row, "pause"),
-            StallCause::ClocksBehind => has_fault(row, "clock-offset"),
+            StallCause::ClocksBehind => has_clock_fault(row),
             StallCause::Overload => self.summary.queue_drop_count > Some(0),
             StallCause::NoBlock => row.reason == Reason::NoBlock,
             StallCause::NoQuorum => has_block(row),

@@ -37,7 +37,7 @@ impl Recorder {
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
         }
-        let has_clock_offsets = self.options.faults.load().has_fault(slotsim_scenario::FaultKind::ClockOffset);
+        let has_clock_offsets = self.options.faults.load().has_clock_fault();
         if has_clock_offsets {
             let analysis = &self.analysis;
             open_batch

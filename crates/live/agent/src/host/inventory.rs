@@ -8,7 +8,7 @@ use slotsim_clock::ClockMode;
 use slotsim_control::host_state::HostState;
 use slotsim_control::layout::iter_nodes;
 use slotsim_control::plan::Plan;
-use slotsim_scenario::{FaultKind, Scenario};
+use slotsim_scenario::Scenario;
 use slotsim_supervisor::{GenerationId, StoreReport};
 use slotsim_types::{Nanos, NodeId, SECOND, Slot};
 
@@ -24,7 +24,7 @@ pub fn read_stores(context: &JobContext, scenario: &Scenario, plan: &Plan) -> Re
     let state = HostState::read(layout, context.host_index)?;
     let unstamped_host = UnstampedHost::read(context, plan, &state)?;
     // Nodes whose clocks are ahead store slots that the run has not reached.
-    let are_slots_reached = !plan.create_fault_schedule(scenario)?.has_fault(FaultKind::ClockOffset);
+    let are_slots_reached = !plan.create_fault_schedule(scenario)?.has_clock_fault();
     let read_report = |node| {
         let Some((mut report, progress)) = stores.read_store(node)? else { return Ok(None) };
         let lock_slot = progress.lock_slot.max(progress.tip_slot);

@@ -113,21 +113,24 @@ impl Network {
         let counters = self.api.get_counters();
         counters.sent_bytes.inc_by(wire_size as u64);
         counters.sent_messages.inc_by(1);
-        if self.topology.uses_socket_queue(self.node, to, wire_size, priority) {
-            let (network, route) = ((&*self.topology, conditions), (to, wire_size, priority));
+        let topology = conditions.select_topology(&self.topology);
+        if topology.uses_socket_queue(self.node, to, wire_size, priority) {
+            let (network, route) = ((topology, conditions), (to, wire_size, priority));
             if self.sockets.push_message(network, &mut self.uplink, departure, route, (message, host_delay)).is_err() {
                 counters.dropped_messages.inc_by(1);
             }
-            return self.pop_socket_queues(departure);
+            return self.pop_socket_queues(conditions, departure);
         }
-        let arrival = self.uplink.send_message(&self.topology, conditions, departure, to, wire_size, priority);
+        let arrival = self.uplink.send_message(topology, conditions, departure, to, wire_size, priority);
         let stamp_origin = if self.topology.is_host_network() { departure } else { 0 };
         self.finish_upload(to, (message, host_delay), arrival.map(|arrival| arrival - stamp_origin));
     }
 
     /// Adds the messages to the outbox whose last flight is ready by `now`.
-    pub fn pop_socket_queues(&mut self, now: Nanos) {
-        while let Some((to, message, arrival)) = self.sockets.pop_message(&self.topology, &mut self.uplink, now) {
+    pub fn pop_socket_queues(&mut self, conditions: &NetworkConditions, now: Nanos) {
+        while let Some((to, message, arrival)) =
+            self.sockets.pop_message(conditions.select_topology(&self.topology), &mut self.uplink, now)
+        {
             self.finish_upload(to, message, arrival);
         }
     }
@@ -169,15 +172,16 @@ impl Network {
 
     /// Runs the downlink for a message whose modelled arrival has come. Returns `None` if it is dropped, or if it waits
     /// for [`Network::pop_fair_queue`].
-    pub fn pass_downlink(&mut self, in_flight: InFlight) -> Option<Delivery> {
+    pub fn pass_downlink(&mut self, conditions: &NetworkConditions, in_flight: InFlight) -> Option<Delivery> {
+        let topology = conditions.select_topology(&self.topology);
         let (Envelope { from, stamp, message }, wire_size) = (&in_flight.envelope, in_flight.wire_size);
         let dropped = if self.topology.is_host_network() {
             return Some(self.deliver_message(stamp.arrival, in_flight));
         } else if self.topology.has_fair_downlinks() {
-            self.fair_queue.push_message(&self.topology, (*from, self.node), wire_size, in_flight).err()?
+            self.fair_queue.push_message(topology, (*from, self.node), wire_size, in_flight).err()?
         } else {
             let priority = message.get_priority(&self.config);
-            match self.downlink.receive_message(&self.topology, stamp.arrival, wire_size, priority) {
+            match self.downlink.receive_message(topology, stamp.arrival, wire_size, priority) {
                 Some(modelled_time) => return Some(self.deliver_message(modelled_time, in_flight)),
                 None => in_flight,
             }

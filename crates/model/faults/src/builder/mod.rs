@@ -5,9 +5,11 @@ mod miscoding;
 mod payload_release;
 mod proof_release;
 mod rational;
+mod release_log;
 mod snapshot_release;
 
 use crate::BuilderFaults;
+use crate::publication::{get_published_payload, get_published_proof_slot};
 use crate::schedule::SharedFaultSchedule;
 use crate::{delay::DelayedOutputs, forgery};
 use miscoding::MiscodingBackend;
@@ -48,6 +50,8 @@ struct FaultState {
     bid_payloads: Vec<PayloadId>,
     /// The bids for the latest slot whose basis is not the default.
     bid_bases: Vec<(BlockRef, BidBasis)>,
+    /// The parent's certificate in the latest bid.
+    parent_certificate: Option<Arc<Aggregate>>,
     delayed_outputs: DelayedOutputs,
     /// The latest proof that a bid has carried, for `replay-proof`.
     earlier_proof: Option<Arc<Proof>>,
@@ -59,27 +63,13 @@ enum Publication {
     Proof(Slot),
 }
 
-fn get_published_payload(message: &Message) -> Option<&PayloadId> {
-    match message {
-        Message::Gossip(message) => message.get_payload_id(),
-        Message::Shard(fragment) | Message::ShardRange(fragment) | Message::PayloadChunk(fragment) => {
-            Some(&fragment.payload)
-        }
-        Message::RebuildStarted(payload) => Some(payload),
-        _ => None,
-    }
-}
-
 fn classify_output(output: &Output) -> Option<Publication> {
     match output {
         Output::Report(Event::PayloadPublished(block)) => Some(Publication::Payload(block.slot, None)),
         Output::Report(Event::ProofPublished(proof)) => Some(Publication::Proof(proof.claim.block.slot)),
-        Output::Send { message: Message::ProofGossip(gossip), .. } => {
-            gossip.message.get_payload_id().map(|id| Publication::Proof(id.slot))
-        }
         Output::Send { message, .. } => get_published_payload(message)
             .map(|payload| Publication::Payload(payload.slot, Some(*payload)))
-            .or_else(|| message.get_proof().map(|proof| Publication::Proof(proof.claim.block.slot))),
+            .or_else(|| get_published_proof_slot(message).map(Publication::Proof)),
         _ => None,
     }
 }
@@ -153,7 +143,13 @@ impl BuilderWrapper {
             let cpu_time = faults.proving_time_factor.map_or(cpu_time, |factor| (cpu_time as f64 * factor) as Nanos);
             context.outputs.push(Output::Prove { block, cpu_time });
         }
-        let payload_release = PayloadRelease::new(context.config, block.slot, &faults);
+        let parent_signers = self.state.parent_certificate.as_ref().map(|certificate| &certificate.signers);
+        let mut payload_release = PayloadRelease::new(context.config, block.slot, &faults, parent_signers);
+        if let Some(release) = &mut payload_release {
+            let earlier = self.state.faulty_blocks.get_mut(&block.slot).and_then(|it| it.payload_release.take());
+            release.log = earlier.map(|earlier| earlier.log).unwrap_or_default();
+            release.log.add_block(block);
+        }
         let proof_release =
             ProofRelease::new(context, &self.schedule.load(), block.slot, &faults, self.state.earlier_proof.clone());
         if payload_release.is_some() || proof_release.is_some() {
@@ -187,6 +183,7 @@ impl BuilderWrapper {
         let header = &bid.header;
         self.state.bid_payloads.retain(|payload| payload.slot == header.slot);
         self.state.bid_payloads.push(header.get_payload_id());
+        self.state.parent_certificate = Some(header.parent_certificate.clone());
         let parent = self.state.faulty_blocks.get(&header.get_parent().slot);
         let release = parent.and_then(|parent| parent.proof_release.as_ref()).filter(|_| header.parent_proof.is_some());
         let is_proof_secret = release.is_some_and(|release| !release.is_valid_proof_published(context.now));
@@ -241,7 +238,10 @@ impl Node for BuilderWrapper {
             self.rewrite_output(context, output);
         }
         for block in self.state.faulty_blocks.values_mut() {
-            block.payload_release.iter_mut().for_each(|release| release.send_chunks(context, &mut *self.honest_node));
+            if let Some(release) = &mut block.payload_release {
+                release.send_chunks(context, &mut *self.honest_node);
+                release.log.report_changes(context);
+            }
             block.proof_release.iter_mut().for_each(ProofRelease::end_first_broadcast);
         }
     }

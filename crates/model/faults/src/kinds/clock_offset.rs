@@ -5,7 +5,7 @@ use super::prelude::*;
 const AMOUNT: Key<Amount> = Key::new("amount", "the signed offset.");
 
 pub const DEFINITION: Definition =
-    Definition { impairs_communication: true, ..Definition::new(Scope::Node, &[&AMOUNT]) };
+    Definition { changes_clock: true, impairs_communication: true, ..Definition::new(Scope::Node, &[&AMOUNT]) };
 
 #[derive(Debug)]
 pub struct ClockOffset(Nanos);

@@ -1,6 +1,9 @@
 //! The kinds of faults. Each is one module with a `DEFINITION` and a type that implements `Fault`.
 
 mod bad_encoding;
+mod bandwidth;
+mod choose_winner;
+mod clock_drift;
 mod clock_offset;
 mod crash;
 mod delay;
@@ -9,21 +12,29 @@ mod equivocate;
 mod false_observation;
 mod false_snapshot;
 mod false_sync;
+mod fork;
 mod invalid_proof;
 mod invalid_signature;
+mod late_proposer;
 mod loss;
+mod no_forward;
 mod omit_proof;
 mod partition;
 mod pause;
 mod prelude;
 mod prover_killer;
+mod replay_messages;
 mod replay_proof;
+mod secret_proof;
 mod slow_builder;
 mod slow_disk;
 mod split_view;
 mod vanish;
+mod withhold_block;
+mod withhold_certificate;
 mod withhold_payload;
 mod withhold_proof;
+mod withhold_shards;
 mod withhold_snapshot;
 
 use prelude::*;
@@ -85,4 +96,15 @@ register_kinds! {
     partition::Partition,
     delay::Delay,
     loss::Loss,
+    withhold_shards::WithholdShards,
+    late_proposer::LateProposer,
+    no_forward::NoForward,
+    clock_drift::ClockDrift,
+    bandwidth::Bandwidth,
+    choose_winner::ChooseWinner,
+    withhold_block::WithholdBlock,
+    secret_proof::SecretProof,
+    withhold_certificate::WithholdCertificate,
+    fork::Fork,
+    replay_messages::ReplayMessages,
 }

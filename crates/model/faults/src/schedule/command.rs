@@ -4,7 +4,7 @@ use super::{FaultSchedule, FaultSettings};
 use crate::{FaultKind, definition::Scope};
 use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId};
 use slotsim_values::error::ScenarioError;
 use slotsim_values::tree::{apply_assignment, deserialize_value};
 use std::{ops::Deref, sync::Arc};
@@ -76,7 +76,7 @@ impl FaultSchedule {
     /// Stored commands are replayed with this lead, so its value is part of the format of the replicated log.
     pub fn get_clock_lead(&self, change: &FaultChange, time: Nanos) -> Nanos {
         let config = &self.context.config;
-        let nodes = list_reading_nodes(config, change.get_kind());
+        let nodes = self.list_reading_nodes(change.get_kind());
         let max_offset = self.get_clock_offset_bound(config.get_slot_at(time) + 1);
         let start_times = Vec::from_iter(self.iter_change_times(time.saturating_sub(max_offset).max(0)..time + 1));
         start_times.into_iter().rev().fold(0, |lead, start_time| {
@@ -88,14 +88,16 @@ impl FaultSchedule {
             nodes.iter().map(get_lead).fold(lead, Nanos::max)
         })
     }
-}
 
-/// Returns the nodes that look up faults of `kind` by their own clocks. Node and network faults follow true time.
-fn list_reading_nodes(config: &Config, kind: FaultKind) -> Vec<NodeId> {
-    match kind.get_definition().scope {
-        Scope::Builder => config.iter_builders().collect(),
-        Scope::Validator => config.iter_validators().collect(),
-        Scope::Node | Scope::Network => Vec::new(),
+    /// Returns the nodes that look up faults of `kind` by their own clocks. Node and network faults follow true time, except
+    /// that the members of a `fork` read the partitions.
+    fn list_reading_nodes(&self, kind: FaultKind) -> Vec<NodeId> {
+        let (config, mut scope) = (&self.context.config, kind.get_definition().scope);
+        if kind == FaultKind::Partition && self.has_fault(FaultKind::Fork) {
+            scope = Scope::Coalition;
+        }
+        let validators = config.iter_validators().filter(|_| scope.includes(Scope::Validator));
+        validators.chain(config.iter_builders().filter(|_| scope.includes(Scope::Builder))).collect()
     }
 }
 

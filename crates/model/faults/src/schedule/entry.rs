@@ -56,7 +56,7 @@ impl FaultEntry {
         let timing = FaultTiming::new(&settings, &context.config, context.slot_count, seed, injected_at)?;
         let (kind, scope) = (settings.kind, settings.kind.get_definition().scope);
         let is_redrawn = match scope {
-            Scope::Builder | Scope::Validator => false,
+            Scope::Builder | Scope::Validator | Scope::Coalition => false,
             Scope::Node => NodeGroup::new(&settings.validators, &settings.builders).is_random(),
             Scope::Network => settings.groups.iter().flatten().any(NodeGroup::is_random),
         };
@@ -95,14 +95,14 @@ impl FaultEntry {
     /// Returns the part of `slot` in which the fault applies.
     pub fn get_active_times(&self, slot: Slot) -> Option<Range<Nanos>> {
         match self.scope {
-            Scope::Builder | Scope::Validator => self.timing.get_slot_times(slot),
+            Scope::Builder | Scope::Validator | Scope::Coalition => self.timing.get_slot_times(slot),
             Scope::Node | Scope::Network => self.timing.get_window_times(slot),
         }
     }
 
     /// Returns the counter from which the fault's nodes in `slot` are drawn.
     pub fn get_draw_index(&self, slot: Slot) -> u64 {
-        if self.timing.is_per_slot {
+        if self.is_resolved_per_slot() {
             slot.0
         } else if self.is_redrawn {
             self.timing.get_repetition(slot.0)
@@ -111,22 +111,30 @@ impl FaultEntry {
         }
     }
 
+    fn is_resolved_per_slot(&self) -> bool {
+        self.timing.is_per_slot || self.kind.get_definition().varies_by_slot
+    }
+
     /// `draw_index` is a result of [`Self::get_draw_index`].
     pub fn resolve_effect(&self, context: &FaultContext, draw_index: u64) -> SettingResult<Effect> {
         let (settings, timing, config) = (&*self.settings, &self.timing, &*context.config);
-        let slot = Slot(if timing.is_per_slot { draw_index } else { 0 });
+        let slot = Slot(if self.is_resolved_per_slot() { draw_index } else { 0 });
         let resolver = Resolver {
             context,
             config,
             median_cost: self.median_cost,
             seed: timing.seed,
+            consecutive_slot_count: match self.kind.get_definition().varies_by_slot {
+                true => timing.count_consecutive_slots(slot).max(1),
+                false => 1,
+            },
             kind_name: self.kind.into(),
             parameters: &settings.parameters.0,
             nodes: NodeGroup::new(&settings.validators, &settings.builders),
             groups: settings.groups.as_deref(),
             is_one_way: settings.one_way.unwrap_or(false),
             scope: SelectionScope { config, labels: &context.labels, slot: Some(slot) },
-            repetition: if timing.is_per_slot { timing.get_repetition(draw_index) } else { draw_index },
+            repetition: if self.is_resolved_per_slot() { timing.get_repetition(draw_index) } else { draw_index },
         };
         let fault = self.kind.resolve_fault(&resolver)?;
         let seed = match self.scope {
@@ -135,9 +143,10 @@ impl FaultEntry {
                 Some(resolver.require_key("validators", settings.validators.as_ref().map(|_| timing.seed))?)
             }
             Scope::Node => Some(resolver.derive_repetition_seed()),
-            Scope::Network => None,
+            Scope::Network | Scope::Coalition => None,
         };
-        Ok(Effect { fault, nodes: seed.map(|seed| resolver.select_nodes(seed)).transpose()? })
+        let members = fault.get_coalition().map(|coalition| coalition.members.clone());
+        Ok(Effect { fault, nodes: seed.map(|seed| resolver.select_nodes(seed)).transpose()?.or(members) })
     }
 
     /// Returns whether a fork leaves `earlier` as it is, by listing this fault.

@@ -4,7 +4,7 @@ use super::entry::{Effect, FaultEntry};
 use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
 use super::{FaultChange, FaultCommand, FaultSettings, LocalFaults};
 use crate::{ActiveFaults, BuilderFaults, FaultContext, FaultKind, definition::Scope, node_condition::NodeCondition};
-use slotsim_link::{NetworkConditions, NetworkRule};
+use slotsim_link::{NetworkConditions, NetworkEffect, NetworkRule, Topology};
 use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot, derive_random};
 use slotsim_values::error::{ScenarioError, SettingError, SettingResult};
 use slotsim_values::selection::{IndexRanges, NodeLabels};
@@ -24,6 +24,8 @@ pub struct FaultSchedule {
     injection_counter: u64,
     /// [`FaultContext::median_cost`] before the slot of each fork.
     earlier_median_costs: Vec<(Slot, f64)>,
+    /// The validators whose wrappers have a fault in any slot, and those of them that count as Byzantine.
+    faulty_validators: Bitmap,
     byzantine_validators: Bitmap,
     cache: SlotCache,
 }
@@ -41,6 +43,7 @@ impl FaultSchedule {
             faults: Vec::with_capacity(faults.len()),
             injection_counter: faults.len() as u64,
             earlier_median_costs: Vec::new(),
+            faulty_validators: Bitmap::default(),
             byzantine_validators: Bitmap::default(),
             cache: SlotCache::default(),
         };
@@ -74,6 +77,7 @@ impl FaultSchedule {
         self.injection_counter = earlier.injection_counter;
         self.earlier_median_costs =
             [&earlier.earlier_median_costs[..], &[(slot, earlier.context.median_cost)]].concat();
+        self.faulty_validators.union_with(&earlier.faulty_validators);
         self.byzantine_validators.union_with(&earlier.byzantine_validators);
     }
 
@@ -84,15 +88,16 @@ impl FaultSchedule {
             context.median_cost = cost;
         }
         let (fault, effect) = FaultEntry::new(settings, &context, seed, injected_at)?;
-        if let Some(selection) = &settings.validators
-            && selection.is_proposer()
-            && fault.scope == Scope::Validator
-        {
-            let proposers =
-                fault.timing.iter_slots().filter_map(|slot| selection.find_proposer(&self.context.config, slot));
-            self.byzantine_validators.union_with(&proposers.collect());
-        } else if fault.scope == Scope::Validator {
-            self.byzantine_validators.union_with(&effect.iter_selected_nodes().collect());
+        if let Some(selection) = settings.validators.as_ref().filter(|_| fault.scope.includes(Scope::Validator)) {
+            let config = &self.context.config;
+            let validators: Bitmap = match selection.is_proposer() {
+                true => fault.timing.iter_slots().filter_map(|slot| selection.find_proposer(config, slot)).collect(),
+                false => effect.iter_selected_nodes().filter(|&node| config.is_validator(node)).collect(),
+            };
+            self.faulty_validators.union_with(&validators);
+            if fault.kind.get_definition().is_byzantine {
+                self.byzantine_validators.union_with(&validators);
+            }
         }
         self.faults.push(fault);
         Ok(())
@@ -105,6 +110,7 @@ impl FaultSchedule {
             faults: self.faults.clone(),
             injection_counter: self.injection_counter,
             earlier_median_costs: self.earlier_median_costs.clone(),
+            faulty_validators: self.faulty_validators.clone(),
             byzantine_validators: self.byzantine_validators.clone(),
             cache: SlotCache::default(),
         };
@@ -160,6 +166,9 @@ impl FaultSchedule {
         let mut result = BuilderFaults::default();
         for (_, effect) in self.iter_node_effects(&self.resolve_slot(slot), builder) {
             effect.fault.change_block(&mut result, slot);
+            let coalition = effect.fault.get_coalition().filter(|_| effect.fault.outbids_others());
+            result.bids_whole_value |=
+                coalition.is_some_and(|it| it.choose_builder(self.get_config(), slot) == Some(builder));
         }
         result
     }
@@ -171,6 +180,42 @@ impl FaultSchedule {
         }
         let resolved = self.resolve_slot(slot);
         ActiveFaults(self.iter_node_effects(&resolved, node).map(|(_, effect)| effect.fault.clone()).collect())
+    }
+
+    /// Returns whether `validator` may break a rule while its clock is in `slot`. A coalition also withholds in the next slot.
+    pub fn has_byzantine_fault(&self, slot: Slot, validator: NodeId) -> bool {
+        [slot, slot - 1].into_iter().any(|fault_slot| {
+            self.iter_node_effects(&self.resolve_slot(fault_slot), validator).any(|(kind, _)| {
+                let definition = kind.get_definition();
+                definition.is_byzantine && (fault_slot == slot || definition.scope == Scope::Coalition)
+            })
+        })
+    }
+
+    /// Returns the strategies with which coalitions attack `slot`.
+    pub fn get_coalition_attacks(&self, slot: Slot) -> ActiveFaults {
+        let resolved = self.resolve_slot(slot);
+        let attacks = self.iter_occurrences(&resolved, Scope::Coalition).filter(|(_, it)| self.is_acting(it, slot));
+        ActiveFaults(attacks.map(|(_, occurrence)| self.get_effect(occurrence).fault.clone()).collect())
+    }
+
+    /// Returns false for a coalition that waits for its proposer.
+    pub(super) fn is_acting(&self, occurrence: &Occurrence, slot: Slot) -> bool {
+        self.faults[occurrence.fault_index].scope != Scope::Coalition
+            || self
+                .get_effect(occurrence)
+                .fault
+                .get_coalition()
+                .is_some_and(|it| it.attacks_slot(self.get_config(), slot))
+    }
+
+    /// Returns the group of each node under the first partition that applies at the start of `slot`.
+    pub(crate) fn find_partition_groups(&self, slot: Slot) -> Option<Arc<[u8]>> {
+        let time = self.context.config.get_slot_start(slot);
+        self.list_network_rules(time..time + 1)
+            .into_iter()
+            .find(|rule| rule.effect == NetworkEffect::Partition)?
+            .node_groups
     }
 
     /// Returns the kinds whose layers need the inputs of `node` during `slot`.
@@ -198,7 +243,7 @@ impl FaultSchedule {
     }
 
     fn has_faulty_wrapper(&self, node: NodeId) -> bool {
-        self.context.config.is_builder(node) || self.byzantine_validators.contains(node)
+        self.context.config.is_builder(node) || self.faulty_validators.contains(node)
     }
 
     /// Returns whether `node` needs its wrapper, provided that no fault is injected later. The wrapper of every validator
@@ -216,18 +261,24 @@ impl FaultSchedule {
         self.faults.iter().any(|fault| fault.kind == kind)
     }
 
-    /// Returns an upper bound on how far the `clock-offset` faults that start before `end_slot` put any clock ahead.
+    pub fn has_clock_fault(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind.get_definition().changes_clock)
+    }
+
+    /// Returns an upper bound on how far the faults that start before `end_slot` put any clock ahead.
     pub fn get_clock_offset_bound(&self, end_slot: Slot) -> Nanos {
         let faults = self
             .faults
             .iter()
-            .filter(|fault| fault.kind == FaultKind::ClockOffset && fault.timing.overlaps(&(0..end_slot.0)));
+            .filter(|fault| fault.kind.get_definition().changes_clock && fault.timing.overlaps(&(0..end_slot.0)));
         faults.fold(0, |bound, fault| {
             let mut condition = NodeCondition::default();
             if let Ok(effect) = fault.resolve_effect(&self.context, 0) {
                 effect.fault.change_node_condition(&mut condition, 1);
             }
-            bound.saturating_add(condition.clock_offset.max(0))
+            let is_drift = fault.kind.get_definition().varies_by_slot;
+            let step_count = if is_drift { fault.timing.get_max_window_length(end_slot) } else { 1 };
+            bound.saturating_add(condition.clock_offset.max(0) * step_count as Nanos)
         })
     }
 
@@ -262,7 +313,30 @@ impl FaultSchedule {
 
     /// Returns the conditions for a message sent at `time`. [`super::IntervalCache`] makes repeated queries cheap.
     pub fn get_network_conditions(&self, time: Nanos) -> NetworkConditions {
-        NetworkConditions { rules: self.list_network_rules(time..time + 1) }
+        let resolved = self.resolve_slot(self.context.config.get_slot_at(time));
+        let forks =
+            self.iter_occurrences(&resolved, Scope::Coalition).filter(|(fault, _)| fault.kind == FaultKind::Fork);
+        NetworkConditions {
+            rules: self.list_network_rules(time..time + 1),
+            unpartitioned_nodes: forks.flat_map(|(_, it)| self.get_effect(it).iter_selected_nodes()).collect(),
+            limited_topology: self.limit_topology(time),
+        }
+    }
+
+    fn limit_topology(&self, time: Nanos) -> Option<Arc<Topology>> {
+        let mut topology = None;
+        for occurrence in self.list_occurrences(Scope::Node, time) {
+            // The nodes of other kinds need not be drawn.
+            if self.faults[occurrence.fault_index].kind == FaultKind::Bandwidth {
+                let (effect, topology) = (
+                    self.get_effect(&occurrence),
+                    topology.get_or_insert_with(|| Topology::clone(&self.context.topology)),
+                );
+                let limit = effect.fault.get_rate_limit()?;
+                effect.iter_selected_nodes().for_each(|node| topology.limit_rates(node, limit));
+            }
+        }
+        topology.map(Arc::new)
     }
 
     /// Returns the rules that apply at any of `times`, each once.
@@ -313,7 +387,7 @@ impl FaultSchedule {
     ) -> impl Iterator<Item = (&'a FaultEntry, &'a Occurrence)> {
         let occurrences =
             resolved.occurrences.iter().map(|occurrence| (&self.faults[occurrence.fault_index], occurrence));
-        occurrences.filter(move |(fault, _)| fault.scope == scope)
+        occurrences.filter(move |(fault, _)| fault.scope.includes(scope))
     }
 
     pub(super) fn resolve_slot(&self, slot: Slot) -> Arc<ResolvedSlot> {
@@ -330,7 +404,7 @@ impl FaultSchedule {
             {
                 return builder.filter(|builder| builders.contains(*builder)).map(|_| fault.kind);
             }
-            fault.has_nodes.then_some(fault.kind)
+            (fault.has_nodes && self.is_acting(occurrence, slot)).then_some(fault.kind)
         };
         self.resolve_slot(slot).occurrences.iter().filter_map(get_kind).collect::<BTreeSet<_>>().into_iter().collect()
     }

@@ -19,6 +19,11 @@ impl FaultSchedule {
             };
             (entry.kind, nodes)
         };
-        self.resolve_slot(slot).occurrences.iter().map(select_nodes).collect()
+        self.resolve_slot(slot)
+            .occurrences
+            .iter()
+            .filter(|occurrence| self.is_acting(occurrence, slot))
+            .map(select_nodes)
+            .collect()
     }
 }

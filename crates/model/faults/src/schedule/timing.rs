@@ -92,18 +92,38 @@ impl FaultTiming {
     /// Returns the part of `slot` in which a node or network fault applies. Each run of consecutive slots within a
     /// repetition is one window, from whose start `offset` and `duration` count.
     pub fn get_window_times(&self, slot: Slot) -> Option<Range<Nanos>> {
-        let range = self.find_range(slot.0).filter(|range| *range.start() <= slot.0 && self.is_drawn(slot.0))?;
         // Any earlier start gives the same result: `offset` has passed, and so has `duration`.
-        let lookback_slot_count = 2 + self.duration.unwrap_or(0) as u64 / self.slot_duration as u64;
+        let first_slot =
+            self.find_window_start(slot, 2 + self.duration.unwrap_or(0) as u64 / self.slot_duration as u64)?;
+        let start = (self.get_slot_start(first_slot) + self.offset).max(self.lifetime.start);
+        let end = self.duration.map_or(Nanos::MAX, |duration| start + duration).min(self.lifetime.end);
+        Some(start.max(self.get_slot_start(slot.0))..end.min(self.get_slot_start(slot.0 + 1)))
+            .filter(|times| !times.is_empty() && self.configured_slots.contains(&slot.0))
+    }
+
+    /// Returns the number of slots from the start of the window that contains `slot` up to that slot.
+    pub fn count_consecutive_slots(&self, slot: Slot) -> u64 {
+        let min_slot = ((self.lifetime.start / self.slot_duration) as u64).max(self.configured_slots.start);
+        self.find_window_start(slot, u64::MAX)
+            .map_or(0, |first_slot| (slot.0 + 1).saturating_sub(first_slot.max(min_slot)))
+    }
+
+    /// Returns an upper bound on [`Self::count_consecutive_slots`] before `end_slot`.
+    pub fn get_max_window_length(&self, end_slot: Slot) -> u64 {
+        let get_length = |range: &RangeInclusive<u64>| (range.end() + 1).min(end_slot.0).saturating_sub(*range.start());
+        self.slots.get_ranges().iter().map(get_length).max().unwrap_or(0)
+    }
+
+    /// Returns the first slot of the window that contains `slot`, or an earlier one if the window is longer than
+    /// `lookback_slot_count`.
+    fn find_window_start(&self, slot: Slot, lookback_slot_count: u64) -> Option<u64> {
+        let range = self.find_range(slot.0).filter(|range| *range.start() <= slot.0 && self.is_drawn(slot.0))?;
         let mut first_slot = if self.is_per_slot { slot.0 } else { *range.start() };
         if self.probability < Share::ONE {
             let mut earlier_slots = (first_slot.max(slot.0.saturating_sub(lookback_slot_count))..slot.0).rev();
             first_slot = earlier_slots.find(|slot| !self.is_drawn(*slot)).map_or(first_slot, |slot| slot + 1);
         }
-        let start = (self.get_slot_start(first_slot) + self.offset).max(self.lifetime.start);
-        let end = self.duration.map_or(Nanos::MAX, |duration| start + duration).min(self.lifetime.end);
-        Some(start.max(self.get_slot_start(slot.0))..end.min(self.get_slot_start(slot.0 + 1)))
-            .filter(|times| !times.is_empty() && self.configured_slots.contains(&slot.0))
+        Some(first_slot)
     }
 
     /// Iterates over the slots in which a builder or validator fault applies.

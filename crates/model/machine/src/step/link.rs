@@ -27,6 +27,7 @@ impl<E: Engine> Step<'_, E> {
             let (wire_size, priority) = (message.get_wire_size(config), message.get_priority(config));
             self.engine.record_sent_message(from, send_time, wire_size);
             let conditions = self.engine.get_calendar().get_network_conditions(send_time);
+            let topology = conditions.select_topology(topology);
             if topology.uses_socket_queue(from, to, wire_size, priority) {
                 let (network, route, message) =
                     ((topology, conditions), (to, wire_size, priority), take_message(message));
@@ -50,7 +51,8 @@ impl<E: Engine> Step<'_, E> {
     /// next turn.
     #[inline(never)]
     pub(super) fn pop_socket_queues(&mut self, time: Nanos) {
-        let (config, topology) = (&*self.model.config, &*self.model.topology);
+        let limited_topology = self.engine.get_calendar().find_limited_topology(time);
+        let (config, topology) = (&*self.model.config, limited_topology.as_deref().unwrap_or(&self.model.topology));
         while let Some((to, message, result)) =
             self.machine.cold.sockets.pop_message(topology, &mut self.machine.uplink, time)
         {
@@ -77,7 +79,13 @@ impl<E: Engine> Step<'_, E> {
         let input = self.engine.take_input();
         let Input::Message { from, .. } = input else { unreachable!("only a message arrives") };
         let (queue, route) = (&mut self.machine.cold.fair_queue, (from, self.machine.id));
-        match queue.push_message(&self.model.topology, route, wire_size as usize, (order, input)) {
+        let limited_topology = self.engine.get_calendar().find_limited_topology(self.now);
+        match queue.push_message(
+            limited_topology.as_deref().unwrap_or(&self.model.topology),
+            route,
+            wire_size as usize,
+            (order, input),
+        ) {
             Ok(()) => {
                 self.engine.record_received_message(wire_size);
                 self.pop_fair_queue()

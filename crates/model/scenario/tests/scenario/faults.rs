@@ -38,13 +38,24 @@ fn create_end_command(time: Nanos, kind: &str) -> FaultCommand {
 fn every_kind_takes_effect_in_its_slots_only() {
     for kind in FaultKind::VARIANTS {
         let keys = kind.get_definition().list_key_names();
-        let parameters = [("validators", "'1'"), ("amount", "'10%'"), ("groups", "[{ validators = '0-4' }]")]
-            .map(|(key, value)| if keys.contains(&key) { format!(", {key} = {value}") } else { String::new() });
-        let schedule = parse_faults(&format!("{{ kind = '{kind}', slots = 5{} }}", parameters.concat()));
+        let parameters = [
+            ("validators", "'1'"),
+            ("amount", "'10%'"),
+            ("groups", "[{ validators = '0-4' }]"),
+            ("uplink", "'1Mbit/s'"),
+        ]
+        .map(|(key, value)| if keys.contains(&key) { format!(", {key} = {value}") } else { String::new() });
+        let mut parameters = parameters.concat();
+        // Some strategies attack only if the proposer is a member.
+        if keys.contains(&"validators") && keys.contains(&"builders") && !keys.contains(&"offset") {
+            parameters = ", validators = 'all', builders = 'all'".into();
+        }
+        let schedule = parse_faults(&format!("{{ kind = '{kind}', slots = 5{parameters} }}"));
         for slot in 4..=6 {
             let has_effect = schedule.get_builder_faults(Slot(slot), BUILDER) != BuilderFaults::default()
                 || !schedule.get_node_faults(Slot(slot), NodeId(1)).is_empty()
                 || !schedule.get_network_conditions(slot as Nanos * SECOND).rules.is_empty()
+                || schedule.get_network_conditions(slot as Nanos * SECOND).limited_topology.is_some()
                 || list_all_actions(&schedule).first().is_some_and(|action| action.time == slot as Nanos * SECOND);
             assert_eq!(has_effect, slot == 5, "{kind} in slot {slot}");
             assert_eq!(

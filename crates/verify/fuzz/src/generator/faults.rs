@@ -1,10 +1,10 @@
 //! The faults of one epoch. They overlap freely, and are limited only by the fault model of `docs/concepts/protocol.md`.
 
-use super::{random::Random, settings::Settings};
+use super::{random::Random, settings::Settings, strategies::draw_strategy};
 use std::ops::RangeInclusive;
 
 pub const VALIDATOR_KINDS: [&str; 4] = ["equivocate", "false-observation", "false-sync", "invalid-signature"];
-pub const BUILDER_KINDS: [&str; 10] = [
+pub const BUILDER_KINDS: [&str; 11] = [
     "slow-builder",
     "prover-killer",
     "vanish",
@@ -14,6 +14,7 @@ pub const BUILDER_KINDS: [&str; 10] = [
     "invalid-proof",
     "replay-proof",
     "bad-encoding",
+    "withhold-shards",
     "omit-proof",
 ];
 /// The faults that a builder commits with its own block: all but `omit-proof`.
@@ -46,7 +47,8 @@ impl Epoch {
         }
         // Recovery from a lost disk assumes clocks within one slot. Otherwise only validity depends on clocks: steps
         // that make W validators faulty may let a late proof be accepted, and nothing else.
-        if writer.random.draw_boolean(60) {
+        let has_disk_loss = writer.random.draw_boolean(60);
+        if has_disk_loss {
             writer.repeat_fault(100, 3, |writer| writer.add_disk_loss(faulty));
             writer.repeat_fault(30, 1, |writer| writer.add_clock_step(950));
         } else {
@@ -61,6 +63,15 @@ impl Epoch {
         let mut writer = EpochWriter { random: &mut random, ..writer };
         if !faulty.is_empty() {
             writer.repeat_fault(25, 1, |writer| writer.add_slow_clock_attack(faulty));
+        }
+        if !byzantine.is_empty() {
+            writer.repeat_fault(50, 3, |writer| writer.add_strategy(byzantine));
+        }
+        writer.repeat_fault(20, 2, EpochWriter::add_late_proposer);
+        writer.repeat_fault(20, 2, EpochWriter::add_no_forward);
+        writer.repeat_fault(20, 2, EpochWriter::add_bandwidth_limit);
+        if !has_disk_loss {
+            writer.repeat_fault(50, 1, EpochWriter::add_clock_drift);
         }
         writer.epoch
     }
@@ -173,6 +184,9 @@ impl EpochWriter<'_> {
                 let release = self.random.choose_item(&[deadline - 60..=deadline + 20, 0..=2500]);
                 format!("release_at = {}\n", self.draw_time(release))
             }
+            "withhold-shards" if self.random.draw_boolean(75) => {
+                format!("share = \"{}%\"\n", self.random.draw_integer(0..=100))
+            }
             "split-view" => format!("margin = {}\n", self.draw_time(lead..=lead + 60)),
             _ => String::new(),
         };
@@ -206,6 +220,40 @@ impl EpochWriter<'_> {
         };
         let kind = self.random.choose_item(&VALIDATOR_KINDS);
         self.add_slot_fault(kind, &format_nodes("validators", &validators));
+    }
+
+    fn add_strategy(&mut self, byzantine: &[u32]) {
+        let builders = self.random.choose_nonempty_subset(&self.settings.builders);
+        let (strategy, keys) = draw_strategy(self.random, self.settings, byzantine, &builders);
+        self.add_slot_fault(strategy, &keys);
+    }
+
+    fn add_late_proposer(&mut self) {
+        let deadline = self.settings.prevote_percent * 10;
+        let permille = self.random.choose_item(&[0..=deadline, deadline - 40..=deadline, 0..=1000]);
+        let [validators, _] = self.draw_selections();
+        let keys = format!("{validators}\namount = {}\n", self.draw_time(permille));
+        self.add_slot_fault("late-proposer", &keys);
+    }
+
+    fn add_no_forward(&mut self) {
+        let [validators, _] = self.draw_selections();
+        self.add_slot_fault("no-forward", &format!("{validators}\n"));
+    }
+
+    fn add_bandwidth_limit(&mut self) {
+        let (mut keys, kilobits) = (self.draw_nodes(), self.random.choose_item(&[200, 1000, 5000, 25_000]));
+        for direction in self.random.choose_item::<&[&str]>(&[&["uplink"], &["downlink"], &["uplink", "downlink"]]) {
+            keys += &format!("{direction} = \"{kilobits}kbit/s\"\n");
+        }
+        self.add_timed_fault("bandwidth", &keys);
+    }
+
+    /// The error stays within four slots, like that of a step, even if the drift lasts for the whole epoch.
+    fn add_clock_drift(&mut self) {
+        let slot_count = self.slots.end() - self.slots.start() + 1;
+        let permille = self.random.draw_integer(1..=(4000 / slot_count).min(500));
+        self.add_clock_fault("clock-drift", permille, permille * slot_count);
     }
 
     /// Prefers the counts next to a threshold.
@@ -305,12 +353,17 @@ impl EpochWriter<'_> {
     fn add_clock_step(&mut self, max_permille: u64) {
         let max_permille = self.random.choose_item(&[100, max_permille]);
         let permille = self.random.draw_integer(1..=max_permille);
+        self.add_clock_fault("clock-offset", permille, permille);
+    }
+
+    /// Adds a fault with an `amount` of either sign. That and `max_error` are in thousandths of a slot.
+    fn add_clock_fault(&mut self, kind: &str, amount: u64, max_error: u64) {
         let sign = self.random.choose_item(&[-1, 1]);
         if sign > 0 {
-            self.epoch.max_clock_lead_slots += permille.div_ceil(1000);
+            self.epoch.max_clock_lead_slots += max_error.div_ceil(1000);
         }
-        let keys = format!("{}amount = {}\n", self.draw_nodes(), self.settings.format_time(sign * permille as i64));
-        self.add_timed_fault("clock-offset", &keys);
+        let keys = format!("{}amount = {}\n", self.draw_nodes(), self.settings.format_time(sign * amount as i64));
+        self.add_timed_fault(kind, &keys);
     }
 
     /// Releases proofs after the deadline, but before the slow clocks of the `faulty` validators show it. Those are too

@@ -1,11 +1,13 @@
 //! Draws a case: the settings, then one to three epochs of faults, each followed by an interval that requires progress.
 
 mod bounded;
+mod coalition;
 mod faults;
 mod random;
 mod replacement;
 mod settings;
 mod state_loss;
+mod strategies;
 
 use crate::requirement::Requirement;
 pub(crate) use faults::BLOCK_FAULT_KINDS;
@@ -34,6 +36,8 @@ pub fn generate_case(seed: u64) -> String {
         schedule.add_disk_replacement();
     } else if schedule.random.fork("late state loss").draw_boolean(4) {
         schedule.add_late_state_loss();
+    } else if settings.get_max_faulty_count() > 0 && schedule.random.fork("coalition").draw_boolean(12) {
+        schedule.add_coalition_attacks();
     } else if schedule.random.draw_boolean(12) {
         schedule.add_third_down();
     } else {

@@ -168,14 +168,14 @@ impl<'process> Driver<'process> {
             }
             Item::Input(input) => self.handle_input(due, input),
             Item::Arrival(in_flight) => {
-                match self.network.pass_downlink(in_flight) {
+                match self.network.pass_downlink(self.process.environment.get_network_conditions(due), in_flight) {
                     Some(delivery) => self.queue_delivery(delivery),
                     None => self.start_downlink_turn(due),
                 }
                 Ok(())
             }
             Item::UplinkTurn => {
-                self.network.pop_socket_queues(due);
+                self.network.pop_socket_queues(self.process.environment.get_network_conditions(due), due);
                 self.queue_uplink_turn();
                 Ok(())
             }
