@@ -3,6 +3,8 @@
 mod bls;
 mod curve;
 mod erasure;
+#[cfg(target_arch = "x86_64")]
+mod hash_lanes;
 mod hint;
 mod key_table;
 mod keys;
@@ -82,6 +84,11 @@ impl RealBackend {
         };
         secret_keys.into_iter().try_for_each(|(node, secret_key)| backend.add_secret_key(node, secret_key))?;
         Ok(backend)
+    }
+
+    /// Builds the process's Reed-Solomon tables, which take 8 MB without GFNI, so that the processes it forks share them.
+    pub fn build_code_tables(&self) {
+        ErasureCode::build_tables();
     }
 
     /// Lets the backend sign for `node`.

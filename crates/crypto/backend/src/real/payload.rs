@@ -77,8 +77,7 @@ pub fn split_shard_range(config: &Config, range: &Fragment) -> Option<Vec<Fragme
         return None;
     }
     let shards = indices.zip(contents.chunks(shard_length));
-    let mut leaves: Vec<_> =
-        shards.clone().map(|(index, contents)| merkle::hash_leaf(TreeKind::Shards, index as usize, contents)).collect();
+    let mut leaves = merkle::hash_leaves(TreeKind::Shards, range.index as usize, contents, shard_length);
     leaves.resize(width, Hash::default());
     let subtree = MerkleTree::new(&leaves);
     let create_shard = |(index, contents): (u32, &[u8])| {
@@ -146,7 +145,7 @@ impl RealPayload {
         let shards = Bytes::from(code.encode(content_length, [&bytes[..]]));
         let shard_prefix = Some(if config.get_custody_count() == 1 { shards.slice(..bytes.len()) } else { bytes });
         let shard_length = config.get_shard_length(content_length) as usize;
-        let shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
+        let shard_tree = MerkleTree::new(&merkle::hash_leaves(TreeKind::Shards, 0, &shards, shard_length));
         let commitment = compute_commitment(slot, length, chunk_tree.get_root(), shard_tree.get_root());
         let id = PayloadId { slot, commitment, length };
         let (chunks, first_shard) = Default::default();
@@ -174,7 +173,7 @@ impl RealPayload {
         let intact_length = shards.len() / 2;
         shards[intact_length..].iter_mut().for_each(|byte| *byte = !*byte);
         let shard_length = config.get_shard_length(id.length) as usize;
-        *shard_tree = MerkleTree::from_contents(TreeKind::Shards, shards.chunks(shard_length));
+        *shard_tree = MerkleTree::new(&merkle::hash_leaves(TreeKind::Shards, 0, &shards, shard_length));
         id.commitment = compute_commitment(slot, id.length, chunk_tree.get_root(), shard_tree.get_root());
         let (shards, chunks) = (Bytes::from(shards), payload.create_chunks(&bytes).into());
         RealPayload { shard_prefix: Some(shards.clone()), shards: shards.into(), chunks, ..payload }

@@ -30,6 +30,11 @@ pub struct ErasureCode {
 }
 
 impl ErasureCode {
+    pub fn build_tables() {
+        StripeEngine::new();
+        reed_solomon_simd::engine::tables::get_log_walsh();
+    }
+
     pub fn new(config: Arc<Config>) -> Result<ErasureCode, BackendError> {
         let original_count = config.get_data_shard_count();
         let recovery_count = config.validator_count as usize - original_count;
