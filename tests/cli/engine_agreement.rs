@@ -65,6 +65,21 @@ fn backlog_payload_deadline_and_growing_penalty_give_the_virtual_rows() {
 }
 
 #[test]
+fn two_of_three_proof_systems_give_the_virtual_rows() {
+    let settings = "prover.systems = [
+            { name = 'a', cost_sigma = 0.3 },
+            { name = 'b', proof_wire_size = '20kB', verification_time = '1%' },
+            { name = 'c', cost_factor = 0.5 },
+        ]
+        faults = [
+            { kind = 'prover-outage', systems = ['a'], slots = '2-4' },
+            { kind = 'prover-outage', systems = ['c'], slots = '4-6' },
+            { kind = 'crash', validators = '1', slots = '5' },
+        ]";
+    assert_engines_agree(&Workspace::new(12, settings), "--clock fast");
+}
+
+#[test]
 fn blocks_that_fit_the_deadline_give_the_virtual_rows() {
     let settings = "builders.strategies = [{ builders = 'all', strategy = 'fit-deadline' }]
         builders.safety_margin = '97%'\nprover.estimate_error = 0.5";

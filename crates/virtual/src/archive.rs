@@ -356,7 +356,7 @@ mod tests {
             proving_cost: 0,
             post_state: digest,
         };
-        let parent_proof = Some(Arc::new(Proof { claim: Hashed::new(claim), signature: Signature([0; 64]) }));
+        let parent_proof = Some(Arc::new(Proof::new(Hashed::new(claim), Signature([0; 64]))));
         let header = Header { slot: Slot(slot), commitment: digest, parent_proof, ..Header::clone(&block) };
         block.bid.header = Hashed::new(header);
         let certificate = Arc::new(Aggregate::new_genesis_certificate(block_ref));

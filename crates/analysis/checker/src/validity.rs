@@ -7,7 +7,7 @@ use crate::{
 use slotsim_recording::{Action, MilestoneKind, PayloadAudit, SlotBatch, ViewReport};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Block, BlockRef, Config, Digest, Nanos, NodeId, Outcome, ProofClaim, Record, SigningDomain, Slot,
+    Bitmap, Block, BlockRef, Config, Digest, Nanos, NodeId, Outcome, Proof, ProofClaim, Record, SigningDomain, Slot,
     Statement, StatementKind, View,
 };
 use std::collections::BTreeMap;
@@ -77,6 +77,16 @@ impl BlockViews {
         let trusted_states = states.filter(|state| !(is_released_late && state.slow_clock_slot >= Some(slot)));
         trusted_states.filter(|state| state.restart_slot >= Some(slot)).count()
     }
+}
+
+/// Counts the distinct systems of the run for which `builder` has signed the claim of `proof`.
+fn count_signed_systems(run: &RunHistory, proof: &Proof, builder: NodeId) -> usize {
+    let is_signed = |&system_index: &u8| {
+        let digest = Proof::get_signed_digest(&proof.claim, system_index);
+        let mut signatures = proof.iter_signatures().filter(|&(index, _)| index == system_index);
+        signatures.any(|(_, signature)| run.backend.verify(builder, SigningDomain::Proof, &digest, &signature))
+    };
+    (0..run.config.get_proof_system_count()).filter(is_signed).count()
 }
 
 impl ValidityChecker {
@@ -234,9 +244,10 @@ impl ValidityChecker {
         if *proof.claim != expected || parent.slot == Slot::GENESIS {
             let message = format!("the accepted proof claims {:?}, not {expected:?}", *proof.claim);
             self.result.add_violation(ViolationKind::InvalidProof, parent.slot, message);
-        } else if !run.backend.verify(parent.builder, SigningDomain::Proof, proof.claim.get_digest(), &proof.signature)
-        {
-            let message = format!("the accepted proof is not signed by {}", run.describe_node(parent.builder));
+        } else if count_signed_systems(run, proof, parent.builder) < run.config.get_proof_threshold() {
+            let (builder, threshold) = (run.describe_node(parent.builder), run.config.get_proof_threshold());
+            let systems = if threshold > 1 { format!(" for {threshold} systems") } else { String::new() };
+            let message = format!("the accepted proof is not signed by {builder}{systems}");
             self.result.add_violation(ViolationKind::InvalidProof, parent.slot, message);
         }
     }

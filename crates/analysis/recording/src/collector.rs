@@ -76,7 +76,9 @@ impl EventCollector {
                 batch.milestones.push(create_milestone(block, MilestoneKind::PayloadPublished))
             }
             Event::ProofPublished(proof) => {
-                batch.milestones.push(create_milestone(proof.claim.block, MilestoneKind::ProofPublished))
+                if proof.count_systems() >= config.get_proof_threshold() {
+                    batch.milestones.push(create_milestone(proof.claim.block, MilestoneKind::ProofPublished))
+                }
             }
             Event::CertificateFormed(certificate) => {
                 let kind = match certificate.statement.kind {

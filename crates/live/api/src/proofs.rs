@@ -31,6 +31,8 @@ pub(crate) struct GenesisBody {
     builder_count: u32,
     /// The number of signers that a certificate needs.
     quorum: usize,
+    /// The number of proof systems that a proof needs.
+    proof_threshold: usize,
     slot_duration_ns: i64,
     /// The length of a payload chunk, which the commitment depends on.
     chunk_bytes: u32,
@@ -94,6 +96,8 @@ pub(crate) struct ProofBody {
     /// The digest of the claim.
     value: String,
     builder_signature: String,
+    /// The signature for each proof system, by its index. `builder_signature` is that of the lowest.
+    system_signatures: std::collections::BTreeMap<String, String>,
     /// The Borsh encoding of the claim.
     claim_bytes: String,
     chain_id: String,
@@ -105,8 +109,12 @@ pub(crate) struct ProofBody {
 }
 
 impl ProofBody {
-    fn new(Proof { claim, signature }: &Proof) -> ProofBody {
+    fn new(proof @ Proof { claim, signature, .. }: &Proof) -> ProofBody {
         ProofBody {
+            system_signatures: proof
+                .iter_signatures()
+                .map(|(index, signature)| (index.to_string(), hex::encode(signature.0)))
+                .collect(),
             value: claim.get_digest().to_string(),
             builder_signature: hex::encode(signature.0),
             claim_bytes: encode_canonical(claim),
@@ -184,6 +192,7 @@ pub(crate) async fn get_genesis(State(shared): State<Arc<Shared>>) -> impl IntoR
             validator_count: config.validator_count,
             builder_count: config.builder_count,
             quorum: config.get_quorum(),
+            proof_threshold: config.get_proof_threshold(),
             slot_duration_ns: config.timing.slot_duration,
             chunk_bytes: config.gossip.chunk_bytes,
             data_shard_count: config.get_data_shard_count(),

@@ -187,7 +187,8 @@ fn sample_workload(scenario: &Scenario, config: &Config) -> (f64, f64) {
     let payload_bytes: f64 = plans.iter().map(|plan| f64::from(plan.payload_bytes)).sum();
     // The next block cancels an unfinished proof.
     let get_proving_time = |cost| {
-        workload.get_proving_time(scenario.get_final_slot(), builder, cost).min(config.timing.slot_duration) as f64
+        let times = workload.list_proving_times(scenario.get_final_slot(), builder, cost).into_iter();
+        times.map(|(time, _)| time.min(config.timing.slot_duration) as f64).sum::<f64>()
     };
     let proving_time: f64 = plans.iter().map(|plan| get_proving_time(plan.proving_cost)).sum();
     (payload_bytes / plans.len() as f64, proving_time / SECOND as f64 / plans.len() as f64)

@@ -164,7 +164,7 @@ impl BlockCodec {
                 proving_cost: parent.proving_cost,
                 post_state: compact.pre_state,
             });
-            Arc::new(Proof { claim, signature })
+            Arc::new(Proof::new(claim, signature))
         });
         let header = Hashed::new(Header {
             parent_totals: Default::default(),

@@ -4,7 +4,7 @@ use crate::key::{AnyKey, Key};
 use crate::resolver::Resolver;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, ProofSystemMask};
 use slotsim_values::error::SettingResult;
 use slotsim_values::selection::{NodeSet, Recipients};
 use slotsim_values::units::{Share, SlotTime};
@@ -37,6 +37,8 @@ pub struct BuilderFaults {
     pub proving_time_factor: Option<f64>,
     /// `prover-killer`: the declared cost. The workload applies it, so no wrapper needs to.
     pub proving_cost: Option<InjectedCost>,
+    /// `prover-outage`: the systems that give no proof. The workload applies it.
+    pub failed_systems: ProofSystemMask,
     pub vanish: Option<VanishPoint>,
     pub withhold_payload: Option<Withholding>,
     pub withhold_proof: Option<Withholding>,

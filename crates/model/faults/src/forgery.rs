@@ -31,7 +31,7 @@ pub fn replace_statement(aggregate: &Aggregate, statement: Statement) -> Arc<Agg
 /// Returns `proof` with another post-state, which its signature does not cover.
 pub fn alter_post_state(proof: &Proof) -> Arc<Proof> {
     let claim = ProofClaim { post_state: alter_digest(&proof.claim.post_state), ..ProofClaim::clone(&proof.claim) };
-    Arc::new(Proof { claim: Hashed::new(claim), signature: proof.signature })
+    Arc::new(Proof { claim: Hashed::new(claim), ..proof.clone() })
 }
 
 /// Returns `header` with the parent's outcome changed to `noop`, or `None` if that is its outcome. `timely` evidence is

@@ -220,6 +220,9 @@ fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
     (pilot.builders.speeds, pilot.builders.strategies, pilot.prover.estimate_error) = Default::default();
     pilot.economics.proving_budget =
         Some(ProvingBudgetSettings { mean: convert_share(1.0), deviation: convert_share(0.0), late_payloads: None });
+    for system in &mut pilot.prover.systems {
+        (system.cost_factor, system.cost_sigma) = (1.0, 0.0);
+    }
     pilot.virtual_engine.real_backend = false;
     resolve_variant(pilot)
 }

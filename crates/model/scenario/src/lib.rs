@@ -30,6 +30,7 @@ mod load;
 mod network;
 mod overlap;
 mod periods;
+mod proof_systems;
 mod protocol;
 mod rule_parameters;
 mod scenario;

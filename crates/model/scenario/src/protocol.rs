@@ -1,5 +1,6 @@
 //! Validates the protocol parameters of a scenario and resolves them to a [`Config`].
 
+use crate::proof_systems::apply_proof_settings;
 use crate::rule_parameters::resolve_rule_parameters;
 use crate::settings::{
     AvailabilityMode, CongestionControlName, GossipName, LibraryName, NetworkSettings, ObservationModeName,
@@ -16,7 +17,7 @@ use slotsim_values::units::{Duration, Share, Size, SlotTime};
 const MAX_VALIDATOR_COUNT: u32 = 30_000;
 const MAX_BUILDER_COUNT: u32 = 1_000;
 const MAX_PAYLOAD_SIZE: Size = Size(16_000_000);
-const MAX_PROOF_SIZE: Size = Size(4_000_000);
+
 const MAX_PEER_COUNT: u32 = 64;
 const MAX_TRANSACTION_RATE: f64 = 1e6;
 const DEFAULT_SAMPLE_COUNT: u32 = 16;
@@ -94,13 +95,7 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     let check_target = |target| check_range("protocol.noop_target", target, Share::ZERO..=Share::ONE);
     config.noop_target =
         protocol.noop_target.map(check_target).transpose()?.map(|target| target.multiply(NOOP_UNIT as i64) as u64);
-    config.proof_wire_bytes =
-        check_range("prover.proof_wire_size", settings.prover.proof_wire_size, Size(0)..=MAX_PROOF_SIZE)?.0 as u32;
-    let slot = config.timing.slot_duration;
-    let verification_time =
-        settings.prover.verification_time.map_or(Duration(0), |time| settings.resolve_physical_time(time));
-    config.proof_verification_time =
-        check_range("prover.verification_time", verification_time, Duration(0)..=Duration(slot))?.0;
+    apply_proof_settings(&mut config, settings)?;
     Ok(config)
 }
 

@@ -178,6 +178,7 @@ impl Scenario {
         let earlier = self.earlier.as_ref().map(|(slot, scenario)| (*slot, Box::new(scenario.create_workload(faults))));
         ScenarioWorkload::new(
             &self.settings,
+            &self.config,
             self.distributions.clone(),
             self.economics.clone(),
             faults.clone(),

@@ -148,7 +148,9 @@ define_table! {
         /// What honest proposers and builders prefer: `adaptive`, `simple`, or a strategy added to `slotsim-strategy`.
         /// Default: `adaptive`.
         strategy: Option<String> = None,
-        /// Default: `scheduled`.
+        /// How many of `prover.systems` must prove a block. Default: more than half.
+ proof_threshold: Option<u8> = None,
+/// Default: `scheduled`.
         proposer_selection: Option<ProposerSelectionName> = None,
         /// When `timely` validators sign their observations. Default: `on-demand`.
         observations: Option<ObservationModeName> = None,
@@ -200,9 +202,29 @@ define_table! {
         proof_wire_size: Size = Size(256),
         /// The time for which a node verifies a proof before it counts or forwards it. Default: none.
         verification_time: Option<SlotTime> = None,
+        /// The builder proves with each of these in parallel. Default: one system.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        systems: Vec<ProofSystemSettings> = Vec::new(),
+        /// The correlation of the lognormal factors of two systems for one block, from 0 to 1. Default: 0.
+        correlation: Option<f64> = None,
         /// Other costs for given slots. The last matching entry applies.
         #[serde(skip_serializing_if = "Vec::is_empty")]
         overrides: Vec<CostOverride> = Vec::new(),
+    }
+}
+
+define_table! {
+    ProofSystemSettings {
+        /// The name that `prover-outage` uses. It is required.
+        name: String = String::new(),
+        /// Multiplies the proving time.
+        cost_factor: f64 = 1.0,
+        /// The sigma of a further lognormal factor, drawn once per slot.
+        cost_sigma: f64 = 0.0,
+        /// Default: `prover.proof_wire_size`.
+        proof_wire_size: Option<Size> = None,
+        /// Default: `prover.verification_time`.
+        verification_time: Option<SlotTime> = None,
     }
 }
 

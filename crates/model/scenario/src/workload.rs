@@ -2,11 +2,12 @@
 
 use crate::data_files::{WorkloadRow, parse_workload_rows};
 use crate::economics::{Economics, ProvingBudget};
+use crate::proof_systems::SystemFactors;
 use crate::settings::{RowOrder, Settings, Strategy};
 use crate::{BuilderFaults, InjectedCost, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
 use slotsim_types::{
-    BidBasis, BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random,
+    BidBasis, BidPlan, Config, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random,
 };
 use slotsim_values::distribution::{Distribution, RandomDistribution, Sampler, convert_to_uniform, find_median};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
@@ -89,6 +90,7 @@ pub struct ScenarioWorkload {
     /// Indexed by builder, up to the last one that has a speed.
     speeds: Vec<f64>,
     max_speed: f64,
+    system_factors: Option<SystemFactors>,
     distributions: Arc<SlotDistributions>,
     economics: Arc<Economics>,
     /// Indexed by builder. They sum to 1.
@@ -102,6 +104,7 @@ impl ScenarioWorkload {
     /// `distributions` is the result of [`resolve_workload`] for `settings`.
     pub(crate) fn new(
         settings: &Settings,
+        config: &Config,
         distributions: Arc<SlotDistributions>,
         economics: Arc<Economics>,
         faults: SharedFaultSchedule,
@@ -119,6 +122,7 @@ impl ScenarioWorkload {
             max_payload_size: settings.payload.max_size,
             transaction_size: settings.transactions.as_ref().map(|transactions| transactions.size),
             speeds: settings.builders.speeds.clone(),
+            system_factors: SystemFactors::new(settings, config),
             max_speed: (0..settings.builders.count as usize)
                 .map(|index| get_listed_speed(&settings.builders.speeds, index))
                 .fold(0.0, f64::max),
@@ -210,6 +214,11 @@ impl ScenarioWorkload {
         self.distributions.costs.draw_value(slot, random_bits, measured_cost).min(COST_RANGE.end().0 as f64)
     }
 
+    /// Like [`Self::draw_proving_cost`], for the system that completes the proof.
+    fn draw_threshold_cost(&self, slot: Slot) -> f64 {
+        self.draw_proving_cost(slot) * self.system_factors.as_ref().map_or(1.0, |it| it.draw_threshold_factor(slot))
+    }
+
     /// Each builder draws an exponential variable whose rate is its win share, and a lower draw bids more. So among builders
     /// with equal chances of a proof each bids highest with exactly its share, also while others are down.
     fn get_bid_value(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> u64 {
@@ -221,7 +230,7 @@ impl ScenarioWorkload {
         if self.faults.load().get_builder_faults(slot, builder).bids_whole_value {
             bid_share = 1.0;
         } else if self.economics.strategies[builder_index] != Strategy::Naive {
-            let min_proving_time = self.draw_proving_cost(slot) / self.max_speed;
+            let min_proving_time = self.draw_threshold_cost(slot) / self.max_speed;
             bid_share *= self.economics.compute_break_even_share(
                 kept_share * self.estimate_proving_time(slot, builder),
                 kept_share * min_proving_time,
@@ -238,12 +247,12 @@ impl ScenarioWorkload {
         let slowdown = (1..=SLOWDOWN_DETECTION_SLOTS).try_fold(f64::INFINITY, |factor, age| {
             Some(factor.min(faults.get_builder_faults(slot - age, builder).proving_time_factor?))
         });
-        self.draw_proving_cost(slot) / self.get_speed(builder) * slowdown.unwrap_or(1.0)
+        self.draw_threshold_cost(slot) / self.get_speed(builder) * slowdown.unwrap_or(1.0)
     }
 
     /// Returns the lowest and the highest proving budget on which a bid of slots 1 to `slot_count` depends, without faults.
     pub(crate) fn compute_relevant_budgets(&self, slot_count: u64) -> (f64, f64) {
-        let costs = (1..=slot_count).map(|slot| self.draw_proving_cost(Slot(slot)));
+        let costs = (1..=slot_count).map(|slot| self.draw_threshold_cost(Slot(slot)));
         let (min_cost, max_cost) = costs.fold((f64::MAX, 0.0), |(min, max), cost| (cost.min(min), cost.max(max)));
         let min_cost = if self.transaction_size.is_some() { 0.0 } else { min_cost };
         let speeds = (0..self.win_shares.len()).map(|index| get_listed_speed(&self.speeds, index));
@@ -289,6 +298,14 @@ impl Workload for ScenarioWorkload {
         (proving_cost as f64 / period.get_speed(builder) * period.economics.draw_estimate_error(slot)) as Nanos
     }
 
+    fn list_proving_times(&self, slot: Slot, builder: NodeId, proving_cost: Nanos) -> Vec<(Nanos, u8)> {
+        let proving_time = self.get_proving_time(slot, builder, proving_cost) as f64;
+        let failed_systems = self.faults.load().get_builder_faults(slot, builder).failed_systems;
+        let factors = self.system_factors.as_ref().map_or(vec![(1.0, 0)], |factors| factors.draw_factors(slot));
+        let working_systems = factors.into_iter().filter(|(_, index)| failed_systems >> index & 1 == 0);
+        working_systems.map(|(factor, index)| ((factor * proving_time) as Nanos, index)).collect()
+    }
+
     /// An injected fault of the block takes precedence over the builder's strategy.
     fn find_proof_option(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> Option<ProofOption> {
         let period = self.select_period(slot);
@@ -306,12 +323,14 @@ impl Workload for ScenarioWorkload {
 
 /// Returns a text of [`crate::Scenario::to_toml`] without the tables under `payload`, `prover` and `workload`: the
 /// distributions, their overrides and the rows. They can be megabytes long, and a validator draws nothing from them.
+/// It keeps `prover.systems`, to which other settings refer.
 pub fn remove_workload_tables(resolved_text: &str) -> String {
     let mut is_kept = true;
     let keep_line = |line: &&str| {
         if line.starts_with('[') {
             let table_name = line.trim_start_matches('[');
-            is_kept = !["payload.", "prover.", "workload."].iter().any(|prefix| table_name.starts_with(prefix));
+            is_kept = !["payload.", "prover.", "workload."].iter().any(|prefix| table_name.starts_with(prefix))
+                || table_name.starts_with("prover.systems");
         }
         is_kept
     };

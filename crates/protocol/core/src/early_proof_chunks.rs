@@ -11,7 +11,9 @@ pub struct EarlyProofChunks(Vec<(BlockRef, NodeId, Box<ProofGossipMessage>)>);
 
 impl EarlyProofChunks {
     pub fn add_chunk(&mut self, context: &Context, block: BlockRef, from: NodeId, mut gossip: Box<ProofGossipMessage>) {
-        let limit = MAX_PROOFS_PER_PEER * context.config.get_chunk_count(context.config.proof_wire_bytes) as usize;
+        let limit = MAX_PROOFS_PER_PEER
+            * usize::from(context.config.get_proof_system_count())
+            * context.config.get_chunk_count(context.config.proof_wire_bytes) as usize;
         if let GossipMessage::Chunk(chunk) = &mut gossip.message
             && block.slot.0.abs_diff(context.get_slot().0) <= 1
             && self.0.iter().filter(|(_, sender, _)| *sender == from).count() < limit

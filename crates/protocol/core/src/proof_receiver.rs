@@ -7,8 +7,8 @@ use slotsim_gossip::ProofGossip;
 use slotsim_spec::blocks;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Blob, BlockRef, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage, ProofTimer,
-    Slot, Timer,
+    Blob, BlockRef, Config, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage,
+    ProofTimer, Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -25,6 +25,20 @@ pub enum ProofInput {
     /// Every chunk has arrived through gossip.
     Assembled(Arc<Proof>),
     Gossip(Box<ProofGossipMessage>),
+}
+
+impl ProofInput {
+    fn get_proof(&self) -> Option<&Arc<Proof>> {
+        match self {
+            ProofInput::Published(proof) | ProofInput::Forwarded(proof) | ProofInput::Assembled(proof) => Some(proof),
+            ProofInput::Gossip(gossip) => gossip.proof.as_ref(),
+        }
+    }
+}
+
+/// F7: the systems of one proof are verified in parallel.
+fn get_verification_time(config: &Config, proof: &Proof) -> Nanos {
+    proof.iter_signatures().map(|(index, _)| config.get_proof_system_costs(index).1).fold(0, Nanos::max)
 }
 
 #[derive(Saveable)]
@@ -45,7 +59,7 @@ impl ProofReceiver {
     pub fn add_unproven_blocks(chain: &mut Chain, slot: Slot) {
         for entry in chain.tree.get_slot_entries(slot).iter().filter(|entry| entry.proof.is_none()) {
             chain.unproven_blocks.truncate(MAX_UNPROVEN_BLOCK_COUNT - 1);
-            chain.unproven_blocks.push_front(entry.block.clone());
+            chain.unproven_blocks.push_front((entry.block.clone(), entry.get_partial_systems()));
         }
     }
 
@@ -54,11 +68,15 @@ impl ProofReceiver {
         let block = proof.claim.block;
         if block.slot < chain.get_tip_slot()
             && received_at > context.config.get_observation_deadline(block.slot)
-            && let Some(index) = chain.unproven_blocks.iter().position(|unproven| unproven.get_ref() == block)
-            && blocks::validate_proof(context, proof, &chain.unproven_blocks[index]).is_ok()
+            && let Some(index) = chain.unproven_blocks.iter().position(|(unproven, _)| unproven.get_ref() == block)
+            && blocks::validate_proof(context, proof, &chain.unproven_blocks[index].0).is_ok()
         {
-            chain.unproven_blocks.remove(index);
-            context.report(Event::LateProofReceived { block, received_at });
+            let systems = &mut chain.unproven_blocks[index].1;
+            *systems |= proof.get_system_mask();
+            if blocks::meets_proof_threshold(context.config, systems.count_ones() as usize) {
+                chain.unproven_blocks.remove(index);
+                context.report(Event::LateProofReceived { block, received_at });
+            }
         }
     }
 
@@ -71,7 +89,8 @@ impl ProofReceiver {
         mut input: ProofInput,
     ) {
         let config = context.config;
-        let (mut delay, mut max_pending_count) = (config.proof_verification_time, MAX_PENDING_COPY_COUNT);
+        let mut delay = input.get_proof().map_or(0, |proof| get_verification_time(config, proof));
+        let mut max_pending_count = MAX_PENDING_COPY_COUNT * usize::from(config.get_proof_system_count());
         if let ProofInput::Gossip(gossip) = &mut input {
             if let GossipMessage::Chunk(chunk) = &mut gossip.message {
                 chunk.data = Blob::default();
@@ -85,7 +104,10 @@ impl ProofReceiver {
         if delay == 0 {
             self.apply_input(context, groups, chain, (from, received_at), input);
         } else if self.pending_inputs.iter().filter(|(sender, ..)| *sender == from).count() < max_pending_count {
-            self.pending_inputs.push_back((from, received_at + delay, input));
+            // Systems differ in their verification times, so a proof can overtake earlier ones.
+            let is_later = |pending: &&(_, Nanos, _)| config.proof_systems.is_some() && pending.1 > received_at + delay;
+            let index = self.pending_inputs.len() - self.pending_inputs.iter().rev().take_while(is_later).count();
+            self.pending_inputs.insert(index, (from, received_at + delay, input));
             context.set_timer(received_at + delay, Timer::Proof(ProofTimer::Verification, Slot::GENESIS));
         }
     }
@@ -128,9 +150,10 @@ impl ProofReceiver {
             ProofInput::Forwarded(proof) => {
                 proofs::receive_proof(context, groups, chain, from, proof.clone(), received_at);
                 if let Some(gossip) = &mut self.gossip
-                    && chain.tree.find_entry(&proof.claim.block).and_then(|entry| entry.get_proof()) == Some(&proof)
+                    && let Some(entry) = chain.tree.find_entry(&proof.claim.block)
+                    && let Some(held) = entry.get_proof().filter(|_| entry.has_matching_proof(context.config, &proof))
                 {
-                    gossip.forward_proof(context, from, &proof);
+                    gossip.forward_proof(context, from, held);
                 }
             }
             ProofInput::Gossip(message) => {
@@ -164,7 +187,7 @@ impl ProofReceiver {
         {
             entry.forwarding.add_holder(from);
         }
-        if let Some(proof) = proof.as_ref().filter(|&proof| gossip.find_proof(proof.claim.block) != Some(proof)) {
+        if let Some(proof) = proof.as_ref().filter(|&proof| !gossip.has_proof(proof)) {
             let entry = chain.tree.find_entry_mut(&proof.claim.block)?;
             if blocks::validate_proof(context, proof, &entry.block).is_err() {
                 entry.has_invalid_proof = true;

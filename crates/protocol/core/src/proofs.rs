@@ -5,8 +5,8 @@
 //! gossiped, the relays act only after the deadline, and only on a proof that gossip may not have delivered yet.
 
 use crate::aggregation::Groups;
-use crate::chain::{Chain, Entry};
-use slotsim_spec::{ProposerRules, auction::list_timeouts, draws};
+use crate::chain::{Chain, Entry, Forwarding};
+use slotsim_spec::{ProposerRules, auction::list_timeouts, blocks::meets_proof_threshold, draws};
 use slotsim_types::{
     Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, Output, Proof, ProofTimer,
     Slot, Timer,
@@ -20,8 +20,12 @@ const VALIDATOR_QUERY_COUNT: u32 = 2;
 
 /// F6: returns whether relays omit the members that have a copy. If builders outnumber the validators, the builder sends
 /// several validators the proof at once, and they exchange copies over the connections that blocks and votes need.
+/// With several proof systems, a copy does not show that its holder has a complete proof.
 pub fn tracks_holders(config: &Config) -> bool {
-    config.gossip.mode == GossipMode::Whole && config.has_gossiped_proofs() && config.has_builder_majority()
+    config.gossip.mode == GossipMode::Whole
+        && config.has_gossiped_proofs()
+        && config.has_builder_majority()
+        && config.proof_systems.is_none()
 }
 
 /// Returns the proof of which `message` is a copy or a gossip chunk.
@@ -63,10 +67,27 @@ pub fn relay_published_proof(
     }
     send_to_group(context, groups, &proof, &Bitmap::default());
     chain.import_proof(context, proof.clone(), received_at);
-    if let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) {
-        answer_queries(context, entry);
-        entry.forwarding.is_forwarded = true;
-        offer_to_other_groups(context, groups, chain, &proof);
+    let Some(entry) = find_matching_entry(context.config, chain, &proof) else { return };
+    entry.forwarding.relayed_systems |= proof.get_system_mask();
+    let Some(proof) = entry.get_proof().cloned() else { return };
+    answer_queries(context, entry);
+    entry.forwarding.is_forwarded = true;
+    send_unrelayed_systems(context, groups, &proof, &entry.forwarding);
+    offer_to_other_groups(context, groups, chain, &proof);
+}
+
+fn find_matching_entry<'a>(config: &Config, chain: &'a mut Chain, proof: &Proof) -> Option<&'a mut Entry> {
+    chain.tree.find_entry_mut(&proof.claim.block).filter(|entry| entry.has_matching_proof(config, proof))
+}
+
+/// Sends the group what it needs of the complete `proof`, besides the systems that this node has relayed.
+fn send_unrelayed_systems(context: &mut Context, groups: &Groups, proof: &Arc<Proof>, forwarding: &Forwarding) {
+    if forwarding.relayed_systems == 0 {
+        send_to_group(context, groups, proof, &forwarding.holders);
+    } else if !meets_proof_threshold(context.config, forwarding.relayed_systems.count_ones() as usize)
+        && let Some(remainder) = proof.select_systems(!forwarding.relayed_systems)
+    {
+        send_to_group(context, groups, &Arc::new(remainder), &forwarding.holders);
     }
 }
 
@@ -82,9 +103,14 @@ pub fn receive_proof(
     let block = proof.claim.block;
     let was_held = chain.tree.find_entry(&block).is_some_and(|entry| entry.proof.is_some());
     chain.import_proof(context, proof.clone(), received_at);
-    let Some(entry) = chain.tree.find_entry_mut(&block).filter(|entry| entry.get_proof() == Some(&proof)) else {
+    let Some(entry) = find_matching_entry(context.config, chain, &proof) else { return };
+    let is_from_validator = from != context.node && context.config.is_validator(from);
+    if is_from_validator && groups.are_in_one_group(from, context.node) {
+        entry.forwarding.group_systems |= proof.get_system_mask();
+    }
+    if entry.proof.is_none() {
         return;
-    };
+    }
     answer_queries(context, entry);
     if context.config.has_gossiped_proofs() {
         // F6: the next proposer counts on a relay's copies (A2).
@@ -95,8 +121,8 @@ pub fn receive_proof(
         }
         return;
     }
-    let is_from_validator = from != context.node && context.config.is_validator(from);
-    entry.forwarding.is_received_from_group |= is_from_validator && groups.are_in_one_group(from, context.node);
+    entry.forwarding.is_received_from_group =
+        meets_proof_threshold(context.config, entry.forwarding.group_systems.count_ones() as usize);
     let needs_timer = !was_held && !entry.forwarding.is_received_from_group;
     if is_from_validator && find_relay_index(context, groups, chain, block.slot).is_some() {
         forward_proof(context, groups, chain, &block);
@@ -119,7 +145,7 @@ fn forward_proof(context: &mut Context, groups: &Groups, chain: &mut Chain, bloc
     }
     let proof = proof.clone();
     if is_relay {
-        send_to_group(context, groups, &proof, &forwarding.holders);
+        send_unrelayed_systems(context, groups, &proof, forwarding);
     } else {
         let group_index = groups.get_group_index(context.node).unwrap_or(context.node.as_usize() % groups.groups.len());
         for relay in list_relays(groups, chain, group_index, block.slot) {

@@ -133,7 +133,7 @@ fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<N
     let (slot, byte_count) = if let Some(GossipMessage::Chunk(chunk)) = gossip {
         (chunk.payload.slot, chunk.payload.length)
     } else if let Some(proof) = message.get_proof().filter(|_| !config.has_small_proofs() && *to != node) {
-        (proof.claim.block.slot, config.proof_wire_bytes)
+        (proof.claim.block.slot, config.get_proof_wire_size(proof) as u32)
     } else {
         // Samples are never held back, but the builders' data must leave room for them.
         return (config.has_builder_majority() && matches!(message, Message::Shard(_)) && *to != node)

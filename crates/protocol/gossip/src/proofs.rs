@@ -1,6 +1,6 @@
 //! Large proofs as a second gossipsub topic, with the router and the rules of payloads and a mesh of its own.
 //!
-//! To the router, a proof is a payload of `proof_wire_bytes` whose commitment is its block's id. Each chunk carries the
+//! To the router, the proof of one system is a payload whose commitment follows from its block's id. Each chunk carries the
 //! builder's signed claim, by which the caller authenticates it, and zeros in place of the proof's bytes.
 
 use crate::{Overlay, PayloadGossip, Topic};
@@ -28,22 +28,28 @@ impl ProofOverlay {
 #[derive(Saveable)]
 pub struct ProofGossip {
     router: PayloadGossip,
-    /// The expected blocks, each with the authentic proof that its chunks carry.
-    blocks: Vec<(BlockRef, Option<Arc<Proof>>)>,
+    /// The expected messages, each with the authentic proof that its chunks carry.
+    messages: Vec<(PayloadId, Option<Arc<Proof>>)>,
 }
 
-fn get_message_id(config: &Config, block: BlockRef) -> PayloadId {
-    PayloadId { slot: block.slot, commitment: block.id, length: config.proof_wire_bytes }
+fn get_message_id(config: &Config, block: BlockRef, system_index: u8) -> PayloadId {
+    let mut commitment = block.id;
+    commitment.0[0] ^= system_index;
+    PayloadId { slot: block.slot, commitment, length: config.get_proof_system_costs(system_index).0 }
 }
 
-fn iter_chunks(config: &Config, block: BlockRef) -> impl Iterator<Item = Fragment> + use<> {
-    let payload = get_message_id(config, block);
+/// Returns `None` unless `proof` has exactly one system.
+fn find_message_id(config: &Config, proof: &Proof) -> Option<PayloadId> {
+    (proof.count_systems() == 1).then(|| get_message_id(config, proof.claim.block, proof.systems.first_index))
+}
+
+fn iter_chunks(config: &Config, payload: PayloadId) -> impl Iterator<Item = Fragment> + use<> {
     (0..config.get_chunk_count(payload.length)).map(move |index| Fragment { payload, index, data: Blob::default() })
 }
 
 impl ProofGossip {
     pub fn new(overlay: &ProofOverlay, node: NodeId) -> ProofGossip {
-        ProofGossip { router: PayloadGossip::new_member(&overlay.0, node, Topic::Proofs), blocks: Vec::new() }
+        ProofGossip { router: PayloadGossip::new_member(&overlay.0, node, Topic::Proofs), messages: Vec::new() }
     }
 
     /// Call at every start or restart, before any other method.
@@ -53,37 +59,44 @@ impl ProofGossip {
 
     /// Declares a valid `block` of `builder`, which enables requests for its proof. Idempotent.
     pub fn expect_proof(&mut self, context: &mut Context, block: BlockRef, builder: NodeId) {
-        if self.blocks.iter().all(|(expected, _)| *expected != block) {
-            self.blocks.push((block, None));
+        for system_index in 0..context.config.get_proof_system_count() {
+            let id = get_message_id(context.config, block, system_index);
+            if self.messages.iter().all(|(expected, _)| *expected != id) {
+                self.messages.push((id, None));
+            }
+            self.call_router(context, |router, context| router.expect_payload(context, id, builder));
         }
-        let id = get_message_id(context.config, block);
-        self.call_router(context, |router, context| router.expect_payload(context, id, builder));
     }
 
-    /// Returns the authentic proof of `block`, of which this node may hold only some chunks.
-    pub fn find_proof(&self, block: BlockRef) -> Option<&Arc<Proof>> {
-        self.blocks.iter().find(|(expected, _)| *expected == block)?.1.as_ref()
+    /// Returns whether `proof` is known to be authentic. This node may hold only some of its chunks.
+    pub fn has_proof(&self, proof: &Arc<Proof>) -> bool {
+        self.messages.iter().any(|(_, known)| known.as_ref() == Some(proof))
     }
 
-    /// Sends out the builder's own `proof`.
+    /// Sends out the builder's own `proof` of one system.
     pub fn publish_proof(&mut self, context: &mut Context, proof: &Arc<Proof>) {
-        let (config, block) = (context.config, proof.claim.block);
-        if self.register_proof(proof) {
-            let payload = Payload { id: get_message_id(config, block), chunks: iter_chunks(config, block).collect() };
+        if let Some(id) = find_message_id(context.config, proof).filter(|id| self.register_proof(id, proof)) {
+            let payload = Payload { id, chunks: iter_chunks(context.config, id).collect() };
             self.call_router(context, |router, context| router.publish(context, &payload));
         }
     }
 
     /// Forwards a valid `proof` that `from` has sent outside gossip, as if its chunks had arrived.
-    pub fn forward_proof(&mut self, context: &mut Context, from: NodeId, proof: &Arc<Proof>) {
+    pub fn forward_proof(&mut self, context: &mut Context, from: NodeId, proof: &Proof) {
         let block = proof.claim.block;
-        // These chunks must not count as a delivery by the mesh, or a split mesh would never reconnect.
-        if context.now > context.config.get_observation_deadline(block.slot) {
-            self.router.mark_missed_if_empty(&get_message_id(context.config, block));
-        }
-        for chunk in iter_chunks(context.config, block) {
-            let message = ProofGossipMessage { message: GossipMessage::Chunk(chunk), proof: Some(proof.clone()) };
-            self.handle_message(context, from, context.now, message);
+        for (system_index, _) in proof.iter_signatures() {
+            let (id, proof) = (
+                get_message_id(context.config, block, system_index),
+                proof.select_systems(1 << system_index).map(Arc::new),
+            );
+            // These chunks must not count as a delivery by the mesh, or a split mesh would never reconnect.
+            if context.now > context.config.get_observation_deadline(block.slot) {
+                self.router.mark_missed_if_empty(&id);
+            }
+            for chunk in iter_chunks(context.config, id) {
+                let message = ProofGossipMessage { message: GossipMessage::Chunk(chunk), proof: proof.clone() };
+                self.handle_message(context, from, context.now, message);
+            }
         }
     }
 
@@ -96,9 +109,8 @@ impl ProofGossip {
         gossip: ProofGossipMessage,
     ) -> Option<Nanos> {
         if let GossipMessage::Chunk(chunk) = &gossip.message {
-            let proof =
-                gossip.proof.filter(|proof| chunk.payload == get_message_id(context.config, proof.claim.block))?;
-            self.register_proof(&proof).then_some(())?;
+            let proof = gossip.proof.filter(|proof| Some(chunk.payload) == find_message_id(context.config, proof))?;
+            self.register_proof(&chunk.payload, &proof).then_some(())?;
         }
         self.call_router(context, |router, context| router.handle_message(context, from, received_at, gossip.message))
             .map(|completion| completion.received_at)
@@ -109,9 +121,9 @@ impl ProofGossip {
     }
 
     pub fn handle_repair_timer(&mut self, context: &mut Context, slot: Slot) {
-        let blocks: Vec<_> = self.blocks.iter().map(|&(block, _)| block).filter(|block| block.slot == slot).collect();
-        for block in blocks {
-            let timer = crate::router::get_repair_timer(&get_message_id(context.config, block));
+        let ids: Vec<_> = self.messages.iter().map(|&(id, _)| id).filter(|id| id.slot == slot).collect();
+        for id in ids {
+            let timer = crate::router::get_repair_timer(&id);
             self.call_router(context, |router, context| router.handle_timer(context, timer));
         }
     }
@@ -119,13 +131,13 @@ impl ProofGossip {
     /// See [`PayloadGossip::prune`].
     pub fn prune(&mut self, context: &mut Context, below: Slot) {
         self.call_router(context, |router, context| router.prune(context, below));
-        self.blocks.retain(|(block, _)| (below..=below + 2).contains(&block.slot));
+        self.messages.retain(|(id, _)| (below..=below + 2).contains(&id.slot));
     }
 
-    /// Returns false if the block of `proof` is not expected.
-    fn register_proof(&mut self, proof: &Arc<Proof>) -> bool {
-        let block = self.blocks.iter_mut().find(|(block, _)| *block == proof.claim.block);
-        block.map(|(_, known_proof)| known_proof.get_or_insert_with(|| proof.clone())).is_some()
+    /// Returns false if `id` is not expected.
+    fn register_proof(&mut self, id: &PayloadId, proof: &Arc<Proof>) -> bool {
+        let message = self.messages.iter_mut().find(|(expected, _)| expected == id);
+        message.map(|(_, known_proof)| known_proof.get_or_insert_with(|| proof.clone())).is_some()
     }
 
     /// Converts the messages and timers that `call` outputs to those of proofs, and removes its reports about payloads.
@@ -154,7 +166,7 @@ impl ProofGossip {
         let mut proof = None;
         if let GossipMessage::Chunk(Fragment { payload: id, index, data }) = &mut message {
             *data = Blob(PADDING[..config.get_chunk_length(id.length, *index) as usize].into());
-            proof = self.find_proof(BlockRef { slot: id.slot, id: id.commitment }).cloned();
+            proof = self.messages.iter().find(|(expected, _)| expected == id).and_then(|(_, proof)| proof.clone());
         }
         Message::ProofGossip(Box::new(ProofGossipMessage { message, proof }))
     }

@@ -60,6 +60,8 @@ pub enum BlockRejection {
 #[derive(Debug, PartialEq, Eq)]
 pub enum ProofRejection {
     GenesisBlock,
+    MalformedSystems { systems: Vec<u8> },
+    Incomplete { system_count: usize },
     WrongClaim { claim: Box<ProofClaim>, expected: Box<ProofClaim> },
     NotSignedByBuilder { builder: NodeId },
 }
@@ -110,7 +112,7 @@ pub fn validate_bid<'a>(
         BlockRejection::NotSignedByBuilder { builder: header.builder }
     );
     match header.parent_proof.as_deref().filter(|&proof| Some(proof) != known_proof) {
-        Some(proof) => validate_proof(verifier, proof, parent).map_err(BlockRejection::InvalidProof),
+        Some(proof) => validate_complete_proof(verifier, proof, parent).map_err(BlockRejection::InvalidProof),
         None => Ok(()),
     }
 }
@@ -141,7 +143,23 @@ fn validate_header(config: &Config, header: &Header, parent: &Block) -> Result<(
     Ok(())
 }
 
-/// B2: `proof` is about `block` and signed by its builder.
+/// B2: returns whether the proofs of `system_count` systems prove a block.
+#[inline]
+pub fn meets_proof_threshold(config: &Config, system_count: usize) -> bool {
+    system_count >= config.get_proof_threshold()
+}
+
+fn validate_complete_proof<'a>(
+    verifier: &mut impl Verifier<'a>,
+    proof: &Proof,
+    block: &Block,
+) -> Result<(), ProofRejection> {
+    let system_count = proof.count_systems();
+    require!(meets_proof_threshold(verifier.get_config(), system_count), ProofRejection::Incomplete { system_count });
+    validate_proof(verifier, proof, block)
+}
+
+/// B2: `proof` is about `block`, and signed by its builder for distinct systems. They may be too few to prove it.
 pub fn validate_proof<'a>(
     verifier: &mut impl Verifier<'a>,
     proof: &Proof,
@@ -159,10 +177,19 @@ pub fn validate_proof<'a>(
     };
     require!(block.slot != Slot::GENESIS, GenesisBlock);
     require!(*claim == expected, WrongClaim { claim: claim.clone().into(), expected: expected.into() });
+    let (config, systems) = (verifier.get_config(), proof.iter_signatures().map(|(index, _)| index));
     require!(
-        verifier.verify_signature(block.builder, SigningDomain::Proof, proof.claim.get_digest(), &proof.signature),
-        NotSignedByBuilder { builder: block.builder }
+        systems.clone().chain([config.get_proof_system_count()]).is_sorted_by(|left, right| left < right)
+            && proof.count_systems() <= config.get_proof_threshold(),
+        MalformedSystems { systems: systems.collect() }
     );
+    for (system_index, signature) in proof.iter_signatures() {
+        let digest = Proof::get_signed_digest(&proof.claim, system_index);
+        require!(
+            verifier.verify_signature(block.builder, SigningDomain::Proof, &digest, &signature),
+            NotSignedByBuilder { builder: block.builder }
+        );
+    }
     Ok(())
 }
 

@@ -2,8 +2,8 @@
 
 use slotsim_spec::blocks::{self, BlockRejection, CertificateRejection, ProofRejection, Verifier};
 use slotsim_types::{
-    Aggregate, Bid, Block, Config, Digest, Hashed, Header, NodeId, Proof, ProofClaim, Signature, SigningDomain, Slot,
-    StatementKind, VerificationHint, View,
+    Aggregate, Bid, Block, Config, Digest, Hashed, Header, NodeId, Proof, ProofClaim, ProofSystem, ProofSystems,
+    Signature, SigningDomain, Slot, StatementKind, VerificationHint, View,
 };
 
 const OTHER_DIGEST: Digest = Digest([9; 32]);
@@ -36,7 +36,15 @@ fn find_rejection(
     invalid_domain: Option<SigningDomain>,
     modify: impl FnOnce(&mut Header, &mut ProofClaim),
 ) -> Option<BlockRejection> {
-    let config = &Config::new_uniform(4, 1);
+    find_rejection_with_systems(&Config::new_uniform(4, 1), &[0], invalid_domain, modify)
+}
+
+fn find_rejection_with_systems(
+    config: &Config,
+    system_indices: &[u8],
+    invalid_domain: Option<SigningDomain>,
+    modify: impl FnOnce(&mut Header, &mut ProofClaim),
+) -> Option<BlockRejection> {
     let create_block =
         |header| Block { bid: Bid { header: Hashed::new(header), signature: SIGNATURE }, signature: SIGNATURE };
     let parent =
@@ -47,8 +55,22 @@ fn find_rejection(
     let (chain_id, block) = (config.chain_id, parent.get_ref());
     let mut claim = ProofClaim { chain_id, block, pre_state, commitment, proving_cost, post_state: POST_STATE };
     modify(&mut header, &mut claim);
-    header.parent_proof = Some(Proof { claim: Hashed::new(claim), signature: SIGNATURE }.into());
+    header.parent_proof =
+        Proof::from_signatures(Hashed::new(claim), system_indices.iter().map(|&index| (index, SIGNATURE)))
+            .map(Into::into);
     blocks::validate_block(&mut MockVerifier { config, invalid_domain }, &create_block(header), &parent, None).err()
+}
+
+#[test]
+fn accepts_exactly_the_threshold_of_distinct_known_systems() {
+    let systems = vec![ProofSystem { name: String::new(), wire_bytes: 0, verification_time: 0 }; 3];
+    let config = Config { proof_systems: Some(ProofSystems { systems, threshold: 2 }), ..Config::new_uniform(4, 1) };
+    let reject = |indices: &[u8]| find_rejection_with_systems(&config, indices, None, |_, _| {});
+    assert_eq!([reject(&[0, 1]), reject(&[1, 2])], [None, None]);
+    assert_eq!(reject(&[1]), Some(BlockRejection::InvalidProof(ProofRejection::Incomplete { system_count: 1 })));
+    for systems in [vec![1, 1], vec![2, 0], vec![0, 3], vec![0, 1, 2]] {
+        assert_eq!(reject(&systems), Some(BlockRejection::InvalidProof(ProofRejection::MalformedSystems { systems })));
+    }
 }
 
 #[test]

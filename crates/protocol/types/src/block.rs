@@ -2,12 +2,12 @@
 
 use crate::extension::{read_extension, write_extension};
 use crate::{
-    Aggregate, BidBasis, ChainTotals, Config, Digest, Hashable, Hashed, Nanos, NodeId, ParentTotals, PayloadId, Slot,
-    View,
+    Aggregate, BidBasis, ChainTotals, Config, Digest, Hashable, Hashed, Nanos, NodeId, ParentTotals, PayloadId,
+    ProofSystemMask, Slot, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 /// Names a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Saveable)]
@@ -43,16 +43,88 @@ impl Hashable for ProofClaim {
     const DOMAIN: &'static str = "slotsim/proof";
 }
 
-/// A claim signed by the builder of its block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
+/// A claim with the builder's signature for each of one or more proof systems (B2).
+#[derive(Clone, Debug, PartialEq, Eq, Saveable)]
 pub struct Proof {
     pub claim: Hashed<ProofClaim>,
+    /// The signature for `systems.first_index`.
     pub signature: Signature,
+    pub systems: ProofSystemList,
+}
+
+/// The systems of a [`Proof`], by increasing index. The default is system 0 alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
+pub struct ProofSystemList {
+    pub first_index: u8,
+    pub others: Vec<(u8, Signature)>,
+}
+
+impl BorshSerialize for Proof {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_extension(&self.systems, writer)?;
+        (&self.claim, self.signature).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Proof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Proof> {
+        let (systems, mut reader) = read_extension(reader)?;
+        let (claim, signature) = BorshDeserialize::deserialize_reader(&mut reader)?;
+        Ok(Proof { claim, signature, systems })
+    }
 }
 
 impl Proof {
-    /// The encoded size, without padding to `Config::proof_wire_bytes`.
+    /// The encoded size for one system, without padding to `Config::proof_wire_bytes`.
     pub const WIRE_SIZE: usize = 240;
+
+    /// Returns the proof of system 0.
+    pub fn new(claim: Hashed<ProofClaim>, signature: Signature) -> Proof {
+        Proof { claim, signature, systems: ProofSystemList::default() }
+    }
+
+    /// `signatures` has increasing system indices. Returns `None` if it is empty.
+    pub fn from_signatures(
+        claim: Hashed<ProofClaim>,
+        signatures: impl IntoIterator<Item = (u8, Signature)>,
+    ) -> Option<Proof> {
+        let mut signatures = signatures.into_iter();
+        let (first_index, signature) = signatures.next()?;
+        Some(Proof { claim, signature, systems: ProofSystemList { first_index, others: signatures.collect() } })
+    }
+
+    /// Returns what the builder signs for the system with `system_index`.
+    pub fn get_signed_digest(claim: &Hashed<ProofClaim>, system_index: u8) -> Digest {
+        match system_index {
+            0 => *claim.get_digest(),
+            _ => Digest::compute("slotsim/proof-system", &(claim.get_digest(), system_index)),
+        }
+    }
+
+    pub fn iter_signatures(&self) -> impl Iterator<Item = (u8, Signature)> + Clone {
+        std::iter::once((self.systems.first_index, self.signature)).chain(self.systems.others.iter().copied())
+    }
+
+    pub fn count_systems(&self) -> usize {
+        1 + self.systems.others.len()
+    }
+
+    pub fn get_system_mask(&self) -> ProofSystemMask {
+        self.iter_signatures().fold(0, |mask, (index, _)| mask | ProofSystemMask::unbounded_shl(1, index.into()))
+    }
+
+    /// Returns the part of this proof that the systems in `mask` made, if any.
+    pub fn select_systems(&self, mask: ProofSystemMask) -> Option<Proof> {
+        let signatures = self.iter_signatures().filter(|&(index, _)| mask.unbounded_shr(index.into()) & 1 == 1);
+        Proof::from_signatures(self.claim.clone(), signatures)
+    }
+
+    /// Adds the signatures of `other`, which has the same claim, and keeps the `max_count` with the lowest indices.
+    pub fn merge_with(&self, other: &Proof, max_count: usize) -> Proof {
+        let signatures = BTreeMap::from_iter(other.iter_signatures().chain(self.iter_signatures()));
+        Proof::from_signatures(self.claim.clone(), signatures.into_iter().take(max_count))
+            .expect("max_count is positive")
+    }
 }
 
 /// The fields of a block that its id covers.

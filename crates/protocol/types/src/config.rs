@@ -1,6 +1,6 @@
 //! The protocol parameters that every node of a run shares.
 
-use crate::{CongestionControl, Digest, Nanos, NodeId, Slot, TransactionArrivals, TransportModel};
+use crate::{CongestionControl, Digest, Nanos, NodeId, ProofSystems, Slot, TransactionArrivals, TransportModel};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -38,11 +38,14 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "is_default")]
     pub shard_message_limit: Option<u32>,
     pub max_payload_bytes: u32,
-    /// Bytes that a gossiped proof occupies on a link.
+    /// The most bytes that a complete proof occupies on a link.
     pub proof_wire_bytes: u32,
-    /// F7: the time from the arrival of a proof until a node counts and forwards it.
+    /// F7: the longest time from the arrival of a proof until a node counts and forwards it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub proof_verification_time: Nanos,
+    /// `None` for one system, which has the two values above.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub proof_systems: Option<ProofSystems>,
     /// Saved slots for which validators keep their shards; `None` keeps every shard.
     pub custody_retention_slots: Option<u64>,
     pub gossip: GossipConfig,
@@ -345,6 +348,22 @@ impl Config {
             + self.get_slow_start_time(self.proof_wire_bytes.into())
     }
 
+    pub fn get_proof_system_count(&self) -> u8 {
+        self.proof_systems.as_ref().map_or(1, |proofs| proofs.systems.len() as u8)
+    }
+
+    /// B2: returns the number of systems in a complete proof.
+    pub fn get_proof_threshold(&self) -> usize {
+        self.proof_systems.as_ref().map_or(1, |proofs| proofs.threshold.into())
+    }
+
+    /// Returns the wire size and the verification time of the system with `system_index`.
+    #[inline]
+    pub fn get_proof_system_costs(&self, system_index: u8) -> (u32, Nanos) {
+        let system = self.proof_systems.as_ref().and_then(|proofs| proofs.systems.get(usize::from(system_index)));
+        system.map_or((self.proof_wire_bytes, self.proof_verification_time), |it| (it.wire_bytes, it.verification_time))
+    }
+
     /// Returns the number of gossip chunks of a payload of `length` bytes. An empty payload has one.
     pub fn get_chunk_count(&self, length: u32) -> u32 {
         length.div_ceil(self.gossip.chunk_bytes).max(1)
@@ -390,6 +409,7 @@ impl Config {
             max_payload_bytes: 2_000_000,
             proof_wire_bytes: 256,
             proof_verification_time: 0,
+            proof_systems: None,
             custody_retention_slots: None,
             gossip: GossipConfig {
                 mode: GossipMode::Segmented,

@@ -1,8 +1,9 @@
 //! What a node's handlers can reach during one call.
 
 use crate::{
-    Aggregate, Backend, BlsSignature, Config, Digest, EncodedPayload, Event, Fragment, Message, Nanos, NodeId, Output,
-    Payload, PayloadId, Signature, SigningDomain, Slot, Statement, Timer, VerificationHint, Work, Write,
+    Aggregate, Backend, BlsSignature, Config, Digest, EncodedPayload, Event, Fragment, Hashed, Message, Nanos, NodeId,
+    Output, Payload, PayloadId, Proof, ProofClaim, Signature, SigningDomain, Slot, Statement, Timer, VerificationHint,
+    Work, Write,
 };
 use std::sync::Arc;
 
@@ -59,6 +60,14 @@ impl Context<'_> {
     pub fn verify(&mut self, signer: NodeId, domain: SigningDomain, digest: &Digest, signature: &Signature) -> bool {
         self.charge_work(Work::Ed25519Verification);
         self.backend.verify(signer, domain, digest, signature)
+    }
+
+    /// Signs `claim` for each of `system_indices`, which increase and are not empty.
+    pub fn sign_proof(&mut self, claim: ProofClaim, system_indices: impl IntoIterator<Item = u8>) -> Arc<Proof> {
+        let claim = Hashed::new(claim);
+        let sign_system = |index| (index, self.sign(SigningDomain::Proof, &Proof::get_signed_digest(&claim, index)));
+        let proof = Proof::from_signatures(claim.clone(), system_indices.into_iter().map(sign_system));
+        Arc::new(proof.expect("system_indices is not empty"))
     }
 
     pub fn sign_statement(&mut self, statement: &Statement) -> BlsSignature {

@@ -21,7 +21,7 @@ pub enum Event {
     Proposed(Arc<Block>),
     /// A builder sent out the payload of its block.
     PayloadPublished(BlockRef),
-    /// A builder sent out a proof.
+    /// A builder sent out the proof of one system, or has thereby sent out a complete proof of several.
     ProofPublished(Arc<Proof>),
     /// A validator sent a prevote, vote or observation.
     Attested(Statement),

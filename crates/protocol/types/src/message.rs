@@ -166,10 +166,21 @@ impl Config {
         !self.has_small_proofs() && self.gossip.mode != GossipMode::Segmented
     }
 
+    /// Returns the bytes that `proof` occupies on a link.
+    #[inline]
+    pub fn get_proof_wire_size(&self, proof: &Proof) -> usize {
+        proof
+            .iter_signatures()
+            .map(|(index, _)| Proof::WIRE_SIZE.max(self.get_proof_system_costs(index).0 as usize))
+            .sum()
+    }
+
     /// Returns the bytes by which the proof that travels inside `header`, if any, exceeds its encoding.
     fn get_proof_padding(&self, header: &Header) -> usize {
-        let is_inside = header.parent_proof.is_some() && self.has_small_proofs();
-        if is_inside { (self.proof_wire_bytes as usize).saturating_sub(Proof::WIRE_SIZE) } else { 0 }
+        header.parent_proof.as_ref().map_or(0, |proof| match self.has_small_proofs() {
+            true => self.get_proof_wire_size(proof) - Proof::WIRE_SIZE,
+            false => size_of_val(&proof.systems.others[..]),
+        })
     }
 }
 
@@ -195,7 +206,7 @@ impl Announcement {
             Announcement::PrevoteCertificate(certificate, hint) | Announcement::VoteCertificate(certificate, hint) => {
                 certificate.get_wire_size() + hint.as_ref().map_or(0, |_| VerificationHint::WIRE_SIZE)
             }
-            Announcement::Proof(_) => Proof::WIRE_SIZE.max(config.proof_wire_bytes as usize),
+            Announcement::Proof(proof) => config.get_proof_wire_size(proof),
             Announcement::ObservationRequest(_) => size_of::<Slot>(),
             Announcement::Observations(aggregates) => sum_wire_sizes(aggregates),
         }
@@ -228,7 +239,7 @@ impl Message {
                 Message::SampleRequest { .. } => PayloadId::WIRE_SIZE + size_of::<NodeId>(),
                 Message::PayloadChunk(chunk) => chunk.get_chunk_wire_size(config),
                 Message::ProofRequest(_) | Message::ProofQuery(_) | Message::ProofOffer(_) => size_of::<BlockRef>(),
-                Message::ProofPrefix(_) => (config.proof_wire_bytes as usize).saturating_sub(size_of::<BlockRef>()),
+                Message::ProofPrefix(proof) => config.get_proof_wire_size(proof) - size_of::<BlockRef>(),
                 Message::ProofSuffix(_) => size_of::<BlockRef>(),
                 Message::ProofGossip(gossip) => {
                     gossip.message.get_wire_size(config) + gossip.proof.as_ref().map_or(0, |_| Proof::WIRE_SIZE)

@@ -27,6 +27,11 @@ pub trait Workload: Send + Sync {
     /// Returns the CPU time that `builder` needs for a proof of the declared `proving_cost`.
     fn get_proving_time(&self, slot: Slot, builder: NodeId, proving_cost: Nanos) -> Nanos;
 
+    /// Returns the CPU time and the index of each proof system that works, by increasing time.
+    fn list_proving_times(&self, slot: Slot, builder: NodeId, proving_cost: Nanos) -> Vec<(Nanos, u8)> {
+        vec![(self.get_proving_time(slot, builder, proving_cost), 0)]
+    }
+
     /// Returns `None` if `builder` releases its proof of `slot` at once. The honest builder never calls it.
     fn find_proof_option(&self, _slot: Slot, _builder: NodeId, _basis: BidBasis) -> Option<ProofOption> {
         None

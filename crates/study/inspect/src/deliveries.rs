@@ -80,6 +80,8 @@ pub fn find_deliveries(config: &Config, trace: &Trace, row: &SlotRow, item: Arri
             let chunk_count = row.payload_bytes.map_or(0, |length| config.get_chunk_count(length));
             find_last_chunks(iter_copies("chunk"), builder, chunk_count)
         }
+        // The copies of different systems cannot be told apart.
+        ArrivalItem::Proof if config.get_proof_system_count() > 1 => Deliveries::new(),
         ArrivalItem::Proof => {
             let mut deliveries = find_first_receipts(iter_copies("proof"), builder);
             let gossiped =

@@ -10,7 +10,7 @@ use std::fmt;
 use toml::{Table, Value};
 
 /// Groups of settings whose defaults the generator also draws, whatever the other settings are.
-const OPTIONAL_SETTINGS: [(&str, &[&str]); 15] = [
+const OPTIONAL_SETTINGS: [(&str, &[&str]); 17] = [
     ("builders", &["win_shares"]),
     ("protocol", &["proposer_selection"]),
     ("protocol", &["availability", "sample_count"]),
@@ -19,6 +19,8 @@ const OPTIONAL_SETTINGS: [(&str, &[&str]); 15] = [
     ("protocol", &["coding_rate", "custody_count"]),
     ("protocol", &["custody_retention_slots"]),
     ("prover", &["proof_wire_size"]),
+    ("protocol", &["noop_target"]),
+    ("timing", &["payload_deadline"]),
     ("network", &["profile"]),
     ("network", &["transport"]),
     ("network", &["congestion_control"]),

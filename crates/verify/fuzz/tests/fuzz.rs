@@ -71,7 +71,7 @@ fn first_seeds_cover_every_fault_disk_mode_and_size_class() {
                  bad-encoding omit-proof equivocate false-observation false-sync invalid-signature crash pause clock-offset \
                  disk-full slow-disk partition delay loss withhold-snapshot false-snapshot withhold-shards late-proposer \
                  no-forward clock-drift bandwidth choose-winner withhold-block secret-proof withhold-certificate fork \
-                 replay-messages";
+                 replay-messages prover-outage";
     let modes = "keep drop-unsynced stale corrupt empty full sampling segmented whole announced global lan \
                  scheduled skip-absent tcp tcp-warm ideal 300000B";
     for value in kinds.split(' ').chain(modes.split(' ')) {

@@ -26,6 +26,7 @@ struct GenesisBody {
     #[serde(flatten)]
     genesis: Genesis,
     public_keys: PublicKeys,
+    proof_threshold: Option<usize>,
 }
 
 #[derive(Deserialize)]
@@ -81,12 +82,32 @@ struct Header<'a> {
     slot: u64,
     parent_slot: u64,
     parent_id: Digest,
-    /// The claim and its signature.
-    parent_proof: Option<&'a [u8]>,
+    parent_proof: Option<Proof<'a>>,
     pre_state: Digest,
     commitment: Digest,
     proving_cost: &'a [u8],
     builder_node: usize,
+}
+
+struct Proof<'a> {
+    claim: &'a [u8],
+    /// Each with the index of its proof system.
+    signatures: Vec<(u8, &'a [u8])>,
+}
+
+/// Returns `None` unless `bytes` start with a proof.
+fn decode_proof(mut bytes: &[u8]) -> Option<Proof<'_>> {
+    let (mut first_index, mut signatures) = (0, Vec::new());
+    if let Some(rest) = bytes.strip_prefix(EXTENSION_MARKER) {
+        bytes = rest;
+        first_index = *bytes.split_off_first()?;
+        for _ in 0..decode_integer(bytes.split_off(..4)?) {
+            signatures.push((*bytes.split_off_first()?, bytes.split_off(..SIGNATURE_BYTES)?));
+        }
+    }
+    let claim = bytes.split_off(..CLAIM_BYTES)?;
+    signatures.insert(0, (first_index, bytes.split_off(..SIGNATURE_BYTES)?));
+    Some(Proof { claim, signatures })
 }
 
 impl BlockBody {
@@ -108,7 +129,9 @@ impl BlockBody {
             slot: decode_integer(read(0, 8)?),
             parent_slot: decode_integer(read(17, 8)?),
             parent_id: read_digest(25)?,
-            parent_proof: has_proof.then(|| read(proof_offset + 1, CLAIM_BYTES + SIGNATURE_BYTES)).transpose()?,
+            parent_proof: has_proof
+                .then(|| decode_proof(&bytes[proof_offset + 1..]).context("a proof is truncated"))
+                .transpose()?,
             pre_state: read_digest(tail_offset)?,
             commitment: read_digest(tail_offset + 32)?,
             proving_cost: read(tail_offset + 68, 8)?,
@@ -121,15 +144,22 @@ pub struct Verifier {
     pub genesis: Genesis,
     bls_keys: Vec<min_sig::PublicKey>,
     ed25519_keys: Vec<u8>,
+    proof_threshold: usize,
 }
 
 impl Verifier {
     /// Takes the body of `/v1/genesis`.
     pub fn new(body: &[u8]) -> Result<Verifier> {
-        let GenesisBody { genesis, public_keys } = serde_json::from_slice(body).context("invalid /v1/genesis")?;
+        let GenesisBody { genesis, public_keys, proof_threshold } =
+            serde_json::from_slice(body).context("invalid /v1/genesis")?;
         let bls_keys: Result<_, _> = public_keys.bls.0.chunks(192).map(min_sig::PublicKey::deserialize).collect();
         let bls_keys = bls_keys.map_err(|error| anyhow!("invalid BLS key in /v1/genesis: {error:?}"))?;
-        Ok(Verifier { genesis, bls_keys, ed25519_keys: public_keys.ed25519.0 })
+        Ok(Verifier {
+            genesis,
+            bls_keys,
+            ed25519_keys: public_keys.ed25519.0,
+            proof_threshold: proof_threshold.unwrap_or(1),
+        })
     }
 
     /// Verifies the body of `/v1/slots/{slot}/certificate`.
@@ -149,10 +179,10 @@ impl Verifier {
     pub fn verify_proof_body(&self, body: &[u8]) -> Result<Record> {
         let ProofBody { record, block, successor, proof } = serde_json::from_slice(body)?;
         let headers = self.verify_chain(&record, block.iter().chain([&successor]))?;
-        let is_correct = match (proof, headers.get(1).and_then(|successor| successor.parent_proof)) {
+        let is_correct = match (proof, headers.get(1).and_then(|successor| successor.parent_proof.as_ref())) {
             (Some(SignedClaim { value, claim_bytes, builder_signature, post_state }), Some(expected)) => {
                 (value, post_state) == (hash_values("slotsim/proof", &[&claim_bytes.0]), record.post_state)
-                    && expected.split_at(CLAIM_BYTES) == (&claim_bytes.0, &builder_signature.0)
+                    && (expected.claim, expected.signatures[0].1) == (&claim_bytes.0, &builder_signature.0)
             }
             (proof, expected) => proof.is_none() && expected.is_none(),
         };
@@ -182,7 +212,7 @@ impl Verifier {
         };
         if first.slot == slot {
             let successor = headers.get(1).context("the body has no successor")?;
-            if let Some(proof) = successor.parent_proof {
+            if let Some(proof) = &successor.parent_proof {
                 self.verify_proof(proof, first, successor.pre_state)?;
             }
             expected.outcome = if successor.parent_proof.is_some() { Outcome::Proven } else { Outcome::Noop };
@@ -195,17 +225,31 @@ impl Verifier {
     }
 
     /// B2
-    fn verify_proof(&self, proof: &[u8], block: &Header, post_state: Digest) -> Result<()> {
-        let ((claim, signature), chain_id) = (proof.split_at(CLAIM_BYTES), &self.genesis.chain_id.0[..]);
+    fn verify_proof(&self, proof: &Proof, block: &Header, post_state: Digest) -> Result<()> {
+        let (Proof { claim, signatures }, chain_id) = (proof, &self.genesis.chain_id.0[..]);
         let (slot, Header { id, pre_state, commitment, proving_cost, .. }) = (block.slot.to_le_bytes(), block);
         let expected_claim =
             [chain_id, &slot, &id.0, &pre_state.0, &commitment.0, proving_cost, &post_state.0].concat();
-        ensure!(claim == expected_claim, "the proof does not bind block {}", block.slot);
+        ensure!(*claim == expected_claim, "the proof does not bind block {}", block.slot);
         let key = self.ed25519_keys.chunks(32).nth(block.builder_node).context("the builder has no public key")?;
-        let message = [chain_id, &[PROOF_SIGNATURE_TYPE], &hash_values("slotsim/proof", &[claim]).0].concat();
-        let signature = ed25519_zebra::Signature::from_bytes(signature.try_into()?);
-        (ed25519_zebra::VerificationKey::try_from(key).and_then(|key| key.verify(&signature, &message)))
-            .map_err(|_| anyhow!("the proof of block {} lacks its builder's signature", block.slot))
+        ensure!(
+            signatures.len() >= self.proof_threshold && signatures.is_sorted_by(|left, right| left.0 < right.0),
+            "the proof of block {} lacks {} distinct systems",
+            block.slot,
+            self.proof_threshold
+        );
+        let claim_digest = hash_values("slotsim/proof", &[claim]);
+        signatures.iter().try_for_each(|&(index, signature)| {
+            let digest = if index == 0 {
+                claim_digest
+            } else {
+                hash_values("slotsim/proof-system", &[&claim_digest.0, &[index]])
+            };
+            let message = [chain_id, &[PROOF_SIGNATURE_TYPE], &digest.0].concat();
+            let signature = ed25519_zebra::Signature::from_bytes(signature.try_into()?);
+            (ed25519_zebra::VerificationKey::try_from(key).and_then(|key| key.verify(&signature, &message)))
+                .map_err(|_| anyhow!("the proof of block {} lacks its builder's signature", block.slot))
+        })
     }
 
     fn verify_votes(&self, certificate: &VoteCertificate, block: &Header) -> Result<()> {

@@ -9,6 +9,7 @@ mod intervals;
 mod noops;
 mod payload_deadline;
 mod penalties;
+mod proof_systems;
 mod scenarios;
 mod statistics;
 mod transactions;

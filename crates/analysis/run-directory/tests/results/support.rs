@@ -311,5 +311,9 @@ pub fn create_proof(backend: &dyn Backend, config: &Config, block: &Block, post_
 
 pub fn sign_claim(backend: &dyn Backend, signer: NodeId, claim: ProofClaim) -> Arc<Proof> {
     let claim = Hashed::new(claim);
-    Arc::new(Proof { signature: backend.sign(signer, SigningDomain::Proof, claim.get_digest()), claim })
+    Arc::new(Proof {
+        signature: backend.sign(signer, SigningDomain::Proof, claim.get_digest()),
+        claim,
+        systems: Default::default(),
+    })
 }

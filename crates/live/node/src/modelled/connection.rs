@@ -1,7 +1,7 @@
 //! The node's socket to the switch of its host, which is its standard input.
 
 use crate::Command;
-use crate::encoding::{create_proof_padding, get_fragment_data};
+use crate::encoding::{ProofPadding, get_fragment_data};
 use crate::recovery::requests::{Replay, Request, Response, decode_values, encode_values};
 use crate::sys::Notifier;
 use anyhow::{Context, Result, bail};
@@ -31,7 +31,7 @@ pub struct SwitchConnection {
     reader: FrameReader<ToNode>,
     writer: FrameWriter,
     mapping: NodeLocator,
-    proof_padding: Bytes,
+    proof_padding: ProofPadding,
     availability: Availability,
     /// What has cancelled the current grant: a replay, or with `Some(None)` the end of the input.
     pub cancellation: Option<Option<Box<Replay>>>,
@@ -39,7 +39,7 @@ pub struct SwitchConnection {
 
 impl SwitchConnection {
     pub fn new(socket: OwnedFd, config: &Config) -> SwitchConnection {
-        let ((reader, writer, mapping), proof_padding) = (Default::default(), create_proof_padding(config));
+        let ((reader, writer, mapping), proof_padding) = (Default::default(), ProofPadding::new(config));
         SwitchConnection {
             socket,
             reader,
@@ -136,7 +136,7 @@ impl SwitchConnection {
     pub fn send_report(&mut self, report: NodeReport, messages: impl Iterator<Item = (Route, Message)>) -> Result<()> {
         let mut bodies = FxHashMap::default();
         let encode_packet = |(route, mut message): (Route, Message)| {
-            let padding = message.get_proof().map(|_| self.proof_padding.clone());
+            let padding = self.proof_padding.find_padding(&message);
             let sharing = match message {
                 Message::Gossip(GossipMessage::Chunk(_)) if self.availability == Availability::Full => {
                     Sharing::Broadcast

@@ -25,7 +25,7 @@ pub fn create_proof(config: &Config, block: &Block) -> Arc<Proof> {
         proving_cost: block.proving_cost,
         post_state: Digest::compute("state", &block.slot),
     };
-    Arc::new(Proof { claim: Hashed::new(claim), signature: Signature([5; 64]) })
+    Arc::new(Proof::new(Hashed::new(claim), Signature([5; 64])))
 }
 
 pub fn create_child(config: &Config, parent: &Block, payload: PayloadId, is_parent_proven: bool) -> Arc<Block> {

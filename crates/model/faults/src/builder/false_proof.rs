@@ -5,7 +5,7 @@
 use crate::BuilderFaults;
 use crate::forgery::{alter_digest, alter_post_state};
 use slotsim_state::Saveable;
-use slotsim_types::{Context, Hashed, Header, Proof, ProofClaim, SigningDomain};
+use slotsim_types::{Context, Hashed, Header, Proof, ProofClaim};
 use std::sync::Arc;
 
 #[derive(Saveable)]
@@ -31,8 +31,8 @@ impl ProofForgery {
         let claim = ProofClaim { block, ..ProofClaim::clone(&earlier_proof.claim) };
         match block.slot.0 % 3 {
             0 => earlier_proof.clone(),
-            1 => Arc::new(Proof { claim: Hashed::new(claim), signature: earlier_proof.signature }),
-            _ => sign_claim(context, claim),
+            1 => Arc::new(Proof { claim: Hashed::new(claim), ..Proof::clone(earlier_proof) }),
+            _ => sign_claim(context, claim, valid_proof),
         }
     }
 }
@@ -47,12 +47,11 @@ fn create_invalid_proof(context: &mut Context, valid_proof: &Proof) -> Arc<Proof
         3 => claim.proving_cost ^= 1,
         _ => claim.chain_id = alter_digest(&claim.chain_id),
     }
-    sign_claim(context, claim)
+    sign_claim(context, claim, valid_proof)
 }
 
-fn sign_claim(context: &mut Context, claim: ProofClaim) -> Arc<Proof> {
-    let claim = Hashed::new(claim);
-    Arc::new(Proof { signature: context.sign(SigningDomain::Proof, claim.get_digest()), claim })
+fn sign_claim(context: &mut Context, claim: ProofClaim, valid_proof: &Proof) -> Arc<Proof> {
+    context.sign_proof(claim, valid_proof.iter_signatures().map(|(system_index, _)| system_index))
 }
 
 /// Returns a higher bid than `header` that declares its parent `proven` by `false_proof`.

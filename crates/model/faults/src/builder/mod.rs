@@ -91,7 +91,7 @@ impl BuilderWrapper {
         matches!(
             output,
             Output::Prove { .. }
-                | Output::Report(Event::ProofOverdue(_))
+                | Output::Report(Event::ProofOverdue(_) | Event::PayloadPublished(_))
                 | Output::Send { message: Message::Bid(_) | Message::Snapshot(_), .. }
         ) || classify_output(output).is_some_and(|(Publication::Payload(slot, _) | Publication::Proof(slot))| {
             self.state.faulty_blocks.contains_key(&slot)
@@ -99,6 +99,9 @@ impl BuilderWrapper {
     }
 
     fn rewrite_output(&mut self, context: &mut Context, output: Output) {
+        if let Output::Report(Event::PayloadPublished(block)) = output {
+            self.start_block(context, block);
+        }
         match (classify_output(&output), output) {
             (Some(Publication::Payload(slot, payload)), output) => {
                 let is_own = |block: &&mut FaultyBlock| payload.is_none_or(|payload| block.payloads.contains(&payload));
@@ -119,7 +122,7 @@ impl BuilderWrapper {
                     None => context.outputs.push(output),
                 }
             }
-            (None, Output::Prove { block, cpu_time }) => self.start_block(context, block, cpu_time),
+            (None, Output::Prove { block, cpu_time }) => self.start_prover(context, block, cpu_time),
             (None, Output::Report(Event::ProofOverdue(block)))
                 if self.get_faults(context, block.slot).vanish.is_some() => {}
             (None, Output::Send { to, message: Message::Bid(bid) }) => self.rewrite_bid(context, to, bid),
@@ -131,17 +134,21 @@ impl BuilderWrapper {
         }
     }
 
-    /// Fixes the faults of `block`, and applies `slow-builder` and `vanish` to its prover. The honest builder starts
-    /// the prover before it publishes anything.
-    fn start_block(&mut self, context: &mut Context, block: BlockRef, cpu_time: Nanos) {
+    /// Applies `slow-builder` and `vanish`.
+    fn start_prover(&self, context: &mut Context, block: BlockRef, cpu_time: Nanos) {
+        let faults = self.get_faults(context, block.slot);
+        if faults.vanish.is_none() {
+            let cpu_time = faults.proving_time_factor.map_or(cpu_time, |factor| (cpu_time as f64 * factor) as Nanos);
+            context.outputs.push(Output::Prove { block, cpu_time });
+        }
+    }
+
+    /// Fixes the faults of `block`. The honest builder reports its payload before it publishes anything.
+    fn start_block(&mut self, context: &mut Context, block: BlockRef) {
         let mut faults = self.get_faults(context, block.slot);
         let basis = self.state.bid_bases.iter().find(|(bid, _)| *bid == block).map(|&(_, basis)| basis);
         if let Some(option) = self.workload.find_proof_option(block.slot, context.node, basis.unwrap_or_default()) {
             rational::apply_option(&mut faults, option);
-        }
-        if faults.vanish.is_none() {
-            let cpu_time = faults.proving_time_factor.map_or(cpu_time, |factor| (cpu_time as f64 * factor) as Nanos);
-            context.outputs.push(Output::Prove { block, cpu_time });
         }
         let parent_signers = self.state.parent_certificate.as_ref().map(|certificate| &certificate.signers);
         let mut payload_release = PayloadRelease::new(context.config, block.slot, &faults, parent_signers);
@@ -188,7 +195,7 @@ impl BuilderWrapper {
         let release = parent.and_then(|parent| parent.proof_release.as_ref()).filter(|_| header.parent_proof.is_some());
         let is_proof_secret = release.is_some_and(|release| !release.is_valid_proof_published(context.now));
         let false_header = release
-            .and_then(ProofRelease::get_false_proof)
+            .and_then(|release| release.find_false_proof(header.parent_proof.as_ref()?))
             .map(|false_proof| false_proof::replace_parent_proof(header, false_proof));
         let is_omitted = is_proof_secret || self.get_faults(context, header.slot).omit_proof;
         let noop_header = is_omitted.then(|| forgery::omit_parent_proof(header)).flatten();

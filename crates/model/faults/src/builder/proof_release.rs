@@ -4,8 +4,11 @@ use super::false_proof::ProofForgery;
 use crate::BuilderFaults;
 use crate::delay::DelayedOutputs;
 use crate::schedule::FaultSchedule;
+use slotsim_spec::blocks::meets_proof_threshold;
 use slotsim_state::Saveable;
-use slotsim_types::{Announcement, BlockRef, Context, Event, Message, Nanos, NodeId, Output, Proof, Slot};
+use slotsim_types::{
+    Announcement, BlockRef, Context, Event, Message, Nanos, NodeId, Output, Proof, ProofSystemMask, Slot,
+};
 use slotsim_values::selection::NodeSet;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -28,7 +31,8 @@ pub struct ProofRelease {
     /// When the honest broadcast goes out; `None` for never.
     release_at: Option<Nanos>,
     forgery: Option<ProofForgery>,
-    false_proof: Option<Arc<Proof>>,
+    /// Each with the systems of the valid proof that it replaces.
+    false_proofs: Vec<(ProofSystemMask, Arc<Proof>)>,
     /// True from the report of the publication until the end of that call to the honest builder.
     is_first_broadcast: bool,
 }
@@ -77,7 +81,7 @@ impl ProofRelease {
             sends_prefix,
             release_at: offset.map(|offset| slot_start.saturating_add(offset)),
             forgery,
-            false_proof: None,
+            false_proofs: Vec::new(),
             is_first_broadcast: false,
         })
     }
@@ -91,8 +95,10 @@ impl ProofRelease {
         self.forgery.is_none() && self.get_first_release_time().is_some_and(|time| time <= now)
     }
 
-    pub fn get_false_proof(&self) -> Option<&Arc<Proof>> {
-        self.false_proof.as_ref()
+    /// Returns the latest substitute for the systems of `valid_proof`, or else for any.
+    pub fn find_false_proof(&self, valid_proof: &Proof) -> Option<&Arc<Proof>> {
+        let matching = self.false_proofs.iter().rfind(|(systems, _)| *systems == valid_proof.get_system_mask());
+        matching.or(self.false_proofs.last()).map(|(_, proof)| proof)
     }
 
     pub fn end_first_broadcast(&mut self) {
@@ -106,12 +112,14 @@ impl ProofRelease {
             Output::Send {
                 message: Message::Relay { announcement, .. } | Message::Announcement(announcement), ..
             } => {
-                if let Some(false_proof) = &self.false_proof {
+                if let Announcement::Proof(proof) = announcement
+                    && let Some(false_proof) = self.find_false_proof(proof)
+                {
                     *announcement = Announcement::Proof(false_proof.clone());
                 }
             }
             Output::Send { message: Message::ProofGossip(gossip), .. } => {
-                gossip.proof = gossip.proof.take().map(|proof| self.false_proof.clone().unwrap_or(proof));
+                gossip.proof = gossip.proof.take().map(|proof| self.find_false_proof(&proof).cloned().unwrap_or(proof));
             }
             _ => {}
         }
@@ -123,12 +131,17 @@ impl ProofRelease {
 
     fn publish_proof(&mut self, context: &mut Context, delayed_outputs: &mut DelayedOutputs, valid_proof: &Arc<Proof>) {
         self.is_first_broadcast = true;
-        self.false_proof = self.forgery.as_ref().map(|forgery| forgery.create_proof(context, valid_proof));
-        let proof = self.false_proof.as_ref().unwrap_or(valid_proof);
+        let false_proof = self.forgery.as_ref().map(|forgery| forgery.create_proof(context, valid_proof));
+        self.false_proofs.extend(false_proof.clone().map(|proof| (valid_proof.get_system_mask(), proof)));
+        let proof = false_proof.as_ref().unwrap_or(valid_proof);
         let Some(release_at) = self.get_first_release_time() else { return };
         // An unchanged earlier proof has been reported before, and is no proof of this block.
         if proof.claim.block == valid_proof.claim.block {
             delayed_outputs.emit_at(context, release_at, Output::Report(Event::ProofPublished(proof.clone())));
+        }
+        // The recipients get a complete proof in one message.
+        if !meets_proof_threshold(context.config, valid_proof.count_systems()) {
+            return;
         }
         // Connections to other regions need the most time for slow start, so their prefixes leave first.
         let get_region = |node: NodeId| context.config.placements[node.as_usize()].region;

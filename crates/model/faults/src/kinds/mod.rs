@@ -23,6 +23,7 @@ mod partition;
 mod pause;
 mod prelude;
 mod prover_killer;
+mod prover_outage;
 mod replay_messages;
 mod replay_proof;
 mod secret_proof;
@@ -74,6 +75,7 @@ macro_rules! register_kinds {
 register_kinds! {
     slow_builder::SlowBuilder,
     prover_killer::ProverKiller,
+    prover_outage::ProverOutage,
     vanish::Vanish,
     withhold_payload::WithholdPayload,
     withhold_proof::WithholdProof,

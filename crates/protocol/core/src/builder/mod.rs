@@ -159,7 +159,9 @@ impl Node for Builder {
                 follower.chain.handle_flushed(context);
                 follower.update_readiness();
             }
-            Input::ProofComputed(block) => self.publisher.publish_proof(context, follower, &mut self.executor, &block),
+            Input::ProofComputed(block) => {
+                self.publisher.handle_computed_proof(context, follower, &mut self.executor, &block)
+            }
             Input::ReadCompleted { purpose: ReadPurpose::Replay, result: ReadResult::Chain(segment) } => {
                 self.executor.handle_replay_read(segment)
             }

@@ -4,11 +4,11 @@ use super::executor::Executor;
 use crate::aggregation::Broadcast;
 use crate::follower::Follower;
 use crate::shard_relay;
-use slotsim_spec::stalls;
+use slotsim_spec::{blocks::meets_proof_threshold, stalls};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Announcement, BlockRef, BroadcastId, Context, Digest, EncodedPayload, Event, Hashed, Message, NodeId, Output,
-    Proof, ProofClaim, SigningDomain, Slot, Timer,
+    Announcement, BlockRef, BroadcastId, Context, Digest, EncodedPayload, Event, Message, NodeId, Output, ProofClaim,
+    Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -19,9 +19,11 @@ pub struct Publisher {
     unproven_blocks: Vec<BlockRef>,
     /// P7: the commitment that the prover derives from the payload of each unsaved block of this builder.
     codeword_commitments: Vec<(BlockRef, Digest)>,
-    /// A8: the blocks of the latest slot whose proofs wait for a certificate.
-    deferred_blocks: Vec<BlockRef>,
-    /// One for each proven block of the latest slot.
+    /// The running provers of the latest slot with their system indices, in the order in which they finish.
+    running_provers: Vec<(BlockRef, u8)>,
+    /// A8: the proofs of the latest slot that wait for a certificate, each as its block and its system index.
+    deferred_proofs: Vec<(BlockRef, u8)>,
+    /// One for each published proof of the latest slot.
     proof_broadcasts: Vec<(Slot, Broadcast)>,
     proof_count: u64,
 }
@@ -37,10 +39,16 @@ impl Publisher {
     ) {
         let id = encoded.get_id();
         let Some(entry) = follower.chain.tree.find_entry(&block) else { return };
-        let cpu_time =
-            follower.protocol.workload.get_proving_time(entry.block.slot, context.node, entry.block.proving_cost);
-        context.outputs.push(Output::Prove { block, cpu_time });
-        self.unproven_blocks.push(block);
+        let proving_times =
+            follower.protocol.workload.list_proving_times(block.slot, context.node, entry.block.proving_cost);
+        if meets_proof_threshold(context.config, proving_times.len()) {
+            self.unproven_blocks.push(block);
+        }
+        self.running_provers.retain(|(running, _)| running.slot == block.slot);
+        for (cpu_time, system_index) in proving_times {
+            context.outputs.push(Output::Prove { block, cpu_time });
+            self.running_provers.push((block, system_index));
+        }
         self.codeword_commitments.retain(|(block, _)| follower.chain.tree.find_entry(block).is_some());
         self.codeword_commitments.push((block, encoded.get_codeword_commitment()));
         context.report(Event::PayloadPublished(block));
@@ -70,41 +78,67 @@ impl Publisher {
 
     /// A8: publishes the proofs whose blocks have been certified.
     pub fn publish_deferred_proofs(&mut self, context: &mut Context, follower: &mut Follower, executor: &mut Executor) {
-        while let Some(index) = self.deferred_blocks.iter().position(|block| follower.chain.tree.is_certified(block)) {
-            let block = self.deferred_blocks.swap_remove(index);
-            self.publish_proof(context, follower, executor, &block);
+        while let Some(index) =
+            self.deferred_proofs.iter().position(|(block, _)| follower.chain.tree.is_certified(block))
+        {
+            let (block, system_index) = self.deferred_proofs.swap_remove(index);
+            self.publish_proof(context, follower, executor, &block, system_index);
         }
     }
 
-    pub fn publish_proof(
+    pub fn handle_computed_proof(
+        &mut self,
+        context: &mut Context,
+        follower: &mut Follower,
+        executor: &mut Executor,
+        block: &BlockRef,
+    ) {
+        let prover = self.running_provers.extract_if(.., |(running, _)| running == block).next();
+        if let Some((_, system_index)) = prover {
+            self.publish_proof(context, follower, executor, block, system_index);
+        }
+    }
+
+    fn publish_proof(
         &mut self,
         context: &mut Context,
         follower: &mut Follower,
         executor: &mut Executor,
         reference: &BlockRef,
+        system_index: u8,
     ) {
         if let Some(entry) = follower.chain.tree.find_entry(reference)
             && !stalls::may_publish_proof(entry.block.get_parent().slot, reference.slot, entry.certificate.is_some())
         {
-            self.deferred_blocks.retain(|block| block.slot == reference.slot);
-            return self.deferred_blocks.push(*reference);
+            self.deferred_proofs.retain(|(block, _)| block.slot == reference.slot);
+            return self.deferred_proofs.push((*reference, system_index));
         }
-        self.unproven_blocks.retain(|block| block != reference);
-        let Some(block) = follower.chain.tree.find_entry(reference).map(|entry| entry.block.clone()) else { return };
+        let entry = follower.chain.tree.find_entry(reference);
+        let earlier_proof = entry.and_then(|entry| Some(entry.partial_proof.clone()?.0));
+        if meets_proof_threshold(context.config, 1 + earlier_proof.as_ref().map_or(0, |proof| proof.count_systems())) {
+            self.unproven_blocks.retain(|block| block != reference);
+        }
+        let Some(block) = entry.map(|entry| entry.block.clone()) else { return };
         let Some(post_state) = executor.execute_block(context, follower, &block) else { return };
         let Some(&(_, commitment)) = self.codeword_commitments.iter().find(|(block, _)| block == reference) else {
             return;
         };
-        let claim = Hashed::new(ProofClaim {
+        let claim = ProofClaim {
             chain_id: context.config.chain_id,
             block: *reference,
             pre_state: block.pre_state,
             commitment,
             proving_cost: block.proving_cost,
             post_state: post_state.get_root(),
-        });
-        let proof = Arc::new(Proof { signature: context.sign(SigningDomain::Proof, claim.get_digest()), claim });
+        };
+        let proof = context.sign_proof(claim, [system_index]);
         context.report(Event::ProofPublished(proof.clone()));
+        if let Some(merged) =
+            earlier_proof.map(|earlier| earlier.merge_with(&proof, context.config.get_proof_threshold()))
+            && meets_proof_threshold(context.config, merged.count_systems())
+        {
+            context.report(Event::ProofPublished(Arc::new(merged)));
+        }
         if let Some(gossip) = &mut follower.proof_receiver.gossip {
             gossip.publish_proof(context, &proof);
             return follower.chain.import_proof(context, proof, context.now);

@@ -1,14 +1,18 @@
 //! The state of proof forwarding that each entry of the block tree holds.
 
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, NodeId};
+use slotsim_types::{Bitmap, NodeId, ProofSystemMask};
 
 /// A node's part in spreading the proof of one block.
 #[derive(Default, Saveable)]
 pub struct Forwarding {
     /// This node has relayed the proof, or has handed it to the relays.
     pub is_forwarded: bool,
-    /// Another member of this validator's group has sent the proof.
+    /// The systems whose proofs this node has relayed to its group for the builder.
+    pub relayed_systems: ProofSystemMask,
+    /// The systems whose proofs other members of this validator's group have sent.
+    pub group_systems: ProofSystemMask,
+    /// Those are a complete proof.
     pub is_received_from_group: bool,
     /// The peers whose `ProofQuery` waits for the proof.
     pub waiting_peers: Vec<NodeId>,

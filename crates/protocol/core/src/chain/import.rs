@@ -193,9 +193,14 @@ impl Chain {
         let block = proof.claim.block;
         match self.tree.find_entry_mut(&block) {
             Some(entry) if entry.proof.is_some() => {}
+            Some(Entry { partial_proof: Some((held, _)), .. })
+                if proof.get_system_mask() & !held.get_system_mask() == 0 => {}
             Some(entry) if blocks::validate_proof(context, &proof, &entry.block).is_ok() => {
-                entry.proof = Some((proof, received_at));
-                self.unproven_blocks.retain(|unproven| unproven.get_ref() != block);
+                let Some(received_at) = entry.add_proof(context.config, proof, received_at) else {
+                    let unproven = self.unproven_blocks.iter_mut().find(|(unproven, _)| unproven.get_ref() == block);
+                    return unproven.into_iter().for_each(|(_, systems)| *systems = entry.get_partial_systems());
+                };
+                self.unproven_blocks.retain(|(unproven, _)| unproven.get_ref() != block);
                 if context.config.is_validator(context.node)
                     && received_at.max(entry.received_at) > context.config.get_observation_deadline(block.slot)
                 {
@@ -203,7 +208,9 @@ impl Chain {
                 }
             }
             Some(entry) => entry.has_invalid_proof = true,
-            None if block.slot.0.abs_diff(context.get_slot().0) <= 1 && self.early_proofs.len() < MAX_EARLY_PROOFS => {
+            None if block.slot.0.abs_diff(context.get_slot().0) <= 1
+                && self.early_proofs.len() < MAX_EARLY_PROOFS * context.config.get_proof_threshold() =>
+            {
                 self.early_proofs.push((proof, received_at))
             }
             None => {}

@@ -12,11 +12,13 @@ mod tree;
 
 pub use tree::{BlockTree, Entry};
 
+pub use forwarding::Forwarding;
 use slotsim_spec::{recovery, signing};
 use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Announcement, Attestation, Block, BlockRef, ChainSegment, Config, Context, Event, FrozenView, Message,
-    Nanos, NodeId, Output, PayloadId, Proof, Record, Slot, Statement, StatementKind, View, WorkingSet, Write,
+    Nanos, NodeId, Output, PayloadId, Proof, ProofSystemMask, Record, Slot, Statement, StatementKind, View, WorkingSet,
+    Write,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -95,7 +97,8 @@ pub struct Chain {
     /// Proofs that precede their block, with their arrival times.
     early_proofs: Vec<(Arc<Proof>, Nanos)>,
     /// The latest blocks that lacked a proof at this validator's observation deadline, and have received none since.
-    pub unproven_blocks: VecDeque<Arc<Block>>,
+    /// Each has the systems whose proofs have arrived.
+    pub unproven_blocks: VecDeque<(Arc<Block>, ProofSystemMask)>,
     synchronizer: sync::Synchronizer,
 }
 

@@ -1,9 +1,11 @@
 //! The valid blocks that descend from the tip of the committed chain, with what a node knows about each.
 
 use super::forwarding::Forwarding;
-use slotsim_spec::{stalls, views::Arrivals};
+use slotsim_spec::{blocks, stalls, views::Arrivals};
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Block, BlockRef, Context, Nanos, NodeId, PayloadId, Proof, Slot, View, Write};
+use slotsim_types::{
+    Aggregate, Block, BlockRef, Config, Context, Nanos, NodeId, PayloadId, Proof, ProofSystemMask, Slot, View, Write,
+};
 use std::sync::Arc;
 
 #[derive(Saveable)]
@@ -15,8 +17,10 @@ pub struct Entry {
     pub proposer: Option<NodeId>,
     /// The block's verified prevote certificate.
     pub certificate: Option<Arc<Aggregate>>,
-    /// The first valid proof and its arrival time.
+    /// The first valid, complete proof and its arrival time.
     pub proof: Option<(Arc<Proof>, Nanos)>,
+    /// Until then, the valid proofs of too few systems, and the latest of their arrival times.
+    pub partial_proof: Option<(Arc<Proof>, Nanos)>,
     pub has_invalid_proof: bool,
     pub forwarding: Forwarding,
     /// When the node had the whole payload or, in sampling mode, its shard and samples.
@@ -36,6 +40,7 @@ impl Entry {
             proposer: None,
             certificate: None,
             proof: None,
+            partial_proof: None,
             has_invalid_proof: false,
             forwarding: Forwarding::default(),
             payload_received_at: None,
@@ -47,6 +52,31 @@ impl Entry {
 
     pub fn get_proof(&self) -> Option<&Arc<Proof>> {
         self.proof.as_ref().map(|(proof, _)| proof)
+    }
+
+    /// Returns whether `proof` is the one that the node holds, or with several systems has the same claim.
+    pub fn has_matching_proof(&self, config: &Config, proof: &Proof) -> bool {
+        let held = self.proof.as_ref().or(self.partial_proof.as_ref()).map(|(held, _)| &**held);
+        held.is_some_and(|held| held == proof || (config.proof_systems.is_some() && held.claim == proof.claim))
+    }
+
+    pub fn get_partial_systems(&self) -> ProofSystemMask {
+        self.partial_proof.as_ref().map_or(0, |(proof, _)| proof.get_system_mask())
+    }
+
+    /// Adds a valid `proof`. Returns the arrival time if that completes the block's proof.
+    pub fn add_proof(&mut self, config: &Config, mut proof: Arc<Proof>, mut received_at: Nanos) -> Option<Nanos> {
+        if !blocks::meets_proof_threshold(config, proof.count_systems())
+            && let Some((held, held_at)) = &self.partial_proof
+        {
+            (held.claim == proof.claim).then_some(())?;
+            (proof, received_at) =
+                (Arc::new(held.merge_with(&proof, config.get_proof_threshold())), received_at.max(*held_at));
+        }
+        let is_complete = blocks::meets_proof_threshold(config, proof.count_systems());
+        let arrival = Some((proof, received_at));
+        (self.proof, self.partial_proof) = if is_complete { (arrival, None) } else { (None, arrival) };
+        is_complete.then_some(received_at)
     }
 
     pub fn get_arrivals(&self) -> Arrivals {

@@ -7,9 +7,10 @@
 use crate::{SAFETY, find_violation};
 use slotsim_spec::signing::{self, Proposal, SigningState};
 use slotsim_spec::voting::{self, Ballot, VotingRule};
-use slotsim_spec::{recovery, stalls, views::Arrivals};
+use slotsim_spec::{blocks, recovery, stalls, views::Arrivals};
 use slotsim_types::{
-    Aggregate, BlockRef, BlsSignature, Config, Digest, NodeId, SafetyState, Slot, Statement, StatementKind, View,
+    Aggregate, BlockRef, BlsSignature, Config, Digest, NodeId, ProofSystem, ProofSystems, SafetyState, Slot, Statement,
+    StatementKind, View,
 };
 use stateright::{Model, Property};
 
@@ -145,6 +146,8 @@ impl Cluster {
         let (mut config, rule) =
             (Config::new_uniform(VALIDATOR_COUNT as u32, 1), voting::find_rule(rule_name).unwrap());
         config.timing.payload_deadline = Some(config.timing.slot_duration / 2);
+        let system = ProofSystem { name: String::new(), wire_bytes: 0, verification_time: 0 };
+        config.proof_systems = Some(ProofSystems { systems: vec![system; 2], threshold: 2 });
         Cluster {
             config,
             rule,
@@ -268,17 +271,16 @@ impl Cluster {
             .then(|| validator.timely_blocks &= !(1 << block_index))
     }
 
-    /// In odd slots the proof misses its deadline, and in even ones the payload misses its earlier one.
+    /// A late view misses one condition by a nanosecond: the payload's deadline in even slots, and otherwise the
+    /// observation deadline with the proof of the second of two systems.
     fn create_arrivals(&self, slot: Slot, is_on_time: bool) -> Arrivals {
         let [proof_delay, payload_delay] = [1, 0].map(|parity| i64::from(!is_on_time && slot.0 % 2 == parity));
         let (deadline, payload_deadline) =
             (self.config.get_observation_deadline(slot), self.config.get_payload_deadline(slot));
-        Arrivals {
-            slot,
-            block: deadline,
-            payload: Some(payload_deadline + payload_delay),
-            proof: Some(deadline + proof_delay),
-        }
+        let mut proof_times = (1..).zip([deadline, deadline + proof_delay]);
+        let proof =
+            proof_times.find(|&(count, _)| blocks::meets_proof_threshold(&self.config, count)).map(|(_, time)| time);
+        Arrivals { slot, block: deadline, payload: Some(payload_deadline + payload_delay), proof }
     }
 
     fn observe_slot(&self, state: &mut State, head_index: usize, is_on_time: bool) {

@@ -73,6 +73,7 @@ impl Epoch {
         if !has_disk_loss {
             writer.repeat_fault(50, 1, EpochWriter::add_clock_drift);
         }
+        writer.repeat_fault(if settings.proof_system_count > 0 { 60 } else { 5 }, 3, EpochWriter::add_prover_outage);
         writer.epoch
     }
 }
@@ -202,6 +203,14 @@ impl EpochWriter<'_> {
             keys += &format_nodes("builders", &self.random.choose_nonempty_subset(&self.settings.builders));
         }
         self.add_slot_fault(kind, &keys);
+    }
+
+    fn add_prover_outage(&mut self) {
+        let keys = match self.settings.proof_system_count {
+            0 => String::new(),
+            count => format!("systems = [\"{}\"]\n", self.random.draw_integer(0..=count - 1)),
+        };
+        self.add_slot_fault("prover-outage", &keys);
     }
 
     /// Raises the payloads to the limit, which exceeds the delay bound on slow links.

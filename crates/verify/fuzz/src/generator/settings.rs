@@ -14,6 +14,8 @@ pub struct Settings {
     pub prevote_percent: u64,
     pub observation_percent: u64,
     pub has_retention: bool,
+    /// The systems are named by their indices. It is 0 without `prover.systems`.
+    pub proof_system_count: u64,
     pub has_full_availability: bool,
     /// The keys of `protocol` for a second run of the case.
     pub weaker_rule: Option<toml::Table>,
@@ -111,6 +113,10 @@ impl Settings {
             true => draw_coding(&mut coding_random, validator_count, shard_message_limit, max_kb),
             false => String::new(),
         };
+        let mut system_random = random.fork("proof systems");
+        let proof_system_count = if system_random.draw_boolean(20) { system_random.draw_integer(2..=5) } else { 0 };
+        let (proof_threshold, proof_systems) =
+            draw_proof_systems(&mut system_random, proof_system_count, proof_size, slot_ms);
         let tables = format!(
             r#"
 [validators]
@@ -135,14 +141,14 @@ availability = "{availability}"
 sample_count = {sample_count}
 relay_count = {relay_count}
 shard_message_limit = {shard_message_limit}
-{coding}{noop_target}{retention}
+{coding}{proof_threshold}{noop_target}{retention}
 {transactions}[payload]
 size = {size}
 
 [prover]
 cost = {{ uniform = ["1ms", "{max_cost_ms}ms"] }}
 proof_wire_size = "{proof_size}B"
-{estimate_error}
+{estimate_error}{proof_systems}
 [network]
 profile = "{profile}"
 transport = "{transport}"
@@ -167,6 +173,7 @@ work_time_factor = {work_time_factor:?}
             prevote_percent,
             observation_percent,
             has_retention,
+            proof_system_count,
             has_full_availability: availability == "full",
             weaker_rule,
             other_strategy,
@@ -194,6 +201,29 @@ work_time_factor = {work_time_factor:?}
     pub fn format_time(&self, permille: i64) -> String {
         format!("\"{}us\"", permille * self.slot_ms as i64)
     }
+}
+
+/// Returns the key of `[protocol]`, and the rest of `[prover]` with an outage that leaves enough systems. The proofs
+/// together have at most `total_size` bytes, and none takes longer than the cost implies.
+fn draw_proof_systems(random: &mut Random, system_count: u64, total_size: u64, slot_ms: u64) -> (String, String) {
+    if system_count == 0 {
+        return Default::default();
+    }
+    let threshold = random.draw_integer(1..=system_count);
+    let mut text = "correlation = 0.5\n".to_string();
+    for index in 0..system_count {
+        let (factor, size) =
+            (random.choose_item(&[0.3, 0.6, 0.6, 0.8]), total_size / system_count / random.draw_integer(1..=2));
+        text += &format!("\n[[prover.systems]]\nname = \"{index}\"\ncost_factor = {factor}\ncost_sigma = 0.05\n");
+        text += &format!(
+            "proof_wire_size = \"{size}B\"\nverification_time = \"{}us\"\n",
+            slot_ms * random.draw_integer(0..=2)
+        );
+    }
+    for index in threshold..system_count {
+        text += &format!("\n[[faults]]\nkind = \"prover-outage\"\nsystems = [\"{index}\"]\nprobability = \"50%\"\n");
+    }
+    (format!("proof_threshold = {threshold}\n"), text)
 }
 
 fn draw_weaker_rule(random: &mut Random, validator_count: u64) -> Option<toml::Table> {

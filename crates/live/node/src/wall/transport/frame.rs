@@ -5,7 +5,7 @@
 //! data, which the recipient verifies against the commitment (P1), so that those bytes are hashed once.
 
 use crate::TransportKey;
-use crate::encoding::{create_proof_padding, get_fragment_data};
+use crate::encoding::{ProofPadding, get_fragment_data};
 use crate::wall::network::{Envelope, Stamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -46,18 +46,19 @@ pub struct Codec {
     node: NodeId,
     node_count: usize,
     key: [u8; 32],
-    proof_padding: Bytes,
+    proof_padding: ProofPadding,
     max_frame_bytes: usize,
 }
 
 impl Codec {
     pub fn new(config: &Config, node: NodeId, key: TransportKey) -> Codec {
-        let proof_padding = create_proof_padding(config);
+        let proof_padding = ProofPadding::new(config);
         Codec {
             node,
             node_count: config.get_node_count(),
             key: blake3::derive_key("slotsim frame format 1", &[key.0, config.chain_id.0].concat()),
-            max_frame_bytes: MIN_FRAME_LIMIT.max(2 * config.max_payload_bytes as usize) + proof_padding.len(),
+            max_frame_bytes: MIN_FRAME_LIMIT.max(2 * config.max_payload_bytes as usize)
+                + proof_padding.get_max_length(),
             proof_padding,
         }
     }
@@ -68,7 +69,7 @@ impl Codec {
 
     pub fn encode_frame(&self, to: NodeId, stamp: Stamp, mut message: Message) -> Frame {
         let data = get_fragment_data(&mut message).map(mem::take).unwrap_or_default().0;
-        let padding = message.get_proof().map(|_| self.proof_padding.clone()).unwrap_or_default();
+        let padding = self.proof_padding.find_padding(&message).unwrap_or_default();
         let mut bytes = Vec::with_capacity(256);
         bytes.resize(PREFIX_BYTES, 0);
         message.serialize(&mut bytes).expect("writing to a Vec cannot fail");

@@ -45,6 +45,7 @@ fn create_proof() -> Message {
         post_state: digest,
     };
     Message::Announcement(Announcement::Proof(Arc::new(Proof {
+        systems: Default::default(),
         claim: Hashed::new(claim),
         signature: Signature([0; 64]),
     })))
