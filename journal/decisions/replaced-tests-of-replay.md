@@ -19,7 +19,7 @@ Where a failure or workload had changed, it restored the original and ran it. Al
 | A `fast` run has the retention that the preflight recommends for 157 MB. | The disk is full near slot 600 of 900, and the run stops. | 3 of 3; not with checkpoints every 2 s | The estimate of undo data divides 40 s of wall time by the protocol's slot length. | Open |
 | Another build resumes a run in slot 24, during a pause of slots 6 to 30. | `disturbed_from_slot` is 24, but the slowest save of row 7 is 22.5 ms instead of 6,912. No save counts as missing. | 2 of 2; not with the same build | The count of prevented saves was deleted with the marks, and so were its three tests. | The slot is now 5, as a build of the fix showed. The saves [count again](../bugs/marked-slots/disturbed-slot-too-late.md) in a later commit. |
 | 300 shards of a running validator are zeroed. | `ready` stays true while the host rebuilds them, for up to about 4 s. No payload is lost. | 2 of 3; not if it is down meanwhile | Only a lost store clears `ready`. | Open |
-| Before the first checkpoint, the stores of four paused validators of seven are deleted, and a fifth one's host is lost. | The run stops and demands restored files. A plain `resume` continues it undisturbed. | 2 of 2; no control | Not traced | Open |
+| Before the first checkpoint, the stores of four paused validators of seven are deleted, and a fifth one's host is lost. | The run stops and demands restored files. A plain `resume` continues it undisturbed. | 2 of 2; no control | [A download during the replay](../bugs/failover/read-during-a-replay-stops-the-run.md) | Fixed later |
 
 ## Restored workloads
 

@@ -24,16 +24,15 @@ fn wait_for_slot(workspace: &Workspace, slot: u64) {
 fn fail_host_beside_damaged_stores(
     kind: &str,
     validator_count: usize,
+    checkpoint_option: &str,
     damage_store: fn(&Path),
     check_run: fn(&Workspace, Process),
 ) {
     let faults =
         format!("faults = [{{ kind = '{kind}', validators = '0-{}', slots = '6-2000' }}]", validator_count - 1);
     let (workspace, (options, _ports)) = (Workspace::new(2000, &faults), create_host_options());
-    let (run, [_hosts @ .., last_host]) = spawn_cluster(
-        &workspace,
-        &format!("{options} --failover-timeout 5s --host-timeout 15s {FREQUENT_CHECKPOINTS}"),
-    );
+    let (run, [_hosts @ .., last_host]) =
+        spawn_cluster(&workspace, &format!("{options} --failover-timeout 5s --host-timeout 15s {checkpoint_option}"));
     wait_for_slot(&workspace, 9);
     for endpoint in &workspace.read_endpoints()[..validator_count] {
         damage_store(&workspace.get_path("").join(&endpoint.data_directory));
@@ -51,7 +50,7 @@ fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
         assert!(Command::new("cp").arg("-r").args([&original, directory]).status().unwrap().success());
         ["log-0", "log-1"].iter().for_each(|name| fs::remove_file(directory.join(name)).unwrap());
     };
-    fail_host_beside_damaged_stores("crash", 2, replace_with_copy, |workspace, _run| {
+    fail_host_beside_damaged_stores("crash", 2, FREQUENT_CHECKPOINTS, replace_with_copy, |workspace, _run| {
         let records = workspace.fetch_json(6, "/v1/slots?limit=5").unwrap();
         workspace.wait_for_saved_slot(4, 15);
         assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
@@ -66,10 +65,28 @@ fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
 #[test]
 fn failover_reads_the_shards_that_would_remain() {
     let erase_store = |directory: &Path| fs::remove_dir_all(directory).unwrap();
-    fail_host_beside_damaged_stores("pause", 4, erase_store, |workspace, run| {
+    fail_host_beside_damaged_stores("pause", 4, FREQUENT_CHECKPOINTS, erase_store, |workspace, run| {
         let expected_text = "no nodes were moved, because 2 shards of the payload of slot 1 would remain";
         assert_output(&run.wait_for_output(), 3, expected_text);
         assert!(!workspace.open_run().read_summary().unwrap().complete);
+    });
+}
+
+/// A replay from genesis needs no store.
+#[test]
+fn failover_before_the_first_checkpoint_survives_the_loss_of_most_stores() {
+    let erase_store = |directory: &Path| fs::remove_dir_all(directory).unwrap();
+    fail_host_beside_damaged_stores("pause", 4, "--checkpoint-interval 1h", erase_store, |workspace, _run| {
+        workspace.wait_for_saved_slot(6, 3);
+        let records = workspace.fetch_json(6, "/v1/slots?limit=3").unwrap();
+        let read_plan = || fs::read_to_string(workspace.get_path("out/plan.json")).unwrap();
+        wait_until("the move is committed", || read_plan().contains("from_host"));
+        assert_output(&workspace.execute("fault out pause --end"), 0, "accepted");
+        for index in 0..7 {
+            workspace.wait_for_saved_slot(index, 15);
+            assert_eq!(workspace.fetch_json(index, "/v1/slots?limit=3").unwrap(), records);
+        }
+        assert!(!workspace.open_run().read_rows().unwrap().iter().any(|row| row.is_marked()));
     });
 }
 

@@ -1,6 +1,7 @@
 //! Replacing the disks of a live cluster.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use nix::sys::signal::Signal;
 use slotsim_node::{EventLogWriter, LogEntry, LogItem};
@@ -82,6 +83,26 @@ fn erase_five_stores(options: &str, is_due: impl Fn(&Workspace) -> bool) -> Work
 fn five_erased_data_directories_change_no_row_before_the_first_checkpoint() {
     let workspace = erase_five_stores("--checkpoint-interval 30s", |_| true);
     workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
+}
+
+#[test]
+fn shards_that_five_running_validators_lose_before_the_first_checkpoint_are_replayed() {
+    let workspace = Workspace::new(5000, "");
+    let _run = workspace.spawn("run small.toml --output out --checkpoint-interval 1h --set timing.slot=100ms");
+    // The write-ahead logs no longer have the shards of slot 1.
+    workspace.wait_for_saved_slot(0, 70);
+    let expected = workspace.fetch_bytes(0, "/v1/slots/2").unwrap();
+    for index in 0..5 {
+        let path = workspace.get_path(&format!("out/nodes/validator-{index}/data/shards-0000000000"));
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&vec![0; file.metadata().unwrap().len() as usize], 0).unwrap();
+    }
+    wait_until("a payload is served", || workspace.fetch_bytes(0, "/v1/slots/1/payload").is_some());
+    wait_until("the run has replayed", || workspace.read_generation() > 1);
+    let slot = workspace.fetch_json(6, "/v1/status").unwrap()["slot"].as_u64().unwrap();
+    workspace.wait_for_saved_slot(0, slot + 10);
+    assert_eq!(workspace.fetch_bytes(0, "/v1/slots/2").unwrap(), expected);
+    assert!(!workspace.open_run().read_rows().unwrap().iter().any(|row| row.is_marked()));
 }
 
 #[test]

@@ -166,8 +166,9 @@ impl Rebuilder {
             fs::remove_dir_all(&import_directory)?;
         }
         // Any checkpoint that completes from now on replaces this one.
-        let State { catalog, retention, .. } = &mut *state;
+        let State { catalog, retention, checkpoint_tips, .. } = &mut *state;
         retention.add_checkpoint(0, &self.shared.files.config, &catalog.index);
+        *checkpoint_tips = nodes.iter().map(|&node| (node, catalog.index.get_tip_slot(node))).collect();
         ensure!(
             parts.is_empty() || node_count == nodes.len(),
             "the checkpoint describes the archives of {node_count} of the host's {} nodes",

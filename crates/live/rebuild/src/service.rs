@@ -121,12 +121,14 @@ fn fetch_shard(shared: &Shared, node: NodeId, payload: PayloadId) -> Result<Opti
         return Ok(Some(None));
     }
     let (epoch, decoder, unrebuilt_nodes) = (state.epoch, state.get_decoder(), state.backlog.incomplete_nodes.clone());
+    // Only a client asks for such a shard, and the files get it at the end of the replay.
+    let is_replayed = state.is_replaying && state.checkpoint_tips.get(&node).is_some_and(|&tip| payload.slot >= tip);
     drop(state);
     let error = match shared.demand.fetch_shard(&decoder, (payload, node), &unrebuilt_nodes) {
         Ok(shard) => return Ok(Some(Some(shard))),
         Err(error) => error,
     };
-    if let Some(&shortage) = error.downcast_ref::<ShardShortage>()
+    if let Some(&shortage) = error.downcast_ref::<ShardShortage>().filter(|_| !is_replayed)
         && let mut state = shared.lock_state()
         && state.epoch == epoch
     {

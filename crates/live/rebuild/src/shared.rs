@@ -65,6 +65,8 @@ pub struct State {
     pub epoch: u64,
     /// The files are then ahead of the catalog, and are not written.
     pub is_replaying: bool,
+    /// The tip of each node at the checkpoint of the latest replay, which itself writes the shards from that slot on.
+    pub checkpoint_tips: BTreeMap<NodeId, Slot>,
     /// The nodes that are being rewound or damaged, whose reports are ignored until they set their extent.
     pub detached_nodes: BTreeSet<NodeId>,
     /// The nodes whose files were found damaged, once for each finding.
@@ -87,6 +89,7 @@ impl State {
             decoder: None,
             epoch: 0,
             is_replaying: false,
+            checkpoint_tips: BTreeMap::new(),
             detached_nodes: BTreeSet::new(),
             damaged_nodes: Vec::new(),
             damage_flags,

@@ -88,6 +88,17 @@ fn rebuild_names_the_payload_of_which_too_few_shards_remain() {
 }
 
 #[test]
+fn read_of_a_shard_that_only_the_replay_has_written_is_no_shortage() {
+    let (mut cluster, node) = (start_cluster(3000), LOST_NODES[0]);
+    cluster.lose_host();
+    cluster.commit_blocks(node, 51..=60);
+    let payload = cluster.chain.windows(2).rfind(|pair| pair[1].0.parent_proof.is_some() && pair[1].0.slot <= Slot(60));
+    let result = cluster.stores[&node].get_reader().read_shard(payload.unwrap()[0].1.get_id());
+    assert!(result.unwrap_err().is_rebuild_pending());
+    cluster.rebuilders[0].check_shards().unwrap();
+}
+
+#[test]
 fn real_damage_changes_no_read_and_is_rebuilt_and_listed_once() {
     let (other_timeline, mut intact) = (start_cluster(3001), start_cluster(3000));
     intact.commit_blocks(NODE, 51..=60);

@@ -132,6 +132,8 @@ pub struct Agent {
     replay: Option<ActiveReplay>,
     failure_counts: BTreeMap<NodeId, FailureCount>,
     complete_checkpoint: CheckpointId,
+    /// The checkpoint from which this host has last asked for a replay because too few shards remained.
+    shortage_checkpoint: Option<CheckpointId>,
     planned_checkpoint: Option<CheckpointPlan>,
     latest_checkpoint_time: Nanos,
     /// The checkpoint for which a job is saving the nodes.
@@ -198,6 +200,7 @@ impl Agent {
             replay: None,
             failure_counts: BTreeMap::new(),
             complete_checkpoint: CheckpointId::GENESIS,
+            shortage_checkpoint: None,
             planned_checkpoint: None,
             latest_checkpoint_time: 0,
             saving_checkpoint: None,

@@ -147,7 +147,7 @@ impl Agent {
             self.state.damaged_stores.extend(rebuilder.take_damaged_nodes().into_iter().map(|node| (time, node)));
             self.state.rebuild_step_count = rebuilder.get_step_count();
             if let Err(error) = rebuilder.check_shards() {
-                self.state.stop_cause.get_or_insert(format!("{error:#}"));
+                self.handle_shard_shortage(&error);
             }
         }
         self.state.silent_peers = clock.mesh.as_ref().map(|(mesh, _)| mesh.list_silent_peers()).unwrap_or_default();
