@@ -3,13 +3,14 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use slotsim_node::{EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{Measurement, PromiseStatus};
 use slotsim_store::list_checkpoint_times;
 use slotsim_types::{NodeId, SECOND};
 
-use crate::cluster::{Workspace, assert_output, get_text, reserve_cores, wait_until};
+use crate::cluster::{Workspace, assert_output, get_parent_pid, get_text, reserve_cores, wait_until};
 use crate::resume::{read_files, read_json};
 
 #[test]
@@ -89,14 +90,19 @@ fn five_erased_data_directories_change_no_row_before_the_first_checkpoint() {
 fn shards_that_five_running_validators_lose_before_the_first_checkpoint_are_replayed() {
     let workspace = Workspace::new(5000, "");
     let _run = workspace.spawn("run small.toml --output out --checkpoint-interval 1h --set timing.slot=100ms");
-    // The write-ahead logs no longer have the shards of slot 1.
-    workspace.wait_for_saved_slot(0, 70);
+    workspace.wait_for_saved_slot(0, 10);
     let expected = workspace.fetch_bytes(0, "/v1/slots/2").unwrap();
-    for index in 0..5 {
-        let path = workspace.get_path(&format!("out/nodes/validator-{index}/data/shards-0000000000"));
+    // The agent must not rebuild one store from the others before they are damaged too.
+    let agent_pid = Pid::from_raw(get_parent_pid(workspace.read_pid(0).unwrap()));
+    kill(agent_pid, Signal::SIGSTOP).unwrap();
+    for (name, index) in
+        ["log-0", "log-1", "shards-0000000000"].into_iter().flat_map(|name| (0..5).map(move |index| (name, index)))
+    {
+        let path = workspace.get_path(&format!("out/nodes/validator-{index}/data/{name}"));
         let file = fs::File::options().write(true).open(path).unwrap();
         file.write_all_at(&vec![0; file.metadata().unwrap().len() as usize], 0).unwrap();
     }
+    kill(agent_pid, Signal::SIGCONT).unwrap();
     wait_until("a payload is served", || workspace.fetch_bytes(0, "/v1/slots/1/payload").is_some());
     wait_until("the run has replayed", || workspace.read_generation() > 1);
     let slot = workspace.fetch_json(6, "/v1/status").unwrap()["slot"].as_u64().unwrap();
