@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::FormattedDuration;
-use slotsim_live::{ClockMode, Deployment, LaunchMethod, PreparedRun, StartError};
+use slotsim_live::{ClockMode, Deployment, LaunchMethod, PreparedRun, Schedule, StartError};
 use slotsim_results::RunDirectory;
 use slotsim_scenario::Scenario;
 
@@ -19,6 +19,9 @@ pub struct RunArguments {
     /// The clock of the live engine [default: paced]
     #[arg(long, value_enum, value_name = "MODE")]
     clock: Option<ClockMode>,
+    /// How the protocol clock finds the nodes that may run. It changes no result [default: guided]
+    #[arg(long, value_enum)]
+    schedule: Option<Schedule>,
     #[command(flatten)]
     limits: LimitArguments,
     #[command(flatten)]
@@ -79,6 +82,7 @@ impl RunArguments {
     pub fn refuse_live_options(&self) -> Result<()> {
         ensure!(self.cluster.hosts.is_empty(), "--hosts needs --engine live");
         ensure!(self.clock.is_none(), "--clock needs --engine live");
+        ensure!(self.schedule.is_none(), "--schedule needs --engine live");
         Ok(())
     }
 
@@ -89,12 +93,14 @@ impl RunArguments {
         output: Option<&Path>,
         create_directory: impl FnOnce(String) -> Result<RunDirectory>,
     ) -> Result<ExitCode> {
-        let RunArguments { clock, limits, cluster } = self;
+        let RunArguments { clock, schedule, limits, cluster } = self;
         let ClusterArguments { hosts, host_weights, launcher, ssh, first_port, host_directory } = cluster;
         let launcher = select_launch_method(launcher, ssh);
         let clock = clock.unwrap_or_default();
+        ensure!(schedule.is_none() || clock != ClockMode::Wall, "--schedule needs --clock paced or --clock fast");
         let deployment = Deployment {
             clock,
+            schedule: schedule.unwrap_or_default(),
             hosts,
             host_weights,
             launcher,

@@ -287,7 +287,7 @@ pub fn assert_run_is_checked(
 ) -> Vec<SlotRow> {
     let text = get_text(output);
     let summary: Summary = directory.read_summary().unwrap_or_else(|error| panic!("{error}: {text}"));
-    assert!(summary.complete, "{text}");
+    assert!(summary.complete && summary.schedule_mismatch_count == 0, "{text}");
     assert!(summary.promises.iter().all(|(_, promise)| promise.status == PromiseStatus::Holds), "{text}");
     let is_on_wall_clock = matches!(summary.clock.as_deref(), None | Some("wall"));
     let is_valid = summary.timing_valid && summary.disturbed_from_slot.is_none();

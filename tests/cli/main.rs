@@ -32,6 +32,7 @@ mod replay;
 mod resume;
 mod retention;
 mod run;
+mod schedules;
 mod search;
 mod stale_state;
 mod store_damage;

@@ -133,7 +133,8 @@ fn run_thread(
             lane.worker.run_until(horizon);
             if horizon == slot_end {
                 let mut batch = monitor.run_blocking(|| lane.spare_batches.recv()).ok()?;
-                lane.worker.finish_slot(lane.slot, &mut batch.image);
+                lane.worker.finish_slot(lane.slot);
+                lane.worker.fill_image(lane.slot, &mut batch.image);
                 std::mem::swap(&mut batch.collector, &mut lane.worker.engine.collector);
                 lane.is_finished = batch.is_last;
                 lane.finished_batches.send(batch).ok()?;

@@ -28,11 +28,24 @@ pub struct Setup {
 impl Setup {
     /// `scenario` is a result of [`Scenario::calibrate_bids`].
     pub fn new(scenario: &Scenario, node_wrapper: Option<NodeWrapper>) -> Result<Setup> {
+        Setup::new_with_backend(scenario, node_wrapper, |config| create_backend(scenario, config))
+    }
+
+    /// Ignores `virtual.real_backend`, which changes no time.
+    pub fn new_modelled(scenario: &Scenario) -> Result<Setup> {
+        Setup::new_with_backend(scenario, None, |config| Ok(Arc::new(ModelledBackend::new(config))))
+    }
+
+    fn new_with_backend(
+        scenario: &Scenario,
+        node_wrapper: Option<NodeWrapper>,
+        create_backend: impl FnOnce(Arc<Config>) -> Result<Arc<dyn Backend>>,
+    ) -> Result<Setup> {
         scenario.require_link_model()?;
         let settings = scenario.get_settings();
         // The chain id depends on nothing but the seed, so that runs which differ in one setting stay paired.
         let config = Arc::new(scenario.create_config(Digest::compute("slotsim/virtual/genesis", &settings.seed)));
-        let backend = create_backend(scenario, config.clone())?;
+        let backend = create_backend(config.clone())?;
         let shared_faults = scenario.create_shared_fault_schedule();
         let protocol = Protocol::new(config.clone(), &*backend, Arc::new(scenario.create_workload(&shared_faults)))
             .map_err(|error| Error::Setup(error.to_string()))?;

@@ -129,7 +129,8 @@ fn run_to_checkpoint(
     loop {
         let slot = supervisor.next_slot;
         worker.run_until(supervisor.setup.model.config.get_slot_start(slot + 1));
-        worker.finish_slot(slot, &mut supervisor.image.workers[0]);
+        worker.finish_slot(slot);
+        worker.fill_image(slot, &mut supervisor.image.workers[0]);
         let flow = supervisor.check_slot([&mut worker.engine.collector])?;
         if flow.is_break() || supervisor.checkpoint_timer.is_due_at(slot + 1) {
             return Ok(flow);

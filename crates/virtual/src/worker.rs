@@ -16,9 +16,17 @@ use crate::{
     setup::Setup,
 };
 use engine::WorkerEngine;
-use slotsim_machine::{Engine, Machine, fill_input, iter_retrieval_events};
+use slotsim_machine::{Engine, EventKind, Machine, fill_input, iter_retrieval_events};
 use slotsim_results::EventCollector;
 use slotsim_types::{Nanos, NodeId, Slot};
+
+pub struct HandledEvent {
+    pub node_index: u32,
+    pub time: Nanos,
+    pub is_arrival: bool,
+    /// Whether it has sent a message to another node, or started a proof.
+    pub has_sent: bool,
+}
 
 pub struct Worker<'a> {
     setup: &'a Setup,
@@ -65,13 +73,22 @@ impl<'a> Worker<'a> {
 
     /// Handles the current slot's events in every window that starts before `horizon`, which is within the slot or its end.
     pub fn run_until(&mut self, horizon: Nanos) {
+        self.run_with_callback(horizon, |_| {});
+    }
+
+    /// Like [`Worker::run_until`], and calls `on_event` after each event.
+    #[inline(always)]
+    pub fn run_with_callback(&mut self, horizon: Nanos, mut on_event: impl FnMut(HandledEvent)) {
         while self.engine.schedule.queue.start_visit(horizon) {
             self.prefetch_visits();
             while let Some(key) = self.engine.schedule.queue.pop_key() {
                 self.engine.current_key = key;
                 self.event_count += 1;
-                let machine = &mut self.machines[key.node_index as usize];
+                let is_arrival = matches!(self.engine.get_event().kind, EventKind::Arrival { .. });
+                let (machine, send_count) = (&mut self.machines[key.node_index as usize], self.engine.send_count);
                 let Ok(()) = machine.handle_event(&self.setup.model, &mut self.engine, key.time, key.order);
+                let has_sent = self.engine.send_count != send_count;
+                on_event(HandledEvent { node_index: key.node_index, time: key.time, is_arrival, has_sent });
             }
         }
     }
@@ -92,8 +109,8 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// Records the traffic of `slot`, all of whose events have been handled, and copies the nodes' state to `image`.
-    pub fn finish_slot(&mut self, slot: Slot, image: &mut WorkerImage) {
+    /// Records the traffic of `slot`, all of whose events have been handled, and queues those of the next slot.
+    pub fn finish_slot(&mut self, slot: Slot) {
         let (config, engine) = (&*self.setup.model.config, &mut self.engine);
         for (machine, counts) in self.machines.iter().zip(&mut engine.sent_counts) {
             let (byte_count, message_count) = std::mem::take(counts);
@@ -102,7 +119,12 @@ impl<'a> Worker<'a> {
         engine.schedule.queue.start_interval(config.get_slot_start(slot + 2));
         engine.load_fault_actions(config.get_slot_start(slot + 1));
         iter_retrieval_events(config, slot + 1).for_each(|event| engine.queue_local_event(event));
-        image.chain = engine.chain.clone();
+    }
+
+    /// Copies the nodes' state at the end of `slot` to `image`.
+    pub fn fill_image(&self, slot: Slot, image: &mut WorkerImage) {
+        let config = &*self.setup.model.config;
+        image.chain = self.engine.chain.clone();
         image.event_count = self.event_count;
         let needs_status = slot.0 >= self.setup.model.slot_count;
         let machines = self.machines.iter().take_while(|_| needs_status);

@@ -184,6 +184,7 @@ impl Analysis {
             transaction_latency_p99_ms: None,
             time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::Saved),
             clock: report.clock,
+            schedule_mismatch_count: report.schedule_mismatch_count,
             wall_time_to_save_ms: statistics.get_save_time_percentiles(SampleKind::WallSaved),
             disturbed_from_slot: self.failure_log.disturbed_from_slot.map(|slot| slot.0),
             unplanned_failures: self.failure_log.listed.clone(),

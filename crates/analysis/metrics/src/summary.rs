@@ -99,6 +99,9 @@ pub struct Summary {
     /// The first slot of an unplanned failure that could not be replayed.
     #[serde(default)]
     pub disturbed_from_slot: Option<u64>,
+    /// How often a live run has abandoned the guided schedule. That is a defect, which changes no row.
+    #[serde(default)]
+    pub schedule_mismatch_count: u64,
     /// The first 1,000 of each kind.
     #[serde(default)]
     pub unplanned_failures: Vec<UnplannedFailure>,

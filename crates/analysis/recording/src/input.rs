@@ -182,6 +182,8 @@ pub struct EngineReport {
     /// The mode of the live engine's clock.
     #[serde(default)]
     pub clock: Option<String>,
+    #[serde(default)]
+    pub schedule_mismatch_count: u64,
     /// The host of each node at the end of a live run, for `nodes.csv`.
     #[serde(skip)]
     pub node_hosts: Vec<String>,

@@ -11,6 +11,7 @@ use slotsim_rebuild::SavedCatalog;
 use slotsim_state::{Environment, Saveable};
 use slotsim_store::discard_undo_data;
 use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_virtual::GuideState;
 
 /// Saving it stores the values that are equal in several nodes once.
 #[derive(Saveable)]
@@ -18,6 +19,8 @@ pub struct HostPart {
     pub nodes: BTreeMap<NodeId, NodePart>,
     /// From which the nodes' archives are rebuilt.
     pub catalog: SavedCatalog,
+    /// The guiding run of all hosts' nodes, at an earlier time.
+    pub guide_state: Option<GuideState>,
 }
 
 impl HostPart {

@@ -22,9 +22,9 @@ impl<M> Inbox<M> {
         self.0.iter().map(|(_, message)| message)
     }
 
-    /// Returns `Nanos::MAX` if the inbox is empty.
-    pub fn get_first_arrival(&self) -> Nanos {
-        self.0.front().map_or(Nanos::MAX, |&(arrival, _)| arrival)
+    /// Returns `Nanos::MAX` if the inbox has no message with this `index`.
+    pub fn get_arrival(&self, index: usize) -> Nanos {
+        self.0.get(index).map_or(Nanos::MAX, |&(arrival, _)| arrival)
     }
 
     pub fn take_messages_before(&mut self, time: Nanos) -> Vec<M> {

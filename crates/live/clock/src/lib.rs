@@ -3,8 +3,11 @@
 //! A host's [`Scheduler`] knows the earliest unfinished input of each of its nodes, and the messages that wait for them.
 //! The [`Minima`] of all hosts, which [`Rounds`] combines, give the clock's next position. A node whose input is due then
 //! gets a [`Grant`] to run. Other processes read the clock, and limit it, through the [`ClockTable`]. Only that table
-//! involves I/O. `docs/concepts/clock.md` is the manual.
+//! involves I/O. On the guided [`Schedule`] a node also runs ahead of the clock, as far as it has every message that a
+//! virtual run has predicted. `docs/concepts/clock.md` is the manual.
 
+mod entry;
+mod guide;
 mod inbox;
 mod minimum_tree;
 mod rounds;
@@ -12,6 +15,7 @@ mod scheduler;
 mod table;
 mod window;
 
+pub use guide::Mismatch;
 pub use rounds::{RoundMessage, RoundResult, Rounds};
 pub use scheduler::{Grant, Scheduler};
 pub use table::ClockTable;
@@ -38,6 +42,17 @@ impl std::fmt::Display for ClockMode {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.serialize(formatter)
     }
+}
+
+/// How the protocol clock finds the nodes that may run. It changes no result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Schedule {
+    /// A virtual run goes ahead, and says which messages each node must wait for
+    #[default]
+    Guided,
+    /// Nodes advance together, by the least latency of a message
+    Conservative,
 }
 
 /// Returns `CLOCK_MONOTONIC`, which the processes of a host have in common and which no step of the system clock affects.

@@ -1,9 +1,12 @@
 //! Decides which of a host's nodes may run, and how far.
 
-use crate::inbox::Inbox;
-use crate::minimum_tree::{Keys, MinimumTree};
+mod guidance;
+
+use crate::entry::{Activity, Attachment, Entry};
+use crate::minimum_tree::MinimumTree;
 use crate::window::{Minima, Position, Window};
 use borsh::{BorshDeserialize, BorshSerialize};
+use guidance::Guidance;
 use slotsim_types::{Nanos, NodeId};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,44 +20,15 @@ pub struct Grant {
     pub start_time: Nanos,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Attachment {
-    /// The node holds nothing, and loses the messages that arrive.
-    Down,
-    /// The node has no process that could run, and holds the clock at its `start_time`.
-    Starting,
-    Attached,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Activity {
-    Idle,
-    Running,
-    /// The node has a grant, and waits for its disk or its prover.
-    Blocked,
-}
-
-struct Entry<M> {
-    attachment: Attachment,
-    activity: Activity,
-    /// The earliest unfinished input that is not in `inbox`.
-    next_time: Nanos,
-    /// The node needs a further grant by this time, even without an input.
-    report_time: Nanos,
-    start_time: Nanos,
-    inbox: Inbox<M>,
-    /// Increases whenever the node shows that it is not stuck.
-    answer_count: u64,
-    /// The requests of the host that the node has not answered.
-    request_count: usize,
-}
-
 /// `M` is a message, which the scheduler keeps until its arrival is due.
 pub struct Scheduler<M> {
     window: Arc<Window>,
     entries: Vec<Entry<M>>,
     tree: MinimumTree,
     position: Position,
+    guidance: Guidance,
+    /// The latest input with which a grant has begun.
+    front_time: Nanos,
     /// Another host's clock may read up to this time without hearing from this host again.
     promised_time: Nanos,
     start_time: Nanos,
@@ -68,21 +42,13 @@ pub struct Scheduler<M> {
 impl<M> Scheduler<M> {
     /// Every node is down at first. At most `max_running_count` nodes run at once, so that the earliest get the cores.
     pub fn new(window: Arc<Window>, max_running_count: usize) -> Scheduler<M> {
-        let create_entry = |_| Entry {
-            attachment: Attachment::Down,
-            activity: Activity::Idle,
-            next_time: Nanos::MAX,
-            report_time: Nanos::MAX,
-            start_time: 0,
-            inbox: Inbox::new(),
-            answer_count: 0,
-            request_count: 0,
-        };
         Scheduler {
-            entries: (0..window.get_node_count()).map(create_entry).collect(),
+            entries: (0..window.get_node_count()).map(|_| Entry::new()).collect(),
             tree: MinimumTree::new(window.get_node_count()),
             window,
             position: Position::new_before(0),
+            guidance: Guidance::new(0),
+            front_time: -1,
             promised_time: -1,
             start_time: 0,
             woken_nodes: VecDeque::new(),
@@ -101,13 +67,27 @@ impl<M> Scheduler<M> {
         self.position.watermark
     }
 
+    /// Returns the clock's reading, or a later time at which a node has had an input.
+    pub fn get_front_time(&self) -> Nanos {
+        self.position.time.max(self.front_time)
+    }
+
+    /// Returns the time up to which nodes may run. It exceeds the clock's reading only on the guided schedule.
+    pub fn get_permitted_time(&self) -> Nanos {
+        self.position.time.max(self.guidance.time)
+    }
+
+    /// After a mismatch they keep the watermark of every host from passing it.
     pub fn get_minima(&self) -> Minima {
-        self.tree.get_minima()
+        match self.guidance.mismatch {
+            Some(_) => Minima { next_time: self.position.watermark, send_time: self.position.watermark },
+            None => self.tree.get_minima(),
+        }
     }
 
     /// Returns the earliest timestamp that a new input can get. No node of any host has reached it.
     pub fn get_input_time(&self) -> Nanos {
-        (self.position.time.max(self.promised_time) + 1).max(self.start_time)
+        (self.get_permitted_time().max(self.promised_time) + 1).max(self.start_time)
     }
 
     /// Sets the input time after all hosts have agreed that no clock has reached `start_time`.
@@ -115,20 +95,26 @@ impl<M> Scheduler<M> {
         (self.start_time, self.promised_time) = (start_time, self.position.time);
     }
 
-    /// Moves the clock to just before `start_time`. Every node is down afterwards, and has no grant and no messages.
+    /// Moves the clock to just before `start_time`. Every node is down afterwards, and has no grant and no messages. The
+    /// schedule is conservative.
     pub fn rewind_clock(&mut self, start_time: Nanos) {
         self.position = Position::new_before(start_time);
+        (self.guidance, self.front_time) = (Guidance::new(self.guidance.id + 1), start_time - 1);
         self.set_start_time(start_time);
         self.woken_nodes.clear();
         for node in (0..self.entries.len() as u32).map(NodeId) {
             self.detach_node(node);
-            self.update_entry(node, |entry| (entry.start_time, entry.inbox) = (start_time, Inbox::new()));
+            self.update_entry(node, |entry| {
+                let (answer_count, request_count) = (entry.answer_count, entry.request_count);
+                *entry = Entry { start_time, horizon: start_time - 1, answer_count, request_count, ..Entry::new() };
+            });
         }
     }
 
-    /// Returns what the clock would read after [`Scheduler::advance_clock`].
+    /// Returns the permitted time after [`Scheduler::advance_clock`].
     pub fn predict_time(&self, minima: Minima, limit: Nanos) -> Nanos {
-        self.window.compute_position(minima, limit).time.max(self.position.time)
+        let position = self.position.max(self.window.compute_position(minima, limit));
+        position.time.max(self.guidance.compute_time(position, limit))
     }
 
     /// Records that the other hosts are told this host's minima and `limit`.
@@ -140,6 +126,7 @@ impl<M> Scheduler<M> {
     pub fn advance_clock(&mut self, minima: Minima, limit: Nanos) {
         self.position = self.position.max(self.window.compute_position(minima, limit));
         self.promised_time = self.position.time;
+        self.advance_guided_time(limit);
     }
 
     /// Makes the clock wait for the next process of `node`, and returns the time at which that starts.
@@ -150,7 +137,8 @@ impl<M> Scheduler<M> {
             if entry.attachment != Attachment::Starting {
                 (entry.attachment, entry.start_time) = (Attachment::Starting, time);
                 (entry.next_time, entry.report_time) = (time, Nanos::MAX);
-                entry.inbox.take_messages_before(time);
+                entry.take_messages_before(time);
+                entry.guide.remove_send_times_before(time);
             }
             entry.start_time
         })
@@ -168,15 +156,21 @@ impl<M> Scheduler<M> {
     }
 
     pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, message: M) {
-        let watermark = self.position.watermark;
-        self.update_entry(recipient, |entry| {
+        let (watermark, guide_end_time) = (self.position.watermark, self.guidance.end_time);
+        let unpredicted_arrival = self.update_entry(recipient, |entry| {
             if entry.attachment == Attachment::Down {
-                entry.inbox.take_messages_before(watermark);
+                entry.take_messages_before(watermark);
             }
-            if arrival >= entry.start_time {
-                entry.inbox.insert_message(arrival, message);
+            // This verifies the order, whatever was predicted.
+            let is_late = arrival <= entry.horizon;
+            if arrival < entry.start_time {
+                return is_late.then_some(arrival);
             }
+            let is_unpredicted = is_late || arrival <= entry.get_guided_horizon(guide_end_time);
+            entry.inbox.insert_message(arrival, message);
+            is_unpredicted.then_some(arrival).or_else(|| entry.guide.match_messages(&entry.inbox, guide_end_time))
         });
+        self.record_mismatch(recipient, unpredicted_arrival, false);
     }
 
     /// Iterates over the messages that `node` has not been given, earliest first.
@@ -207,6 +201,11 @@ impl<M> Scheduler<M> {
         !self.woken_nodes.is_empty() || self.find_due_node().is_some()
     }
 
+    /// Returns whether the guided schedule has no node that waits for a core.
+    pub fn has_spare_core(&self) -> bool {
+        self.is_guided() && self.guidance.due_nodes.is_empty()
+    }
+
     /// Returns whether no node has a grant or is due for one.
     pub fn is_idle(&self) -> bool {
         self.running_count + self.blocked_count == 0 && self.find_due_node().is_none()
@@ -231,21 +230,33 @@ impl<M> Scheduler<M> {
     }
 
     fn find_due_node(&self) -> Option<NodeId> {
-        (self.running_count < self.max_running_count).then(|| self.tree.find_due_node(&self.position))?
+        if self.running_count >= self.max_running_count || self.guidance.mismatch.is_some() {
+            return None;
+        }
+        // Only an idle host runs a node that the guide does not call for. That moves the watermark past a wrong prediction.
+        let may_run_any = self.running_count == 0 || !self.is_guided();
+        let position = Position { time: self.get_permitted_time(), ..self.position };
+        self.guidance.due_nodes.front().copied().or_else(|| may_run_any.then(|| self.tree.find_due_node(&position))?)
     }
 
     /// Returns a node that may run, with its grant and the messages that arrive up to its horizon.
     pub fn take_grant(&mut self) -> Option<(NodeId, Grant, Vec<M>)> {
-        let can_run = |entry: &Entry<M>| (entry.attachment, entry.activity) == (Attachment::Attached, Activity::Idle);
-        let woken =
-            std::iter::from_fn(|| self.woken_nodes.pop_front()).find(|node| can_run(&self.entries[node.as_usize()]));
-        let node = woken.or_else(|| self.find_due_node())?;
-        let horizon = (self.position.horizon + self.window.get_lookahead(node)).min(self.position.time);
+        let mut woken_nodes = std::iter::from_fn(|| self.woken_nodes.pop_front());
+        let node = woken_nodes.find(|node| self.entries[node.as_usize()].can_run()).or_else(|| self.find_due_node())?;
+        let entry = &self.entries[node.as_usize()];
+        let safe_horizon = (self.position.horizon + self.window.get_lookahead(node)).min(self.position.time);
+        let guided_horizon = entry.get_guided_horizon(self.guidance.end_time).min(self.guidance.time);
+        let (horizon, next_time) = (safe_horizon.max(guided_horizon).max(entry.horizon), entry.get_next_time());
+        self.record_mismatch(node, entry.guide.find_missing_arrival().filter(|&arrival| arrival <= horizon), true);
+        if self.guidance.mismatch.is_some() {
+            return None;
+        }
         self.set_activity(node, Activity::Running);
         let input_time = self.get_input_time();
+        self.front_time = self.front_time.max(next_time.min(horizon));
         Some(self.update_entry(node, |entry| {
-            (entry.next_time, entry.report_time) = (entry.get_next_time().min(input_time), Nanos::MAX);
-            (node, Grant { horizon, start_time: entry.start_time }, entry.inbox.take_messages_before(horizon + 1))
+            (entry.next_time, entry.report_time, entry.horizon) = (next_time.min(input_time), Nanos::MAX, horizon);
+            (node, Grant { horizon, start_time: entry.start_time }, entry.take_messages_before(horizon + 1))
         }))
     }
 
@@ -262,7 +273,10 @@ impl<M> Scheduler<M> {
     pub fn finish_grant(&mut self, node: NodeId, next_time: Nanos) {
         if self.has_open_grant(node) {
             self.set_activity(node, Activity::Idle);
-            self.update_entry(node, |entry| entry.next_time = next_time);
+            self.update_entry(node, |entry| {
+                entry.next_time = next_time;
+                entry.guide.remove_send_times_before(next_time.min(entry.horizon + 1));
+            });
         }
     }
 
@@ -280,25 +294,8 @@ impl<M> Scheduler<M> {
     fn update_entry<T>(&mut self, node: NodeId, change: impl FnOnce(&mut Entry<M>) -> T) -> T {
         let entry = &mut self.entries[node.as_usize()];
         let result = change(entry);
-        self.tree.set_keys(node, entry.get_keys(self.window.get_lookahead(node)));
+        self.tree.set_keys(node, entry.get_keys(self.window.get_lookahead(node), self.guidance.end_time));
+        self.update_due_nodes(node);
         result
-    }
-}
-
-impl<M> Entry<M> {
-    fn get_next_time(&self) -> Nanos {
-        self.next_time.min(self.report_time).min(self.inbox.get_first_arrival()).max(self.start_time)
-    }
-
-    fn get_keys(&self, lookahead: Nanos) -> Keys {
-        let next_time = self.get_next_time();
-        let minima = Minima { next_time, send_time: next_time.saturating_add(lookahead) };
-        match (self.attachment, self.activity) {
-            (Attachment::Down, _) => Keys::NONE,
-            (Attachment::Attached, Activity::Idle) => {
-                Keys { minima, rank: minima.send_time, due_time: next_time, horizon: next_time - lookahead }
-            }
-            _ => Keys { minima, ..Keys::NONE },
-        }
     }
 }

@@ -72,7 +72,7 @@ impl ClockTable {
         unsafe { &*self.memory.as_ptr().cast() }
     }
 
-    /// Returns the clock's reading. No node has handled a later input.
+    /// Returns the clock's reading. Only the guided schedule lets a node handle a later input.
     pub fn get_time(&self) -> Nanos {
         self.get_fields().time.load(SeqCst)
     }
@@ -154,16 +154,14 @@ impl ClockTable {
         self.get_fields().awaited_bound.load(SeqCst)
     }
 
-    /// Returns the latest slot that a node of this host has saved since [`ClockTable::reset_saved_slot`].
+    /// Returns the latest slot that a node of this host has saved before the watermark, since
+    /// [`ClockTable::reset_saved_slot`].
     pub fn get_saved_slot(&self) -> Slot {
         Slot(self.get_fields().saved_slot.load(SeqCst))
     }
 
     pub fn raise_saved_slot(&self, slot: Slot) {
-        // Every node calls it for each grant, and a load leaves the cache line shared.
-        if slot > self.get_saved_slot() {
-            self.get_fields().saved_slot.fetch_max(slot.0, SeqCst);
-        }
+        self.get_fields().saved_slot.fetch_max(slot.0, SeqCst);
     }
 
     pub fn reset_saved_slot(&self) {

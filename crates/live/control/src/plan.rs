@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use slotsim_clock::{ClockMode, ClockTable, get_monotonic_time};
+use slotsim_clock::{ClockMode, ClockTable, Schedule, get_monotonic_time};
 use slotsim_node::Genesis;
 use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
 use slotsim_supervisor::{GenerationId, HostIndex, JoinedHost, Lineage, ProcessId, Replay, Settings};
@@ -48,6 +48,8 @@ pub struct Plan {
     pub host_addresses: Vec<SocketAddr>,
     #[serde(default = "get_unrecorded_clock")]
     pub clock: ClockMode,
+    #[serde(default)]
+    pub schedule: Schedule,
     /// On one machine: where the agent opens the coordinator's table, which outlives it.
     #[serde(default)]
     pub clock_table_path: Option<PathBuf>,

@@ -205,6 +205,8 @@ impl Coordinator<'_> {
                 self.started_at.elapsed().as_secs_f64() + previous_duration.unwrap_or(0) as f64 / SECOND as f64;
             let mut report = create_engine_report(&self.genesis.config, plan.clock, &hosts.states);
             report.failures.extend(hosts.stop_cause.clone());
+            let log = shared_plan.get_copy().log.clone().unwrap_or_default();
+            report.schedule_mismatch_count = log.lineage.iter_mismatches().count() as u64;
             let host_indices = shared_plan.get_copy().list_node_hosts(&self.genesis.config);
             let get_address =
                 |index| shared_plan.get_copy().get_machine_name(index).cloned().unwrap_or("localhost".into());

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotsim_clock::ClockMode;
+use slotsim_clock::{ClockMode, Schedule};
 use slotsim_control::plan::Plan;
 use slotsim_results::{Findings, Progress};
 use slotsim_types::Slot;
@@ -80,6 +80,7 @@ impl LaunchMethod {
 #[derive(Clone, Debug, Default)]
 pub struct Deployment {
     pub clock: ClockMode,
+    pub schedule: Schedule,
     pub hosts: Vec<String>,
     /// The share of the nodes that each of `hosts` runs. Empty for equal shares.
     pub host_weights: Vec<u8>,
@@ -102,6 +103,7 @@ impl Deployment {
     pub(crate) fn create_plan(&self) -> Plan {
         Plan {
             clock: self.clock,
+            schedule: self.schedule,
             hosts: self.hosts.clone(),
             host_weights: self.host_weights.clone(),
             host_timeout: self.host_timeout.unwrap_or(DEFAULT_HOST_TIMEOUT),

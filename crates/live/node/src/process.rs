@@ -157,9 +157,6 @@ impl Process {
         let mut status = node.get_status();
         status.is_ready &= is_custody_verified;
         self.api.publish_status(status);
-        if let Clock::Protocol(table) = &self.clock {
-            table.raise_saved_slot(status.saved_slot);
-        }
         status
     }
 

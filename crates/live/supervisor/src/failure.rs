@@ -25,6 +25,9 @@ pub enum Failure {
     /// An intact part cannot be loaded.
     #[error("the replay failed: {0}")]
     ReplayFailed(String),
+    /// The nodes may have handled inputs after the watermark in a wrong order.
+    #[error("the guiding run differs")]
+    ScheduleMismatch,
 }
 
 #[derive(Default)]

@@ -8,6 +8,7 @@ use slotsim_types::Nanos;
 
 use crate::checkpoint::CheckpointId;
 use crate::entry::Start;
+use crate::failure::Failure;
 use crate::generation::{Generation, GenerationId};
 use crate::settings::HostIndex;
 
@@ -30,6 +31,18 @@ impl Lineage {
             processes.extend(generation.members.values().copied());
             (generation.id, (!is_continued).then_some(start.time))
         }))
+    }
+
+    /// Iterates over the starts that have followed a [`Failure::ScheduleMismatch`].
+    pub fn iter_mismatches(&self) -> impl Iterator<Item = &Start> {
+        let starts = self.generations.iter().map(|(_, start)| &**start);
+        starts.filter(|start| start.failures.contains(&Failure::ScheduleMismatch))
+    }
+
+    /// Returns whether a virtual run can guide the nodes: none has restarted from its disk, and no prediction was wrong.
+    pub fn is_predictable(&self) -> bool {
+        let is_exact = |start: &Start| start.time == 0 || start.get_replay().is_some();
+        self.generations.iter().all(|(_, start)| is_exact(start)) && self.iter_mismatches().next().is_none()
     }
 
     /// Returns the host whose part of `checkpoint` has each node.

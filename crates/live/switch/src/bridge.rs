@@ -16,7 +16,7 @@ use std::{mem, sync::Arc};
 /// Up to this many hosts exchange their reports directly. More form groups.
 const MAX_UNGROUPED_HOST_COUNT: usize = 16;
 
-/// A batch costs a frame for each peer. So until the host reports, its packets wait this long for each member.
+/// A batch costs a frame for each peer. So until the host reports or has a spare core, its packets wait this long for each member.
 const BATCH_DELAY_PER_MEMBER: Duration = Duration::from_micros(500);
 
 /// How often the limits and the pace are read, while the host has a report or packets to send.
@@ -24,6 +24,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A host whose nodes have run for this long in one round reports as soon as that moves the horizon.
 const EARLY_REPORT_DELAY: Duration = Duration::from_millis(10);
+
+/// On the guided schedule, a round only moves the watermark and the limit, and no node waits for it.
+const GUIDED_REPORT_DELAY: Duration = Duration::from_millis(5);
 
 /// While nothing is due, the `paced` clock takes this many rounds a slot.
 const IDLE_ROUNDS_PER_SLOT: Nanos = 120;
@@ -201,8 +204,9 @@ impl HostBridge {
         let minima = state.scheduler.get_minima().merge(waiting_minima);
         let limit = current.find_report_limit(&switch, &state, minima);
         limit.into_iter().for_each(|limit| state.scheduler.promise_minima(limit));
-        let is_batch_due =
-            limit.is_some() || self.batch_sent_at.elapsed() >= BATCH_DELAY_PER_MEMBER * generation.members.len() as u32;
+        let is_batch_due = limit.is_some()
+            || state.scheduler.has_spare_core()
+            || self.batch_sent_at.elapsed() >= BATCH_DELAY_PER_MEMBER * generation.members.len() as u32;
         let packets = if is_batch_due { mem::take(&mut state.outbox) } else { Vec::new() };
         let has_grant = state.scheduler.has_grant();
         drop(state);
@@ -261,10 +265,12 @@ impl CurrentGeneration {
             return None;
         }
         let (settings, time) = (&switch.settings, state.scheduler.get_time());
-        let (table_limit, pace) = (settings.table.get_limit(), state.pace.map_or(Nanos::MAX, |pace| pace.get_limit()));
+        let (table_limit, pace) = (settings.table.get_limit(), state.get_pace_limit());
         let next_time = self.minima.next_time.min(minima.next_time);
         let is_due = if next_time > time {
             table_limit > time && pace >= next_time.min(time + settings.slot_duration / IDLE_ROUNDS_PER_SLOT)
+        } else if state.scheduler.is_guided() && minima.next_time <= state.scheduler.get_permitted_time() {
+            self.round_started_at.elapsed() >= GUIDED_REPORT_DELAY
         } else if state.scheduler.is_idle() || minima.next_time > time {
             minima.next_time != self.minima.next_time || self.round_started_at.elapsed() >= EARLY_REPORT_DELAY
         } else {

@@ -5,21 +5,23 @@ use slotsim_types::Nanos;
 
 /// The pace moves in steps of the slot length divided by this, so that one grant covers several inputs.
 const STEP_DIVISOR: Nanos = 600;
+const GUIDED_STEP_DIVISOR: Nanos = 24;
 
 #[derive(Clone, Copy)]
 pub struct Pace {
     /// The monotonic time at which the clock may read 0.
     origin: Nanos,
-    step: Nanos,
+    slot_duration: Nanos,
 }
 
 impl Pace {
     /// Lets the clock read `start_time` now.
     pub fn start(start_time: Nanos, slot_duration: Nanos) -> Pace {
-        Pace { origin: get_monotonic_time() - start_time, step: (slot_duration / STEP_DIVISOR).max(1) }
+        Pace { origin: get_monotonic_time() - start_time, slot_duration }
     }
 
-    pub fn get_limit(&self) -> Nanos {
-        (get_monotonic_time() - self.origin) / self.step * self.step
+    pub fn get_limit(&self, is_guided: bool) -> Nanos {
+        let step = (self.slot_duration / if is_guided { GUIDED_STEP_DIVISOR } else { STEP_DIVISOR }).max(1);
+        (get_monotonic_time() - self.origin) / step * step
     }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use slotsim_clock::{Grant, Scheduler};
 use slotsim_mapping::MappedData;
 use slotsim_state::Saveable;
-use slotsim_types::{Digest, Nanos, NodeId};
+use slotsim_types::{Digest, Nanos, NodeId, Slot};
 use std::sync::{Arc, OnceLock};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
@@ -122,6 +122,10 @@ pub enum FromNode {
 pub struct NodeReport {
     /// The earliest input that the node has not handled.
     pub next_time: Nanos,
+    /// The latest input that it has handled.
+    pub last_time: Nanos,
+    /// That of the state which it has given its API.
+    pub saved_slot: Slot,
     /// A `disk-full` fault has stopped the node, which has logged that and exits.
     pub has_failed_write: bool,
     /// These two are those of [`slotsim_types::Status`].

@@ -35,6 +35,7 @@ impl Switch {
                 node_hosts: Arc::default(),
                 outbox: Vec::new(),
                 reports: vec![None; node_count],
+                unverified_saves: Default::default(),
                 pace: None,
                 figures: SwitchFigures::default(),
                 rewind_count: 0,

@@ -64,6 +64,8 @@ pub(crate) struct State {
     pub outbox: Vec<Packet>,
     /// The latest report of each node's current process.
     pub reports: Vec<Option<NodeReport>>,
+    /// The slots that nodes have saved, each with a time by which one had. Clients see none before the watermark passes that.
+    pub unverified_saves: BTreeMap<Slot, Nanos>,
     pub pace: Option<Pace>,
     pub figures: SwitchFigures,
     pub rewind_count: u64,
@@ -72,6 +74,10 @@ pub(crate) struct State {
 }
 
 impl State {
+    pub fn get_pace_limit(&self) -> Nanos {
+        self.pace.map_or(Nanos::MAX, |pace| pace.get_limit(self.scheduler.is_guided()))
+    }
+
     /// Queues a packet from a node of this host, whose index is `host_index`.
     pub fn route_packet(&mut self, packet: Packet, host_index: usize) {
         match self.node_hosts[packet.route.to.as_usize()] == host_index {
@@ -215,6 +221,7 @@ impl Switch {
         state.scheduler.rewind_clock(start_time);
         state.outbox.clear();
         state.reports.fill(None);
+        state.unverified_saves.clear();
         (state.rewind_count, state.has_incomplete_packets) = (state.rewind_count + 1, false);
         self.settings.table.raise_time(end_time - 1);
     }
@@ -251,28 +258,48 @@ impl Switch {
     /// Moves the clock of a host that has every node.
     pub(crate) fn advance_local_clock(&self, state: &mut State) {
         if state.generation.as_ref().is_some_and(|generation| generation.members.len() == 1) {
-            let table = &self.settings.table;
-            let limit = state.pace.map_or(Nanos::MAX, |pace| pace.get_limit()).min(table.get_limit());
+            let limit = state.get_pace_limit().min(self.settings.table.get_limit());
             let minima = state.scheduler.get_minima();
             self.advance_clock(state, minima, limit);
         }
     }
 
+    /// Records when the first node or the clock reaches a slot.
+    pub(crate) fn record_slot_start(&self, state: &State) {
+        let SwitchSettings { table, slot_duration, .. } = &self.settings;
+        let [first, last] =
+            [Scheduler::get_time, Scheduler::get_front_time].map(|get| get(&state.scheduler) / slot_duration);
+        let slots = (first as u64..=last as u64).map(Slot).filter(|&slot| table.find_slot_start(slot).is_none());
+        slots.for_each(|slot| table.record_slot_start(slot, get_monotonic_time()));
+    }
+
+    pub(crate) fn record_save(&self, state: &mut State, NodeReport { saved_slot, last_time, .. }: NodeReport) {
+        if saved_slot > self.settings.table.get_saved_slot() && state.generation.is_some() {
+            let time = state.unverified_saves.entry(saved_slot).or_insert(last_time);
+            *time = last_time.min(*time);
+            self.publish_saves(state);
+        }
+    }
+
+    fn publish_saves(&self, state: &mut State) {
+        let watermark = state.scheduler.get_watermark();
+        let saves = state.unverified_saves.extract_if(.., |_, time| *time < watermark);
+        saves.for_each(|(slot, _)| self.settings.table.raise_saved_slot(slot));
+    }
+
     /// Moves the clock, and publishes it in the table.
     pub(crate) fn advance_clock(&self, state: &mut State, minima: Minima, limit: Nanos) {
-        let (scheduler, SwitchSettings { table, slot_duration, on_barrier, .. }) =
-            (&mut state.scheduler, &self.settings);
+        let (scheduler, SwitchSettings { table, on_barrier, .. }) = (&mut state.scheduler, &self.settings);
         let (previous_time, previous_watermark) = (scheduler.get_time(), scheduler.get_watermark());
         scheduler.advance_clock(minima, limit.max(previous_time));
         let (time, watermark) = (scheduler.get_time(), scheduler.get_watermark());
-        if time.div_euclid(*slot_duration) > previous_time.div_euclid(*slot_duration) {
-            table.record_slot_start(Slot((time / slot_duration) as u64), get_monotonic_time());
-        }
         if time > previous_time {
+            self.record_slot_start(state);
             table.raise_reached_time(time);
         }
         if watermark > previous_watermark {
             table.raise_watermark(watermark);
+            self.publish_saves(state);
             if watermark >= table.get_barrier() {
                 on_barrier();
             }

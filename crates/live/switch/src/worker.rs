@@ -71,7 +71,9 @@ impl Switch {
         }
         state.scheduler.finish_grant(node, report.next_time);
         state.reports[node.as_usize()] = Some(report);
-        if self.bridge.is_some() && (was_outbox_empty != state.outbox.is_empty() || state.scheduler.is_idle()) {
+        self.record_save(state, report);
+        let has_batch = !state.outbox.is_empty() && (was_outbox_empty || state.scheduler.has_spare_core());
+        if self.bridge.is_some() && (has_batch || state.scheduler.is_idle()) {
             self.send_event(BridgeEvent::Changed);
         }
     }
@@ -82,6 +84,7 @@ impl Switch {
             self.advance_local_clock(&mut state);
             let Some((node, grant, packets)) = state.scheduler.take_grant() else { return };
             state.figures.grant_count += 1;
+            self.record_slot_start(&state);
             let port = &self.ports[node.as_usize()];
             let epoch = port.epoch.load(Ordering::SeqCst);
             let needs_help = grant_count % GRANTS_PER_WAKE == 0 && state.scheduler.has_grant();

@@ -9,15 +9,19 @@ use std::process::{Command, Stdio};
 use std::thread;
 
 const CHECKPOINT_INTERVALS: [&str; 3] = ["100ms", "300ms", "2s"];
+const SCHEDULES: [&str; 4] = ["guided", "guided", "guided", "conservative"];
 
 /// Runs the scenario in `text` on the virtual engine, and on the live engine of the `slotsim` program at `executable`.
-/// The live run takes frequent checkpoints, and loses node processes.
+/// The live run draws a schedule, takes frequent checkpoints, and loses node processes.
 /// Fails unless their rows, their `model_digest` and their exit statuses are equal.
 pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure> {
     let (scenario, expected) = run_scenario(text)?;
     let (summary, rows) = run_live(text, executable, scenario.get_settings().seed, expected.rows.len())?;
     if summary.disturbed_from_slot.is_some() {
         return Err(Failure::LiveRun(format!("a replay has failed:\n{summary}")));
+    }
+    if summary.schedule_mismatch_count > 0 {
+        return Err(Failure::LiveRun(format!("the guiding run has differed:\n{summary}")));
     }
     let describe_totals = |summary: &Summary| {
         format!("model_digest {:?} and exit status {}", summary.model_digest, summary.get_exit_status())
@@ -40,7 +44,8 @@ fn run_live(text: &str, executable: &Path, seed: u64, slot_count: usize) -> Resu
     let mut command = Command::new(executable);
     command.arg("run").arg(case_path).args(["--engine", "live", "--clock", "fast", "--output"]).arg(&output_directory);
     let interval = CHECKPOINT_INTERVALS[derive_index(seed, "checkpoint-interval", &[], CHECKPOINT_INTERVALS.len())];
-    command.args(["--checkpoint-interval", interval]).stdin(Stdio::null());
+    let schedule = SCHEDULES[derive_index(seed, "schedule", &[], SCHEDULES.len())];
+    command.args(["--checkpoint-interval", interval, "--schedule", schedule]).stdin(Stdio::null());
     let output = thread::scope(|scope| {
         let run = scope.spawn(|| command.output());
         kill_node_processes(&output_directory, seed, slot_count, || run.is_finished());

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, PendingEvent, ScheduledEvent, Storage};
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{
-    Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Slot, Snapshot, StoredState, Write,
+    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Slot, Snapshot, StoredState, Write,
 };
 use std::{convert::Infallible, sync::Arc};
 
@@ -35,6 +35,8 @@ pub struct WorkerEngine<'a> {
     pub observer: Option<Observer<'a>>,
     /// The bytes and the messages that each machine has sent during the slot.
     pub(super) sent_counts: Vec<(u64, u64)>,
+    /// Increases with each message to another node, and with each proof.
+    pub(super) send_count: u64,
 }
 
 impl<'a> WorkerEngine<'a> {
@@ -61,6 +63,7 @@ impl<'a> WorkerEngine<'a> {
             collector,
             observer,
             sent_counts: vec![(0, 0); placement.workers[index].len()],
+            send_count: 0,
         }
     }
 
@@ -133,6 +136,7 @@ impl Engine for WorkerEngine<'_> {
     #[inline(always)]
     fn schedule_message(&mut self, to: NodeId, time: Nanos, order: u64, kind: EventKind) -> &mut Input {
         let location = self.locations[to.as_usize()];
+        self.send_count += 1;
         if location.get_worker() == self.index {
             self.schedule.push(time, order, location.get_node_index(), kind)
         } else {
@@ -165,6 +169,11 @@ impl Engine for WorkerEngine<'_> {
 
     fn create_node(&mut self, id: NodeId) -> Box<dyn Node> {
         self.setup.create_node(id)
+    }
+
+    fn start_proof(&mut self, _block: BlockRef, _cpu_time: Nanos) -> Result<(), Infallible> {
+        self.send_count += 1;
+        Ok(())
     }
 
     #[inline(always)]

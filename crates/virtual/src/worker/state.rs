@@ -27,6 +27,7 @@ impl Worker<'_> {
             collector: _,
             observer: _,
             sent_counts: _,
+            send_count: _,
         } = engine;
         assert!(outboxes.iter().all(|outbox| outbox.keys.is_empty()), "`outboxes` must be delivered before a save");
         let mut keys = vec![Vec::new(); machines.len()];

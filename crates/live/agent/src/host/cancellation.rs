@@ -22,11 +22,15 @@ impl CancellationGuard {
 }
 
 impl CancellationToken {
+    pub fn is_cancelled(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+
     /// Repeats `operation` until it succeeds. After the cancellation it returns the last error.
     pub fn retry_operation<T>(&self, mut operation: impl FnMut() -> Result<T>) -> Result<T> {
         loop {
             match operation() {
-                Err(_) if self.0.strong_count() > 0 => sleep(RETRY_INTERVAL),
+                Err(_) if !self.is_cancelled() => sleep(RETRY_INTERVAL),
                 result => return result,
             }
         }

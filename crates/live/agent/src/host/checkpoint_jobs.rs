@@ -12,6 +12,7 @@ use slotsim_store::{discard_undo_data, sync_checkpoint};
 use slotsim_supervisor::{CheckpointPlan, Input, Party};
 use slotsim_switch::Switch;
 use slotsim_types::{Nanos, NodeId};
+use slotsim_virtual::GuideState;
 
 use super::cancellation::CancellationToken;
 use super::jobs::JobContext;
@@ -24,6 +25,7 @@ pub struct CheckpointNodes {
     pub running: Vec<NodeId>,
     /// Whether a failed write has stopped each.
     pub stopped: BTreeMap<NodeId, bool>,
+    pub guide_state: Option<GuideState>,
 }
 
 impl JobContext {
@@ -35,7 +37,8 @@ impl JobContext {
         };
         let mut parts = save_running_nodes(switch, &nodes.running, time)?;
         parts.extend(nodes.stopped.par_iter().map(save_node).collect::<Result<Vec<_>>>()?);
-        Ok(HostPart { nodes: parts, catalog: self.get_rebuilder()?.save_catalog(time)? })
+        let catalog = self.get_rebuilder()?.save_catalog(time)?;
+        Ok(HostPart { nodes: parts, catalog, guide_state: nodes.guide_state.clone() })
     }
 
     /// Makes `part` and what it refers to durable, and copies it to its other holders.
@@ -44,7 +47,7 @@ impl JobContext {
             sync_checkpoint(&self.layout.get_node_arguments(&self.config, node).data_directory)
         })?;
         let (owner, state) = (Party::Host(self.host_index), SavedState::new(&part));
-        let HostPart { nodes, catalog } = part;
+        let HostPart { nodes, catalog, .. } = part;
         drop(nodes);
         let (identity, previous_encoder) = (compute_identity(&self.config)?, self.part_encoder.lock().take());
         let mut encoder = previous_encoder.unwrap_or_else(|| PartEncoder::new(self.layout.get_root(), identity));

@@ -9,6 +9,7 @@ mod cancellation;
 mod checkpoint_jobs;
 mod clock;
 mod directory;
+mod guide;
 mod inventory;
 mod jobs;
 mod join;

@@ -13,6 +13,7 @@ use slotsim_store::{can_rewind_store, list_checkpoint_times};
 use slotsim_supervisor::{Checkpoint, CheckpointId, Failure, GenerationId, Input, Lineage, Party, Replay};
 use slotsim_switch::Switch;
 use slotsim_types::NodeId;
+use slotsim_virtual::GuideState;
 
 use super::jobs::JobContext;
 use crate::host_part::HostPart;
@@ -21,7 +22,7 @@ use crate::part_transfer::{create_part_id, fetch_part};
 /// The result of the preparation of a replay.
 pub enum Preparation {
     /// Genesis has no parts.
-    Ready(BTreeMap<NodeId, NodePart>),
+    Ready(BTreeMap<NodeId, NodePart>, Option<GuideState>),
     /// No source has supplied a part, so another generation must find out who still has it.
     PartUnavailable,
     Failed(Failure),
@@ -66,7 +67,7 @@ impl JobContext {
         let (generation, start) = lineage.generations.last().context("the lineage is empty")?;
         let replay = start.get_replay().context("the generation has no replay")?;
         let (checkpoint, node_hosts) = (replay.checkpoint.id, lineage.list_node_hosts_at(replay.checkpoint.id));
-        let (mut parts, mut catalogs) = (BTreeMap::new(), Vec::new());
+        let (mut parts, mut catalogs, mut guide_state) = (BTreeMap::new(), Vec::new(), None);
         let owners = BTreeSet::from_iter(nodes.iter().map(|node| Party::Host(node_hosts[node.as_usize()])));
         for &owner in owners.iter().filter(|_| checkpoint != CheckpointId::GENESIS) {
             if !self.fetch_missing_part(replay, owner) {
@@ -76,6 +77,7 @@ impl JobContext {
             match HostPart::read(&self.parts, id) {
                 Ok(mut part) => {
                     parts.extend(nodes.iter().filter_map(|node| part.nodes.remove_entry(node)));
+                    guide_state = guide_state.or(part.guide_state);
                     catalogs.push((part.catalog, move |directory: &Path| self.parts.restore_files(id, directory)));
                 }
                 Err(_) if !self.has_part(&replay.checkpoint, owner) => return Ok(Preparation::PartUnavailable),
@@ -108,7 +110,7 @@ impl JobContext {
             // A lost stamp does not show whether a fault had left the node unrepaired.
             self.stores.adopt_store(node, generation.id, loss.is_some() || replay.outdated_nodes.contains(&node))
         })?;
-        Ok(Preparation::Ready(parts))
+        Ok(Preparation::Ready(parts, guide_state))
     }
 
     /// Makes the replayed stores of `nodes` durable. Only the replay has applied the disk modes of `restarts`. Returns

@@ -32,7 +32,7 @@ pub fn list_replayed_failures(
         let failed_nodes = start.failures.iter().filter_map(|failure| match *failure {
             Failure::NodeKilled(node) | Failure::NodeCrashed(node) => Some((FailureKind::NodeExit, node)),
             Failure::NodeHung(node) => Some((FailureKind::NodeTimeout, node)),
-            Failure::ReplayDiffers(_) | Failure::ReplayFailed(_) => None,
+            Failure::ReplayDiffers(_) | Failure::ReplayFailed(_) | Failure::ScheduleMismatch => None,
         });
         let lost_nodes = start
             .losses

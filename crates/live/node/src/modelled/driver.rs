@@ -201,7 +201,8 @@ impl<'a> ModelDriver<'a> {
             process.api.set_paused(self.state.machine.is_paused());
             self.has_unpublished_state = false;
         }
-        release_messages(process, connection, outbox, NodeReport { next_time, ..NodeReport::default() })
+        let report = NodeReport { next_time, last_time: self.state.now, ..NodeReport::default() };
+        release_messages(process, connection, outbox, report)
     }
 
     /// Like [`ModelDriver::send_report`] for a node that [is stopped](ModelDriver::is_stopped).
@@ -222,7 +223,7 @@ impl<'a> ModelDriver<'a> {
         connection.report_wait()?;
         store.close_sealed()?;
         let (next_time, has_failed_write) = (now.max(process.replay_end_time), machine.has_failed_write());
-        Ok((process, connection, NodeReport { next_time, has_failed_write, ..NodeReport::default() }))
+        Ok((process, connection, NodeReport { next_time, last_time: now, has_failed_write, ..NodeReport::default() }))
     }
 
     fn is_obsolete_timer(&self, event: &PendingEvent) -> bool {
@@ -243,6 +244,7 @@ fn release_messages(
     mut report: NodeReport,
 ) -> Result<NodeReport, NodeError> {
     (report.is_caught_up, report.is_ready) = (process.published_status.is_caught_up, process.published_status.is_ready);
+    report.saved_slot = process.published_status.saved_slot;
     let messages = outbox.drain(..).map(|(route, input)| match input {
         Input::Message { message, .. } => (route, message),
         _ => unreachable!("the model sends only messages"),

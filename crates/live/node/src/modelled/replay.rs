@@ -44,7 +44,7 @@ impl<'a> ModelDriver<'a> {
         process: &'a mut Process,
         connection: &'a mut SwitchConnection,
         open_store: Option<Store>,
-        Replay { start_time, end_time, part, is_store_lost, generation }: Replay,
+        Replay { start_time, end_time, part, is_store_lost, is_unverified, generation }: Replay,
     ) -> Result<ModelDriver<'a>, NodeError> {
         let schedule = process.environment.get_schedule();
         let is_crashed = schedule.find_crash_mode(process.id, end_time - 1).is_some();
@@ -57,12 +57,13 @@ impl<'a> ModelDriver<'a> {
         let loaded = part.map(|part| load_state(process, &part.state, start_time));
         let (files, states) = loaded.transpose().map_err(NodeError::InvalidCheckpoint)?.unzip();
         let (checkpoint, early_entries) = files.map(|files| (files.store, files.early_entries)).unzip();
+        let is_compared = !is_store_lost && !is_unverified;
         let log =
-            process.replayed_log.insert(ReplayedLog::open(&process.arguments.event_log, start_time, !is_store_lost)?);
+            process.replayed_log.insert(ReplayedLog::open(&process.arguments.event_log, start_time, is_compared)?);
         early_entries.into_iter().flatten().for_each(|entry| log.append_entry(entry));
         process.arguments.generation = Some(generation);
         let (arguments, config, checkpoint) = (&process.arguments, process.config.clone(), checkpoint.as_ref());
-        let store = match open_store {
+        let mut store = match open_store {
             Some(mut store) => store.rewind(checkpoint).map(|()| store)?,
             None => {
                 let external_paths = ExternalPaths {
@@ -73,6 +74,9 @@ impl<'a> ModelDriver<'a> {
                 Store::open_for_replay(&arguments.data_directory, config, process.id, external_paths, checkpoint)?
             }
         };
+        if is_unverified {
+            store.skip_replay_comparison();
+        }
 
         let driver = match states {
             Some((state, engine_state)) => {

@@ -19,6 +19,8 @@ pub struct Replay {
     pub part: Option<NodePart>,
     /// Whether the node's files may be those of another timeline, so that the replay is not compared with its event log.
     pub is_store_lost: bool,
+    /// Whether the node may have handled inputs in a wrong order, so that the replay replaces its files without a comparison.
+    pub is_unverified: bool,
     pub generation: RunGeneration,
 }
 

@@ -24,7 +24,7 @@ use std::{mem, path::Path, sync::Arc};
 
 pub(super) struct Replay {
     pub durable_archive: Archive,
-    /// `None` if the log ends before the checkpoint.
+    /// `None` if the log ends before the checkpoint, or is not compared.
     durable_history: Option<History>,
     /// The replay has reached `durable_history`.
     is_verified: bool,
@@ -111,6 +111,11 @@ impl Store {
         self.archive.layout.set_snapshot_slot(self.snapshot_custody.get_certified_slot());
         self.state.report_extent(&self.archive.layout)?;
         self.initialize_archive()
+    }
+
+    /// Lets the replay replace the durable store, whatever that has written since the checkpoint.
+    pub fn skip_replay_comparison(&mut self) {
+        self.get_replay().durable_history = None;
     }
 
     /// Replays the disk fault at `time`, after [`Store::discard_staged_commits`].

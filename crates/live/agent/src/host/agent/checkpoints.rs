@@ -54,6 +54,7 @@ impl Agent {
             }
         }
         self.saving_checkpoint = Some(plan.id);
+        nodes.guide_state = self.guide.as_ref().and_then(|guide| guide.find_state(plan.id.time));
         let (context, events) = (self.context.clone(), self.event_sender.clone());
         let (switch, token) = (clock.switch.clone(), self.checkpoint_guard.create_token());
         thread::spawn(move || {

@@ -208,6 +208,7 @@ impl Agent {
             // The checker needs the earlier events of this host before its limit lets another round end.
             clock.table.raise_watermark(start.time);
             remove_checkpoints(&context.layout, &context.config, context.host_index, &nodes);
+            self.start_guide(lineage, None);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod checkpoints;
 mod disk_faults;
 mod exits;
 mod generations;
+mod guidance;
 mod protocol_clock;
 mod readiness;
 mod replay;
@@ -34,6 +35,7 @@ use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{MILLISECOND, Nanos, NodeId};
 
 use super::cancellation::CancellationGuard;
+use super::guide::Guide;
 use super::jobs::{JobContext, NodeProcess, find_broken_seal};
 use super::load::LoadMeter;
 use super::node::{ActiveFaults, HostedNode, NodeState, RestartBlocker, RunningNode};
@@ -130,6 +132,8 @@ pub struct Agent {
     /// On the protocol clock: set from a failure or a fence until the next generation. No node starts meanwhile.
     is_halted: bool,
     replay: Option<ActiveReplay>,
+    /// `None` on the conservative schedule, and while the clock is halted.
+    guide: Option<Guide>,
     failure_counts: BTreeMap<NodeId, FailureCount>,
     complete_checkpoint: CheckpointId,
     /// The checkpoint from which this host has last asked for a replay because too few shards remained.
@@ -198,6 +202,7 @@ impl Agent {
             pending_generation: None,
             is_halted: false,
             replay: None,
+            guide: None,
             failure_counts: BTreeMap::new(),
             complete_checkpoint: CheckpointId::GENESIS,
             shortage_checkpoint: None,

@@ -28,6 +28,7 @@ impl Agent {
         {
             self.request_recovery();
         }
+        self.update_guide(clock);
         if !self.is_halted {
             self.nodes.values_mut().for_each(|node| node.update_attachment(&clock.switch));
             if self.replay.is_none() {
@@ -43,7 +44,7 @@ impl Agent {
     pub(super) fn halt_clock(&mut self) {
         if let Some(clock) = &self.context.clock {
             clock.switch.end_generation();
-            (self.is_halted, self.pending_generation) = (true, None);
+            (self.is_halted, self.pending_generation, self.guide) = (true, None, None);
             (self.planned_checkpoint, self.saving_checkpoint, self.checkpoint_guard) = Default::default();
             self.postpone_disk_faults();
         }

@@ -96,7 +96,9 @@ impl Agent {
         replay.phase = ReplayPhase::Running;
         match preparation {
             _ if self.is_halted => {}
-            Preparation::Ready(mut parts) => {
+            Preparation::Ready(mut parts, guide_state) => {
+                let log = self.plan.log.clone().expect("the host is admitted");
+                let is_unverified = log.lineage.iter_mismatches().any(|start| start.time > replay.start_time);
                 for node in self.nodes.values_mut() {
                     let report = self.context.stores.get_report(node.id);
                     let GenerationId { number, id } = report.map_or(replay.generation, |it| it.version.generation);
@@ -106,9 +108,11 @@ impl Agent {
                         end_time: replay.end_time,
                         part: parts.remove(&node.id),
                         is_store_lost: replay.lost_nodes.contains(&node.id),
+                        is_unverified,
                         generation: (number, id),
                     });
                 }
+                self.start_guide(&log.lineage, guide_state);
             }
             Preparation::PartUnavailable => self.request_recovery(),
             Preparation::Failed(failure) => self.report_failure(failure),
