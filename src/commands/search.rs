@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
 use slotsim_scenario::Overrides;
 use slotsim_search::{Constraint, Direction, ExecutionOptions, Goal, Progress, Search, SearchOptions, Variable};
-use slotsim_sweep::Metric;
+use slotsim_sweep::{Metric, Retention};
 
 use crate::engine::{INCOMPLETE, register_interrupt};
 use crate::progress::create_bar;
@@ -53,6 +53,9 @@ pub struct Arguments {
     /// Runs at a time, each on one thread [default: the number of cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Writes every run under runs/. With `summary`, a run that violates nothing keeps only its summary [default: no files]
+    #[arg(long = "keep", value_name = "all|summary", value_parser = str::parse::<Retention>)]
+    retention: Option<Retention>,
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
@@ -69,6 +72,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         assignments,
         output,
         threads,
+        retention,
     } = arguments;
     let direction = if minimize.is_some() { Direction::Minimize } else { Direction::Maximize };
     let objective = minimize.or(maximize).expect("clap requires one of the two");
@@ -100,8 +104,8 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         }
         Progress::SlotFinished => bar.inc(1),
     };
-    let result =
-        search.execute(&output_directory, ExecutionOptions { thread_count, interrupt: &interrupt, on_progress });
+    let result = search
+        .execute(&output_directory, ExecutionOptions { thread_count, retention, interrupt: &interrupt, on_progress });
     bar.finish_and_clear();
     Ok(match result {
         Ok((text, exit_status)) => {

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, ensure};
 use slotsim_results::{Error, RunDirectory, Summary, lock_directory};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_sweep::{
-    ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, Run, Runner, Share, SweepDirectory, SweepResults,
-    describe_exit_status,
+    ArrayLayout, ArrayTask, Dimension, Grid, GridOptions, Metric, Retention, Run, Runner, Share, SweepDirectory,
+    SweepResults, describe_exit_status,
 };
 
 use crate::engine::{Engine, INCOMPLETE, register_interrupt};
@@ -50,10 +50,29 @@ pub struct Arguments {
     /// array, or else 0/1]
     #[arg(long, value_name = "INDEX/COUNT", value_parser = str::parse::<Share>)]
     share: Option<Share>,
+    /// The metrics to print. The tables and the report have all [default: the shares of the outcomes]
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',', value_parser = Metric::find_by_name)]
+    metrics: Vec<&'static Metric>,
+    /// The files to keep of each run that violates nothing. The tables are the same with `summary`
+    #[arg(long = "keep", value_name = "all|summary", default_value = "all", value_parser = str::parse::<Retention>)]
+    retention: Retention,
 }
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { scenario, dimensions, seeds, seed, output, engine, slots, assignments, threads, share } = arguments;
+    let Arguments {
+        scenario,
+        dimensions,
+        seeds,
+        seed,
+        output,
+        engine,
+        slots,
+        assignments,
+        threads,
+        share,
+        metrics,
+        retention,
+    } = arguments;
     let array_task = if share.is_none() { ArrayTask::from_environment(|name| std::env::var(name).ok())? } else { None };
     let grid = Grid::new(GridOptions {
         scenario: &scenario,
@@ -85,15 +104,22 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     // Every share writes to one file system, so the unfinished runs of all must fit.
     let unfinished_runs = directory.list_unfinished_runs(&grid.get_manifest().list_runs())?;
     let point_bytes = estimate_point_bytes(&grid, engine, &path)?;
-    let mut disk_bytes = 0u64;
+    let (mut kept_bytes, mut max_removed_bytes) = (0u64, 0);
     for &run in &unfinished_runs {
-        let catch_up_bytes = slotsim_sweep::estimate_catch_up_bytes(&grid, run)?;
-        disk_bytes = disk_bytes.saturating_add(point_bytes[run.point_index]).saturating_add(catch_up_bytes);
+        let (full_bytes, reduced_bytes) = point_bytes[run.point_index];
+        let full_bytes = full_bytes.saturating_add(slotsim_sweep::estimate_catch_up_bytes(&grid, run)?);
+        let run_bytes = if retention == Retention::All { full_bytes } else { reduced_bytes.min(full_bytes) };
+        kept_bytes = kept_bytes.saturating_add(run_bytes);
+        max_removed_bytes = max_removed_bytes.max(full_bytes - run_bytes);
     }
+    // A run has all of its files until it finishes.
+    let concurrent_run_count = thread_count.saturating_mul(share.get_count()).min(unfinished_runs.len());
+    let disk_bytes = kept_bytes.saturating_add(max_removed_bytes.saturating_mul(concurrent_run_count as u64));
     slotsim_sweep::check_disk_space(&path, unfinished_runs.len(), disk_bytes)?;
     create_files(&directory, array_layout)?;
 
     let runs = share.select_items(grid.get_manifest().list_runs());
+    runs.iter().try_for_each(|&run| directory.reduce_run(run, retention))?;
     let pending = directory.list_unfinished_runs(&runs)?;
     let slot_count = pending.iter().map(|&run| grid.get_slot_count(run)).sum();
     let share_text = if share == Share::ALL { String::new() } else { format!(" in share {share}") };
@@ -112,11 +138,11 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     }
     let interrupt = register_interrupt()?;
     let progress = SweepProgress::new(pending.len(), slot_count);
-    let runner = EngineRunner { engine, grid: &grid, interrupt: &interrupt, progress };
+    let runner = EngineRunner { engine, retention, grid: &grid, interrupt: &interrupt, progress };
     slotsim_sweep::execute_runs(&grid, &directory, &pending, thread_count, &interrupt, &runner);
     runner.progress.clear();
 
-    Ok(write_results(&directory, &runs)
+    Ok(write_results(&directory, &runs, &metrics, retention)
         .unwrap_or_else(|error| {
             eprintln!("error: {error:#}");
             INCOMPLETE
@@ -124,18 +150,19 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
         .into())
 }
 
-/// Returns the disk space of one run of each point. On the live engine each point must pass the preflight.
-fn estimate_point_bytes(grid: &Grid, engine: Engine, path: &Path) -> Result<Vec<u64>> {
+/// Returns the disk space of a full and of a reduced run of each point. On the live engine each point must pass the preflight.
+fn estimate_point_bytes(grid: &Grid, engine: Engine, path: &Path) -> Result<Vec<(u64, u64)>> {
     let manifest = grid.get_manifest();
     let estimate_bytes = |point_index| {
         let scenario = grid.create_scenario(Run { point_index, seed: manifest.first_seed })?;
         let result_bytes = slotsim_results::estimate_result_bytes(&scenario);
+        let reduced_bytes = slotsim_sweep::estimate_reduced_bytes(&scenario);
         if engine == Engine::Virtual {
-            return Ok(result_bytes);
+            return Ok((result_bytes, reduced_bytes));
         }
         let node_bytes = live::estimate_sweep_run_bytes(scenario, path)
             .with_context(|| format!("in the runs with {}", manifest.describe_point(point_index)))?;
-        Ok(result_bytes + node_bytes)
+        Ok((result_bytes + node_bytes, reduced_bytes))
     };
     (0..manifest.get_point_count()).map(estimate_bytes).collect()
 }
@@ -147,20 +174,20 @@ fn create_files(directory: &SweepDirectory, array_layout: Option<ArrayLayout>) -
 }
 
 /// Writes the tables and the report if every share has finished, and returns the exit status of `runs`.
-fn write_results(directory: &SweepDirectory, runs: &[Run]) -> Result<u8> {
+fn write_results(directory: &SweepDirectory, runs: &[Run], metrics: &[&Metric], retention: Retention) -> Result<u8> {
     let _lock = directory.lock_files()?;
     let manifest = directory.get_manifest();
     let unfinished_runs = directory.list_unfinished_runs(&manifest.list_runs())?;
     if unfinished_runs.is_empty() {
         for run in manifest.list_runs() {
-            if let Err(error) = write_missing_report(&directory.get_run_path(run)) {
+            if let Err(error) = write_missing_report(&directory.get_run_path(run), retention) {
                 eprintln!("warning: cannot write the report: {error:#}");
             }
         }
         let results = SweepResults::read(directory)?;
         slotsim_sweep::write_tables(directory, &results)?;
         let report_path = slotsim_report::write_sweep_report(directory, &results)?;
-        println!("{}", slotsim_sweep::format_results(manifest, &results));
+        println!("{}", slotsim_sweep::format_results(manifest, &results, metrics));
         print!("{}", slotsim_sweep::format_violations(directory, &manifest.list_runs())?);
         println!(
             "tables  {}, means.csv, differences.csv, and each as Parquet",
@@ -183,20 +210,27 @@ fn write_results(directory: &SweepDirectory, runs: &[Run]) -> Result<u8> {
 }
 
 /// A run is complete before its report exists, so a failure in between leaves a finished run without one.
-fn write_missing_report(run_path: &Path) -> Result<()> {
+fn write_missing_report(run_path: &Path, retention: Retention) -> Result<()> {
     if !run_path.join(slotsim_report::REPORT_FILE).exists() {
+        let directory = RunDirectory::open_summary(run_path)?;
+        if !retention.keeps_files(&directory.read_summary()?) {
+            return Ok(());
+        }
         let _lock = match lock_directory(run_path) {
             // The holder of the lock writes the report.
             Err(Error::InUse(_)) => return Ok(()),
             result => result?,
         };
-        slotsim_report::write_sweep_run_report(&RunDirectory::open(run_path)?)?;
+        if !directory.is_reduced() {
+            slotsim_report::write_sweep_run_report(&directory)?;
+        }
     }
     Ok(())
 }
 
 struct EngineRunner<'a> {
     engine: Engine,
+    retention: Retention,
     grid: &'a Grid,
     interrupt: &'a Arc<AtomicBool>,
     progress: SweepProgress,
@@ -220,8 +254,14 @@ impl Runner for EngineRunner<'_> {
             }
             Engine::Live => live::execute_sweep_run(scenario, directory, self.interrupt, &self.progress, advance_to)?,
         };
-        slotsim_report::write_sweep_run_report(directory)?;
+        if self.retention.keeps_files(&summary) {
+            slotsim_report::write_sweep_run_report(directory)?;
+        }
         Ok(summary)
+    }
+
+    fn get_retention(&self) -> Retention {
+        self.retention
     }
 
     fn handle_result(&self, run: Run, result: Result<Option<Summary>>) {

@@ -81,3 +81,21 @@ fn names_the_fault_that_slots_dropped() {
         .execute("search small.toml --slots 20 --maximize faults.0.probability=50%,100% --subject-to noop_percent<30");
     assert_output(&output, 0, "Not injected: --slots dropped vanish in slots 99");
 }
+
+#[test]
+fn keep_summary_changes_no_trial_and_keeps_violating_runs() {
+    let workspace = Workspace::new(8, "faults = [{ kind = 'split-view', recipients = 0, slots = '4' }]");
+    let command = "search small.toml --maximize late_proof_accepted_percent --seeds 2 \
+        --vary protocol.voting_rule=view-merge,view-merge-unsigned";
+    assert_output(&workspace.execute(&format!("{command} --output memory")), 1, "");
+    assert_output(&workspace.execute(&format!("{command} --output out --keep summary")), 1, "");
+    let [expected, table] =
+        ["memory/trials.csv", "out/trials.csv"].map(|name| fs::read_to_string(workspace.get_path(name)).unwrap());
+    assert_eq!(table, expected);
+    assert!(!workspace.get_path("memory/runs").exists());
+    for (number, line) in table.lines().enumerate().skip(1) {
+        let path = workspace.get_path(&format!("out/runs/trial-{number:05}"));
+        assert!(path.join("summary.json").exists());
+        assert_eq!(path.join("evidence.bin").exists(), line.ends_with("validity"), "{line}");
+    }
+}

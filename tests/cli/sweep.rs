@@ -147,3 +147,67 @@ fn repeat_writes_the_report_of_a_finished_run_that_has_none() {
     assert_output(&workspace.execute(command), 0, "1 already finished");
     assert!(fs::read(&path).unwrap() == expected);
 }
+
+fn list_file_names(path: &Path) -> Vec<String> {
+    let mut names =
+        Vec::from_iter(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()));
+    names.sort();
+    names
+}
+
+const REDUCED_FILE_NAMES: [&str; 5] = ["lock", "manifest.json", "metrics.json", "scenario.toml", "summary.json"];
+
+#[test]
+fn keep_summary_changes_no_table_and_keeps_violating_runs() {
+    let faults = r#"faults = [{ kind = "split-view", recipients = 0, slots = "4" }, { kind = "vanish", slots = "5-40", probability = 0.3 }]"#;
+    let workspace = Workspace::new(40, faults);
+    let command = "sweep small.toml --vary protocol.voting_rule=view-merge,view-merge-unsigned \
+        --vary faults.1.probability=0.2,0.5 --seeds 2";
+    let read_tables = |directory: &str| {
+        ["runs.csv", "means.csv", "differences.csv"]
+            .map(|name| fs::read_to_string(workspace.get_path(directory).join(name)).unwrap())
+    };
+    assert_output(&workspace.execute(&format!("{command} --output all")), 1, "VIOLATED");
+    let expected_tables = read_tables("all");
+    assert_output(&workspace.execute(&format!("{command} --output all --keep summary")), 1, "8 already finished");
+    assert_eq!(read_tables("all"), expected_tables);
+
+    assert_output(&workspace.execute(&format!("{command} --output out --keep summary")), 1, "VIOLATED");
+    for directory in ["all", "out"] {
+        assert_eq!(list_file_names(&workspace.get_path(directory).join("runs/point-001-seed-2")), REDUCED_FILE_NAMES);
+    }
+    let output = workspace.execute(&format!("{command} --output out"));
+    assert_output(&output, 1, "8 already finished");
+    assert!(!get_text(&output).contains("warning"), "{}", get_text(&output));
+    assert_output(&workspace.execute("report out"), 0, "out/report.html");
+    assert!(workspace.get_path("out/runs/point-002-seed-1/report.html").exists());
+    assert_output(&workspace.execute("check out/runs/point-002-seed-1"), 1, "validity");
+    for subcommand in ["check", "report", "resume"] {
+        assert_output(
+            &workspace.execute(&format!("{subcommand} out/runs/point-000-seed-1")),
+            2,
+            "has only its summary",
+        );
+    }
+}
+
+#[test]
+fn keep_summary_removes_the_node_data_of_a_live_run() {
+    let workspace = Workspace::new(4, "");
+    let command = "sweep small.toml --engine live --vary prover.cost=5ms --seeds 1 --keep summary --output out";
+    assert_output(&workspace.execute(command), 0, "out/runs.csv");
+    assert_eq!(list_file_names(&workspace.get_path("out/runs/point-000-seed-1")), REDUCED_FILE_NAMES);
+}
+
+#[test]
+fn prints_the_selected_metrics_with_exact_intervals_for_independent_slots() {
+    let workspace = Workspace::new(100, "");
+    let command =
+        "sweep small.toml --seeds 2 --output out --vary arm=plain(),delayed(faults=[{kind=\"delay\",amount=\"1ms\"}])";
+    assert_output(&workspace.execute(&format!("{command} --metrics noops")), 2, "unknown metric `noops`");
+    let output = workspace.execute(&format!("{command} --metrics violation_count,noop_percent"));
+    // Without an event in 200 slots, the limit is 1 - 0.025^(1 / 200), or 1 - 0.025^(8 / 200) for bursts.
+    for expected in ["violation_count  noop %", "0.00 [0.00, 1.83]", "0.00 [0.00, 13.72]", "from arm=plain:\n"] {
+        assert_output(&output, 0, expected);
+    }
+}

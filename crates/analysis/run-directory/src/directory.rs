@@ -28,6 +28,8 @@ pub const RECORDING_FILE: &str = "evidence.bin";
 pub const TRACE_FILE: &str = "trace.jsonl";
 /// The audit's execution state, with which `resume` avoids executing every payload again.
 pub const CHECKPOINT_FILE: &str = "audit-state.bin";
+/// The metrics of a sweep, in a run that `--keep summary` has reduced.
+pub const METRICS_FILE: &str = "metrics.json";
 
 /// The live engine's name in `manifest.json`. A build without that engine reads its runs too.
 pub const LIVE_ENGINE_NAME: &str = "live";
@@ -114,8 +116,14 @@ impl RunDirectory {
         Ok(directory)
     }
 
-    /// Opens an existing run whose format version this program reads.
+    /// Opens an existing run whose format version this program reads, and which has all of its files.
     pub fn open(path: &Path) -> Result<Self> {
+        let directory = RunDirectory::open_summary(path)?;
+        if directory.is_reduced() { Err(Error::Reduced(path.to_owned())) } else { Ok(directory) }
+    }
+
+    /// Like [`RunDirectory::open`], but accepts a run that has only its manifest, scenario, summary and metrics.
+    pub fn open_summary(path: &Path) -> Result<Self> {
         #[derive(Deserialize)]
         struct Versioned {
             format_version: u32,
@@ -133,6 +141,10 @@ impl RunDirectory {
 
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    pub fn is_reduced(&self) -> bool {
+        self.path.join(METRICS_FILE).exists()
     }
 
     /// Returns the last slot that the checker of an unfinished run has executed, and the encoded state after it.

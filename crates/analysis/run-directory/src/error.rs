@@ -8,6 +8,8 @@ pub enum Error {
     OutputNotEmpty(PathBuf),
     #[error("{} is not a run directory: it has no manifest.json; a sweep keeps its runs under runs/", .0.display())]
     NotARun(PathBuf),
+    #[error("{} has only its summary, because of --keep summary; `slotsim run` with its scenario.toml repeats the run", .0.display())]
+    Reduced(PathBuf),
     #[error("{} has format version {found}, but this program reads versions up to {expected}", path.display())]
     UnsupportedVersion { path: PathBuf, found: u32, expected: u32 },
     #[error("{} was recorded with other protocol parameters or another slot count", .0.display())]

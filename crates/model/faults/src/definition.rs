@@ -77,6 +77,11 @@ impl Definition {
         Definition { layer: Some(layer), ..self }
     }
 
+    /// Returns whether the fault acts only on the block of each of its slots.
+    pub fn is_builder_fault(&self) -> bool {
+        self.scope == Scope::Builder
+    }
+
     /// Returns the accepted keys besides `kind`, `slots`, `every`, `until` and `probability`.
     pub fn list_key_names(&self) -> Vec<&'static str> {
         let scope_keys: &[&str] = match self.scope {

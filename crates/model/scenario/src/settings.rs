@@ -550,6 +550,14 @@ pub struct DataFile {
 }
 
 impl Settings {
+    /// Returns whether no fault, workload or queue links the outcome of a slot to those of earlier ones.
+    pub fn has_independent_slots(&self) -> bool {
+        self.faults.iter().all(|fault| fault.kind.get_definition().is_builder_fault())
+            && (self.workload.table.is_none() || self.workload.order == RowOrder::Random)
+            && self.transactions.is_none()
+            && self.protocol.noop_target.is_none()
+    }
+
     /// Returns `network.transport`, or its default. Runs that recorded version 1 had no other transport than `ideal`.
     pub fn get_transport(&self) -> TransportName {
         self.network.transport.unwrap_or(if self.format_version == 1 {

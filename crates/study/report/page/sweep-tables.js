@@ -13,7 +13,8 @@ const defineLabelColumns = (axes) =>
 const SEED_COLUMN = { ...defineTextColumn("Seed", "seed"), getSortValue: (run) => BigInt(run.seed), isKey: true };
 
 /** Links to the run's report at `slot`, or at its first violation, in the terms that this page shows. */
-function createRunLink({ name, violations, slot = violations[0]?.slot }) {
+function createRunLink({ name, is_reduced, violations, slot = violations[0]?.slot }) {
+  if (is_reduced) return createElement("a", { href: `runs/${name}/summary.json` }, name);
   const parameters = String(
     new URLSearchParams({ ...(slot && { slot }), ...(isInRealTerms && { terms: REAL_TERMS_VALUE }) }),
   );

@@ -3,12 +3,13 @@
 use crate::{Evaluator, Goal, Trials, space::Space, trial::Point};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use slotsim_results::{PromiseStatus, escape_formula};
-use slotsim_sweep::Sample;
+use slotsim_results::{PromiseStatus, RunDirectory, SlotRow, Summary, escape_formula};
+use slotsim_scenario::Scenario;
+use slotsim_sweep::{Retention, Sample};
 use slotsim_virtual::RunOptions;
 use std::{
     fs::File,
-    path::Path,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
 };
 
@@ -17,6 +18,8 @@ pub const TRIALS_FILE: &str = "trials.csv";
 pub struct ExecutionOptions<'a> {
     /// Runs at a time. The result does not depend on it.
     pub thread_count: usize,
+    /// The files that each run leaves under `runs/`; `None` keeps the runs in memory.
+    pub retention: Option<Retention>,
     pub interrupt: &'a AtomicBool,
     pub on_progress: &'a (dyn Fn(Progress) + Sync),
 }
@@ -51,6 +54,7 @@ pub struct EngineEvaluator<'a> {
     options: ExecutionOptions<'a>,
     pool: rayon::ThreadPool,
     table: csv::Writer<File>,
+    runs_path: PathBuf,
     pub run_count: usize,
     pub slot_count: u64,
     pub violations: Vec<Violation>,
@@ -76,6 +80,7 @@ impl<'a> EngineEvaluator<'a> {
             options,
             pool,
             table,
+            runs_path: output_directory.join("runs"),
             run_count: 0,
             slot_count: 0,
             violations: Vec::new(),
@@ -84,25 +89,39 @@ impl<'a> EngineEvaluator<'a> {
     }
 
     /// An interrupted run has no sample, and is an error unless it has violated a promise.
-    fn run_trial(&self, point: &[usize], slot_count: u64, seed_offset: u64) -> Result<TrialResult> {
-        let ExecutionOptions { interrupt, on_progress, .. } = self.options;
+    fn run_trial(&self, point: &[usize], slot_count: u64, seed_offset: u64, number: usize) -> Result<TrialResult> {
         self.check_interrupt()?;
+        let (summary, rows) = self.execute_run(&self.space.create_scenario(point, slot_count, seed_offset)?, number)?;
+        let violated = summary.promises.iter().filter(|(_, result)| result.status == PromiseStatus::Violated);
+        let names: Vec<&str> = violated.map(|(name, _)| name).collect();
+        let sample = match self.check_interrupt() {
+            Ok(()) => self.goal.get_metric().sample_run(&summary, &rows),
+            Err(error) if names.is_empty() => return Err(error),
+            Err(_) => None,
+        };
+        Ok(TrialResult { sample, violated_promises: names.join("+"), is_complete: summary.complete })
+    }
+
+    /// `number` counts the runs of the search from 1.
+    fn execute_run(&self, scenario: &Scenario, number: usize) -> Result<(Summary, Vec<SlotRow>)> {
+        let ExecutionOptions { interrupt, on_progress, retention, .. } = self.options;
         let options = RunOptions {
             thread_count: Some(1),
             on_progress: Some(&mut |_| on_progress(Progress::SlotFinished)),
             interrupt: Some(interrupt),
             ..Default::default()
         };
-        let outcome =
-            slotsim_virtual::run_in_memory(&self.space.create_scenario(point, slot_count, seed_offset)?, options)?;
-        let violated = outcome.summary.promises.iter().filter(|(_, result)| result.status == PromiseStatus::Violated);
-        let names: Vec<&str> = violated.map(|(name, _)| name).collect();
-        let sample = match self.check_interrupt() {
-            Ok(()) => self.goal.get_metric().sample_run(&outcome.summary, &outcome.rows),
-            Err(error) if names.is_empty() => return Err(error),
-            Err(_) => None,
+        let Some(retention) = retention else {
+            let outcome = slotsim_virtual::run_in_memory(scenario, options)?;
+            return Ok((outcome.summary, outcome.rows));
         };
-        Ok(TrialResult { sample, violated_promises: names.join("+"), is_complete: outcome.summary.complete })
+        let (path, name) = (self.runs_path.join(format!("trial-{number:05}")), &self.space.scenario_name);
+        let directory = RunDirectory::create(Some(&path), name, slotsim_virtual::ENGINE_NAME, &scenario.to_toml())?;
+        let (summary, rows) = (slotsim_virtual::run(scenario, &directory, options)?, directory.read_rows()?);
+        if self.check_interrupt().is_ok() {
+            retention.reduce_run(&directory)?;
+        }
+        Ok((summary, rows))
     }
 
     fn check_interrupt(&self) -> Result<()> {
@@ -130,8 +149,11 @@ impl Evaluator for EngineEvaluator<'_> {
             (0..points.len()).flat_map(|index| seed_offsets.clone().map(move |offset| (index, offset))).collect();
         let batch_slot_count = runs.len() as u64 * slot_count;
         (self.options.on_progress)(Progress::BatchStarted { description, slot_count: batch_slot_count });
-        let run_trial = |&(index, offset): &(usize, u64)| self.run_trial(&points[index], slot_count, offset);
-        let results: Vec<_> = self.pool.install(|| runs.par_iter().with_max_len(1).map(run_trial).collect());
+        let run_trial = |(run_index, &(index, offset)): (usize, &(usize, u64))| {
+            self.run_trial(&points[index], slot_count, offset, self.run_count + run_index + 1)
+        };
+        let results: Vec<_> =
+            self.pool.install(|| runs.par_iter().enumerate().with_max_len(1).map(run_trial).collect());
 
         let (mut samples, mut first_error) = (vec![Vec::new(); points.len()], None);
         for ((index, offset), result) in runs.into_iter().zip(results) {

@@ -20,8 +20,10 @@ fn execute_search(voting_rule: &str, max_slot_count: u64) -> anyhow::Result<(Str
     })?;
     let (interrupt, slot_count) = (AtomicBool::new(false), AtomicU64::new(0));
     let on_progress = &|_| interrupt.store(slot_count.fetch_add(1, Relaxed) >= max_slot_count, Relaxed);
-    search
-        .execute(tempfile::tempdir()?.path(), ExecutionOptions { thread_count: 1, interrupt: &interrupt, on_progress })
+    search.execute(
+        tempfile::tempdir()?.path(),
+        ExecutionOptions { thread_count: 1, retention: None, interrupt: &interrupt, on_progress },
+    )
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The directory of a sweep, which several processes may share.
 
-use crate::{ArrayLayout, Manifest, Run, grid::FORMAT_VERSION};
+use crate::{ArrayLayout, Manifest, Retention, Run, grid::FORMAT_VERSION};
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_results::{Error, LIVE_ENGINE_NAME, RunDirectory, RunState, Summary, replace_file};
 use std::{
@@ -92,7 +92,7 @@ impl SweepDirectory {
     /// Returns `None` unless `run` has finished, need not be repeated, and no other build than the sweep's has resumed it.
     pub(crate) fn open_finished_run(&self, run: Run) -> Result<Option<RunDirectory>> {
         let path = self.get_run_path(run);
-        let Some(directory) = ignore_removal(RunDirectory::open(&path))? else { return Ok(None) };
+        let Some(directory) = ignore_removal(RunDirectory::open_summary(&path))? else { return Ok(None) };
         let Some(manifest) = ignore_removal(directory.read_manifest())? else { return Ok(None) };
         let is_complete = manifest.state == RunState::Complete;
         // A virtual run takes the id of the build that resumes it.
@@ -122,12 +122,17 @@ impl SweepDirectory {
             return Ok(Some(directory.read_summary()?));
         }
         let read_violating_summary = || {
-            let directory = RunDirectory::open(&self.get_run_path(run))?;
+            let directory = RunDirectory::open_summary(&self.get_run_path(run))?;
             let summary = directory.read_summary()?;
             Ok((summary.get_exit_status() == EXIT_VIOLATED && self.has_scenario_of(&directory, run)?)
                 .then_some(summary))
         };
         Ok(ignore_removal(read_violating_summary())?.flatten())
+    }
+
+    /// Applies `retention` to `run` if it has finished.
+    pub fn reduce_run(&self, run: Run, retention: Retention) -> Result<()> {
+        self.open_finished_run(run)?.map_or(Ok(()), |directory| retention.reduce_run(&directory))
     }
 
     /// Returns those of `runs` that have not finished.

@@ -1,6 +1,6 @@
 //! Means over seeds with their 95% confidence intervals. `journal/decisions/intervals.md` compares the methods.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use statrs::{
     distribution::{Beta, ContinuousCDF, Normal, StudentsT},
     statistics::Statistics,
@@ -10,7 +10,7 @@ use std::{fmt, ops::RangeInclusive};
 /// The quantile of the upper limit of a two-sided 95% interval.
 pub(crate) const UPPER_QUANTILE: f64 = 0.975;
 /// The consecutive parts into which a run is divided to measure how its events cluster.
-const BATCH_COUNT: usize = 10;
+pub(crate) const BATCH_COUNT: usize = 10;
 /// A limit allows for one more burst than was observed, of at least this many slots. Without it, runs that happen to
 /// contain no burst, or only short ones, would exclude the true rate.
 const MIN_UNOBSERVED_BURST_LENGTH: f64 = 8.0;
@@ -25,13 +25,15 @@ pub struct Estimate {
 }
 
 /// The events among the slots of one run.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RateSample {
     pub event_count: u64,
     pub slot_count: u64,
     /// The variance of `event_count` divided by the one that independent slots would give. For rare events it is about
     /// the length of a burst.
     pub dispersion: f64,
+    /// The pairs of consecutive slots that both have the rarer value, which may be the absence of the event.
+    pub adjacent_pair_count: u64,
 }
 
 impl RateSample {
@@ -54,6 +56,7 @@ impl RateSample {
             event_count: event_count as u64,
             slot_count: slot_count as u64,
             dispersion,
+            adjacent_pair_count: events.windows(2).filter(|pair| *pair == [rate <= 0.5; 2]).count() as u64,
         })
     }
 
@@ -66,8 +69,7 @@ impl RateSample {
     pub(crate) fn estimate_percent(samples: &[RateSample], burst_factor: f64, quantile: f64) -> [f64; 3] {
         let rate = samples.iter().map(RateSample::get_percent).mean() / 100.0;
         let squared_run_count = (samples.len() as f64).powi(2);
-        // The mean weights every run equally, so runs of unequal length count with their harmonic mean.
-        let slot_count = squared_run_count / samples.iter().map(|sample| 1.0 / sample.slot_count as f64).sum::<f64>();
+        let slot_count = RateSample::compute_effective_slot_count(samples);
         let variance = samples.iter().map(RateSample::get_rate_variance).sum::<f64>() / squared_run_count;
         let quantile_ratio = get_student_quantile(samples.len() * (BATCH_COUNT - 1), quantile)
             / Normal::standard().inverse_cdf(quantile);
@@ -76,6 +78,11 @@ impl RateSample {
         let burst_length = (burst_factor * dispersion).max(MIN_UNOBSERVED_BURST_LENGTH);
         let compute_limit = |rate| compute_upper_limit(rate, slot_count, dispersion, burst_length, quantile);
         [1.0 - compute_limit(1.0 - rate), rate, compute_limit(rate)].map(|value| 100.0 * value)
+    }
+
+    /// The mean weights every run equally, so runs of unequal length count with their harmonic mean.
+    pub(crate) fn compute_effective_slot_count(samples: &[RateSample]) -> f64 {
+        (samples.len() as f64).powi(2) / samples.iter().map(|sample| 1.0 / sample.slot_count as f64).sum::<f64>()
     }
 
     fn get_rate_variance(&self) -> f64 {
@@ -144,7 +151,13 @@ fn get_student_quantile(degrees_of_freedom: usize, quantile: f64) -> f64 {
 
 /// Clopper and Pearson's upper limit, counted in bursts instead of slots. Theirs adds one event to those observed;
 /// this one adds a burst, and takes the beta distribution with the resulting mean and variance.
-fn compute_upper_limit(rate: f64, slot_count: f64, dispersion: f64, burst_length: f64, quantile: f64) -> f64 {
+pub(crate) fn compute_upper_limit(
+    rate: f64,
+    slot_count: f64,
+    dispersion: f64,
+    burst_length: f64,
+    quantile: f64,
+) -> f64 {
     let event_count = rate * slot_count;
     let unit = (event_count * dispersion + burst_length.powi(2)) / (event_count + burst_length);
     // The second parameter is 0, and the limit 1, if every slot is an event.

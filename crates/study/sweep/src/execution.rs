@@ -1,7 +1,7 @@
 //! Runs the unfinished runs of a sweep on a pool of threads.
 
 use crate::directory::must_repeat_run;
-use crate::{Grid, Run, SweepDirectory};
+use crate::{Grid, Retention, Run, SweepDirectory};
 use anyhow::{Context, Result};
 use slotsim_results::{Error, MANIFEST_FILE, RunDirectory, Summary, lock_directory};
 use slotsim_scenario::Scenario;
@@ -18,6 +18,10 @@ const MAX_REPETITION_COUNT: usize = 2;
 pub trait Runner: Sync {
     /// Runs `scenario` into `directory`, which is new.
     fn execute_run(&self, scenario: &Scenario, directory: &RunDirectory) -> Result<Summary>;
+
+    fn get_retention(&self) -> Retention {
+        Retention::All
+    }
 
     /// Called once for each run that was attempted. `Ok(None)` means that another process has the run.
     fn handle_result(&self, run: Run, result: Result<Option<Summary>>);
@@ -80,5 +84,7 @@ fn execute_run(grid: &Grid, directory: &SweepDirectory, run: Run, runner: &impl 
     }
     let (manifest, scenario) = (grid.get_manifest(), grid.create_scenario(run)?);
     let run_directory = RunDirectory::create(Some(&path), &manifest.scenario, &manifest.engine, &scenario.to_toml())?;
-    runner.execute_run(&scenario, &run_directory).map(Some)
+    let summary = runner.execute_run(&scenario, &run_directory)?;
+    directory.reduce_run(run, runner.get_retention())?;
+    Ok(Some(summary))
 }

@@ -44,6 +44,9 @@ pub struct Manifest {
     /// For each point, a hash of its runs' `scenario.toml` without the seed; empty before format version 4.
     #[serde(default)]
     pub point_digests: Vec<Digest>,
+    /// For each point, whether its scenario gives no cause for bursts of events; empty before format version 5.
+    #[serde(default)]
+    pub independent_slots: Vec<bool>,
 }
 
 /// A varied key and the labels of its values.
@@ -159,6 +162,7 @@ impl Grid {
             seed_count,
             scenario_digest: Digest::default(),
             point_digests: Vec::new(),
+            independent_slots: Vec::new(),
         };
         manifest.check_size()?;
         let (mut point_settings, files) = (Vec::new(), FileCache::default());
@@ -175,6 +179,7 @@ impl Grid {
             let mut settings = scenario.get_settings().clone();
             point_settings.first().map_or(Ok(()), |first| settings.require_speedup(first))?;
             point_settings.last().inspect(|previous| settings.share_data_files(previous));
+            manifest.independent_slots.push(settings.has_independent_slots());
             point_settings.push(settings);
         }
         manifest.check_size()?;

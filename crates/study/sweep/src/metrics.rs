@@ -3,7 +3,7 @@
 use crate::{AmountPair, Difference, Estimate, PercentileSample, RatePair, RateSample, estimate::UPPER_QUANTILE};
 use anyhow::{Context, Result};
 use fixedbitset::FixedBitSet;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use slotsim_results::{Histograms, Reason, RowOutcome, SlotRow, SlotSet, Summary};
 use statrs::statistics::Statistics;
 use std::ops::RangeInclusive;
@@ -40,7 +40,8 @@ enum Source {
 }
 
 /// One run's contribution to a metric.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Sample {
     Rate(RateSample),
     Percentile(PercentileSample),
@@ -88,9 +89,11 @@ impl Sample {
 }
 
 /// A run's [`Sample`], with what pairing it with another run needs.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Measurement {
     pub sample: Sample,
     /// Which slots are events; `None` for a figure, or if the run does not list them all.
+    #[serde(with = "crate::run_lengths")]
     events: Option<FixedBitSet>,
 }
 
@@ -199,6 +202,19 @@ impl Metric {
     /// Returns the mean with its 95% interval.
     pub fn estimate_mean(&self, samples: &[Sample]) -> Option<Estimate> {
         self.estimate_mean_at(samples, UPPER_QUANTILE)
+    }
+
+    /// Like [`Metric::estimate_mean`], for a scenario whose slots are independent. Rare events get the exact interval.
+    pub fn estimate_mean_of_independent_slots(&self, samples: &[Sample]) -> Option<Estimate> {
+        // A set of slots, such as a stall, has several consecutive ones by its definition or its cause.
+        let get_rate = |sample: &Sample| match (sample, &self.source) {
+            (&Sample::Rate(rate), Source::Rows(_)) => Some(rate),
+            _ => None,
+        };
+        match samples.iter().map(get_rate).collect::<Option<Vec<_>>>() {
+            Some(rates) => Estimate::from_independent_rates(&rates),
+            None => self.estimate_mean(samples),
+        }
     }
 
     /// Each limit of the interval holds with the probability `quantile`.

@@ -2,6 +2,7 @@
 //! has their coverage.
 
 use crate::Estimate;
+use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
 const REPLICATE_COUNT: usize = 9;
@@ -9,7 +10,7 @@ const REPLICATE_COUNT: usize = 9;
 const MAX_RANK_SCORE: f64 = 3.5;
 
 /// A run's percentile, or its difference between two runs.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PercentileSample {
     pub value: f64,
     /// The values at evenly spaced ranks that the percentile could have among other slots of the same network.

@@ -2,6 +2,7 @@
 
 use crate::directory::EXIT_VIOLATED;
 use crate::metrics::{Measurement, PairSample, Sample, estimate_difference};
+use crate::reduction::read_measurements;
 use crate::{AxisType, Difference, Estimate, METRICS, Run, SweepDirectory};
 use anyhow::Result;
 use serde::{Serialize, Serializer};
@@ -92,6 +93,8 @@ pub struct RunResult {
     pub seed: u64,
     pub exit_status: u8,
     pub is_complete: bool,
+    /// Whether `--keep summary` has removed its rows and its report.
+    pub is_reduced: bool,
     pub slot_ms: f64,
     pub speedup: f64,
     pub promises: Vec<(&'static str, PromiseStatus)>,
@@ -161,7 +164,11 @@ impl SweepResults {
                 labels: labels.into_iter().map(String::from).collect(),
                 estimates: (METRICS.iter().enumerate())
                     .map(|(index, metric)| {
-                        metric.estimate_mean(&runs.iter().filter_map(|run| run.samples[index]).collect::<Vec<_>>())
+                        let samples = Vec::from_iter(runs.iter().filter_map(|run| run.samples[index]));
+                        match manifest.independent_slots.get(point_index) {
+                            Some(true) => metric.estimate_mean_of_independent_slots(&samples),
+                            _ => metric.estimate_mean(&samples),
+                        }
                     })
                     .collect(),
                 scaled_differences: comparisons
@@ -193,21 +200,15 @@ impl RunResult {
     }
 
     fn read(run: Run, directory: &RunDirectory) -> Result<(RunResult, Vec<Option<Measurement>>)> {
-        let (summary, rows) = (directory.read_summary()?, directory.read_rows()?);
-        anyhow::ensure!(
-            rows.len() as u64 == summary.slot_count,
-            "{} has {} rows; expected {}. Remove that directory and repeat the sweep",
-            directory.get_path().display(),
-            rows.len(),
-            summary.slot_count
-        );
-        let measurements: Vec<_> = METRICS.iter().map(|metric| metric.measure_run(&summary, &rows)).collect();
+        let summary = directory.read_summary()?;
+        let measurements = read_measurements(directory, &summary)?;
         let samples: Vec<_> = measurements.iter().map(|measurement| Some(measurement.as_ref()?.sample)).collect();
         let result = RunResult {
             name: run.get_name(),
             seed: run.seed,
             exit_status: summary.get_exit_status(),
             is_complete: summary.complete,
+            is_reduced: directory.is_reduced(),
             slot_ms: summary.slot_ms,
             speedup: summary.speedup,
             promises: summary.promises.iter().map(|(name, promise)| (name, promise.status)).collect(),

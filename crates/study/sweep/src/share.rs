@@ -18,6 +18,10 @@ impl Share {
         Ok(Share { index, count })
     }
 
+    pub fn get_count(self) -> usize {
+        self.count
+    }
+
     pub fn select_items<T>(self, items: Vec<T>) -> Vec<T> {
         items.into_iter().skip(self.index).step_by(self.count).collect()
     }

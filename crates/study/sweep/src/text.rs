@@ -1,38 +1,48 @@
 //! The results of a sweep as text for a terminal.
 
 use crate::results::list_violations;
-use crate::{Difference, METRICS, Manifest, Run, RunResult, SweepDirectory, SweepResults, combine_exit_statuses};
+use crate::{
+    Difference, METRICS, Manifest, Metric, Run, RunResult, SweepDirectory, SweepResults, combine_exit_statuses,
+};
 use anyhow::Result;
 use slotsim_results::EXIT_INCOMPLETE;
 use slotsim_results::ModelExcess;
 use std::collections::BTreeMap;
 
-/// The first metrics, which are printed for each point.
-const PRINTED_METRIC_COUNT: usize = 5;
+/// The first metrics, which are printed unless others are selected.
+const DEFAULT_METRIC_COUNT: usize = 5;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 20;
 
-/// Returns tables of the means of the main metrics, and of their differences along each varied key.
-pub fn format_results(manifest: &Manifest, results: &SweepResults) -> String {
+/// Returns tables of the means of `metrics`, or else of the main ones, and of their differences along each varied key.
+pub fn format_results(manifest: &Manifest, results: &SweepResults, metrics: &[&Metric]) -> String {
+    let find_index = |metric: &&Metric| METRICS.iter().position(|other| other.name == metric.name);
+    let indices: Vec<usize> = match metrics {
+        [] => (0..DEFAULT_METRIC_COUNT).collect(),
+        _ => metrics.iter().filter_map(find_index).collect(),
+    };
     let keys = manifest.axes.iter().map(|axis| axis.key.clone());
-    let metric_names = METRICS[..PRINTED_METRIC_COUNT].iter().map(|metric| metric.name.trim_end_matches("_percent"));
-    let header = keys.clone().chain(metric_names.clone().map(|name| format!("{name} %"))).chain(["promises".into()]);
+    let metric_names = indices.iter().map(|&index| METRICS[index].name);
+    let header =
+        keys.clone().chain(metric_names.clone().map(|name| name.replace("_percent", " %"))).chain(["promises".into()]);
+    let unit = if metric_names.clone().all(|name| name.ends_with("_percent")) { ", in percentage points" } else { "" };
+    let difference_header = Vec::from_iter(keys.chain(metric_names.map(|name| name.replace("_percent", ""))));
     let mut lines: Vec<Vec<String>> = vec![header.collect()];
     for point in &results.points {
-        let estimates = point.estimates[..PRINTED_METRIC_COUNT].iter();
+        let estimates = indices.iter().map(|&index| point.estimates[index]);
         let cells = estimates.map(|estimate| estimate.map_or("-".into(), |estimate| estimate.to_string()));
         lines.push(point.labels.iter().cloned().chain(cells).chain([describe_promises(&point.runs)]).collect());
     }
     let mut text = format!("Means, with 95% confidence intervals:\n{}", align_columns(&lines));
     for (axis_index, axis) in manifest.axes.iter().enumerate().filter(|(_, axis)| axis.labels.len() > 1) {
-        let mut lines: Vec<Vec<String>> = vec![keys.clone().chain(metric_names.clone().map(String::from)).collect()];
+        let mut lines = vec![difference_header.clone()];
         for point in &results.points {
             if let Some(differences) = &point.differences[axis_index] {
-                let cells = differences[..PRINTED_METRIC_COUNT].iter().copied().map(format_difference);
+                let cells = indices.iter().map(|&index| format_difference(differences[index]));
                 lines.push(point.labels.iter().cloned().chain(cells).collect());
             }
         }
         let (key, baseline, table) = (&axis.key, &axis.labels[0], align_columns(&lines));
-        text += &format!("\nPaired differences from {key}={baseline}, in percentage points:\n{table}");
+        text += &format!("\nPaired differences from {key}={baseline}{unit}:\n{table}");
     }
     if results.points.len() > 1 {
         text += "\n*  The 95% interval excludes zero. It holds for the networks that these seeds drew.\n\

@@ -51,12 +51,20 @@ impl Process {
 }
 
 fn assert_coverage(processes: &[Process], seed_counts: &[usize]) {
+    assert_coverage_of(Estimate::from_rates, processes, seed_counts);
+}
+
+fn assert_coverage_of(
+    estimate_rate: fn(&[RateSample]) -> Option<Estimate>,
+    processes: &[Process],
+    seed_counts: &[usize],
+) {
     let mut failures = Vec::new();
     for (process, &seed_count) in processes.iter().flat_map(|process| seed_counts.iter().map(move |n| (process, n))) {
         let (mut random, mut covered_count, mut total_width) = (StdRng::seed_from_u64(1), 0, 0.0);
         for _ in 0..TRIAL_COUNT {
             let samples: Vec<_> = (0..seed_count).map(|_| process.draw_sample(&mut random)).collect();
-            let estimate = Estimate::from_rates(&samples).unwrap();
+            let estimate = estimate_rate(&samples).unwrap();
             let (low, high) = estimate.interval.unwrap();
             assert!(0.0 <= low && low <= estimate.mean && estimate.mean <= high && high <= 100.0, "{estimate:?}");
             assert!(low < high, "{estimate:?}");
@@ -115,10 +123,63 @@ fn width_follows_the_number_of_bursts() {
 }
 
 #[test]
+fn exact_interval_covers_independent_events_and_observed_bursts() {
+    let rates = [0.000_02, 0.000_3, 0.000_8, 0.004, 0.01, 0.5, 0.999_7];
+    let processes = rates.map(|rate| Process::new(10_000, rate, None));
+    assert_coverage_of(Estimate::from_independent_rates, &processes, &[1, 3, 10]);
+    let processes = [(0.002, 2.0), (0.008, 2.0), (0.008, 8.0)];
+    let processes = processes.map(|(rate, length)| Process::new(10_000, rate, Some(length)));
+    assert_coverage_of(Estimate::from_independent_rates, &processes, &[1, 3]);
+}
+
+/// The limits are Garwood's for a Poisson count, from published tables.
+#[test]
+fn rare_independent_events_get_the_poisson_limits() {
+    for (counts, expected_low, expected_high) in [
+        ([0, 0, 0], 0.0, 3.689),
+        ([0, 1, 0], 0.0253, 5.572),
+        ([1, 0, 4], 1.623, 11.668),
+        ([13, 8, 9], 20.241, 42.827),
+        ([28, 41, 31], 81.364, 121.627),
+    ] {
+        for is_complement in [false, true] {
+            let samples = counts.map(|count| {
+                let is_event = |slot: usize| count > 0 && slot % (100_000 / count) == 100_000 / count - 1;
+                RateSample::from_events(&Vec::from_iter((0..100_000).map(|slot| is_event(slot) != is_complement)))
+                    .unwrap()
+            });
+            let (low, high) = Estimate::from_independent_rates(&samples).unwrap().interval.unwrap();
+            let limits = if is_complement { [100.0 - high, 100.0 - low] } else { [low, high] };
+            for (limit, expected) in limits.into_iter().zip([expected_low, expected_high]) {
+                assert!((limit * 3000.0 - expected).abs() <= 0.002 * expected, "{counts:?}: {limits:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn clustered_events_do_not_get_the_exact_interval() {
+    type IsEvent = fn(usize, usize) -> bool;
+    let cases: [(&str, IsEvent); 4] = [
+        ("adjacent slots", |_, slot| slot % 1000 < 2),
+        ("one part of each run", |_, slot| slot < 100 && slot % 10 == 0),
+        ("one seed", |seed, slot| seed == 0 && slot % 1000 == 0),
+        ("frequent", |_, slot| slot % 50 == 0),
+    ];
+    for (name, is_event) in cases {
+        let samples = [0, 1, 2].map(|seed| {
+            RateSample::from_events(&Vec::from_iter((0..10_000).map(|slot| is_event(seed, slot)))).unwrap()
+        });
+        assert_eq!(Estimate::from_independent_rates(&samples), Estimate::from_rates(&samples), "{name}");
+    }
+}
+
+#[test]
 fn approaches_the_normal_interval_with_many_events() {
     for slot_count in [100_000, 10_000_000, 10_000_000_000] {
         for rate in [0.1, 0.5] {
-            let sample = RateSample { event_count: (slot_count as f64 * rate) as u64, slot_count, dispersion: 0.5 };
+            let event_count = (slot_count as f64 * rate) as u64;
+            let sample = RateSample { event_count, slot_count, dispersion: 0.5, adjacent_pair_count: 0 };
             let (low, high) = Estimate::from_rates(&[sample]).unwrap().interval.unwrap();
             let expected_width = 200.0 * 1.96 * (rate * (1.0 - rate) / slot_count as f64).sqrt();
             assert!(((high - low) / expected_width - 1.0).abs() < 0.06, "{sample:?}: {low} to {high}");
