@@ -1,6 +1,6 @@
 //! The directory of a sweep, which several processes may share.
 
-use crate::{ArrayLayout, Manifest, Retention, Run, grid::FORMAT_VERSION};
+use crate::{ArrayLayout, Manifest, Retention, Run, grid::FORMAT_VERSION, reduction::EXIT_VIOLATED};
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_results::{Error, LIVE_ENGINE_NAME, RunDirectory, RunState, Summary, replace_file};
 use std::{
@@ -9,7 +9,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-pub(crate) const EXIT_VIOLATED: u8 = 1;
 pub const MANIFEST_FILE: &str = "sweep.json";
 const ARRAY_FILE: &str = "array.json";
 pub(crate) const RUNS_DIRECTORY: &str = "runs";

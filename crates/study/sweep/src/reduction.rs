@@ -1,6 +1,6 @@
 //! `--keep summary`: replaces the rows and the evidence of a run by its measurements of [`METRICS`].
 
-use crate::{METRICS, directory::EXIT_VIOLATED, metrics::Measurement};
+use crate::{METRICS, metrics::Measurement};
 use anyhow::{Context, Result, ensure};
 use slotsim_results::{
     Error, LOCK_FILE, MANIFEST_FILE, METRICS_FILE, RunDirectory, SCENARIO_FILE, SUMMARY_FILE, Summary, lock_directory,
@@ -9,6 +9,7 @@ use slotsim_results::{
 use slotsim_scenario::Scenario;
 use std::{collections::BTreeMap, fs, str::FromStr};
 
+pub(crate) const EXIT_VIOLATED: u8 = 1;
 const KEPT_FILES: [&str; 5] = [LOCK_FILE, MANIFEST_FILE, METRICS_FILE, SCENARIO_FILE, SUMMARY_FILE];
 /// An upper estimate of the summary, whose histograms have a bounded number of bins.
 const SUMMARY_BYTES: u64 = 400_000;

@@ -1,8 +1,7 @@
 //! The metrics of the finished runs, and their means and paired differences over seeds.
 
-use crate::directory::EXIT_VIOLATED;
 use crate::metrics::{Measurement, PairSample, Sample, estimate_difference};
-use crate::reduction::read_measurements;
+use crate::reduction::{EXIT_VIOLATED, read_measurements};
 use crate::{AxisType, Difference, Estimate, METRICS, Run, SweepDirectory};
 use anyhow::Result;
 use serde::{Serialize, Serializer};
