@@ -84,6 +84,7 @@ impl Environment {
     pub fn create_load_environment(&self) -> slotsim_state::Environment {
         slotsim_machine::create_node_environment(&self.protocol, &self.shared_schedule, self.model.backend.clone())
             .with_value(self.node_constructor.clone())
+            .with_value(slotsim_state::ReuseSharedValues)
     }
 
     /// Withholds the logged inputs after `time`, that of the current event. A busy core starts a handler later, perhaps after

@@ -8,6 +8,8 @@ use slotsim_state::Saveable;
 use slotsim_types::{Digest, Nanos, NodeId, Slot};
 use std::sync::{Arc, OnceLock};
 
+const MIN_SHARED_VALUE_BYTES: usize = 32 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Route {
     pub from: NodeId,
@@ -78,7 +80,11 @@ impl Packet {
     /// Returns packets whose only purpose is to carry `values` in the frame of a request or a response.
     pub fn wrap_values(values: Vec<Bytes>) -> Vec<Packet> {
         let route = Route { from: NodeId(0), to: NodeId(0), arrival: 0, order: 0 };
-        let wrap_value = |value| Packet { route, body: Arc::new(Body::new(Vec::new(), value, Sharing::None)) };
+        let wrap_value = |value: Bytes| {
+            // The parts of a checkpoint hold the same chunks and states.
+            let sharing = if value.len() >= MIN_SHARED_VALUE_BYTES { Sharing::OnDemand } else { Sharing::None };
+            Packet { route, body: Arc::new(Body::new(Vec::new(), value, sharing)) }
+        };
         values.into_iter().map(wrap_value).collect()
     }
 

@@ -1,7 +1,7 @@
 //! The encoder, the decoder, and their table of shared values.
 
 use crate::{
-    environment::Environment,
+    environment::{Environment, ReuseSharedValues},
     error::{LoadError, LoadResult},
 };
 use bytes::Bytes;
@@ -174,7 +174,10 @@ impl Saveable for Bytes {
     }
 
     fn load_state(loader: &mut Loader) -> LoadResult<Self> {
-        // A slice instead of a copy would keep the whole saved state in memory.
+        if loader.get_environment_value::<ReuseSharedValues>().is_ok() {
+            let index: usize = loader.load_value()?;
+            return loader.shared_values.get(index).cloned().ok_or_else(LoadError::new_malformed::<Bytes>);
+        }
         loader.load_shared(|loader| Ok(Bytes::copy_from_slice(std::mem::take(&mut loader.input))))
     }
 }

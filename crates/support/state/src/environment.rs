@@ -7,6 +7,11 @@ use std::{any::Any, sync::Arc};
 #[derive(Clone, Default)]
 pub struct Environment(Vec<Arc<dyn Any + Send + Sync>>);
 
+/// In an environment, it lets a loaded `Bytes` share the allocation of its shared value. Use it only if each shared value
+/// has an allocation of its own, because a slice of one buffer would keep the whole saved state in memory.
+#[derive(Clone)]
+pub struct ReuseSharedValues;
+
 impl Environment {
     /// Adds `value`, which overrides an earlier value of its type.
     pub fn with_value<T: Any + Send + Sync>(mut self, value: T) -> Environment {

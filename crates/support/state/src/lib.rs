@@ -44,7 +44,7 @@ mod saved_state;
 
 pub use chunks::ChunkedVec;
 pub use codec::{Loader, Saveable, Saver, Section, SharedSaveable};
-pub use environment::Environment;
+pub use environment::{Environment, ReuseSharedValues};
 pub use error::{LoadError, LoadResult};
 pub use saved_state::SavedState;
 pub use slotsim_state_derive::Saveable;

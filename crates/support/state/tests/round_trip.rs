@@ -105,3 +105,11 @@ fn chunked_vec_encodes_only_changed_chunks_again() {
     [&mut list, &mut loaded].into_iter().for_each(|list| list.extend(0..100));
     assert_eq!(*decode_value::<ChunkedVec<u32>>(encode_value(&loaded)).unwrap(), *list);
 }
+
+#[test]
+fn loaded_bytes_share_the_saved_allocation_only_on_request() {
+    let bytes = Bytes::from(vec![7; 300]);
+    let environments = [Environment::default(), Environment::default().with_value(slotsim_state::ReuseSharedValues)];
+    let loaded = environments.map(|environment| SavedState::new(&bytes).load_root::<Bytes>(&environment).unwrap());
+    assert_eq!(loaded.map(|it| (it == bytes, it.as_ptr() == bytes.as_ptr())), [(true, false), (true, true)]);
+}

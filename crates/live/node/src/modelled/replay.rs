@@ -87,6 +87,7 @@ impl<'a> ModelDriver<'a> {
             }
             None => ModelDriver::start(process, connection, (store, None), start_time)?,
         };
+        crate::sys::release_freed_memory();
         driver.engine.connection.send_response(Ok(()))?;
         Ok(driver)
     }

@@ -2,7 +2,7 @@
 
 use super::part::NodePart;
 use bytes::Bytes;
-use slotsim_state::{Environment, LoadResult, Saveable, SavedState};
+use slotsim_state::{Environment, LoadResult, ReuseSharedValues, Saveable, SavedState};
 use slotsim_store::RunGeneration;
 use slotsim_types::{Digest, Nanos};
 
@@ -72,6 +72,8 @@ pub(crate) fn encode_values(message: &impl Saveable) -> Vec<Bytes> {
     shared_values
 }
 
+/// The result shares the allocations of `shared_values`.
 pub(crate) fn decode_values<T: Saveable>(mut shared_values: Vec<Bytes>) -> LoadResult<T> {
-    SavedState { root: shared_values.pop().unwrap_or_default(), shared_values }.load_root(&Environment::default())
+    SavedState { root: shared_values.pop().unwrap_or_default(), shared_values }
+        .load_root(&Environment::default().with_value(ReuseSharedValues))
 }
