@@ -2,14 +2,14 @@
 
 use crate::data_cache::{DataCache, DataMessage};
 use crate::frame::{decode_frame, encode_frame};
+use crate::frame_sender::OutgoingFrame;
 use crate::packet::Packet;
 use crate::switch::{BridgeEvent, Generation, State, Switch};
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use slotsim_clock::{Minima, RoundMessage, Rounds};
 use slotsim_types::Nanos;
 use std::collections::BTreeMap;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 use std::{mem, sync::Arc};
 
@@ -40,15 +40,6 @@ pub fn count_round_hops(host_count: usize) -> u32 {
     }
 }
 
-/// Reliable, ordered connections to the other hosts.
-pub trait RemoteHosts: Send {
-    /// Sends the concatenation of `parts`, without blocking.
-    fn send_frame(&self, host_index: usize, parts: Vec<Bytes>);
-
-    /// Blocks until the flushes of this host's nodes are durable. It precedes each frame with packets.
-    fn sync_flushes(&self) {}
-}
-
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Item {
     /// The first item of a generation. Every packet of earlier generations precedes it.
@@ -74,7 +65,7 @@ struct CurrentGeneration {
 
 pub(crate) struct HostBridge {
     switch: Arc<Switch>,
-    remote_hosts: Box<dyn RemoteHosts>,
+    frame_sender: Sender<Vec<OutgoingFrame>>,
     current: Option<CurrentGeneration>,
     /// The frames of generations that this host has not begun.
     early_frames: Vec<(usize, Frame)>,
@@ -88,11 +79,11 @@ pub(crate) struct HostBridge {
 }
 
 impl HostBridge {
-    pub fn new(switch: Arc<Switch>, remote_hosts: Box<dyn RemoteHosts>) -> HostBridge {
+    pub fn new(switch: Arc<Switch>, frame_sender: Sender<Vec<OutgoingFrame>>) -> HostBridge {
         let ((early_frames, outgoing), cache) = (Default::default(), DataCache::new(switch.settings.slot_duration));
         HostBridge {
             switch,
-            remote_hosts,
+            frame_sender,
             current: None,
             early_frames,
             cache,
@@ -248,11 +239,14 @@ impl HostBridge {
         for (host_index, message) in mem::take(&mut self.cache.messages) {
             self.queue_item(host_index, Item::Data(message));
         }
-        if self.outgoing.values().any(|(_, packets)| !packets.is_empty()) {
-            self.remote_hosts.sync_flushes();
-        }
-        for (host_index, (items, packets)) in mem::take(&mut self.outgoing) {
-            self.remote_hosts.send_frame(host_index, encode_frame(&(generation_number, items), &packets));
+        let create_frame = |(host_index, (items, packets)): (_, (_, Vec<_>))| OutgoingFrame {
+            host_index,
+            parts: encode_frame(&(generation_number, items), &packets),
+            has_packets: !packets.is_empty(),
+        };
+        if !self.outgoing.is_empty() {
+            let frames = mem::take(&mut self.outgoing).into_iter().map(create_frame).collect();
+            self.frame_sender.send(frames).expect("the frame sender runs until the process ends");
         }
     }
 }
@@ -284,14 +278,9 @@ impl CurrentGeneration {
 mod tests {
     use super::*;
     use crate::{Body, Route, Sharing, SwitchSettings};
+    use bytes::Bytes;
     use slotsim_clock::{ClockTable, Window};
     use slotsim_types::{Digest, NodeId};
-
-    struct SilentHosts;
-
-    impl RemoteHosts for SilentHosts {
-        fn send_frame(&self, _host_index: usize, _parts: Vec<Bytes>) {}
-    }
 
     #[test]
     fn packet_of_a_skipped_generation_holds_the_clock_only_if_its_host_is_still_a_member() {
@@ -306,7 +295,8 @@ mod tests {
                 table: Arc::new(ClockTable::create().unwrap()),
                 on_barrier: Box::new(|| {}),
             };
-            let mut bridge = HostBridge::new(Switch::start(settings, None).unwrap(), Box::new(SilentHosts));
+            let (frame_sender, _frames) = std::sync::mpsc::channel();
+            let mut bridge = HostBridge::new(Switch::start(settings, None).unwrap(), frame_sender);
             let create_generation = |number, members: &[usize]| {
                 let members = members.iter().map(|&index| (index, 1)).collect();
                 Arc::new(Generation { number, members, node_hosts: [0, 1, 1].into() })

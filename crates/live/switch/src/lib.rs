@@ -15,6 +15,7 @@ mod bridge;
 mod connection;
 mod data_cache;
 mod frame;
+mod frame_sender;
 mod location;
 mod pace;
 mod packet;
@@ -22,8 +23,9 @@ mod startup;
 mod switch;
 mod worker;
 
-pub use bridge::{RemoteHosts, count_round_hops};
+pub use bridge::count_round_hops;
 pub use frame::{FrameReader, FrameWriter};
+pub use frame_sender::RemoteHosts;
 pub use location::{DataLocator, NodeLocator, get_mapping_capacity};
 pub use packet::{Body, FromNode, NodeReport, Packet, Route, Sharing, ToNode};
 pub use startup::count_workers;

@@ -1,6 +1,7 @@
 //! Creates a switch and starts its threads.
 
-use crate::bridge::{HostBridge, RemoteHosts};
+use crate::bridge::HostBridge;
+use crate::frame_sender::{RemoteHosts, start_frame_sender};
 use crate::switch::{Port, State, Switch, SwitchFigures, SwitchSettings};
 use crate::worker::{WAKE_TOKEN, run_worker};
 use parking_lot::Mutex;
@@ -55,7 +56,7 @@ impl Switch {
             thread::Builder::new().name("switch".into()).spawn(move || run_worker(&switch, index == 0))?;
         }
         if let Some(remote_hosts) = remote_hosts {
-            let bridge = HostBridge::new(switch.clone(), remote_hosts);
+            let bridge = HostBridge::new(switch.clone(), start_frame_sender(remote_hosts)?);
             thread::Builder::new().name("bridge".into()).spawn(move || bridge.run_to_end(&events))?;
         }
         Ok(switch)
