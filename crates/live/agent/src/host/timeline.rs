@@ -38,6 +38,12 @@ impl Timeline {
         self.cursor.get_next_time()
     }
 
+    /// Returns the time of the next action if that is before `end_time`, and otherwise `end_time`. Unlike
+    /// [`Timeline::get_next_time`], it skips the starts of slots.
+    pub fn find_action_time(&self, end_time: Nanos) -> Nanos {
+        self.cursor.clone().take_actions(end_time - 1).next().map_or(end_time, |action| action.time)
+    }
+
     /// Returns the first time from `min_time` on at which no fault starts or ends.
     pub fn find_time_without_action(&self, min_time: Nanos) -> Nanos {
         let is_constant = |&time: &Nanos| self.schedule.iter_change_times(time - 1..time + 1).all(|it| it != time);
@@ -53,5 +59,21 @@ impl Timeline {
     pub fn is_disk_full_near(&self, node: NodeId, time: Nanos) -> bool {
         let mut change_times = self.schedule.iter_change_times(time - DISK_FULL_TOLERANCE..time + DISK_FULL_TOLERANCE);
         change_times.any(|time| self.schedule.get_local_faults(node, time).is_disk_full)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_control::setup::parse_scenario;
+
+    use super::*;
+
+    #[test]
+    fn slot_without_a_node_action_needs_no_barrier() {
+        let text = "slots = 9\ntiming.slot = '1s'\nfaults = [{ kind = 'crash', validators = '0', slots = '5' }]";
+        let mut timeline = Timeline::new(&parse_scenario(text).unwrap(), &Plan::default()).unwrap();
+        assert_eq!([3, 8].map(|seconds| timeline.find_action_time(seconds * SECOND) / SECOND), [3, 5]);
+        assert_eq!(timeline.take_due_actions(5 * SECOND).count(), 1);
+        assert_eq!(timeline.find_action_time(8 * SECOND), 6 * SECOND);
     }
 }

@@ -22,7 +22,9 @@ impl Agent {
     /// Must precede each rise of the durable bound.
     pub(super) fn update_guide(&mut self, clock: &ProtocolClock) {
         let Some(guide) = &mut self.guide else { return };
-        guide.update_commands(&self.plan.fault_commands, clock.table.get_durable_bound());
+        // The table of a new process has no bound at first.
+        guide
+            .update_commands(&self.plan.fault_commands, clock.table.get_durable_bound().max(clock.get_watermark() - 1));
         if let Some(mismatch) = clock.switch.read_scheduler(|scheduler| scheduler.get_mismatch()) {
             let slot = self.context.config.get_slot_at(mismatch.arrival);
             eprintln!(

@@ -7,11 +7,14 @@ use std::time::{Duration, Instant};
 use slotsim_rebuild::Rebuilder;
 use slotsim_supervisor::{Failure, HostLoad, Input};
 use slotsim_switch::Generation as SwitchGeneration;
-use slotsim_types::NodeId;
+use slotsim_types::{Nanos, NodeId};
 
 use super::{Agent, POLL_INTERVAL};
 use crate::host::clock::ProtocolClock;
 use crate::host::node::HostedNode;
+
+/// The barrier is at most this many slots after the watermark's, which is further than any node runs ahead.
+const BARRIER_LEAD_SLOTS: u64 = 8;
 
 impl Agent {
     /// `generation` is one that may begin once the clock holds its nodes.
@@ -69,7 +72,10 @@ impl Agent {
         let next_time = match &self.replay {
             Some(replay) => replay.end_time,
             None => {
-                self.timeline.get_next_time().into_iter().chain(self.get_checkpoint_time()).fold(end_time, Ord::min)
+                let config = &self.context.config;
+                let search_end = config.get_slot_start(config.get_slot_at(table.get_watermark()) + BARRIER_LEAD_SLOTS);
+                let action_time = self.timeline.find_action_time(search_end.min(end_time));
+                action_time.min(self.get_checkpoint_time().unwrap_or(Nanos::MAX))
             }
         };
         let barrier = table.get_barrier();
