@@ -23,6 +23,7 @@ struct Tail {
     /// The offset of the placeholder for the [`FlushTag`] in `buffer`.
     tag_offset: Option<u64>,
     rotation_id: u64,
+    previous_rotation_id: u64,
     flushed_length: u64,
     /// It lags `flushed_length` until the host journal is synced.
     synced_length: u64,
@@ -82,9 +83,10 @@ impl Flusher {
         let batch = {
             let mut tail = self.0.tail.lock();
             self.check_writable(&mut tail)?;
-            let (frames, Tail { file_index, end, rotation_id, .. }) = (std::mem::take(&mut tail.buffer), &*tail);
+            let (frames, Tail { file_index, end, .. }) = (std::mem::take(&mut tail.buffer), &*tail);
             let (node, offset) = (self.0.layout.node, end.offset - frames.len() as u64);
-            let record = FlushRecord { node, rotation_id: *rotation_id, offset, frames };
+            let rotation_id = if offset == 0 { tail.previous_rotation_id } else { tail.rotation_id };
+            let record = FlushRecord { node, rotation_id, offset, frames };
             Batch { record, file_index: *file_index, end: *end, tag_offset: tail.tag_offset.take() }
         };
         if batch.record.frames.is_empty() {
@@ -96,9 +98,8 @@ impl Flusher {
     fn write_batch(&self, output: &mut Output, Batch { mut record, file_index, end, tag_offset }: Batch) -> Result<()> {
         let (layout, log, mut reservation) = (&self.0.layout, &mut output.files[file_index], None);
         if let Some((journal, tag_offset)) = self.get_journal().zip(tag_offset) {
-            // Recovery applies a record only to a rotation whose checkpoint is in the file.
             let length = borsh::object_length(&record).expect("counting bytes cannot fail");
-            reservation = (record.offset > 0).then(|| journal.reserve_record(length)).flatten();
+            reservation = journal.reserve_record(length);
             let tag = FlushTag {
                 journal_id: journal.get_id(),
                 journal_boundary: journal.get_boundary(),
@@ -179,18 +180,48 @@ impl Flusher {
         let body = encode(write);
         let mut tail = self.0.tail.lock();
         self.check_writable(&mut tail)?;
-        if self.get_journal().is_some() && tail.tag_offset.is_none() {
-            tail.tag_offset = Some(tail.end.offset);
-            self.append_frame(&mut tail, &FlushTag::default().encode_body());
-        }
+        self.ensure_tag(&mut tail);
         self.append_frame(&mut tail, &body);
         Ok(())
     }
 
-    /// Returns whether the current rotation is long enough to end, and wholly flushed.
+    /// Only a flush with a tag goes to the host journal.
+    fn ensure_tag(&self, tail: &mut Tail) {
+        if self.get_journal().is_some() && tail.tag_offset.is_none() {
+            tail.tag_offset = Some(tail.end.offset);
+            self.append_frame(tail, &FlushTag::default().encode_body());
+        }
+    }
+
+    /// Returns whether the current rotation is long enough to end, and wholly flushed. It continues a little longer rather than
+    /// need a sync of the host journal, for which the clock would wait.
     pub(crate) fn is_rotation_due(&self) -> bool {
-        let tail = self.0.tail.lock();
-        tail.end.offset >= tail.rotation_offset && tail.flushed_length == tail.end.offset
+        let (layout, tail) = (&self.0.layout, self.0.tail.lock());
+        let excess =
+            tail.end.offset.checked_sub(tail.rotation_offset).filter(|_| tail.flushed_length == tail.end.offset);
+        drop(tail);
+        excess.is_some_and(|excess| {
+            self.get_journal().is_none_or(|journal| journal.is_durable(self.get_latest_ticket()))
+                || excess >= get_log_capacity(&layout.config, layout.node) / 8
+        })
+    }
+
+    fn get_latest_ticket(&self) -> Ticket {
+        self.0.output.lock().journaled_ends.back().map_or(Ticket::default(), |&(ticket, _)| ticket)
+    }
+
+    /// Like [`Flusher::start_rotation`] for a running node. With a host journal it flushes the checkpoint to that, and the caller
+    /// must sync the log before the next rotation.
+    pub(crate) fn rotate_log(&self, state: &State) -> Result<()> {
+        if self.get_journal().is_none() {
+            self.start_rotation(state);
+            return Ok(());
+        }
+        // Recovery cannot undo the flushes that a checkpoint includes.
+        self.0.layout.sync_ticket(self.get_latest_ticket()).inspect_err(|error| self.record_failure(error))?;
+        self.start_rotation(state);
+        self.ensure_tag(&mut self.0.tail.lock());
+        self.flush()
     }
 
     /// Starts a rotation in the other file with a checkpoint of `state`. The caller ensures that the current
@@ -201,6 +232,7 @@ impl Flusher {
         tail.file_index ^= 1;
         tail.end = LogPosition { rotation: tail.end.rotation + 1, offset: 0 };
         (tail.flushed_length, tail.synced_length) = (0, 0);
+        tail.previous_rotation_id = tail.rotation_id;
         tail.rotation_id = compute_rotation_id(tail.end.rotation, &checkpoint);
         self.append_frame(&mut tail, &checkpoint);
         // The random part spreads the checkpoints of a cluster over slots. The lower bound amortizes large ones.

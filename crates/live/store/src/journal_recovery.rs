@@ -7,7 +7,7 @@ use crate::{
     bad_sector::{PagedFile, write_range},
     error::{IoContext, Result, allow_missing},
     layout::{Layout, get_log_path, open_writable},
-    log::{FlushRecord, FlushTag, read_log_file, read_rotations},
+    log::{FlushRecord, FlushTag, Rotation, read_log_file, read_rotations},
 };
 use rayon::prelude::*;
 use slotsim_journal::JournalContents;
@@ -54,12 +54,38 @@ pub fn apply_journal(
 
 /// Writes to each log file the `records` of its rotation that it lacks.
 fn restore_flushes(layout: &Layout, records: &[FlushRecord]) -> Result<()> {
+    restore_rotation_start(layout, records)?;
     for (file_index, rotation) in read_rotations(layout)? {
-        let (path, bytes) = (layout.get_log_path(file_index), read_log_file(layout, file_index)?);
-        for FlushRecord { offset, frames, .. } in records.iter().filter(|it| Some(it.rotation_id) == rotation.id) {
-            if !bytes.get(*offset as usize..).is_some_and(|bytes| bytes.starts_with(frames)) {
-                write_range(&open_writable(&path)?, frames, *offset).add_context("write", &path)?;
-            }
+        let is_of_rotation = |record: &&FlushRecord| record.offset > 0 && Some(record.rotation_id) == rotation.id;
+        write_records(layout, file_index, records.iter().filter(is_of_rotation))?;
+    }
+    Ok(())
+}
+
+/// Only the start of the latest rotation can be absent from its file, since the log is synced before the next one.
+fn restore_rotation_start(layout: &Layout, records: &[FlushRecord]) -> Result<()> {
+    let Some(record) = records.iter().rfind(|record| record.offset == 0) else { return Ok(()) };
+    let (rotations, started) = (read_rotations(layout)?, Rotation::decode(layout.seed, &record.frames));
+    for ((_, previous), (file_index, overwritten)) in rotations.iter().zip(rotations.iter().rev()) {
+        // The file may instead have a later rotation, or one of another timeline.
+        let is_replaceable = overwritten.number < started.number
+            || (overwritten.number == started.number && overwritten.id.is_none_or(|id| Some(id) == started.id));
+        if previous.id == Some(record.rotation_id) && is_replaceable {
+            write_records(layout, *file_index, [record])?;
+        }
+    }
+    Ok(())
+}
+
+fn write_records<'a>(
+    layout: &Layout,
+    file_index: usize,
+    records: impl IntoIterator<Item = &'a FlushRecord>,
+) -> Result<()> {
+    let (path, bytes) = (layout.get_log_path(file_index), read_log_file(layout, file_index)?);
+    for FlushRecord { offset, frames, .. } in records {
+        if !bytes.get(*offset as usize..).is_some_and(|bytes| bytes.starts_with(frames)) {
+            write_range(&open_writable(&path)?, frames, *offset).add_context("write", &path)?;
         }
     }
     Ok(())

@@ -7,7 +7,7 @@ use crate::error::{IoContext, Result, StoreError, allow_missing};
 use crate::overlay::Overlay;
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_files::retry_while_full;
-use slotsim_journal::HostJournal;
+use slotsim_journal::{HostJournal, Ticket};
 use slotsim_types::{Config, Digest, Fragment, NodeId, PayloadId, Slot};
 use std::{
     fs::{self, File},
@@ -174,7 +174,16 @@ impl Layout {
     /// Makes the flushes of all nodes of the host durable. It precedes each change that recovery could not undo if one of
     /// them were lost.
     pub fn sync_journal(&self) -> Result<()> {
-        let result = self.external_paths.journal.iter().try_for_each(|journal| journal.sync_records());
+        self.sync_ticket(self.create_ticket())
+    }
+
+    pub fn create_ticket(&self) -> Ticket {
+        self.external_paths.journal.as_ref().map_or(Ticket::default(), |journal| journal.create_ticket())
+    }
+
+    /// Like [`Layout::sync_journal`] for the flushes of `ticket`, which are often durable already.
+    pub fn sync_ticket(&self, ticket: Ticket) -> Result<()> {
+        let result = self.external_paths.journal.iter().try_for_each(|journal| journal.sync_ticket(ticket));
         result.add_context("sync the host journal for", &self.directory)
     }
 

@@ -67,6 +67,7 @@ impl FlushTag {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct FlushRecord {
     pub node: NodeId,
+    /// That of the previous rotation if `offset` is 0, because the flush then starts its own.
     pub rotation_id: u64,
     pub offset: u64,
     pub frames: Vec<u8>,

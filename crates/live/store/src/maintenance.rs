@@ -6,6 +6,7 @@ use crate::{
     chain_base::ChainSharer,
     error::{IoContext, Result},
     flusher::Flusher,
+    journal_recovery::sync_log,
     layout::Layout,
     reader::Monitor,
     scrub::{FullScrub, PeriodicScrub},
@@ -160,6 +161,9 @@ impl Worker {
                 (jobs.archive_sync.take(), jobs.snapshot.take(), jobs.is_stopping);
             drop(jobs);
             if let Some((paths, tip_slot, snapshot_slot)) = archive_sync {
+                if self.layout.external_paths.journal.is_some() {
+                    sync_log(&self.layout.directory).add_context("sync the log in", &self.layout.directory)?;
+                }
                 sync_archive(&self.layout, &paths)?;
                 delete_expired_shards(&self.layout, tip_slot, snapshot_slot)?;
                 self.queue.jobs.lock().is_archive_sync_pending = false;

@@ -19,6 +19,7 @@ use crate::{
     snapshot::{BuilderSnapshot, read_snapshot, write_snapshot},
     state::State,
 };
+use slotsim_journal::Ticket;
 use slotsim_types::{
     Backend, Blob, ChainSegment, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Slot, Snapshot,
     SnapshotCustody, SnapshotWrite, StoredState, WorkingSet, Write,
@@ -74,6 +75,8 @@ pub struct Store {
     lost_snapshot: Option<PayloadId>,
     /// The node has replaced the coded snapshots before this slot, perhaps by a write that is not in the log yet.
     staged_snapshot_slot: Slot,
+    /// Covers the flushes on which the staged writes of snapshots depend.
+    snapshot_ticket: Option<Ticket>,
     loss_description: Option<String>,
     lost_shard_slot: Option<Slot>,
     found_shards: Vec<PayloadId>,
@@ -142,6 +145,7 @@ impl Store {
             is_custody_verified: false,
             lost_snapshot: None,
             staged_snapshot_slot: Slot::GENESIS,
+            snapshot_ticket: None,
             loss_description: read_loss(&layout)?,
             lost_shard_slot,
             found_shards: Vec::new(),
@@ -217,13 +221,13 @@ impl Store {
 
     fn append_to_log(&mut self, write: &Write) -> Result<()> {
         if self.flusher.is_rotation_due() && !self.maintenance.is_archive_sync_pending() {
-            self.archive.layout.sync_journal()?;
-            self.flusher.start_rotation(&self.state);
+            self.flusher.rotate_log(&self.state)?;
             let (tip_slot, snapshot_slot) = (self.state.get_tip_slot(), self.archive.layout.get_snapshot_slot());
             self.maintenance.request_archive_sync(self.archive.take_unsynced_paths(), tip_slot, snapshot_slot);
         }
         if matches!(write, Write::Snapshot(_)) {
-            self.archive.layout.sync_journal()?;
+            let layout = &self.archive.layout;
+            layout.sync_ticket(self.snapshot_ticket.unwrap_or_else(|| layout.create_ticket()))?;
         }
         self.flusher.append(write)
     }
@@ -241,10 +245,13 @@ impl Store {
         self.archive.stage_commit(segment, shards).inspect_err(|error| self.flusher.record_failure(error))
     }
 
-    /// Notes a certificate that [`Store::append`] gets later. The node has forgotten the earlier snapshots, and would take a
-    /// report of their damage for that of a payload.
-    pub fn stage_snapshot_certificate(&mut self, slot: Slot) {
-        self.staged_snapshot_slot = slot;
+    /// Notes a `write` that [`Store::append`] gets later. The caller stages every such write or none.
+    pub fn stage_snapshot_write(&mut self, write: &SnapshotWrite) {
+        self.snapshot_ticket = Some(self.archive.layout.create_ticket());
+        if let SnapshotWrite::Certificate(certificate) = write {
+            // The node has forgotten the earlier snapshots, and would take a report of their damage for that of a payload.
+            self.staged_snapshot_slot = certificate.snapshot.slot;
+        }
     }
 
     /// Removes the staged commits that [`Store::append`] has not got.

@@ -167,11 +167,13 @@ impl Storage for LiveEngine<'_> {
     fn observe_write(&mut self, write: &Write) -> Result<(), NodeError> {
         match write {
             Write::Commit(segment) => self.store.stage_commit(segment)?,
-            Write::Snapshot(SnapshotWrite::Certificate(certificate)) => {
-                self.store.stage_snapshot_certificate(certificate.snapshot.slot)
+            Write::Snapshot(write) => {
+                self.store.stage_snapshot_write(write);
+                if matches!(write, SnapshotWrite::Shard(_)) {
+                    // Coding the snapshot has taken several times the validator's usual memory.
+                    sys::release_freed_memory();
+                }
             }
-            // Coding the snapshot has taken several times the validator's usual memory.
-            Write::Snapshot(SnapshotWrite::Shard(_)) => sys::release_freed_memory(),
             _ => {}
         }
         Ok(())

@@ -109,7 +109,7 @@ fn lost_snapshot_is_not_reported_once_a_later_certificate_is_staged() {
         write_durably(&mut store, [Write::Snapshot(SnapshotWrite::Certificate(certificate))]);
         assert_eq!(store.get_reader().read_shard(snapshot).unwrap(), None);
         if is_staged {
-            store.stage_snapshot_certificate(Slot(4));
+            create_snapshot_writes(&disk.config, Slot(4)).iter().for_each(|write| store.stage_snapshot_write(write));
         }
         assert_eq!(store.take_damage().unwrap().contains(&Damage::Shard(snapshot)), !is_staged);
     }

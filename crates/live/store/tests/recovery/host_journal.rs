@@ -98,6 +98,31 @@ fn power_loss_leaves_a_prefix_of_the_flushes_with_every_synced_one() {
 }
 
 #[test]
+fn power_loss_keeps_the_synced_flushes_of_a_rotation_whose_start_is_only_in_the_journal() {
+    for seed in 0..12 {
+        let host = Host::new(1 << 20);
+        let (mut stores, journal_path) = (host.open_stores(), host.disk.get_path("journal"));
+        let mut durable = host.read_files();
+        let read_second_logs = || host.directories.values().map(|directory| fs::read(directory.join("log-1")).unwrap());
+        let mut synced_count = 0;
+        while read_second_logs().any(|bytes| bytes[0] == 0) {
+            synced_count += 1;
+            host.write_flush(&mut stores, synced_count);
+            assert!(
+                !host.journal.is_durable(host.journal.create_ticket()),
+                "flush {synced_count} has waited for a sync"
+            );
+            durable.insert(journal_path.clone(), fs::read(&journal_path).unwrap());
+            host.journal.sync_records().unwrap();
+        }
+        (1..=6).for_each(|offset| host.write_flush(&mut stores, synced_count + offset));
+        let files = lose_pages(&durable, host.read_files(), 1 + seed as usize % 3, seed);
+        drop(stores);
+        assert!(host.recover_flushes(&files) >= synced_count);
+    }
+}
+
+#[test]
 fn old_copy_of_the_journal_erases_no_flush_across_rotations_and_a_full_ring() {
     for capacity in [64 << 10, 4 << 20] {
         let host = Host::new(capacity);
