@@ -19,6 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use codec::EntryCodec;
 use integer_encoding::{VarInt, VarIntReader, VarIntWriter};
 use slotsim_files::{retry_while_full, sync_or_rewrite};
+use slotsim_journal::HostJournal;
 use slotsim_results::Measurement;
 use slotsim_state::Saveable;
 use slotsim_store::{SectorReader, read_range, write_range};
@@ -273,6 +274,8 @@ pub struct EventLogWriter {
     is_sync_requested: bool,
     is_background_sync_requested: bool,
     background_sync: Option<JoinHandle<io::Result<()>>>,
+    /// A background sync syncs it first.
+    journal: Option<Arc<HostJournal>>,
     write_count: u64,
     /// The offset of the next write.
     offset: u64,
@@ -322,6 +325,7 @@ impl EventLogWriter {
             is_sync_requested: false,
             is_background_sync_requested: false,
             background_sync: None,
+            journal: None,
             write_count: 0,
             offset,
         })
@@ -347,9 +351,23 @@ impl EventLogWriter {
         self.is_sync_requested = true;
     }
 
-    /// Like [`EventLogWriter::request_sync`], on another thread. A later [`EventLogWriter::write_frames`] returns its error.
-    pub fn request_background_sync(&mut self) {
-        self.is_background_sync_requested = true;
+    /// Like [`EventLogWriter::request_sync`], on another thread and after a sync of `journal`. A later
+    /// [`EventLogWriter::write_frames`] returns its error.
+    pub fn request_background_sync(&mut self, journal: Option<Arc<HostJournal>>) {
+        (self.is_background_sync_requested, self.journal) = (true, journal);
+    }
+
+    /// Returns once every request for a background sync is complete.
+    pub fn wait_for_background_sync(&mut self) -> Result<(), EventLogError> {
+        if let Some(thread) = self.background_sync.take() {
+            let result = thread.join().expect("a sync does not panic");
+            result.map_err(|source| EventLogError::Io { path: self.path.clone(), source })?;
+        }
+        if std::mem::take(&mut self.is_background_sync_requested) {
+            self.request_sync();
+            self.write_frames()?;
+        }
+        Ok(())
     }
 
     /// A request stays pending while the previous sync runs, or while no thread can be started.
@@ -358,9 +376,12 @@ impl EventLogWriter {
             thread.join().expect("a sync does not panic")?;
         }
         if self.is_background_sync_requested && self.background_sync.is_none() {
-            let (file, path) = (self.file.clone(), self.path.clone());
-            self.background_sync =
-                thread::Builder::new().name("log-sync".into()).spawn(move || sync_or_rewrite(&file, &path)).ok();
+            let (file, path, journal) = (self.file.clone(), self.path.clone(), self.journal.clone());
+            let sync_files = move || {
+                journal.iter().try_for_each(|journal| journal.sync_records())?;
+                sync_or_rewrite(&file, &path)
+            };
+            self.background_sync = thread::Builder::new().name("log-sync".into()).spawn(sync_files).ok();
             self.is_background_sync_requested = self.background_sync.is_none();
         }
         Ok(())

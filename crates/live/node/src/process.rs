@@ -58,6 +58,8 @@ pub struct Process {
     pub log: EventLogWriter,
     /// Whether the node is one of the [`SYNCED_LOG_COUNT`].
     pub is_log_synced: bool,
+    /// The slot of the latest view for which it has requested that sync.
+    pub frozen_slot: Slot,
     /// During a replay it takes the entries instead of `log`.
     pub replayed_log: Option<ReplayedLog>,
     /// The end of the latest replay. Clients see no new state until the clock has reached it.
@@ -139,6 +141,7 @@ impl Process {
             published_status: Status::default(),
             has_rebuilt: false,
             log: EventLogWriter::open(&arguments.event_log)?,
+            frozen_slot: Slot::GENESIS,
             is_log_synced: id.0.is_multiple_of(config.validator_count.div_ceil(SYNCED_LOG_COUNT)),
             id,
             config,

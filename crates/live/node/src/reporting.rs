@@ -1,6 +1,5 @@
 //! What a node tells the checker and its clients, on either clock.
 
-use crate::clock::Clock;
 use crate::process::Process;
 use crate::{LogEntry, LogItem, NodeError};
 use anyhow::Context;
@@ -21,12 +20,12 @@ impl Process {
     }
 
     pub fn log_event(&mut self, time: Nanos, event: Event) {
-        if self.is_log_synced && matches!(event, Event::ViewFrozen(_)) {
-            match self.clock {
-                Clock::Protocol(_) => self.log.request_sync(),
-                // The wall clock does not wait for the sync, which would make the node late.
-                Clock::Wall => self.log.request_background_sync(),
-            }
+        if let Event::ViewFrozen(view) = &event
+            && self.is_log_synced
+            && !self.is_replaying()
+        {
+            self.frozen_slot = view.block.slot;
+            self.log.request_background_sync(self.journal.clone());
         }
         if let Event::Saved(record) = &event
             && record.outcome != Outcome::Empty

@@ -185,6 +185,10 @@ impl Storage for LiveEngine<'_> {
             return Ok(());
         }
         for write in writes {
+            if matches!(&write, Write::Safety(safety) if safety.lock.slot > self.process.frozen_slot) {
+                // The node's vote for the next block follows the sync of the event of its frozen view.
+                self.process.log.wait_for_background_sync()?;
+            }
             let payload = if let Write::Shard(shard) = &write { Some(shard.payload) } else { None };
             self.store.append(write)?;
             if let Some(payload) = payload {
