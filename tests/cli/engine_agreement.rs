@@ -80,6 +80,13 @@ fn two_of_three_proof_systems_give_the_virtual_rows() {
 }
 
 #[test]
+fn unequal_stakes_give_the_virtual_rows() {
+    let settings = "validators.stakes = [4, 1, 3, 2]
+        faults = [{ kind = 'crash', validators = 'stake:30%', slots = '4', disk = 'empty' }]";
+    assert_engines_agree(&Workspace::new(16, settings), "--clock fast");
+}
+
+#[test]
 fn blocks_that_fit_the_deadline_give_the_virtual_rows() {
     let settings = "builders.strategies = [{ builders = 'all', strategy = 'fit-deadline' }]
         builders.safety_margin = '97%'\nprover.estimate_error = 0.5";

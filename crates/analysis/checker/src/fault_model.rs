@@ -46,26 +46,25 @@ impl FaultModel {
         let mut faulty = byzantine.clone();
         faulty.union_with(lost_disks);
         let mut groups = vec![(byzantine, "Byzantine"), (lost_disks, "with a lost disk that was not yet repaired")];
-        if faulty.len() >= run.witness_threshold {
-            self.add_excess(run, ExcessCause::FaultyValidators, faulty.len(), &groups);
+        if run.config.sum_stake(&faulty) >= run.witness_threshold {
+            self.add_excess(run, ExcessCause::FaultyValidators, run.config.sum_stake(&faulty), &groups);
         }
         faulty.union_with(slow_clocks);
-        if faulty.len() >= run.witness_threshold && !slow_clocks.is_empty() {
+        if run.config.sum_stake(&faulty) >= run.witness_threshold && !slow_clocks.is_empty() {
             groups.push((slow_clocks, "with a clock behind by more than clock_skew"));
-            self.add_excess(run, ExcessCause::SlowClocks, faulty.len(), &groups);
+            self.add_excess(run, ExcessCause::SlowClocks, run.config.sum_stake(&faulty), &groups);
         }
     }
 
-    fn add_excess(&mut self, run: &RunHistory, cause: ExcessCause, faulty_count: usize, groups: &[(&Bitmap, &str)]) {
+    fn add_excess(&mut self, run: &RunHistory, cause: ExcessCause, faulty_stake: usize, groups: &[(&Bitmap, &str)]) {
         let slot = run.timeline.current_slot.0;
         if let Some(excess) = self.excesses.iter_mut().find(|excess| excess.cause == cause) {
             return excess.slots.push_with_limit(slot, usize::MAX);
         }
         let groups = groups.iter().filter(|(validators, _)| !validators.is_empty());
         let groups: Vec<_> = groups.map(|(validators, fault)| describe_validators(validators, fault)).collect();
-        let limit = run.witness_threshold - 1;
-        let message =
-            format!("{faulty_count} validators were faulty, and {limit} are tolerated: {}", groups.join("; "));
+        let (faulty, limit) = (run.config.describe_stake(faulty_stake), run.witness_threshold - 1);
+        let message = format!("{faulty} were faulty, and {limit} are tolerated: {}", groups.join("; "));
         self.excesses.push(ModelExcess { cause, first_slot: slot, message, slots: [slot].into_iter().collect() });
     }
 }

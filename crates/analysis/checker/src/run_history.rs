@@ -18,7 +18,7 @@ pub struct RunHistory {
     /// The scenario's `slots`. The checks also cover the slots that follow.
     #[saveable(environment)]
     pub slot_count: u64,
-    /// Q = ceil(2N/3).
+    /// Q = ceil(2N/3). Like N and the next two thresholds, it is an amount of stake.
     pub quorum: usize,
     /// W = ceil(N/3).
     pub witness_threshold: usize,
@@ -30,11 +30,11 @@ pub struct RunHistory {
 
 impl RunHistory {
     pub(crate) fn new(config: Arc<Config>, backend: Arc<dyn Backend>, slot_count: u64) -> RunHistory {
-        let validator_count = config.validator_count as usize;
+        let total_stake = config.get_total_stake();
         RunHistory {
             slot_count,
-            quorum: validator_count - validator_count / 3,
-            witness_threshold: validator_count.div_ceil(3),
+            quorum: total_stake - total_stake / 3,
+            witness_threshold: total_stake.div_ceil(3),
             holder_threshold: config.get_holder_threshold(),
             timeline: Timeline::new(config.clone()),
             chain: Chain::new(&config, backend.get_genesis_root()),
@@ -65,7 +65,18 @@ impl RunHistory {
 
     /// Returns whether H honest `holders` remain with any third of the validators down.
     pub fn tolerates_any_third(&self, holders: &Bitmap) -> bool {
-        self.timeline.count_honest(holders) >= self.holder_threshold + self.config.validator_count as usize / 3
+        self.sum_honest_stake(holders) >= self.holder_threshold + self.config.get_total_stake() / 3
+    }
+
+    pub fn is_quorum(&self, validators: &Bitmap) -> bool {
+        self.config.sum_stake(validators) >= self.quorum
+    }
+
+    pub(crate) fn sum_honest_stake(&self, validators: &Bitmap) -> usize {
+        match self.config.stakes {
+            None => self.timeline.count_honest(validators),
+            Some(_) => self.config.sum_stake(&validators.subtract(&self.timeline.byzantine.validators)),
+        }
     }
 
     /// Returns the honest nodes that have reported a record which the verified chain does not reach yet, each with

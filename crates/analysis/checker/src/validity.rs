@@ -214,8 +214,8 @@ impl ValidityChecker {
     }
 
     fn check_noop_slot(&mut self, run: &RunHistory, slot: Slot, faulty: &Bitmap, block: &BlockViews) -> OutcomeVerdict {
-        let timely_count = block.list_timely_validators().subtract(faulty).len();
-        let is_timely_proof_dropped = timely_count >= run.quorum;
+        let timely_validators = block.list_timely_validators().subtract(faulty);
+        let (timely_count, is_timely_proof_dropped) = (timely_validators.len(), run.is_quorum(&timely_validators));
         if is_timely_proof_dropped && run.config.voting_rule.name == VIEW_MERGE {
             let message = format!("timely proof dropped: {timely_count} non-faulty validators were timely");
             self.result.add_violation(ViolationKind::TimelyProofDropped, slot, message);

@@ -150,6 +150,7 @@ impl Analysis {
             slot_count: run.slot_count,
             validator_count: config.validator_count,
             builder_count: config.builder_count,
+            stakes: config.stakes.clone().map(Vec::from),
             voting_rule: config.voting_rule.name.clone(),
             slot_ms: to_milliseconds(config.timing.slot_duration),
             speedup: report.speedup.unwrap_or(get_automatic_speedup(to_milliseconds(config.timing.slot_duration))),

@@ -59,7 +59,7 @@ impl ClockSteps {
         let (synchronized, unsynchronized): (Vec<_>, Vec<_>) = (config.iter_validators())
             .filter(|&node| !absent.contains(node))
             .partition(|&node| is_synchronized(node, -timing.slot_duration, timing.prevote_deadline));
-        !has_builder || (synchronized.len() < config.get_quorum() && !unsynchronized.is_empty())
+        !has_builder || (!config.is_quorum(&synchronized.into_iter().collect()) && !unsynchronized.is_empty())
     }
 
     /// Returns the offset with which the clock of `node` first showed `slot`. Returns `None` if a step of at least the

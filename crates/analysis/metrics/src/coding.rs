@@ -11,8 +11,9 @@ pub(crate) fn count_tolerated_failures(config: &Config) -> Option<i64> {
 
 /// Bounds the expected share of validators that accept a payload with K - 1 released shards. At most H - 1 validators get all
 /// of their own shards. Each draws its samples among at least Q - 1 others, of which at most H - 2 have theirs.
+/// It does not hold for unequal stakes.
 pub(crate) fn compute_false_acceptance_bound(config: &Config) -> Option<f64> {
-    let Availability::Sampling { sample_count } = config.availability else { return None };
+    let (Availability::Sampling { sample_count }, None) = (config.availability, &config.stakes) else { return None };
     let (holder_count, sample_count) = (config.get_holder_threshold() - 1, sample_count as usize);
     let released_count = holder_count.saturating_sub(1);
     let candidate_count = (config.get_quorum() - 1).max(released_count).max(sample_count);

@@ -90,8 +90,12 @@ impl<'a> Deliveries<'a> {
     }
 
     pub fn get_vote_delay_ms(&self) -> Option<f64> {
+        let quorum_time = match self.data.run.config.stakes {
+            Some(_) => self.data.activity.quorum_vote_time,
+            None => get_ranked_time(&self.data, SampleKind::VoteSent, self.data.run.quorum as u64),
+        };
         compute_delay_ms(
-            get_ranked_time(&self.data, SampleKind::VoteSent, self.data.run.quorum as u64),
+            quorum_time,
             self.data.get_milestone_offset(MilestoneKind::VoteCertificate),
             self.data.get_percentile(SampleKind::VoteHostDelay, 0, 99),
         )

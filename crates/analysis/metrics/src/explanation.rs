@@ -15,17 +15,20 @@ pub(crate) struct Explanation {
     pub reason: Reason,
     pub loss_cause: Option<LossCause>,
     pub timely_count: usize,
+    pub timely_stake: usize,
 }
 
 /// `later_activities` are those of the following slots.
 pub(crate) fn explain_outcome(data: &SlotData, verdict: OutcomeVerdict, later_activities: &Activities) -> Explanation {
     let SlotData { run, slot, activity, block, .. } = *data;
     // If a quorum reported `late` views, only the views that a crash left unreported can explain a proven block.
-    let are_all_views_late = block.timely.is_empty() && block.receivers.len() >= run.quorum;
+    let are_all_views_late = block.timely.is_empty() && run.is_quorum(&block.receivers);
     let timely_count = if are_all_views_late { verdict.restored_view_count } else { block.timely.len() };
+    // Each restored view has at least one unit.
+    let timely_stake = if are_all_views_late { timely_count } else { run.config.sum_stake(&block.timely) };
     let reason = match data.get_outcome() {
         RowOutcome::Proven if verdict.is_late_proof_accepted => Reason::LateProofAccepted,
-        RowOutcome::Proven if timely_count >= run.quorum => Reason::Timely,
+        RowOutcome::Proven if timely_stake >= run.quorum => Reason::Timely,
         // A crash preceded the report of every `timely` view.
         RowOutcome::Proven if timely_count == 0 => Reason::ViewsMissing,
         RowOutcome::Proven => explain_split(&run.config, block),
@@ -44,15 +47,15 @@ pub(crate) fn explain_outcome(data: &SlotData, verdict: OutcomeVerdict, later_ac
         }
         cause => cause,
     });
-    Explanation { reason, loss_cause, timely_count }
+    Explanation { reason, loss_cause, timely_count, timely_stake }
 }
 
 /// Returns whether the views that were not frozen, or do not count, matter more than the `late` ones.
 fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
-    let view_count = block.receivers.len();
-    let (late_count, missing_count) =
-        (block.receivers.subtract(&block.timely).len(), (config.validator_count as usize).saturating_sub(view_count));
-    late_count == 0 || (view_count < config.get_quorum() && missing_count > late_count)
+    let view_stake = config.sum_stake(&block.receivers);
+    let late_stake = config.sum_stake(&block.receivers.subtract(&block.timely));
+    late_stake == 0
+        || (view_stake < config.get_quorum() && config.get_total_stake().saturating_sub(view_stake) > late_stake)
 }
 
 /// A view is then `late` only because the voting rule has another condition, the view preceded the payload, or its
@@ -124,7 +127,7 @@ fn explain_noop(data: &SlotData, later_activities: &Activities) -> Reason {
     }
     let reason = explain_missing_data(&run.config, slot, activity, block);
     // A payload that too few validators had is the more specific cause.
-    let is_open = reason == Reason::SplitView || block.timely.len() >= run.quorum;
+    let is_open = reason == Reason::SplitView || run.is_quorum(&block.timely);
     if is_open && had_successor_both_kinds_of_evidence(later_activities, slot) { Reason::DataUncertain } else { reason }
 }
 
@@ -140,14 +143,14 @@ fn had_successor_both_kinds_of_evidence(activities: &Activities, slot: Slot) -> 
 
 fn explain_empty_slot(data: &SlotData) -> Reason {
     let SlotData { run, slot, activity, block, .. } = *data;
-    let prevote_count = block.prevoters.len();
+    let prevote_stake = run.config.sum_stake(&block.prevoters);
     if activity.iter_signed_blocks().next().is_none() {
         if activity.is_proposer_down(run, slot) { Reason::ProposerDown } else { Reason::NoBlock }
     } else if block.is_certified() {
         Reason::Orphaned
-    } else if prevote_count >= run.quorum {
+    } else if prevote_stake >= run.quorum {
         Reason::PrevotesLate
-    } else if prevote_count + block.list_refusers(|_| true).len() >= run.quorum {
+    } else if prevote_stake + run.config.sum_stake(&block.list_refusers(|_| true)) >= run.quorum {
         explain_missing_prevotes(data)
     } else {
         Reason::NoQuorum
@@ -167,14 +170,13 @@ fn find_loss_cause(data: &SlotData) -> LossCause {
     if block.is_certified() {
         return proposer_absence.unwrap_or(LossCause::CertificateLate);
     }
-    if block.prevoters.len() >= run.quorum {
+    if run.is_quorum(&block.prevoters) {
         return proposer_absence.unwrap_or(LossCause::PrevotesLate);
     }
     if block_count > 1 {
         return LossCause::CompetingBlocks;
     }
-    let absent_count = activity.absent_validators.subtract(&block.list_deciders()).len();
-    if run.quorum + absent_count > run.config.validator_count as usize {
+    if run.config.blocks_quorum(&activity.absent_validators.subtract(&block.list_deciders())) {
         return LossCause::ValidatorsDown;
     }
     match explain_missing_prevotes(data) {
@@ -200,8 +202,13 @@ fn explain_missing_prevotes(data: &SlotData) -> Reason {
     let absent_count = activity.absent_validators.subtract(&deciders).subtract(&block.receivers).len();
     let unreached_count = (run.config.validator_count as usize).saturating_sub(on_time_count + absent_count);
     let refusers = block.list_refusers(|refusal| refusal != PrevoteRefusal::DeadlinePassed);
+    // The arrival times name no validators, so with unequal stakes only those that acted in time are known.
+    let may_lack_quorum = match run.config.stakes {
+        Some(_) => !run.is_quorum(&block.prevoters.iter().chain(refusers.iter()).collect()),
+        None => on_time_count < run.quorum,
+    };
     let counts = [
-        (Reason::BlockLate, if on_time_count < run.quorum { unreached_count } else { 0 }),
+        (Reason::BlockLate, if may_lack_quorum { unreached_count } else { 0 }),
         (Reason::ValidatorsBehind, on_time_count.saturating_sub(block.prevoters.len() + refusers.len())),
     ];
     let refusal_counts = block.refusals.iter().filter_map(|(refusal, validators)| {

@@ -189,6 +189,9 @@ define_row! {
     option_exercised: Option<bool> [Model] = data.is_option_exercised(),
     /// The transactions that wait when the builders bid.
     backlog_bytes: Option<u64> [OptionalModel] = data.backlog_bytes,
+    /// The stake of the `timely_count` validators; `None` if the stakes are equal.
+    timely_stake_percent: Option<f64> [OptionalModel] = data.run.config.stakes.as_ref()
+        .map(|stakes| (1e5 * explanation.timely_stake as f64 / stakes.get_total() as f64).round() / 1e3),
     /// Validators that regarded as available a payload that cannot be rebuilt; `None` for any other payload.
     false_acceptance_count: Option<u32> [OptionalModel] = data.block.count_false_acceptances(),
 }

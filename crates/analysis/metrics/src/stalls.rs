@@ -207,7 +207,7 @@ impl Stalls {
         paused: &Bitmap,
     ) -> StallCause {
         let slot = batch.slot;
-        let blocks_quorum = |count: usize| count + run.quorum > run.config.validator_count as usize;
+        let blocks_quorum = |validators: &Bitmap| run.config.blocks_quorum(validators);
         let is_absent =
             |node: slotsim_types::NodeId| run.timeline.nodes[node.as_usize()].is_absent(slot) || paused.contains(node);
         // Only clocks that are ahead save a slot before it has ended.
@@ -225,18 +225,18 @@ impl Stalls {
         // `clock_skew` alone lets a validator sign for the next slot.
         let get_last_slot = |node| slot + u64::from(!run.timeline.clock_offset.contains(node));
         let slow_clocks = &run.timeline.conditions.slow_clocks;
-        let are_clocks_behind = slow_clocks.contains(proposer) || blocks_quorum(slow_clocks.len());
+        let are_clocks_behind = slow_clocks.contains(proposer) || blocks_quorum(slow_clocks);
         // On clocks that are behind, the bids and the block of this slot can follow after its end.
         let lacks_block = block.is_none() && !are_clocks_behind;
-        if blocks_quorum(run.timeline.count_validators(|node, state| state.signed_slot > get_last_slot(node))) {
+        if blocks_quorum(&run.timeline.list_validators(|node, state| state.signed_slot > get_last_slot(node))) {
             StallCause::ClocksAhead
-        } else if blocks_quorum(run.timeline.count_validators(|node, _| is_absent(node))) {
+        } else if blocks_quorum(&run.timeline.list_validators(|node, _| is_absent(node))) {
             StallCause::ValidatorsDown
         } else if lacks_block && run.config.iter_builders().all(is_absent) {
             StallCause::BuildersDown
         } else if lacks_block && run.config.iter_builders().all(cannot_bid) {
             StallCause::BuildersWithoutState
-        } else if block.is_some_and(|block| blocks_quorum(block.list_refusers(is_rule).len())) {
+        } else if block.is_some_and(|block| blocks_quorum(&block.list_refusers(is_rule))) {
             StallCause::BlocksRefused
         } else if batch.faults.has_kind("partition") {
             StallCause::Partition

@@ -27,6 +27,9 @@ pub struct Summary {
     pub slot_count: u64,
     pub validator_count: u32,
     pub builder_count: u32,
+    /// The units of stake of each validator; absent if they are equal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stakes: Option<Vec<u32>>,
     pub voting_rule: String,
     pub slot_ms: f64,
     /// `timing.speedup`: how much faster than in the real world the network and the nodes are.

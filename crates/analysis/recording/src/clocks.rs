@@ -160,9 +160,11 @@ impl ClockHistory {
 
     /// Returns by how much injected offsets have put at least Q clocks ahead at `time`.
     fn find_quorum_lead(&self, config: &Config, time: Nanos) -> Nanos {
-        let mut offsets = Vec::from_iter(self.steps.keys().filter_map(|&validator| self.find_offset(validator, time)));
+        let mut offsets = Vec::from_iter(
+            self.steps.keys().filter_map(|&validator| Some((self.find_offset(validator, time)?, validator))),
+        );
         offsets.sort_unstable();
-        offsets.into_iter().nth_back(config.get_quorum() - 1).unwrap_or(0).max(0)
+        config.find_quorum_value(offsets.into_iter().rev()).unwrap_or(0).max(0)
     }
 
     /// Groups the validators by the highest injected offset of their clocks during `slot`, if that is positive.

@@ -90,7 +90,7 @@ impl EventCollector {
             &Event::Attested(statement) => {
                 if statement.kind == StatementKind::Vote {
                     batch.add_sample(statement.slot, SampleKind::VoteSent, get_bin(statement.slot, time));
-                    batch.add_vote_time(statement.slot, time);
+                    batch.add_vote_time(statement.slot, time, node);
                 }
                 batch.add_action(node, Action::Attested(statement), 0);
             }
@@ -158,7 +158,9 @@ impl EventCollector {
                 batch.milestones.push(create_milestone(parent, MilestoneKind::BidReceived { slot, view }))
             }
             Event::MessageSent { .. } | Event::MessageReceived { .. } => {}
-            Event::DeletionOverdue => batch.add_count(batch.slot, CounterKind::OverdueDeletions, 1),
+            Event::DeletionOverdue => {
+                batch.add_count(batch.slot, CounterKind::OverdueDeletions, config.get_stake(node) as u64)
+            }
             &Event::PayloadPartlyReleased(block) => {
                 batch.milestones.push(create_milestone(block, MilestoneKind::PayloadPartlyReleased))
             }

@@ -34,7 +34,7 @@ pub struct OpenBatch {
     samples: Vec<((Slot, SampleKind), Vec<u16>)>,
     pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
     /// The true time of each vote, by its slot.
-    vote_times: Vec<(Slot, Vec<Nanos>)>,
+    vote_times: Vec<(Slot, Vec<(Nanos, NodeId)>)>,
     /// A node, with the bytes and the messages that it sent.
     pub node_traffic: Vec<(NodeId, u64, u64)>,
     pub commitments: BTreeMap<BlockRef, Digest>,
@@ -72,7 +72,7 @@ pub struct OpenBatch {
 /// The arrivals and votes that are samples of a sealed batch.
 pub struct UnroundedSamples {
     pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
-    vote_times: Vec<(Slot, Vec<Nanos>)>,
+    vote_times: Vec<(Slot, Vec<(Nanos, NodeId)>)>,
 }
 
 impl UnroundedSamples {
@@ -82,9 +82,15 @@ impl UnroundedSamples {
             .arrivals
             .iter()
             .filter_map(|(key, samples)| Some((*key, clocks.find_extreme_arrivals(config, key, samples)?)));
-        let quorums = self.vote_times.into_iter().filter(|(_, times)| times.len() >= config.get_quorum());
-        let quorum_votes = quorums.map(|(slot, mut times)| {
-            (slot, *times.select_nth_unstable(config.get_quorum() - 1).1 - config.get_slot_start(slot))
+        let quorum_votes = self.vote_times.into_iter().filter_map(|(slot, mut votes)| {
+            let time = if config.stakes.is_some() {
+                votes.sort_unstable();
+                config.find_quorum_value(votes)?
+            } else {
+                let index = Some(config.get_quorum() - 1).filter(|&index| index < votes.len())?;
+                votes.select_nth_unstable(index).1.0
+            };
+            Some((slot, time - config.get_slot_start(slot)))
         });
         TrueTimes { arrivals: arrivals.collect(), quorum_votes: quorum_votes.collect() }
     }
@@ -112,8 +118,8 @@ impl OpenBatch {
     }
 
     #[inline]
-    pub fn add_vote_time(&mut self, slot: Slot, time: Nanos) {
-        get_or_insert(&mut self.vote_times, slot).push(time);
+    pub fn add_vote_time(&mut self, slot: Slot, time: Nanos, validator: NodeId) {
+        get_or_insert(&mut self.vote_times, slot).push((time, validator));
     }
 
     #[inline]

@@ -351,7 +351,8 @@ impl Audit for StoreAudit {
             None => self.stores.filter_holders(&self.config.iter_validators().collect(), payload, ShardSearch::Archive),
         };
         for search in [ShardSearch::ArchiveAndLog, ShardSearch::RequiredArchive] {
-            if holders.len() < self.config.get_holder_threshold() + self.config.validator_count as usize / 3 {
+            if self.config.sum_stake(&holders) < self.config.get_holder_threshold() + self.config.get_total_stake() / 3
+            {
                 let others = self.config.iter_validators().filter(|&validator| !holders.contains(validator)).collect();
                 holders.union_with(&self.stores.filter_holders(&others, payload, search));
             }
@@ -424,7 +425,7 @@ impl Audit for StoreAudit {
         if !self.shards.contains_key(&validator) {
             let (later, earlier): (Vec<_>, Vec<_>) = self.holders.iter().partition(|&holder| holder > validator);
             let validators = [validator].into_iter().chain(later).chain(earlier);
-            let validators = validators.take(self.config.get_holder_threshold()).collect();
+            let validators = validators.take(self.config.get_sufficient_holder_count()).collect();
             self.shards = self.stores.read_shards(&validators, payload).into_iter().collect();
         }
         self.shards.remove(&validator)

@@ -40,11 +40,12 @@ fn combine_silences(
 ) -> [Duration; 2] {
     peer_silences.sort_unstable_by_key(|&(_, silence)| silence);
     let max_silence = peer_silences.last().map_or(Duration::ZERO, |&(_, silence)| silence);
-    let mut validator_count = 0;
+    let mut stake = 0;
     let witness_silence =
         [(host_index, Duration::ZERO)].into_iter().chain(peer_silences).find_map(|(index, silence)| {
-            validator_count += config.iter_validators().filter(|node| node_hosts[node.as_usize()] == index).count();
-            (validator_count >= config.get_witness_threshold()).then_some(silence)
+            stake += config
+                .sum_stake(&config.iter_validators().filter(|node| node_hosts[node.as_usize()] == index).collect());
+            (stake >= config.get_witness_threshold()).then_some(silence)
         });
     [request_silence.max(witness_silence.unwrap_or(max_silence)), max_silence]
 }

@@ -29,7 +29,9 @@ pub(crate) struct GenesisBody {
     state_root: String,
     validator_count: u32,
     builder_count: u32,
-    /// The number of signers that a certificate needs.
+    /// The stake of each validator; null if each has 1.
+    stakes: Option<Vec<u32>>,
+    /// The stake of the signers that a certificate needs.
     quorum: usize,
     /// The number of proof systems that a proof needs.
     proof_threshold: usize,
@@ -192,6 +194,7 @@ pub(crate) async fn get_genesis(State(shared): State<Arc<Shared>>) -> impl IntoR
             validator_count: config.validator_count,
             builder_count: config.builder_count,
             quorum: config.get_quorum(),
+            stakes: config.stakes.clone().map(Vec::from),
             proof_threshold: config.get_proof_threshold(),
             slot_duration_ns: config.timing.slot_duration,
             chunk_bytes: config.gossip.chunk_bytes,

@@ -39,7 +39,7 @@ impl RequestQueue {
             let mut batch = RequestBatch { validator, payloads: Vec::new(), timeout: 0 };
             for request in self.requests.remove(&validator).into_iter().flatten().filter(&is_needed) {
                 batch.payloads.push(request.payload);
-                if is_within_limits(config, &batch.payloads) {
+                if is_within_limits(config, validator, &batch.payloads) {
                     batch.timeout = batch.timeout.max(request.timeout);
                 } else {
                     batch.payloads.pop();

@@ -33,7 +33,7 @@ pub(crate) fn serve_shards(shared: &Shared, encoded_names: &str) -> Response {
     let (names, ApiOptions { config, node, .. }) = (hex::decode(encoded_names).unwrap_or_default(), &shared.options);
     match borsh::from_slice::<ShardNames>(&names) {
         Ok((chain_id, validator, payloads))
-            if (chain_id, validator) == (config.chain_id, *node) && is_within_limits(config, &payloads) =>
+            if (chain_id, validator) == (config.chain_id, *node) && is_within_limits(config, validator, &payloads) =>
         {
             borsh::to_vec(&read_own_shards(shared, &payloads)).expect("a shard is serializable").into_response()
         }
@@ -41,14 +41,19 @@ pub(crate) fn serve_shards(shared: &Shared, encoded_names: &str) -> Response {
     }
 }
 
-/// Returns whether one request may name `payloads`.
-pub(crate) fn is_within_limits(config: &Config, payloads: &[PayloadId]) -> bool {
+/// Returns whether one request to `validator` may name `payloads`.
+pub(crate) fn is_within_limits(config: &Config, validator: NodeId, payloads: &[PayloadId]) -> bool {
     payloads.len() == 1
-        || (payloads.len() <= MAX_PAYLOAD_COUNT && sum_shard_lengths(config, payloads) <= MAX_BATCH_BYTES)
+        || (payloads.len() <= MAX_PAYLOAD_COUNT && sum_shard_lengths(config, validator, payloads) <= MAX_BATCH_BYTES)
 }
 
-fn sum_shard_lengths(config: &Config, payloads: &[PayloadId]) -> usize {
-    payloads.iter().map(|payload| config.get_shard_length(payload.length.min(config.max_payload_bytes)) as usize).sum()
+fn sum_shard_lengths(config: &Config, validator: NodeId, payloads: &[PayloadId]) -> usize {
+    payloads
+        .iter()
+        .map(|payload| {
+            config.get_validator_shard_length(payload.length.min(config.max_payload_bytes), validator) as usize
+        })
+        .sum()
 }
 
 fn read_own_shards(shared: &Shared, payloads: &[PayloadId]) -> Vec<ShardAnswer> {
@@ -85,7 +90,7 @@ pub(crate) async fn fetch_shards(
     let answers = if validator == *node {
         read_own_shards(shared, payloads)
     } else {
-        let max_bytes = sum_shard_lengths(config, payloads) + payloads.len() * MAX_OVERHEAD_BYTES;
+        let max_bytes = sum_shard_lengths(config, validator, payloads) + payloads.len() * MAX_OVERHEAD_BYTES;
         send_request(address, (config.chain_id, validator, payloads.into()), max_bytes).await.unwrap_or_default()
     };
     let mut answers = answers.into_iter();

@@ -178,6 +178,7 @@ impl Plan {
         let membership = self.get_origin().membership;
         Settings {
             validator_count: config.validator_count,
+            stakes: config.stakes.clone(),
             initial_host_count: self.get_initial_host_count(),
             joined_hosts: self.joined_hosts.clone(),
             hosts: (0..self.get_initial_host_count())

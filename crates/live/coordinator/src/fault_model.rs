@@ -25,10 +25,11 @@ pub fn list_scheduled_faulty_validators(config: &Config, schedule: &Arc<FaultSch
 
 /// Fails unless the fault model holds if `validators` are faulty.
 pub fn check_faulty_count(config: &Config, validators: &Bitmap) -> Result<()> {
-    let (count, threshold) = (validators.len(), config.get_witness_threshold());
+    let (stake, threshold) = (config.sum_stake(validators), config.get_witness_threshold());
     ensure!(
-        count < threshold,
-        "{count} validators would be moved, unrepaired, Byzantine or about to lose their disks, and the limit is {}",
+        stake < threshold,
+        "{} would be moved, unrepaired, Byzantine or about to lose their disks, and the limit is {}",
+        config.describe_stake(stake),
         threshold - 1
     );
     Ok(())

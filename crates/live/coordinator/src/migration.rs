@@ -38,8 +38,7 @@ pub fn restore_builder_states(directory: &RunDirectory, layout: &Layout, genesis
             Some(segment.blocks.windows(2).find(|pair| pair[1].parent_proof.is_some())?[0].get_payload_id())
         });
         payloads.next().is_none_or(|payload| {
-            stores.filter_holders(&validators, payload, ShardSearch::ArchiveAndLog).len()
-                >= config.get_holder_threshold()
+            config.can_rebuild(&stores.filter_holders(&validators, payload, ShardSearch::ArchiveAndLog))
         })
     };
     let open_store =

@@ -224,7 +224,7 @@ impl Client {
         let shards: Vec<_> = (self.audit.get_shard_holders(payload).iter())
             .filter_map(|validator| self.audit.read_shard(validator, payload))
             .filter(|shard| self.backend.verify_shard(shard))
-            .take(config.get_holder_threshold())
+            .take(config.get_sufficient_holder_count())
             .collect();
         Some(self.backend.get_payload_bytes(&self.backend.rebuild_payload(payload, &shards)?.get_payload()))
     }

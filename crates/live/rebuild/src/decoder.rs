@@ -4,7 +4,7 @@ use crate::host_files::HostRequest;
 use crate::hosts::{Hosts, ShardShortage, query_all_hosts, query_host};
 use anyhow::Result;
 use slotsim_backend::RealBackend;
-use slotsim_types::{Backend, Config, EncodedPayload, Fragment, PayloadId};
+use slotsim_types::{Backend, Config, EncodedPayload, Fragment, NodeId, PayloadId};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -17,7 +17,7 @@ pub struct Decoder {
 impl Decoder {
     /// Returns up to W archived shards of each of `payloads`. It skips the hosts that do not answer.
     pub fn gather_shards(&self, payloads: &[PayloadId]) -> Vec<Vec<Fragment>> {
-        let (mut lists, threshold) = (vec![Vec::new(); payloads.len()], self.config.get_holder_threshold());
+        let (mut lists, threshold) = (vec![Vec::new(); payloads.len()], self.config.get_sufficient_holder_count());
         for host in self.hosts.list_hosts() {
             let counts = lists.iter().map(|shards| threshold.saturating_sub(shards.len()));
             if counts.clone().all(|count| count == 0) {
@@ -40,8 +40,11 @@ impl Decoder {
         let request = HostRequest::ReadShards { payloads: vec![(payload, usize::MAX)], includes_logs: true };
         let mut shards = query_all_hosts::<Vec<Vec<Fragment>>>(&*self.hosts, &request)?.concat().concat();
         shards.retain(|shard| self.backend.verify_shard(shard));
-        let shortage =
-            ShardShortage { slot: payload.slot, count: shards.len(), threshold: self.config.get_holder_threshold() };
+        let shortage = ShardShortage {
+            slot: payload.slot,
+            count: shards.iter().map(|shard| self.config.get_stake(NodeId(shard.index))).sum(),
+            threshold: self.config.get_holder_threshold(),
+        };
         Ok(self.backend.rebuild_shards(payload, &shards).ok_or(shortage)?)
     }
 }

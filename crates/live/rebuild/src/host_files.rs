@@ -113,7 +113,10 @@ impl HostFiles {
             let mut flags = self.open_archive(node).read_shard_index(slots)?;
             let indices = logged_shards.iter().filter_map(|shard| slots.binary_search(&shard.payload.slot).ok());
             indices.for_each(|index| flags[index] = true);
-            counts.iter_mut().zip(flags).for_each(|(count, is_held)| *count += usize::from(is_held));
+            counts
+                .iter_mut()
+                .zip(flags)
+                .for_each(|(count, is_held)| *count += usize::from(is_held) * self.config.get_stake(node));
         }
         Ok(counts)
     }

@@ -17,9 +17,9 @@ const DIFFERING_ENTRY_DIVISOR: u64 = 50;
 /// payloads have a mean length of `mean_payload_bytes`.
 pub fn estimate_disk_bytes(config: &Config, node: NodeId, slot_count: u64, mean_payload_bytes: u32) -> u64 {
     let role_bytes = if config.is_validator(node) {
-        let shard_bytes = get_shard_entry_bytes(config, mean_payload_bytes);
+        let shard_bytes = get_shard_entry_bytes(config, node, mean_payload_bytes);
         let slots_per_file = TableKind::Shards.get_slots_per_file(config);
-        let snapshot_shard_bytes = u64::from(config.get_shard_length(SNAPSHOT_BYTES));
+        let snapshot_shard_bytes = u64::from(config.get_validator_shard_length(SNAPSHOT_BYTES, node));
         // A snapshot is replaced within half an interval of the next snapshot block, and deleted at the next
         // checkpoint. With few validators its shard is large, and a log file that holds two of them is doubled.
         let interval = config.get_snapshot_interval();
@@ -60,7 +60,7 @@ pub fn estimate_reserve_bytes(config: &Config, node: NodeId, slot_count: u64, me
     let interval = config.get_snapshot_interval();
     let retained_slots = config.custody_retention_slots.unwrap_or(u64::MAX).max(2 * interval);
     let extra_slots = slot_count.min(3 * interval).saturating_sub(retained_slots);
-    if config.is_validator(node) { extra_slots * get_shard_entry_bytes(config, mean_payload_bytes) } else { 0 }
+    if config.is_validator(node) { extra_slots * get_shard_entry_bytes(config, node, mean_payload_bytes) } else { 0 }
 }
 
 /// Returns the capacity of the journal of each of `host_count` hosts. It is trimmed about as often as a log rotates.
@@ -70,9 +70,9 @@ pub fn select_journal_capacity(config: &Config, host_count: usize) -> u64 {
     log_bytes.div_ceil(host_count as u64).min(MAX_CAPACITY)
 }
 
-fn get_shard_entry_bytes(config: &Config, payload_bytes: u32) -> u64 {
+fn get_shard_entry_bytes(config: &Config, node: NodeId, payload_bytes: u32) -> u64 {
     let payload = PayloadId { slot: Slot::GENESIS, commitment: Digest::default(), length: payload_bytes };
-    ENTRY_OVERHEAD_BYTES + Fragment { payload, index: 0, data: Blob::default() }.get_shard_wire_size(config) as u64
+    ENTRY_OVERHEAD_BYTES + Fragment { payload, index: node.0, data: Blob::default() }.get_shard_wire_size(config) as u64
 }
 
 #[cfg(test)]
@@ -83,7 +83,7 @@ mod tests {
     fn reserve_covers_a_third_snapshot_interval() {
         for (custody_retention_slots, expected_slot_count) in [(Some(60), 30), (Some(1000), 0), (None, 0)] {
             let config = Config { custody_retention_slots, ..Config::new_uniform(7, 1) };
-            let expected = expected_slot_count * get_shard_entry_bytes(&config, 9000);
+            let expected = expected_slot_count * get_shard_entry_bytes(&config, NodeId(0), 9000);
             assert_eq!(estimate_reserve_bytes(&config, NodeId(0), 5000, 9000), expected);
         }
     }

@@ -38,7 +38,8 @@ pub fn is_custody_expired(config: &Config, slot: Slot, saved_slot: Slot) -> bool
 
 /// Returns the bytes that each of the two log files has before its first use: at least four of the largest shards.
 pub(crate) fn get_log_capacity(config: &Config, node: NodeId) -> u64 {
-    let shard_bytes = if config.is_validator(node) { config.get_shard_length(config.max_payload_bytes) } else { 0 };
+    let shard_bytes =
+        if config.is_validator(node) { config.get_validator_shard_length(config.max_payload_bytes, node) } else { 0 };
     (4 * u64::from(shard_bytes)).clamp(256 << 10, 8 << 20).next_multiple_of(PAGE_BYTES)
 }
 

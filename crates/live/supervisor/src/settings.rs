@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Config, Nanos, NodeId, Stakes};
 
 /// The interval between two [`Input::Tick`](crate::Input::Tick).
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,6 +57,8 @@ impl PartialEq for JoinedHost {
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     pub validator_count: u32,
+    /// `None` if they are equal.
+    pub stakes: Option<Stakes>,
     /// The index of the first host that joins.
     pub initial_host_count: usize,
     /// The hosts that this process knows to have joined.
@@ -103,14 +105,25 @@ pub struct ReplaySettings {
 }
 
 impl Settings {
-    /// Returns W = ceil(N/3).
-    pub(crate) fn get_witness_threshold(&self) -> usize {
-        self.validator_count.div_ceil(3) as usize
+    fn get_total_stake(&self) -> usize {
+        self.stakes.as_ref().map_or(self.validator_count as usize, Stakes::get_total)
     }
 
-    /// Returns N - Q, the number of validators that need not have voted for a saved block.
-    pub(crate) fn get_max_lagging_count(&self) -> usize {
-        self.validator_count as usize / 3
+    /// Returns the stake of the validators among `nodes`, which are distinct.
+    pub(crate) fn sum_stake<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> usize {
+        let get_stake =
+            |&node| self.stakes.as_ref().map_or(self.is_validator(node).into(), |stakes| stakes.get_units(node).len());
+        nodes.into_iter().map(get_stake).sum()
+    }
+
+    /// Returns W = ceil(N/3).
+    pub(crate) fn get_witness_threshold(&self) -> usize {
+        self.get_total_stake().div_ceil(3)
+    }
+
+    /// Returns N - Q, the stake that need not have voted for a saved block.
+    pub(crate) fn get_max_lagging_stake(&self) -> usize {
+        self.get_total_stake() / 3
     }
 
     pub(crate) fn is_validator(&self, node: NodeId) -> bool {

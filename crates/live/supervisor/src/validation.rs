@@ -250,8 +250,7 @@ impl Assessment {
     /// would discard what the run has saved since.
     pub fn check_timeline(&self, settings: &Settings) -> Result<(), Cause> {
         let nodes = self.foreign_stores.values().flat_map(BTreeMap::keys);
-        let validators = BTreeSet::from_iter(nodes.filter(|&&node| settings.is_validator(node)));
-        if validators.len() < settings.get_witness_threshold() {
+        if settings.sum_stake(BTreeSet::from_iter(nodes)) < settings.get_witness_threshold() {
             return Ok(());
         }
         Err(Cause::ForeignStores(self.foreign_stores.clone()))
@@ -309,8 +308,9 @@ impl Assessment {
 
     /// A quorum has flushed a lock on each committed block. So some validators have lost it if too many lag.
     fn count_unrecorded_losses(&self, settings: &Settings, ignored_nodes: &BTreeSet<NodeId>) -> usize {
-        let validators = self.lagging_nodes.difference(ignored_nodes).filter(|&&node| settings.is_validator(node));
-        validators.count().saturating_sub(settings.get_max_lagging_count())
+        settings
+            .sum_stake(self.lagging_nodes.difference(ignored_nodes))
+            .saturating_sub(settings.get_max_lagging_stake())
     }
 
     fn must_stop_running_nodes(&self) -> bool {
@@ -321,10 +321,10 @@ impl Assessment {
     pub fn count_losses(&self, settings: &Settings, faulty_validators: &BTreeSet<NodeId>) -> Verdict {
         let mut unusable_nodes = faulty_validators | &self.unrepaired_nodes;
         unusable_nodes.extend(self.list_lost_nodes());
-        let count_validators = |nodes: &BTreeSet<_>| nodes.iter().filter(|&&node| settings.is_validator(node)).count();
+
         let unrecorded_count = self.count_unrecorded_losses(settings, &unusable_nodes);
         let (count, limit) =
-            (count_validators(&unusable_nodes) + unrecorded_count, settings.get_witness_threshold() - 1);
+            (settings.sum_stake(&unusable_nodes) + unrecorded_count, settings.get_witness_threshold() - 1);
         let has_lost_validator = self.losses.values().flatten().any(|(&node, _)| settings.is_validator(node));
         if let StartMode::Restart(cause) = &self.mode
             && (has_lost_validator || unrecorded_count > 0)
@@ -337,7 +337,7 @@ impl Assessment {
             Verdict::Refuse(Cause::TooManyLosses { count, limit, losses, restart_cause: cause.clone() })
         } else if self.must_stop_running_nodes()
             || (!self.returning_nodes.is_empty()
-                && count_validators(&(&unusable_nodes | &self.returning_nodes)) > limit)
+                && settings.sum_stake(&(&unusable_nodes | &self.returning_nodes)) > limit)
         {
             Verdict::StopAllNodes
         } else if has_lost_validator {

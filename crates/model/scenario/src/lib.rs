@@ -35,6 +35,7 @@ mod protocol;
 mod rule_parameters;
 mod scenario;
 pub mod settings;
+mod stakes;
 mod workload;
 
 pub use builtin::{BUILTIN_SCENARIOS, BuiltinScenario, find_builtin_scenario};

@@ -6,6 +6,7 @@ use crate::settings::{
     AvailabilityMode, CongestionControlName, GossipName, LibraryName, NetworkSettings, ObservationModeName,
     ProposerSelectionName, Settings, TimingSettings, TransportName,
 };
+use crate::stakes::resolve_stakes;
 use slotsim_types::{
     Availability, Config, CongestionControl, GossipConfig, GossipMode, GossipsubLibrary, MAX_CHUNK_BYTES,
     MAX_STRIPE_COUNT, MILLISECOND, MIN_SHARD_MESSAGE_LIMIT, NOOP_UNIT, ObservationMode, ProposerSelection, SECOND,
@@ -29,6 +30,7 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     let mut config = Config::new_uniform(validator_count, builder_count);
     // TOML integers are signed, and the resolved scenario is written as TOML.
     config.seed = check_range("seed", settings.seed, 0..=i64::MAX as u64)?;
+    config.stakes = resolve_stakes(settings)?;
     apply_timing(&mut config.timing, &settings.timing).map_err(|error| error.prefix_key("timing"))?;
     apply_gossip(&mut config.gossip, &settings.network, &config.timing)
         .map_err(|error| error.prefix_key("network.mesh"))?;

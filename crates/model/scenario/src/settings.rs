@@ -96,6 +96,11 @@ define_table! {
 define_table! {
     ValidatorSettings {
         count: u32 = 1000,
+        /// Drawn once for each validator. Only the ratios matter. Default: equal stakes.
+        stake: Option<Distribution<f64>> = None,
+        /// The stakes of validators 0, 1, ...; the others draw theirs from `stake`, or have 1.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        stakes: Vec<f64> = Vec::new(),
     }
 }
 

@@ -47,6 +47,12 @@ pub trait Quantity: Copy + PartialOrd + fmt::Display {
     fn as_f64(self) -> f64;
 }
 
+impl Quantity for f64 {
+    fn as_f64(self) -> f64 {
+        self
+    }
+}
+
 impl Quantity for Size {
     fn as_f64(self) -> f64 {
         self.0 as f64
@@ -240,6 +246,14 @@ impl<'de, T: Deserialize<'de>> de::Visitor<'de> for DistributionVisitor<T> {
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
         T::deserialize(text.into_deserializer()).map(Distribution::Fixed)
+    }
+
+    fn visit_i64<E: de::Error>(self, number: i64) -> Result<Self::Value, E> {
+        T::deserialize(number.into_deserializer()).map(Distribution::Fixed)
+    }
+
+    fn visit_f64<E: de::Error>(self, number: f64) -> Result<Self::Value, E> {
+        T::deserialize(number.into_deserializer()).map(Distribution::Fixed)
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {

@@ -23,6 +23,8 @@ pub enum NodeSelection {
     LowestShare(Share),
     /// `random:333` or `fastest:33%`: the first nodes in an order.
     Ranked(NodeOrder, SelectionSize),
+    /// `stake:33%`: the largest validators that together hold at most this share. One that would exceed it is skipped.
+    Stake(Share),
     /// `region:europe` or `class:home`
     Labelled(LabelKind, String),
     /// `proposer`: the scheduled proposer of each slot of a fault.
@@ -98,7 +100,7 @@ impl_text_value!(
     NodeSelection,
     ["string", "integer"],
     "indices such as \"0-332\", a share such as \"33%\", \"all\", a count or share after \
-     \"random:\", \"fastest:\" or \"slowest:\", \"region:NAME\", \"class:NAME\", \"proposer\" or \"next-proposer\""
+     \"random:\", \"fastest:\" or \"slowest:\", \"stake:33%\", \"region:NAME\", \"class:NAME\", \"proposer\" or \"next-proposer\""
 );
 impl_text_value!(
     Recipients,
@@ -197,6 +199,7 @@ impl FromStr for NodeSelection {
             Some((kind, name)) if let Ok(kind) = kind.trim().parse() => {
                 Ok(NodeSelection::Labelled(kind, name.trim().into()))
             }
+            Some((kind, share)) if kind.trim() == "stake" => share.trim().parse().map(NodeSelection::Stake),
             Some((order, size)) => {
                 let size = size.trim();
                 let size = size.parse().map(SelectionSize::Count).or_else(|_| size.parse().map(SelectionSize::Share));
@@ -225,6 +228,7 @@ impl fmt::Display for NodeSelection {
             NodeSelection::LowestShare(share) => share.fmt(formatter),
             NodeSelection::Ranked(order, SelectionSize::Count(count)) => write!(formatter, "{order}:{count}"),
             NodeSelection::Ranked(order, SelectionSize::Share(share)) => write!(formatter, "{order}:{share}"),
+            NodeSelection::Stake(share) => write!(formatter, "stake:{share}"),
             NodeSelection::Labelled(kind, name) => write!(formatter, "{kind}:{name}"),
             NodeSelection::Proposer => formatter.write_str("proposer"),
             NodeSelection::NextProposer => formatter.write_str("next-proposer"),
@@ -288,6 +292,17 @@ impl NodeSelection {
                     return Err(format!("`{self}` has none of the {role_count} {role}s"));
                 }
                 return Ok(nodes.into_iter().filter(|node| !excluded.contains(*node)).collect());
+            }
+            NodeSelection::Stake(_) if role_ids.start > 0 => {
+                return Err(format!("`{self}` selects validators; a {role} has no stake"));
+            }
+            NodeSelection::Stake(share) if *share > Share::ONE => {
+                return Err(format!("`{self}` exceeds the total stake"));
+            }
+            NodeSelection::Stake(share) => {
+                let nodes = select_by_stake(config, *share, excluded);
+                let error = || format!("`{self}` selects no validator, because each remaining one holds more");
+                return Some(nodes).filter(|nodes| !nodes.is_empty() || *share == Share::ZERO).ok_or_else(error);
             }
             NodeSelection::Proposer | NodeSelection::NextProposer => {
                 return match slot.and_then(|slot| self.find_proposer(config, slot)) {
@@ -357,6 +372,16 @@ impl NodeLabels {
         let index = self.find_label(kind, name).map_err(|error| error.message)?;
         Ok(node_ids.map(NodeId).filter(|node| get_index(self.assignments[node.as_usize()]) == index).collect())
     }
+}
+
+fn select_by_stake(config: &Config, share: Share, excluded: &NodeSet) -> Vec<NodeId> {
+    let mut validators = Vec::from_iter(config.iter_validators().filter(|&validator| !excluded.contains(validator)));
+    validators.sort_by_key(|&validator| Reverse(config.get_stake(validator)));
+    let mut remaining_stake = share.multiply(config.get_total_stake() as i64) as usize;
+    validators.retain(|&validator| {
+        remaining_stake.checked_sub(config.get_stake(validator)).map(|stake| remaining_stake = stake).is_some()
+    });
+    validators
 }
 
 /// Returns the counter of the draws for `node`. From `format_version` 4 on, a builder's is independent of the validator count.

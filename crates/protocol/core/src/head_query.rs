@@ -3,22 +3,33 @@
 
 use slotsim_spec::{blocks, draws, recovery};
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Bitmap, Context, Message, Nanos, NodeId, Slot, StatementKind};
+use slotsim_types::{Aggregate, Bitmap, Config, Context, Message, Nanos, NodeId, Slot, StatementKind};
 
 #[derive(Saveable)]
 pub struct HeadQuery {
     /// The clock at this start. It tells the responses from those to an earlier start.
     started_at: Nanos,
     sample_size: usize,
+    /// It equals `sample_size` if the stakes are equal.
+    sample_stake: usize,
     responders: Bitmap,
+    response_stake: usize,
     highest_head_slot: Slot,
+}
+
+/// With unequal stakes, the sample has every validator.
+fn get_sample_stake(config: &Config, sample_size: usize) -> usize {
+    sample_size * config.get_total_stake() / config.validator_count as usize
 }
 
 impl HeadQuery {
     pub fn new(context: &Context) -> HeadQuery {
+        let sample_size = recovery::get_head_sample_size(context.config);
         HeadQuery {
             started_at: context.now,
-            sample_size: recovery::MIN_HEAD_SAMPLE_SIZE.min(context.config.validator_count as usize),
+            sample_size,
+            sample_stake: get_sample_stake(context.config, sample_size),
+            response_stake: 0,
             responders: Bitmap::default(),
             highest_head_slot: Slot::GENESIS,
         }
@@ -28,12 +39,17 @@ impl HeadQuery {
         draws::iter_head_sources(context.config, context.node).take(self.sample_size)
     }
 
+    fn is_in_sample(&self, context: &Context, node: NodeId) -> bool {
+        let is_complete = self.sample_size == context.config.validator_count as usize;
+        context.config.is_validator(node) && (is_complete || self.iter_sample(context).any(|peer| peer == node))
+    }
+
     fn has_enough_responses(&self) -> bool {
-        recovery::has_enough_heads(self.sample_size, self.responders.len())
+        recovery::has_enough_heads(self.sample_stake, self.response_stake)
     }
 
     pub fn confirms_tip(&self, visible_tip_slot: Slot) -> bool {
-        recovery::confirms_tip(self.sample_size, self.responders.len(), self.highest_head_slot, visible_tip_slot)
+        recovery::confirms_tip(self.sample_stake, self.response_stake, self.highest_head_slot, visible_tip_slot)
     }
 
     /// Asks the validators of the sample that have not responded. `is_quorum_up` first enlarges the sample, of which
@@ -44,6 +60,7 @@ impl HeadQuery {
         }
         if is_quorum_up {
             self.sample_size = (4 * self.sample_size).min(context.config.validator_count as usize);
+            self.sample_stake = get_sample_stake(context.config, self.sample_size);
         }
         for peer in self.iter_sample(context).filter(|&peer| !self.responders.contains(peer)) {
             context.send(peer, Message::HeadRequest { started_at: self.started_at });
@@ -52,10 +69,7 @@ impl HeadQuery {
 
     /// Ignores responses beyond the required number, so that a slow node does not follow a moving bound.
     pub fn add_response(&mut self, context: &mut Context, from: NodeId, started_at: Nanos, certificate: &Aggregate) {
-        if started_at != self.started_at
-            || self.has_enough_responses()
-            || self.iter_sample(context).all(|peer| peer != from)
-        {
+        if started_at != self.started_at || self.has_enough_responses() || !self.is_in_sample(context, from) {
             return;
         }
         let head_slot = certificate.statement.block.slot;
@@ -67,6 +81,8 @@ impl HeadQuery {
             }
             self.highest_head_slot = head_slot;
         }
-        self.responders.insert(from);
+        if self.responders.insert(from) {
+            self.response_stake += context.config.get_stake(from);
+        }
     }
 }

@@ -71,7 +71,7 @@ pub enum CertificateRejection {
     WrongStatement { statement: Statement, expected: Statement },
     WrongSlot { slot: Slot, block_slot: Slot },
     UnknownSigner { validator_count: u32 },
-    NoQuorum { signer_count: usize, quorum: usize },
+    NoQuorum { signer_stake: usize, quorum: usize },
     InvalidSignature { statement: Statement },
 }
 
@@ -202,11 +202,11 @@ pub fn validate_certificate<'a>(
     use CertificateRejection::*;
     let (config, statement) = (verifier.get_config(), certificate.statement);
     let (slot, block_slot) = (statement.slot, statement.block.slot);
-    let (signer_count, quorum, validator_count) =
-        (certificate.signers.len(), config.get_quorum(), config.validator_count);
+    let (signer_stake, quorum, validator_count) =
+        (config.sum_stake(&certificate.signers), config.get_quorum(), config.validator_count);
     require!(slot == block_slot, WrongSlot { slot, block_slot });
     require!(certificate.signers.is_within(validator_count), UnknownSigner { validator_count });
-    require!(signer_count >= quorum, NoQuorum { signer_count, quorum });
+    require!(signer_stake >= quorum, NoQuorum { signer_stake, quorum });
     require!(verifier.verify_signers(certificate, hint), InvalidSignature { statement });
     Ok(())
 }

@@ -60,5 +60,5 @@ impl ProposerRules for Config {
 }
 
 fn draw_proposer(config: &Config, counters: &[u64]) -> NodeId {
-    NodeId(derive_index(config.seed, "proposer", counters, config.validator_count as usize) as u32)
+    config.find_stake_owner(derive_index(config.seed, "proposer", counters, config.get_total_stake()))
 }

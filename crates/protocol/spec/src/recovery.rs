@@ -19,18 +19,18 @@ pub fn counts_toward_recovery(observation: &Statement, restart_slot: Slot, head_
     observation.slot > restart_slot && observation.block.slot <= head_slot
 }
 
-/// R2: returns t once the head is at least as high as any lock that the validator may have lost. `observer_counts` has
-/// the number of validators in each slot for whose observations [`counts_toward_recovery`] holds.
+/// R2: returns t once the head is at least as high as any lock that the validator may have lost. `observer_stakes` has
+/// the stake of the validators in each slot for whose observations [`counts_toward_recovery`] holds.
 pub fn find_recovery_slot(
     config: &Config,
     restart_slot: Slot,
     tip_slot: Slot,
-    observer_counts: impl IntoIterator<Item = (Slot, usize)>,
+    observer_stakes: impl IntoIterator<Item = (Slot, usize)>,
 ) -> Option<Slot> {
     if tip_slot > restart_slot {
         return Some(tip_slot);
     }
-    observer_counts.into_iter().find(|&(_, count)| count >= config.get_quorum()).map(|(slot, _)| slot)
+    observer_stakes.into_iter().find(|&(_, stake)| stake >= config.get_quorum()).map(|(slot, _)| slot)
 }
 
 /// R3: a node is caught up only once it shows the records of a vote certificate above r.
@@ -42,20 +42,26 @@ pub fn is_caught_up(restart_slot: Slot, visible_tip_slot: Slot) -> bool {
 /// restart of all 1,000 would take two million messages.
 pub const MIN_HEAD_SAMPLE_SIZE: usize = 64;
 
-/// R3: returns whether two thirds of the sample have responded. Those are Q if it has every validator.
-pub fn has_enough_heads(sample_size: usize, response_count: usize) -> bool {
-    3 * response_count >= 2 * sample_size
+/// R3: returns the number of validators that a restarted node asks at first. A sample could miss most of an unequal stake.
+pub fn get_head_sample_size(config: &Config) -> usize {
+    let validator_count = config.validator_count as usize;
+    if config.stakes.is_some() { validator_count } else { MIN_HEAD_SAMPLE_SIZE.min(validator_count) }
+}
+
+/// R3: returns whether two thirds of the sample's stake has responded. Those are Q if it has every validator.
+pub fn has_enough_heads(sample_stake: usize, response_stake: usize) -> bool {
+    3 * response_stake >= 2 * sample_stake
 }
 
 /// R3: the second condition for being caught up, which reads no clock. Q validators have locked every tip that the node
 /// reported before its start, so one of Q later responses has a head that is at least as high.
 pub fn confirms_tip(
-    sample_size: usize,
-    response_count: usize,
+    sample_stake: usize,
+    response_stake: usize,
     highest_head_slot: Slot,
     visible_tip_slot: Slot,
 ) -> bool {
-    has_enough_heads(sample_size, response_count) && visible_tip_slot >= highest_head_slot
+    has_enough_heads(sample_stake, response_stake) && visible_tip_slot >= highest_head_slot
 }
 
 /// R4: returns the view of a block that was stored as `timely`, together with its proof.

@@ -134,7 +134,7 @@ fn certificate_needs_a_quorum_in_the_slot_of_its_block() {
         blocks::validate_certificate(&mut MockVerifier { config, invalid_domain }, &certificate, None)
     };
     assert_eq!(validate(0..3, 0, None), Ok(()));
-    assert_eq!(validate(0..2, 0, None), Err(NoQuorum { signer_count: 2, quorum: 3 }));
+    assert_eq!(validate(0..2, 0, None), Err(NoQuorum { signer_stake: 2, quorum: 3 }));
     assert_eq!(validate(2..5, 0, None), Err(UnknownSigner { validator_count: 4 }));
     assert_eq!(validate(0..3, 1, None), Err(WrongSlot { slot: Slot(1), block_slot: Slot(0) }));
     assert!(matches!(validate(0..3, 0, Some(SigningDomain::Block)), Err(InvalidSignature { .. })));

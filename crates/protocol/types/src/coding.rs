@@ -2,8 +2,11 @@
 //!
 //! A payload has N coded shards, any K of which rebuild it. Each validator has C of them in custody, which travel and are stored
 //! as one [`crate::Fragment`] under the validator's index. Elsewhere, a validator's "shard" is that fragment.
+//!
+//! With unequal stakes, N is the total stake and C is 1, and a validator holds one shard for each of its units, up to K.
 
-use crate::{Bitmap, Config, Fragment, NodeId};
+use crate::{Bitmap, Config, Fragment, NodeId, Stakes};
+use std::ops::Range;
 
 impl Config {
     /// Returns K, the number of distinct shards that rebuild a payload.
@@ -18,21 +21,26 @@ impl Config {
         self.custody_count.unwrap_or(1) as usize
     }
 
-    /// Returns H = K - C + 1: any H validators hold K distinct shards, and some H - 1 do not.
+    /// Returns H = K - C + 1: any validators with a stake of H hold K distinct shards, and some with H - 1 do not.
     #[inline]
     pub fn get_holder_threshold(&self) -> usize {
         self.get_data_shard_count() + 1 - self.get_custody_count()
     }
 
+    /// Returns a number of holders whose shards rebuild a payload, if those of all holders do.
+    pub fn get_sufficient_holder_count(&self) -> usize {
+        self.get_holder_threshold().min(self.validator_count as usize)
+    }
+
     /// Returns the bytes that all validators together hold for each byte of a payload, without padding and Merkle paths.
     pub fn get_storage_factor(&self) -> f64 {
-        f64::from(self.validator_count) * self.get_custody_count() as f64 / self.get_data_shard_count() as f64
+        self.get_total_stake() as f64 * self.get_custody_count() as f64 / self.get_data_shard_count() as f64
     }
 
     /// Iterates over all N shard indices from `first_index` on, in steps of about N / C. Consecutive validators thus hold
     /// different shards. The step is coprime to N, so any h validators hold at least h + C - 1 distinct ones, or all.
     pub fn iter_shard_cycle(&self, first_index: u32) -> impl Iterator<Item = u32> + use<> {
-        let shard_count = self.validator_count;
+        let shard_count = self.get_total_stake() as u32;
         let step = (shard_count / self.get_custody_count() as u32..)
             .find(|&step| num_integer::gcd(step, shard_count) == 1)
             .expect("N + 1 is coprime to N");
@@ -40,9 +48,19 @@ impl Config {
             .take(shard_count as usize)
     }
 
-    /// Iterates over the indices of the shards that `validator` holds. The first is its own index.
+    /// Iterates over the indices of the shards that `validator` holds. With equal stakes, the first is its own index.
     pub fn iter_custody_indices(&self, validator: NodeId) -> impl Iterator<Item = u32> + use<> {
-        self.iter_shard_cycle(validator.0).take(self.get_custody_count())
+        let span = self.get_custody_span(validator);
+        self.iter_shard_cycle((span.start / self.get_custody_count()) as u32).take(span.len())
+    }
+
+    /// Returns the positions of the shards of `validator` in the concatenation of all validators' shards.
+    #[inline]
+    pub fn get_custody_span(&self, validator: NodeId) -> Range<usize> {
+        let (index, count) = (validator.as_usize(), self.get_custody_count());
+        let Some(stakes) = &self.stakes else { return index * count..(index + 1) * count };
+        let units = stakes.get_units(validator);
+        units.start..units.end.min(units.start + self.get_data_shard_count())
     }
 
     /// Returns whether the validators in `holders` hold K distinct shards.
@@ -57,12 +75,21 @@ impl Config {
     }
 
     /// Returns the fewest further holders with which `shards`, whose indices are distinct, can rebuild their payload.
+    /// With unequal stakes, it assumes that they have the median stake.
     pub fn count_missing_holders(&self, shards: &[Fragment]) -> usize {
         self.count_lacking_holders(shards.len(), shards.iter().map(|shard| NodeId(shard.index)))
     }
 
-    /// With C = 1, `holder_count` decides, so `holders` is not read.
+    /// With equal stakes and C = 1, `holder_count` decides, so `holders` is not read.
     fn count_lacking_holders(&self, holder_count: usize, holders: impl Iterator<Item = NodeId>) -> usize {
+        if let Some(stakes) = &self.stakes {
+            let stake: usize = holders.map(|holder| stakes.get_units(holder).len()).sum();
+            return self
+                .get_data_shard_count()
+                .saturating_sub(stake)
+                .div_ceil(stakes.get_median())
+                .min(self.validator_count as usize);
+        }
         let shard_count = if self.get_custody_count() == 1 || holder_count >= self.get_holder_threshold() {
             holder_count + self.get_custody_count() - 1
         } else {
@@ -77,10 +104,18 @@ impl Config {
         length.div_ceil(self.get_data_shard_count() as u32).max(1).div_ceil(64).saturating_mul(64)
     }
 
-    /// Returns the coded bytes that each validator holds of a payload of `length` bytes.
+    /// Returns the coded bytes that a validator with the mean stake holds of a payload of `length` bytes.
     #[inline]
     pub fn get_shard_length(&self, length: u32) -> u32 {
-        self.get_coded_shard_length(length).saturating_mul(self.get_custody_count() as u32)
+        let get_mean = |stakes: &Stakes| stakes.get_total().div_ceil(self.validator_count as usize);
+        let shard_count = self.stakes.as_ref().map_or(self.get_custody_count(), get_mean);
+        self.get_coded_shard_length(length).saturating_mul(shard_count as u32)
+    }
+
+    /// Returns the coded bytes that `validator` holds of a payload of `length` bytes.
+    #[inline]
+    pub fn get_validator_shard_length(&self, length: u32, validator: NodeId) -> u32 {
+        self.get_coded_shard_length(length).saturating_mul(self.get_custody_span(validator).len() as u32)
     }
 
     /// Returns the length of the payload that has as many coded bytes under the default code, for which the costs of

@@ -1,6 +1,8 @@
 //! The protocol parameters that every node of a run shares.
 
-use crate::{CongestionControl, Digest, Nanos, NodeId, ProofSystems, Slot, TransactionArrivals, TransportModel};
+use crate::{
+    CongestionControl, Digest, Nanos, NodeId, ProofSystems, Slot, Stakes, TransactionArrivals, TransportModel,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -14,6 +16,9 @@ pub struct Config {
     pub seed: u64,
     pub validator_count: u32,
     pub builder_count: u32,
+    /// `None` if the validators have equal stakes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub stakes: Option<Stakes>,
     pub timing: Timing,
     pub voting_rule: VotingRuleConfig,
     /// A name registered in `slotsim_strategy`; `None` for the default.
@@ -247,16 +252,6 @@ impl Config {
         *uplinks.select_nth_unstable((placements.len() - 1) / 2).1
     }
 
-    /// Returns Q = ceil(2N/3).
-    pub fn get_quorum(&self) -> usize {
-        (2 * self.validator_count as usize).div_ceil(3)
-    }
-
-    /// Returns W = ceil(N/3).
-    pub fn get_witness_threshold(&self) -> usize {
-        (self.validator_count as usize).div_ceil(3)
-    }
-
     pub fn get_node_count(&self) -> usize {
         (self.validator_count + self.builder_count) as usize
     }
@@ -430,6 +425,7 @@ impl Config {
             transport: TransportModel::Ideal,
             congestion_control: CongestionControl::Reno,
             transactions: None,
+            stakes: None,
             noop_target: None,
             placements: vec![placement; (validator_count + builder_count) as usize],
         }

@@ -105,7 +105,7 @@ impl Context<'_> {
     }
 
     pub fn verify_shard(&mut self, shard: &Fragment) -> bool {
-        self.charge_work(Work::Hashing { byte_count: self.config.get_shard_length(shard.payload.length) });
+        self.charge_work(Work::Hashing { byte_count: shard.get_shard_length(self.config) });
         self.backend.verify_shard(shard)
     }
 

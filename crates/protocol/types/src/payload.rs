@@ -57,14 +57,20 @@ impl Fragment {
         Self::get_overhead(config.get_chunk_count(length)) + config.get_chunk_length(length, self.index) as usize
     }
 
+    /// Returns the coded bytes of this shard.
+    #[inline]
+    pub fn get_shard_length(&self, config: &Config) -> u32 {
+        config.get_validator_shard_length(self.payload.length, NodeId(self.index))
+    }
+
     pub fn get_shard_wire_size(&self, config: &Config) -> usize {
-        Self::get_overhead(config.validator_count) + config.get_shard_length(self.payload.length) as usize
+        Self::get_overhead(config.validator_count) + self.get_shard_length(config) as usize
     }
 
     pub fn get_shard_range_wire_size(&self, config: &Config) -> usize {
-        let shard_count = config.get_shard_range(NodeId(self.index)).len();
+        let get_length = |index| config.get_validator_shard_length(self.payload.length, NodeId(index)) as usize;
         Self::get_overhead(config.validator_count.div_ceil(config.get_shard_range_length()))
-            + shard_count * config.get_shard_length(self.payload.length) as usize
+            + config.get_shard_range(NodeId(self.index)).map(get_length).sum::<usize>()
     }
 
     /// Returns the bytes of the fixed fields, the Merkle path among `leaf_count` leaves and the other tree's root.

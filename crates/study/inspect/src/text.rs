@@ -49,7 +49,10 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
         };
         add_line("proof", proof_delivery);
         let SlotRow { timely_count, prevote_count, vote_count, .. } = row;
-        let quorum = format!("a quorum is {} of {}", config.get_quorum(), config.validator_count);
+        let quorum = match row.timely_stake_percent {
+            Some(percent) => format!("those hold {percent}% of the stake, and a quorum is two thirds of it"),
+            None => format!("a quorum is {} of {}", config.get_quorum(), config.validator_count),
+        };
         add_line(
             "validators",
             format!("{prevote_count} prevoted, {vote_count} voted, {timely_count} were timely; {quorum}"),

@@ -39,11 +39,12 @@ function describeDelivery(row, kind) {
   return `${subject}${release} reached ${formatCount(count, "validator")}${times.length > 0 ? ": " : ""}${times.join(", and ")}.`;
 }
 
-function describeVotes(row, { validator_count, quorum, observation_deadline_ms }) {
+function describeVotes(row, { validator_count, total_stake, quorum, observation_deadline_ms }) {
+  const stakeNote = ` of ${formatNumber(total_stake)} units of stake, of which ${row.timely_stake_percent}% were timely`;
   return (
     `${formatNumber(row.timely_count)} of ${formatNumber(validator_count)} validators were timely at the deadline of ` +
     `${formatMilliseconds(observation_deadline_ms)}. The block got ${formatCount(row.prevote_count, "prevote")} and ` +
-    `${formatCount(row.vote_count, "vote")}; a quorum is ${formatNumber(quorum)}.`
+    `${formatCount(row.vote_count, "vote")}; a quorum is ${formatNumber(quorum)}${total_stake > validator_count ? stakeNote : ""}.`
   );
 }
 

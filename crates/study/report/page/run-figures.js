@@ -100,7 +100,9 @@ function createTimeToSaveFigure(run) {
 function createTimelyShareFigures({ columns, parameters }) {
   const releases = columns.slot.flatMap((slot, index) => {
     const [proof_release_ms, outcome] = [columns.proof_release_ms[index], columns.outcome[index]];
-    const timely_share = columns.timely_count[index] / parameters.validator_count;
+    const stakePercent = columns.timely_stake_percent?.[index];
+    const timely_share =
+      stakePercent == null ? columns.timely_count[index] / parameters.validator_count : stakePercent / 100;
     return proof_release_ms === null || columns.unplanned_failure[index]
       ? []
       : { slot, proof_release_ms, timely_share, outcome };
@@ -126,9 +128,15 @@ function createTimelyShareFigures({ columns, parameters }) {
       { ...options, rows, hasProtocolTimes: true, legend: outcomes.map(([, outcome]) => outcome) },
       () => ({
         x: { label: "Proof release (ms into the slot)", domain, ticks: 6 },
-        y: { label: "Timely validators (%)", domain: [0, 100], percent: true, ticks: 5, inset: 6 },
+        y: {
+          label: `Timely ${parameters.total_stake > parameters.validator_count ? "stake" : "validators"} (%)`,
+          domain: [0, 100],
+          percent: true,
+          ticks: 5,
+          inset: 6,
+        },
         marks: [
-          Plot.ruleY([parameters.quorum / parameters.validator_count], { stroke: COLORS.gray }),
+          Plot.ruleY([parameters.quorum / parameters.total_stake], { stroke: COLORS.gray }),
           createThresholdMarks("x", deadline, "observation deadline"),
           outcomes.map(createDots),
         ],

@@ -35,6 +35,8 @@ enum Source {
     Total(fn(&Summary) -> f64, RangeInclusive<f64>),
     /// Like `Total`, for an amount in gwei that one no-op changes by the value of a block.
     Amount(fn(&Summary) -> f64),
+    /// The mean of a percentage over the unmarked rows that have it.
+    RowMean(fn(&SlotRow) -> Option<f64>),
     /// The sum of a figure that is never negative over the unmarked rows, whose number is the last argument.
     RowSum(fn(&Summary, &SlotRow, f64) -> f64),
 }
@@ -183,6 +185,10 @@ impl Metric {
                 let value = compute_ratio(compute_total(summary), row_count)?;
                 Some(Measurement { sample: Sample::Amount { value, event_size }, events: None })
             }
+            Source::RowMean(get_percent) => {
+                let mean = rows.iter().filter(|row| !row.is_marked()).filter_map(get_percent).mean();
+                mean.is_finite().then_some(Measurement { sample: Sample::Figure(mean), events: None })
+            }
             Source::RowSum(compute_term) => {
                 let rows = Vec::from_iter(rows.iter().filter(|row| !row.is_marked()));
                 let terms = rows.iter().map(|row| compute_term(summary, row, rows.len() as f64));
@@ -228,6 +234,7 @@ impl Metric {
             Source::Figure(_, range) | Source::Total(_, range) => Some(range.clone()),
             Source::Amount(_) => Some(f64::NEG_INFINITY..=f64::INFINITY),
             Source::Arrivals(..) | Source::RowSum(_) => Some(0.0..=f64::INFINITY),
+            Source::RowMean(_) => Some(0.0..=100.0),
             Source::Rows(_) | Source::Slots(_) => None,
         };
         if let Some(range) = range {
@@ -452,6 +459,12 @@ pub const METRICS: &[Metric] = &[
     define_metric("false_acceptance_bound_percent", "False acceptance, analytic bound", "% of validators", |run| {
         run.false_acceptance_bound_percent
     }),
+    Metric {
+        name: "timely_stake_percent",
+        title: "Timely stake",
+        unit: "% of the stake",
+        source: Source::RowMean(|row| row.timely_stake_percent.filter(|_| row.block_id.is_some())),
+    },
     define_metric("cpu_seconds_per_slot", "Simulator CPU time", "s per slot", |run| Some(run.cpu_seconds_per_slot)),
 ];
 

@@ -12,7 +12,8 @@ const BID_DELAY_SLOTS: f64 = 2.0;
 /// Returns the first contradiction in the results of a complete run.
 pub fn find_contradiction(summary: &Summary, rows: &[SlotRow]) -> Option<String> {
     let validator_count = u64::from(summary.validator_count);
-    let results = Results { summary, rows, validator_count, quorum: validator_count - validator_count / 3 };
+    let [min_quorum_count, max_quorum_count] = count_quorum_members(summary);
+    let results = Results { summary, rows, validator_count, min_quorum_count, max_quorum_count };
     let describe_row = |row| Some(format!("{} contradicts {row:?}", find_failure(results.list_row_conditions(row))?));
     let stall = || summary.stalls.iter().find(|stall| !results.fits_stall(stall));
     (rows.iter().find_map(describe_row))
@@ -31,7 +32,27 @@ struct Results<'a> {
     summary: &'a Summary,
     rows: &'a [SlotRow],
     validator_count: u64,
-    quorum: u64,
+    /// Fewer validators than this are no quorum, and the next number of them always are.
+    min_quorum_count: u64,
+    max_quorum_count: u64,
+}
+
+/// Returns the sizes of the quorums of the largest and of the smallest validators.
+fn count_quorum_members(summary: &Summary) -> [u64; 2] {
+    let mut stakes = summary.stakes.clone().unwrap_or(vec![1; summary.validator_count as usize]);
+    stakes.sort_unstable();
+    let total_stake: u32 = stakes.iter().sum();
+    [(); 2].map(|()| {
+        stakes.reverse();
+        let mut stake = 0;
+        stakes
+            .iter()
+            .take_while(|&member| {
+                stake += member;
+                stake - member < total_stake - total_stake / 3
+            })
+            .count() as u64
+    })
 }
 
 fn has_fault(row: &SlotRow, kind: &str) -> bool {
@@ -152,7 +173,7 @@ impl Results<'_> {
     /// Returns whether the row shows that Q validators had the block by the prevote deadline.
     fn has_block_reached_quorum(&self, row: &SlotRow) -> bool {
         row.block_p99_ms.is_some_and(|time| time <= self.summary.prevote_deadline_ms)
-            && (row.block_received_count * 99).div_ceil(100) >= self.quorum
+            && (row.block_received_count * 99).div_ceil(100) >= self.max_quorum_count
     }
 
     fn has_restarts(&self) -> bool {
@@ -172,21 +193,24 @@ impl Results<'_> {
         let can_proof_be_late = row.proof_received_count >= 100
             || self.can_be_late(row.proof_received_count, row.proof_p99_ms, proof_deadline_ms);
         let is_uncertified = is_empty && has_block(row) && !is_certified(row);
-        let lacks_prevotes = is_uncertified && u64::from(row.prevote_count) < self.quorum;
+        let lacks_prevotes = is_uncertified && u64::from(row.prevote_count) < self.max_quorum_count;
         match row.reason {
-            Reason::Timely => is_proven && timely_count >= self.quorum,
+            Reason::Timely => is_proven && timely_count >= self.min_quorum_count,
             Reason::SplitView => {
-                has_late_view && timely_count > 0 && (is_noop || timely_count < self.quorum) && can_proof_be_late
+                has_late_view
+                    && timely_count > 0
+                    && (is_noop || timely_count < self.max_quorum_count)
+                    && can_proof_be_late
             }
             Reason::ViewsMissing => match is_proven {
-                true => view_count < self.quorum,
-                false => is_noop && (view_count < self.quorum || timely_count == view_count),
+                true => view_count < self.max_quorum_count,
+                false => is_noop && (view_count < self.max_quorum_count || timely_count == view_count),
             },
             Reason::LateProofAccepted => {
                 is_proven && self.summary.promises.validity.violations.iter().any(|finding| finding.slot == row.slot)
             }
             Reason::DataUncertain => is_noop && timely_count > 0,
-            Reason::TimelyProofDropped => is_noop && timely_count >= self.quorum,
+            Reason::TimelyProofDropped => is_noop && timely_count >= self.min_quorum_count,
             Reason::PayloadEvicted | Reason::ViewsEarly | Reason::RuleRefused => {
                 has_late_view && has_payload && row.proof_received_count >= view_count
             }
@@ -210,7 +234,7 @@ impl Results<'_> {
             Reason::BlockLate => lacks_prevotes && !self.has_block_reached_quorum(row),
             Reason::ValidatorsBehind => lacks_prevotes && view_count > 0,
             Reason::ValidatorsRecovering => lacks_prevotes && self.has_restarts(),
-            Reason::PrevotesLate => is_uncertified && !lacks_prevotes,
+            Reason::PrevotesLate => is_uncertified && u64::from(row.prevote_count) >= self.min_quorum_count,
             Reason::Orphaned => is_empty && is_certified(row),
             Reason::Unsaved => row.outcome == RowOutcome::Unsaved && row.saved_in_slot.is_none(),
         }
@@ -219,7 +243,7 @@ impl Results<'_> {
     fn fits_cause(&self, row: &SlotRow, cause: LossCause) -> bool {
         // The reason names a refusal only if the block would have had a quorum without any refusal.
         let has_reason = |reason| row.reason == reason || row.reason == Reason::NoQuorum;
-        let lacks_prevotes = has_block(row) && u64::from(row.prevote_count) < self.quorum;
+        let lacks_prevotes = has_block(row) && u64::from(row.prevote_count) < self.max_quorum_count;
         row.outcome == RowOutcome::Empty
             && match cause {
                 LossCause::ProposerDown => row.proposer_down,

@@ -11,7 +11,7 @@ use slotsim_core::voting::find_rule;
 use slotsim_results::{Reason, RowOutcome, SlotRow, ViolationKind};
 use slotsim_scenario::Scenario;
 use slotsim_scenario::kinds::{Equivocate, FalseObservation};
-use slotsim_types::{Digest, Slot, View};
+use slotsim_types::{Aggregate, BlockRef, Digest, Slot, View};
 use slotsim_virtual::RunOutcome;
 
 /// Checks the scenario in `text` under the `weaker_rule` of its requirements, if they have one.
@@ -65,10 +65,10 @@ fn can_byzantine_observers_form_late_evidence(scenario: &Scenario, block_slot: S
     let rule = find_rule(&config.voting_rule.name).expect("the scenario has run");
     let byzantine_observers = config.iter_validators().filter(|&validator| {
         let faults = scenario.get_fault_schedule().get_node_faults(slot, validator);
-        (faults.contains::<FalseObservation>() || faults.contains::<Equivocate>())
-            && rule.is_observer(&config, block_slot, validator)
+        faults.contains::<FalseObservation>() || faults.contains::<Equivocate>()
     });
-    rule.get_evidence_threshold(&config, View::Late).is_some_and(|threshold| byzantine_observers.count() >= threshold)
+    let claim = Aggregate::new_genesis_certificate(BlockRef { slot: block_slot, ..BlockRef::default() });
+    rule.meets_threshold(&config, &Aggregate { signers: byzantine_observers.collect(), ..claim }, View::Late)
 }
 
 #[cfg(test)]

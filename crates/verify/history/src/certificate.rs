@@ -257,8 +257,15 @@ impl Verifier {
             |index: usize| certificate.signers.0.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1);
         let keys: Vec<_> =
             (0..self.bls_keys.len()).filter(|&index| has_signed(index)).map(|index| &self.bls_keys[index]).collect();
-        let quorum = (2 * self.genesis.validator_count as usize).div_ceil(3);
-        ensure!(keys.len() >= quorum, "the vote certificate has {} signers; expected {quorum}", keys.len());
+        let stakes = self.genesis.list_stakes();
+        let stake: usize =
+            (0..self.bls_keys.len()).zip(&stakes).filter(|&(index, _)| has_signed(index)).map(|(_, stake)| stake).sum();
+        let quorum = (2 * stakes.iter().sum::<usize>()).div_ceil(3);
+        ensure!(
+            stake >= quorum,
+            "the vote certificate has {} signers with a stake of {stake}; expected {quorum}",
+            keys.len()
+        );
         let slot = block.slot.to_le_bytes();
         let message = [&self.genesis.chain_id.0[..], &[VOTE_KIND], &slot, &slot, &block.id.0].concat();
         let result = min_sig::Signature::uncompress(&certificate.signature.0)

@@ -50,6 +50,8 @@ pub struct Genesis {
     pub builder_count: u32,
     pub slot_duration_ns: u64,
     pub chunk_bytes: u32,
+    /// Without it, each validator has a stake of 1.
+    pub stakes: Option<Vec<u32>>,
     /// A genesis without these two has the default code.
     pub data_shard_count: Option<u32>,
     pub custody_count: Option<u32>,
@@ -57,6 +59,13 @@ pub struct Genesis {
 }
 
 impl Genesis {
+    pub fn list_stakes(&self) -> Vec<usize> {
+        match &self.stakes {
+            Some(stakes) => stakes.iter().map(|&stake| stake as usize).collect(),
+            None => vec![1; self.validator_count as usize],
+        }
+    }
+
     /// Returns whether the payload of `slot` has expired once `saved_slot` is saved.
     pub fn is_expired(&self, slot: u64, saved_slot: u64) -> bool {
         self.custody_retention_slots.is_some_and(|slot_count| slot.saturating_add(slot_count) < saved_slot)

@@ -47,7 +47,8 @@ fn compute_root<'a>(tree: Tree, leaves: impl Iterator<Item = &'a [u8]>) -> [u8; 
 
 pub fn compute_commitment(genesis: &Genesis, slot: u64, payload: &[u8]) -> Result<Digest> {
     let chunks = payload.chunks(genesis.chunk_bytes.max(1) as usize).chain(payload.is_empty().then_some(payload));
-    let shard_count = genesis.validator_count as usize;
+    let stakes = genesis.list_stakes();
+    let shard_count: usize = stakes.iter().sum();
     let original_count = genesis.data_shard_count.map_or(shard_count.div_ceil(3), |count| count as usize);
     let custody_count = genesis.custody_count.unwrap_or(1) as usize;
     ensure!(
@@ -65,9 +66,14 @@ pub fn compute_commitment(genesis: &Genesis, slot: u64, payload: &[u8]) -> Resul
     let shards = Vec::from_iter(originals.chain(recovery.iter().map(Vec::as_slice)));
     let is_coprime = |step: &usize| num_integer::gcd(*step, shard_count) == 1;
     let step = (shard_count / custody_count..).find(is_coprime).expect("N + 1 is coprime to N");
-    let join_shards =
-        |index| Vec::from_iter((0..custody_count).map(|offset| shards[(index + offset * step) % shard_count])).concat();
-    let leaves = Vec::from_iter((0..shard_count).map(join_shards));
+    let mut end_index = 0;
+    let join_shards = |&stake: &usize| {
+        let first_index = end_index;
+        end_index += stake;
+        let offsets = 0..(stake * custody_count).min(original_count);
+        Vec::from_iter(offsets.map(|offset| shards[(first_index + offset * step) % shard_count])).concat()
+    };
+    let leaves = Vec::from_iter(stakes.iter().map(join_shards));
     let shard_root = compute_root(Tree::Shards, leaves.iter().map(Vec::as_slice));
     let (length, chunk_root) = ((payload.len() as u32).to_le_bytes(), compute_root(Tree::Chunks, chunks));
     Ok(hash_values("slotsim/payload", &[&slot.to_le_bytes(), &length, &chunk_root, &shard_root]))

@@ -58,6 +58,7 @@ fn create_history() -> Vec<Entry> {
         builder_count: 1,
         slot_duration_ns: SLOT_US * 1000,
         chunk_bytes: 65_536,
+        stakes: None,
         data_shard_count: None,
         custody_count: None,
         custody_retention_slots: None,

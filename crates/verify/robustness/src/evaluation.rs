@@ -152,7 +152,7 @@ fn list_unexpected_empty_rows<'a>(case: &Case, scenario: &Scenario, rows: &'a [S
         !row.proposer_down
             && times.into_iter().all(is_on_time)
             && !schedule.get_node_faults(Slot(row.slot), proposer).contains::<Equivocate>()
-            && config.iter_validators().filter(is_connected).count() >= config.get_quorum()
+            && config.is_quorum(&config.iter_validators().filter(is_connected).collect())
     };
     let is_exempt = |slot| contains_slot(case.no_quorum_slots, slot) || contains_slot(case.lossy_slots, slot);
     rows.iter()

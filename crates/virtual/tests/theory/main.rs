@@ -11,6 +11,7 @@ mod payload_deadline;
 mod penalties;
 mod proof_systems;
 mod scenarios;
+mod stakes;
 mod statistics;
 mod transactions;
 mod workload;

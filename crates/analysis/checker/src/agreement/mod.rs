@@ -59,7 +59,7 @@ impl AgreementChecker {
         self.check_pending_conflicts(run);
         let unobserved: Bitmap = run.timeline.unobserved.iter().filter(|&node| run.config.is_validator(node)).collect();
         // A power loss can erase every report of a quorum's votes. Their certificate is verified in any case.
-        if unobserved.len() >= run.quorum {
+        if run.is_quorum(&unobserved) {
             self.quorum_vote_slot = self.quorum_vote_slot.max(batch.slot);
         }
         for (statement, nodes) in
@@ -73,7 +73,7 @@ impl AgreementChecker {
                     let mut possible_voters = signers.voters.clone();
                     possible_voters.union_with(&unobserved);
                     possible_voters.union_with(&run.timeline.byzantine.validators);
-                    if possible_voters.len() >= run.quorum {
+                    if run.is_quorum(&possible_voters) {
                         self.quorum_vote_slot = self.quorum_vote_slot.max(statement.block.slot);
                     }
                 }
@@ -113,8 +113,8 @@ impl AgreementChecker {
     /// Checks that Q validators voted in a slot after `slot`, which the honest `node` is the first to have saved.
     pub(crate) fn check_first_save(&mut self, run: &RunHistory, node: NodeId, slot: Slot) {
         if slot >= self.quorum_vote_slot {
-            let (name, quorum) = (run.describe_node(node), run.quorum);
-            let message = format!("{name} saved the slot before {quorum} validators had voted for a successor");
+            let (name, quorum) = (run.describe_node(node), run.config.describe_stake(run.quorum));
+            let message = format!("{name} saved the slot before {quorum} had voted for a successor");
             self.result.add_violation(ViolationKind::SaveWithoutQuorum, slot, message);
         }
     }
@@ -138,16 +138,17 @@ impl AgreementChecker {
         self.result.add_examined("vote_certificates", 1);
         let statement = &certificate.statement;
         let is_valid = (statement.kind, statement.slot, statement.block) == (StatementKind::Vote, block.slot, block)
-            && certificate.signers.len() >= run.quorum
+            && run.is_quorum(&certificate.signers)
             && run.backend.verify_aggregate(certificate);
         if is_valid {
             self.add_certificate(run, certificate);
         } else {
             let message = format!(
-                "{} committed the block of slot {} with an invalid vote certificate ({} signers, quorum {})",
+                "{} committed the block of slot {} with an invalid vote certificate ({} {}, quorum {})",
                 run.describe_node(node),
                 block.slot,
-                certificate.signers.len(),
+                run.config.sum_stake(&certificate.signers),
+                if run.config.stakes.is_some() { "units of stake" } else { "signers" },
                 run.quorum
             );
             self.result.add_violation(ViolationKind::InvalidCertificate, run.chain.get_last_slot() + 1, message);

@@ -12,7 +12,7 @@ use crate::{
 };
 use slotsim_recording::{CustodyAudit, OpenBatch, PayloadAudit};
 use slotsim_state::{ChunkedVec, Saveable};
-use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, Config, NodeId, PayloadId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An audit that is at most this many slots after its batch has read the disks of that batch.
@@ -20,8 +20,8 @@ const MAX_TIMELY_AUDIT_SLOTS: u64 = 3;
 
 #[derive(Default, Saveable)]
 pub struct CustodyAuditor {
-    /// Indexed by slot: the holders of its payload when it was saved. Before a `resume`: those at its next audit, and 0 until then.
-    holder_counts: ChunkedVec<u32>,
+    /// Indexed by slot: the stake of the holders of its payload when it was saved. Before a `resume`: those at its next audit, and 0 until then.
+    holder_stakes: ChunkedVec<u32>,
     /// The unrepaired validators, by the first slot for which they are not known to hold their shard.
     cursors: BTreeMap<Slot, Bitmap>,
     /// For each of the latest batches, the validators that repaired their shard of each slot.
@@ -45,9 +45,9 @@ impl CustodyAuditor {
         CustodyAuditor { cursors: [(Slot(1), unrepaired)].into(), ..Default::default() }
     }
 
-    pub fn add_payload(&mut self, audit: &PayloadAudit) {
-        self.holder_counts.extend((self.holder_counts.len() as u64..audit.slot.0).map(|_| 0));
-        self.holder_counts.push(audit.holders.len() as u32);
+    pub fn add_payload(&mut self, config: &Config, audit: &PayloadAudit) {
+        self.holder_stakes.extend((self.holder_stakes.len() as u64..audit.slot.0).map(|_| 0));
+        self.holder_stakes.push(config.sum_stake(&audit.holders) as u32);
     }
 
     pub fn add_repairs(&mut self, batch_slot: Slot, repairs: BTreeMap<Slot, Bitmap>) {
@@ -153,10 +153,11 @@ impl CustodyAuditor {
         // A validator reports only the lowest slot of the shards that it found lost.
         let first_damaged_slot = if losses.is_empty() { shard_slots.first().copied() } else { Some(Slot(1)) };
         let Some(first_damaged_slot) = first_damaged_slot else { return Vec::new() };
-        let unrepaired_count: usize = self.cursors.values().map(Bitmap::len).sum();
+        let unrepaired_stake: usize =
+            self.cursors.values().map(|validators| checker.run.config.sum_stake(validators)).sum();
         let is_endangered = |payload: &PayloadId| {
-            let holder_count = self.holder_counts.get(payload.slot.0 as usize).copied().unwrap_or(0) as usize;
-            (holder_count < checker.run.holder_threshold + unrepaired_count || shard_slots.contains(&payload.slot))
+            let holder_stake = self.holder_stakes.get(payload.slot.0 as usize).copied().unwrap_or(0) as usize;
+            (holder_stake < checker.run.holder_threshold + unrepaired_stake || shard_slots.contains(&payload.slot))
                 && !checker.availability.lost_slots.contains(&payload.slot)
         };
         let first_slot =
@@ -172,15 +173,15 @@ impl CustodyAuditor {
                 let validators = Bitmap::from_iter(checker.run.config.iter_validators()).subtract(&former_holders);
                 let possible_holders =
                     lacking.into_iter().flatten().fold(validators, |validators, lacking| validators.subtract(lacking));
-                let may_be_lost = match self.holder_counts.get(payload.slot.0 as usize) {
+                let may_be_lost = match self.holder_stakes.get(payload.slot.0 as usize) {
                     None | Some(0) => {
-                        unrepaired_count + checker.run.timeline.byzantine.validators.len()
+                        unrepaired_stake + checker.run.config.sum_stake(&checker.run.timeline.byzantine.validators)
                             >= checker
                                 .run
                                 .witness_threshold
                                 .min((checker.run.quorum + 1).saturating_sub(checker.run.holder_threshold))
                     }
-                    Some(&count) => (count as usize) < checker.run.holder_threshold + unrepaired_count,
+                    Some(&count) => (count as usize) < checker.run.holder_threshold + unrepaired_stake,
                 };
                 if checker.run.is_retained(payload.slot)
                     && (may_be_lost || !checker.run.config.can_rebuild(&possible_holders))
@@ -189,8 +190,8 @@ impl CustodyAuditor {
                 }
                 continue;
             }
-            if let Some(count @ 0) = self.holder_counts.get_mut(payload.slot.0 as usize) {
-                *count = holders.len() as u32;
+            if let Some(count @ 0) = self.holder_stakes.get_mut(payload.slot.0 as usize) {
+                *count = checker.run.config.sum_stake(&holders) as u32;
             }
             if !checker.run.config.can_rebuild(&holders) {
                 lost_payloads.push((payload.slot, holders));

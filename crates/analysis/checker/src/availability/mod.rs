@@ -176,8 +176,7 @@ impl AvailabilityChecker {
     /// when the rest of a third is down (P3, P4), at any coding rate. Fewer than H can have K shards if C exceeds 1, so a
     /// quorum of holders (V3) is reported only if an outage is found that leaves fewer than K shards.
     fn check_holders(&mut self, run: &RunHistory, slot: Slot, holders: &Bitmap, faulty: &Bitmap, occasion: Occasion) {
-        let holder_count = run.timeline.count_honest(holders);
-        let third = run.config.validator_count as usize / 3;
+        let (holder_stake, third) = (run.sum_honest_stake(holders), run.config.get_total_stake() / 3);
         if run.tolerates_any_third(holders) || self.lost_slots.contains(&slot) {
             return;
         }
@@ -187,24 +186,25 @@ impl AvailabilityChecker {
         let faulty = run
             .timeline
             .list_validators(|node, _| faulty.contains(node) || run.timeline.has_unrepaired_shard_loss(node, slot));
-        let faulty_count =
-            run.timeline.count_honest(&faulty.subtract(holders)) + run.timeline.byzantine.validators.len();
-        let down_count = third.saturating_sub(faulty_count);
+        let faulty_stake =
+            run.sum_honest_stake(&faulty.subtract(holders)) + run.config.sum_stake(&run.timeline.byzantine.validators);
+        let down_count = third.saturating_sub(faulty_stake);
         let (required_count, has_quorum) =
-            (run.holder_threshold + down_count, holder_count + faulty_count >= run.quorum);
+            (run.holder_threshold + down_count, holder_stake + faulty_stake >= run.quorum);
         // The audit of a save can be judged after losses that never coincided, and the batches have counted those that did.
         if occasion != Occasion::Save || !run.config.can_rebuild(holders) {
             self.outputs.push(AvailabilityOutput::DisksWithoutShard(lost_disks));
         }
         if !run.config.can_rebuild(holders) {
             self.add_lost_payload(run, slot, holders, occasion);
-        } else if holder_count < required_count
-            && faulty_count < run.witness_threshold
+        } else if holder_stake < required_count
+            && faulty_stake < run.witness_threshold
             && !(has_quorum && can_rebuild_after_outage(run, holders, down_count))
         {
+            let unit = if run.config.stakes.is_some() { "units of stake" } else { "validators" };
             let cause = if has_quorum { " at this coding_rate" } else { "" };
             let message = format!(
-                "{holder_count} honest validators held a shard {occasion}; with {faulty_count} faulty, {required_count} are required{cause}"
+                "{holder_stake} honest {unit} held a shard {occasion}; with {faulty_stake} faulty, {required_count} are required{cause}"
             );
             self.result.add_violation(ViolationKind::TooFewHolders, slot, message);
         }
@@ -212,7 +212,7 @@ impl AvailabilityChecker {
 
     /// Records that the shards of `holders`, which cannot rebuild it, were all that remained of the payload of `slot`.
     fn add_lost_payload(&mut self, run: &RunHistory, slot: Slot, holders: &Bitmap, occasion: Occasion) {
-        let (holder_count, required_count) = (holders.len(), run.holder_threshold);
+        let (holder_count, required_count) = (run.config.sum_stake(holders), run.holder_threshold);
         let unread_nodes = self.unread_disks.get(&slot).unwrap_or(&run.timeline.unobserved);
         let is_unread = |node| run.timeline.unobserved.contains(node) && unread_nodes.contains(node);
         let unread_count = run.timeline.count_validators(|node, _| is_unread(node) && !holders.contains(node));

@@ -130,26 +130,27 @@ impl Retrievals {
                     || is_cut_off(holder)
                     || is_cut_off(audit.node))
         };
-        let probabilities =
-            audit.holders.iter().filter(|(holder, _)| is_reachable(holder)).map(|&(_, probability)| probability);
-        let mean: f64 = probabilities.clone().sum();
-        let variance: f64 = probabilities.map(|probability| probability * (1.0 - probability)).sum();
-        let reachable_count = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
+        let answers = audit.holders.iter().filter(|(holder, _)| is_reachable(holder));
+        let answers = answers.map(|&(holder, probability)| (run.config.get_stake(holder) as f64, probability));
+        let mean: f64 = answers.clone().map(|(stake, probability)| stake * probability).sum();
+        let variance: f64 = answers.map(|(stake, probability)| stake * stake * probability * (1.0 - probability)).sum();
+        let reachable_stake = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
         let lossless_holders = audit.holders.iter().filter(|(holder, chance)| *chance == 1.0 && is_reachable(holder));
         let holders: Bitmap = audit.holders.iter().map(|&(holder, _)| holder).collect();
-        let intact_non_holder_count = run.timeline.count_validators(|node, state| {
+        let intact_non_holder_stake = run.config.sum_stake(&run.timeline.list_validators(|node, state| {
             !holders.contains(node) && is_reachable(&node) && !state.has_lost_disk_since(audit.slot)
-        });
-        let absent_count = run.config.validator_count as usize - reachable_count - intact_non_holder_count;
-        let (threshold, third) = (run.holder_threshold, run.config.validator_count as usize / 3);
-        let circumstance = if reachable_count >= threshold {
-            Some(format!("although it could reach {reachable_count} holders and needed {threshold}"))
+        }));
+        let absent_stake = run.config.get_total_stake() - reachable_stake - intact_non_holder_stake;
+        let (threshold, third) = (run.holder_threshold, run.config.get_total_stake() / 3);
+        let unit = if run.config.stakes.is_some() { "shards" } else { "holders" };
+        let circumstance = if reachable_stake >= threshold {
+            Some(format!("although it could reach {reachable_stake} {unit} and needed {threshold}"))
         } else if run.config.can_rebuild(&lossless_holders.map(|&(holder, _)| holder).collect()) {
             Some(format!("although it could reach {} distinct shards", run.config.get_data_shard_count()))
         } else {
             // The promise covers a third, also if the settings do not.
-            (threshold + third > run.quorum && absent_count <= third).then(|| {
-                format!("with {absent_count} validators down or faulty, which this coding_rate does not tolerate")
+            (threshold + third > run.quorum && absent_stake <= third).then(|| {
+                format!("with {absent_stake} validators down or faulty, which this coding_rate does not tolerate")
             })
         };
         let circumstance = circumstance.map(|text| text + &run.timeline.describe_overload(audit.first_slot));
@@ -168,13 +169,13 @@ impl Retrievals {
     pub fn check_unaudited_retrievals(&mut self, run: &RunHistory, verdict: &mut PromiseResult) {
         let first_slot = run.timeline.current_slot - MAX_RETRIEVAL_SLOTS;
         for (node, slot) in std::mem::take(&mut self.pending_failures) {
-            let absent_count = run.timeline.count_validators(|_, state| {
+            let absent_stake = run.config.sum_stake(&run.timeline.list_validators(|_, state| {
                 state.was_down_since(first_slot) || state.has_lost_disk_since(slot) || state.was_byzantine_since(slot)
-            });
+            }));
             let could_answer = |state: &NodeState| !state.was_down_since(first_slot) && state.saved_slot >= slot;
             let could_retrieve = run.timeline.nodes.get(node.as_usize()).is_some_and(could_answer)
                 && self.disruption_slot < Some(first_slot)
-                && run.quorum >= absent_count + run.holder_threshold;
+                && run.quorum >= absent_stake + run.holder_threshold;
             let circumstance = format!("with at most a third down{}", run.timeline.describe_overload(first_slot));
             self.add_failure(run, verdict, node, slot, could_retrieve.then_some(&circumstance));
         }

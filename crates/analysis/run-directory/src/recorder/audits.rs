@@ -24,7 +24,7 @@ impl Recorder {
                     && payload.slot <= audit.get_released_slot()
             };
             if payload.slot > self.analysis.checker.availability.audited_slot && !is_released(audit) {
-                self.custody_auditor.add_payload(&payload);
+                self.custody_auditor.add_payload(&self.options.config, &payload);
                 self.add_audit_entry(Entry::Payload(payload), audit)?;
             }
             self.auditor.restore_state(&self.analysis.checker, audit);

@@ -127,11 +127,13 @@ impl RealBackend {
         let contents = shards.iter().filter(|shard| shard.payload == id).filter_map(|shard| {
             Some((shard.index as usize, payload::split_fragment(&self.config, TreeKind::Shards, shard)?.contents))
         });
-        let shard_length = contents.clone().next()?.1.len();
-        let is_extended = shard_length > self.config.get_shard_length(id.length) as usize;
-        let extended_length = self.config.get_data_shard_count() * shard_length / self.config.get_custody_count();
-        let length = if is_extended { extended_length as u32 } else { id.length };
-        let contents = contents.filter(|(_, shard)| shard.len() == self.config.get_shard_length(length) as usize);
+        let count_coded_shards = |index| self.config.get_custody_span(NodeId(index as u32)).len();
+        let (first_index, first_shard) = contents.clone().next()?;
+        let coded_length = first_shard.len() / count_coded_shards(first_index);
+        let is_extended = coded_length > self.config.get_coded_shard_length(id.length) as usize;
+        let length = if is_extended { (self.config.get_data_shard_count() * coded_length) as u32 } else { id.length };
+        let coded_length = self.config.get_coded_shard_length(length) as usize;
+        let contents = contents.filter(|&(index, shard)| shard.len() == count_coded_shards(index) * coded_length);
         self.encode_matching(id, self.code.decode(length, contents)?)
     }
 

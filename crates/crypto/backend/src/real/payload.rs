@@ -27,6 +27,25 @@ fn get_padded_length(config: &Config, length: u32) -> u32 {
     config.get_data_shard_count() as u32 * config.get_coded_shard_length(length)
 }
 
+/// Returns the part of `shards`, the encoding of a payload of `length` bytes, that the validator with `index` holds.
+fn select_shard<'a>(config: &Config, length: u32, shards: &'a [u8], index: u32) -> &'a [u8] {
+    let (span, shard_length) = (config.get_custody_span(NodeId(index)), config.get_coded_shard_length(length) as usize);
+    &shards[span.start * shard_length..span.end * shard_length]
+}
+
+fn create_shard_tree(config: &Config, length: u32, shards: &[u8]) -> MerkleTree {
+    if config.stakes.is_none() {
+        return MerkleTree::new(&merkle::hash_leaves(
+            TreeKind::Shards,
+            0,
+            shards,
+            config.get_shard_length(length) as usize,
+        ));
+    }
+    let contents = (0..config.validator_count).map(|index| select_shard(config, length, shards, index));
+    MerkleTree::from_contents(TreeKind::Shards, contents)
+}
+
 pub struct FragmentParts<'a> {
     path: &'a [Hash],
     other_root: &'a Hash,
@@ -38,13 +57,13 @@ pub fn split_fragment<'a>(config: &Config, kind: TreeKind, fragment: &'a Fragmen
     let length = fragment.payload.length;
     let (leaf_count, content_length) = match kind {
         TreeKind::Chunks => (config.get_chunk_count(length), config.get_chunk_length(length, fragment.index)),
-        _ => (config.validator_count, config.get_shard_length(length)),
+        _ => (config.validator_count, fragment.get_shard_length(config)),
     };
     let hash_count = merkle::get_depth(leaf_count as usize) + 1;
     let (hashes, contents) = fragment.data.0.split_at_checked(hash_count * size_of::<Hash>())?;
     let (other_root, path) = hashes.as_chunks().0.split_last()?;
     let get_max_extended_length = || {
-        let shard_length = MAX_SNAPSHOT_EXTENSION_FACTOR * config.get_shard_length(length) as usize;
+        let shard_length = MAX_SNAPSHOT_EXTENSION_FACTOR * content_length as usize;
         let padded_length = MAX_SNAPSHOT_EXTENSION_FACTOR * get_padded_length(config, length) as usize;
         let chunk_length = padded_length.div_ceil(leaf_count as usize);
         if kind == TreeKind::Chunks { chunk_length } else { shard_length }
@@ -70,14 +89,21 @@ pub fn verify_fragment(config: &Config, kind: TreeKind, fragment: &Fragment) -> 
 pub fn split_shard_range(config: &Config, range: &Fragment) -> Option<Vec<Fragment>> {
     let payload = Some(range.payload).filter(|payload| payload.length <= config.get_max_coded_bytes())?;
     let (indices, width) = (config.find_shard_range(range.index)?, config.get_shard_range_length() as usize);
-    let shard_length = config.get_shard_length(payload.length) as usize;
+    let get_length = |index| config.get_validator_shard_length(payload.length, NodeId(index)) as usize;
     let hash_count = merkle::get_depth(config.validator_count as usize) - merkle::get_depth(width) + 1;
     let (shared_hashes, contents) = range.data.0.split_at_checked(hash_count * size_of::<Hash>())?;
-    if contents.len() != indices.len() * shard_length {
+    if contents.len() != indices.clone().map(get_length).sum() {
         return None;
     }
-    let shards = indices.zip(contents.chunks(shard_length));
-    let mut leaves = merkle::hash_leaves(TreeKind::Shards, range.index as usize, contents, shard_length);
+    let mut remainder = contents;
+    let shards: Vec<_> =
+        indices.map(|index| Some((index, remainder.split_off(..get_length(index))?))).collect::<Option<_>>()?;
+    let mut leaves = match config.stakes {
+        None => merkle::hash_leaves(TreeKind::Shards, range.index as usize, contents, get_length(range.index)),
+        Some(_) => {
+            shards.iter().map(|&(index, shard)| merkle::hash_leaf(TreeKind::Shards, index as usize, shard)).collect()
+        }
+    };
     leaves.resize(width, Hash::default());
     let subtree = MerkleTree::new(&leaves);
     let create_shard = |(index, contents): (u32, &[u8])| {
@@ -85,7 +111,7 @@ pub fn split_shard_range(config: &Config, range: &Fragment) -> Option<Vec<Fragme
         let parts: Vec<_> = lower_path.chain([shared_hashes, contents]).collect();
         Fragment { payload, index, data: Blob(parts.concat().into()) }
     };
-    Some(shards.map(create_shard).collect())
+    Some(shards.into_iter().map(create_shard).collect())
 }
 
 /// Iterates over the payload bytes in the chunks of `payload`, up to the first malformed chunk.
@@ -144,8 +170,7 @@ impl RealPayload {
         let chunk_tree = MerkleTree::from_contents(TreeKind::Chunks, split_into_chunks(&config, length, &bytes));
         let shards = Bytes::from(code.encode(content_length, [&bytes[..]]));
         let shard_prefix = Some(if config.get_custody_count() == 1 { shards.slice(..bytes.len()) } else { bytes });
-        let shard_length = config.get_shard_length(content_length) as usize;
-        let shard_tree = MerkleTree::new(&merkle::hash_leaves(TreeKind::Shards, 0, &shards, shard_length));
+        let shard_tree = create_shard_tree(&config, content_length, &shards);
         let commitment = compute_commitment(slot, length, chunk_tree.get_root(), shard_tree.get_root());
         let id = PayloadId { slot, commitment, length };
         let (chunks, first_shard) = Default::default();
@@ -172,8 +197,7 @@ impl RealPayload {
         let mut shards = shards.get().expect("`encode` sets `shards`").to_vec();
         let intact_length = shards.len() / 2;
         shards[intact_length..].iter_mut().for_each(|byte| *byte = !*byte);
-        let shard_length = config.get_shard_length(id.length) as usize;
-        *shard_tree = MerkleTree::new(&merkle::hash_leaves(TreeKind::Shards, 0, &shards, shard_length));
+        *shard_tree = create_shard_tree(config, id.length, &shards);
         id.commitment = compute_commitment(slot, id.length, chunk_tree.get_root(), shard_tree.get_root());
         let (shards, chunks) = (Bytes::from(shards), payload.create_chunks(&bytes).into());
         RealPayload { shard_prefix: Some(shards.clone()), shards: shards.into(), chunks, ..payload }
@@ -235,9 +259,10 @@ impl EncodedPayload for RealPayload {
     }
 
     fn get_shard(&self, validator: NodeId) -> Fragment {
-        let (index, length) = (validator.as_usize(), self.config.get_shard_length(self.content_length) as usize);
-        let create_shard =
-            |shards: &[u8]| self.create_fragment(TreeKind::Shards, index, 0, &shards[index * length..][..length]);
+        let create_shard = |shards: &[u8]| {
+            let contents = select_shard(&self.config, self.content_length, shards, validator.0);
+            self.create_fragment(TreeKind::Shards, validator.as_usize(), 0, contents)
+        };
         if self.shards.get().is_none() {
             let first_shard = self.first_shard.get_or_init(|| create_shard(&self.derive_shards()));
             if first_shard.index == validator.0 {
@@ -249,10 +274,12 @@ impl EncodedPayload for RealPayload {
 
     fn get_shard_range(&self, validator: NodeId) -> Fragment {
         let indices = self.config.get_shard_range(validator);
-        let (index, length) = (indices.start as usize, self.config.get_shard_length(self.id.length) as usize);
+
         let depth = merkle::get_depth(self.config.get_shard_range_length() as usize);
         let shards = self.shards.get_or_init(|| self.derive_shards());
-        self.create_fragment(TreeKind::Shards, index, depth, &shards[index * length..][..indices.len() * length])
+        let contents =
+            Vec::from_iter(indices.clone().map(|index| select_shard(&self.config, self.id.length, shards, index)));
+        self.create_fragment(TreeKind::Shards, indices.start as usize, depth, &contents.concat())
     }
 }
 

@@ -178,7 +178,7 @@ impl BuilderWrapper {
         let block = certificate.statement.block;
         if let Some(faulty) = self.state.faulty_blocks.get_mut(&block.slot)
             && !faulty.blocks.contains(&block)
-            && certificate.signers.len() >= context.config.get_quorum()
+            && context.config.is_quorum(&certificate.signers)
             && context.backend.verify_aggregate(certificate)
         {
             faulty.payload_release = None;

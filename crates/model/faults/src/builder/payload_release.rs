@@ -112,14 +112,24 @@ impl PayloadRelease {
 /// Returns the most validators that together hold at most `shard_count` coded shards. Validators sample only `parent_signers`,
 /// so those come first. If each validator holds several shards, a run of the shard cycle serves the most validators.
 fn choose_holders(config: &Config, slot: Slot, shard_count: usize, parent_signers: Option<&Bitmap>) -> Bitmap {
-    let validator_count = config.validator_count as usize;
-    let first_index = derive_index(config.seed, "released shards", &[slot.0], validator_count);
-    let mut holders = Vec::from_iter(config.iter_shard_cycle(first_index as u32).map(NodeId));
+    let total_count = config.get_total_stake();
+    let first_index = derive_index(config.seed, "released shards", &[slot.0], total_count);
+    let mut holders = Vec::from_iter(
+        config.iter_shard_cycle(first_index as u32).map(|index| config.find_stake_owner(index as usize)),
+    );
     if let Some(signers) = parent_signers.filter(|_| config.get_custody_count() == 1) {
         holders.sort_by_key(|&holder| !signers.contains(holder));
     }
-    if shard_count < validator_count {
-        holders.truncate((shard_count + 1).saturating_sub(config.get_custody_count()));
+    let max_stake = if shard_count < total_count {
+        (shard_count + 1).saturating_sub(config.get_custody_count())
+    } else {
+        total_count
+    };
+    let (mut chosen, mut remaining_stake) = (Bitmap::default(), max_stake);
+    for holder in holders {
+        if config.get_stake(holder) <= remaining_stake && chosen.insert(holder) {
+            remaining_stake -= config.get_stake(holder);
+        }
     }
-    holders.into_iter().collect()
+    chosen
 }

@@ -107,7 +107,7 @@ impl Equivocation {
         context.verify_aggregate(part).then_some(())?;
         // An equivocating voter's direct copy overlaps its relay's aggregate, and either may arrive first.
         tally.add_part(from, None, part.clone());
-        (tally.merged.signers.len() >= context.config.get_quorum()).then_some(())?;
+        context.config.is_quorum(&tally.merged.signers).then_some(())?;
         let certificate = Arc::new(tally.build_aggregate(context)?);
         context.report(Event::CertificateFormed(certificate.clone()));
         let announcement = if statement.kind == StatementKind::Prevote {

@@ -74,8 +74,11 @@ impl Layer for SideRouter {
                 twin_inputs.push_back(Input::Message { from, received_at, message: *message })
             }
             Input::Message { from, ref message, .. } if is_for_twin(from, message) => twin_inputs.push_back(input),
-            Input::ProofComputed(block) if twin.unproven_blocks.contains(&block) => {
-                twin.unproven_blocks.retain(|unproven| *unproven != block);
+            // A block is listed once for each proof system.
+            Input::ProofComputed(block)
+                if let Some(index) = twin.unproven_blocks.iter().position(|it| *it == block) =>
+            {
+                twin.unproven_blocks.remove(index);
                 twin_inputs.push_back(input);
             }
             input => {

@@ -18,10 +18,8 @@ impl Fault for WithholdShards {
             return Ok(WithholdShards { released_count: resolver.config.get_data_shard_count() - 1 });
         };
         let (share, shard_count) =
-            (check_range(SHARE.name, share, Share::ZERO..=Share::ONE)?, resolver.config.validator_count);
-        Ok(WithholdShards {
-            released_count: shard_count as usize - (share.as_f64() * f64::from(shard_count)).round() as usize,
-        })
+            (check_range(SHARE.name, share, Share::ZERO..=Share::ONE)?, resolver.config.get_total_stake());
+        Ok(WithholdShards { released_count: shard_count - (share.as_f64() * shard_count as f64).round() as usize })
     }
 
     fn change_block(&self, faults: &mut BuilderFaults, _: Slot) {

@@ -280,7 +280,7 @@ impl ShardScheduler {
         requests: &mut Vec<ShardRequest>,
     ) {
         let Collection { payload, policy, .. } = self.collections[index];
-        let byte_count = config.get_shard_length(payload.length);
+
         for _ in 0..self.collections[index].candidates.len() {
             let collection = &mut self.collections[index];
             let is_at_limit = !policy.is_urgent && self.window_request_count >= self.max_window_request_count;
@@ -291,6 +291,7 @@ impl ShardScheduler {
             if collection.holders.contains(validator) {
                 continue;
             }
+            let byte_count = config.get_validator_shard_length(payload.length, validator);
             let has_window = policy.is_urgent || self.fits_window(validator, byte_count, policy.peer_window_size);
             if attempt >= policy.max_attempt_count || !has_window || !is_allowed(validator, &payload) {
                 self.collections[index].candidates.push_back((validator, attempt));

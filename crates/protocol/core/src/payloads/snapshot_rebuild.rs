@@ -61,8 +61,8 @@ impl SnapshotRebuild {
         let mut transfer_time = 0;
         for source in sources.iter() {
             request_part(context, source, snapshot, self.partial_shards.entry(source).or_default().part_count);
-            let part_bytes =
-                config.get_shard_length(snapshot.length) / config.get_shard_part_count(&snapshot, source, node);
+            let part_bytes = config.get_validator_shard_length(snapshot.length, source)
+                / config.get_shard_part_count(&snapshot, source, node);
             let link_times = [
                 config.get_upload_time(source, part_bytes as usize),
                 config.get_download_time(node, part_bytes as usize),

@@ -200,7 +200,7 @@ impl Custody {
     pub fn handle_observations(&mut self, context: &Context, aggregates: &[Arc<Aggregate>]) {
         let is_evidence = |aggregate: &&Arc<Aggregate>| {
             aggregate.statement.kind == StatementKind::Observation(View::Timely)
-                && aggregate.signers.len() >= context.config.get_witness_threshold()
+                && context.config.sum_stake(&aggregate.signers) >= context.config.get_witness_threshold()
         };
         self.timely_observations = aggregates.iter().find(is_evidence).cloned();
     }

@@ -42,8 +42,9 @@ impl Recovery {
         // Observations are verified only if the tip does not suffice.
         recovery::find_recovery_slot(context.config, restart_slot, tip_slot, []).or_else(|| {
             self.verify_pending(context, restart_slot, follower.chain.tree.get_head().reference.slot);
-            let observer_counts = self.observers.iter().map(|(slot, observers)| (*slot, observers.len()));
-            recovery::find_recovery_slot(context.config, restart_slot, tip_slot, observer_counts)
+            let observer_stakes =
+                self.observers.iter().map(|(slot, observers)| (*slot, context.config.sum_stake(observers)));
+            recovery::find_recovery_slot(context.config, restart_slot, tip_slot, observer_stakes)
         })
     }
 

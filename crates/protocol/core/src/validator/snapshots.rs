@@ -188,12 +188,16 @@ impl SnapshotCustodian {
         let (validator_count, tip_slot) = (config.validator_count, follower.chain.get_tip_slot());
         let is_latest = follower.get_restart_slot().is_none()
             && follower.certified_snapshot_slot.0 / interval == tip_slot.0 / interval;
-        let (answer_count, batch_size) = match config.custody_retention_slots {
+        let (answer_stake, batch_size) = match config.custody_retention_slots {
             Some(_) => (config.get_witness_threshold(), (validator_count / QUERY_SLOT_COUNT).max(MIN_QUERY_BATCH_SIZE)),
-            None => (SHORT_QUERY_SIZE as usize, SHORT_QUERY_SIZE),
+            None => (SHORT_QUERY_SIZE as usize * config.get_total_stake() / validator_count as usize, SHORT_QUERY_SIZE),
         };
         let is_first_interval = context.get_slot().0 < interval && config.custody_retention_slots.is_none();
-        if is_latest || is_first_interval || query.responders.len() >= answer_count.min(validator_count as usize - 1) {
+        if is_latest
+            || is_first_interval
+            || config.sum_stake(&query.responders)
+                >= answer_stake.min(config.get_total_stake() - config.get_stake(node))
+        {
             self.query = None;
             return;
         }
@@ -338,10 +342,9 @@ impl SnapshotCustodian {
         }
         let aggregate = Aggregate { statement, signers: [from].into_iter().collect(), signature };
         collector.add_aggregate(&follower.protocol.groups, from, Arc::new(aggregate));
-        let (quorum, recent_signers) =
-            (context.config.get_quorum(), &follower.chain.tree.get_head_certificate().signers);
+        let (config, recent_signers) = (context.config, &follower.chain.tree.get_head_certificate().signers);
         let Some(aggregate) =
-            collector.build_aggregate(context, &statement, recent_signers, |merged| merged.signers.len() >= quorum)
+            collector.build_aggregate(context, &statement, recent_signers, |merged| config.is_quorum(&merged.signers))
         else {
             return;
         };

@@ -24,11 +24,18 @@ impl VotingRule for Committee {
     }
 
     fn is_observer(&self, config: &Config, block_slot: Slot, validator: NodeId) -> bool {
+        if config.stakes.is_some() {
+            return iter_seat_owners(config, block_slot).any(|owner| owner == validator);
+        }
         draw_committee(config, block_slot)(&validator)
     }
 
     fn count_observers(&self, config: &Config, observations: &Aggregate) -> usize {
-        observations.signers.iter().filter(draw_committee(config, observations.statement.block.slot)).count()
+        let (signers, block_slot) = (&observations.signers, observations.statement.block.slot);
+        match config.stakes {
+            Some(_) => iter_seat_owners(config, block_slot).filter(|&owner| signers.contains(owner)).count(),
+            None => signers.iter().filter(draw_committee(config, block_slot)).count(),
+        }
     }
 }
 
@@ -36,4 +43,10 @@ impl VotingRule for Committee {
 fn draw_committee(config: &Config, block_slot: Slot) -> impl Fn(&NodeId) -> bool {
     let ranks = Permutation::new(config.seed, "committee", &[block_slot.0], config.validator_count);
     move |&node| config.is_validator(node) && ranks.get_item(node.0) < config.voting_rule.committee_size
+}
+
+/// With unequal stakes the seats are a uniform sample of the units of stake, so a validator can have several.
+fn iter_seat_owners(config: &Config, block_slot: Slot) -> impl Iterator<Item = NodeId> {
+    let units = Permutation::new(config.seed, "committee", &[block_slot.0], config.get_total_stake() as u32).iter();
+    units.take(config.voting_rule.committee_size as usize).map(|unit| config.find_stake_owner(unit as usize))
 }

@@ -88,9 +88,9 @@ pub trait VotingRule: Send + Sync {
         true
     }
 
-    /// Returns the number of signers of `observations` for which [`Self::is_observer`] holds.
-    fn count_observers(&self, _config: &Config, observations: &Aggregate) -> usize {
-        observations.signers.len()
+    /// Returns the stake, or the committee seats, of the signers of `observations` for which [`Self::is_observer`] holds.
+    fn count_observers(&self, config: &Config, observations: &Aggregate) -> usize {
+        config.sum_stake(&observations.signers)
     }
 }
 

@@ -49,7 +49,7 @@ pub struct Parameter {
 pub enum Unit {
     /// Nanoseconds, up to the slot length.
     Time,
-    /// A number of validators, up to all.
+    /// A number of validators, up to all. With unequal stakes, it is a number of units of stake.
     Validators,
 }
 
@@ -57,7 +57,7 @@ impl Unit {
     pub fn get_maximum(self, config: &Config) -> i64 {
         match self {
             Unit::Time => config.timing.slot_duration,
-            Unit::Validators => config.validator_count.into(),
+            Unit::Validators => config.get_total_stake() as i64,
         }
     }
 }

@@ -13,7 +13,7 @@ impl VotingRule for ViewMerge {
     fn get_evidence_threshold(&self, config: &Config, view: View) -> Option<usize> {
         Some(match view {
             View::Timely => config.get_witness_threshold(),
-            View::Late => config.validator_count as usize - config.get_quorum() + 1,
+            View::Late => config.get_total_stake() - config.get_quorum() + 1,
         })
     }
 

@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod cluster;
+mod stake;
 mod validator;
 
 use stateright::{Checker, HasDiscoveries, Model};

@@ -13,7 +13,7 @@ pub fn can_quorum_have_data(parent: &ParentStatus, bid: &BidStatus) -> bool {
 }
 
 pub fn has_timely_quorum(parent: &ParentStatus) -> bool {
-    parent.timely_observers.len() >= parent.config.get_quorum()
+    parent.config.is_quorum(&parent.timely_observers)
 }
 
 /// Returns whether honest nodes hold the payload and the proof. A committee's evidence does not show that, because all
@@ -31,7 +31,7 @@ pub fn has_data_source(parent: &ParentStatus) -> bool {
 fn has_shard_supply_failed(parent: &ParentStatus) -> bool {
     // An earlier block has failed before that eviction, and so for another reason.
     parent.last_proving_slot.is_some_and(|slot| slot > parent.block.slot + 2)
-        && parent.late_observers.len() + parent.config.get_quorum() > parent.config.validator_count as usize
+        && parent.config.blocks_quorum(&parent.late_observers)
 }
 
 /// Returns whether an honest builder or the proposer holds the payload, and so sends the missing shards (A5).
@@ -79,7 +79,8 @@ fn count_bidders_without_payload(parent: &ParentStatus) -> usize {
 /// Returns whether half of the validators had the parent's data at the previous deadline. Those observations replace
 /// the arrivals of a proposer on a slow link. They count for one slot only, so false ones cost at most that slot.
 pub fn is_half_timely(parent: &ParentStatus) -> bool {
-    parent.block.slot + 1 == parent.slot && 2 * parent.timely_observers.len() >= parent.config.validator_count as usize
+    parent.block.slot + 1 == parent.slot
+        && 2 * parent.config.sum_stake(&parent.timely_observers) >= parent.config.get_total_stake()
 }
 
 /// Returns whether the `timely` observations would be conclusive if the proposer were `timely` too.
@@ -107,7 +108,7 @@ pub fn can_quorum_have_proof(parent: &ParentStatus) -> bool {
     parent.config.has_small_proofs() || {
         let mut holders = parent.timely_observers.clone();
         holders.union_with(&parent.reachable_observers);
-        holders.len() >= parent.config.get_quorum()
+        parent.config.is_quorum(&holders)
     }
 }
 

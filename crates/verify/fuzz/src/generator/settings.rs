@@ -9,6 +9,7 @@ const SIMPLE_STRATEGY_PERCENT: u64 = 25;
 
 pub struct Settings {
     pub validators: Vec<u32>,
+    pub stakes: Vec<usize>,
     pub builders: Vec<u32>,
     pub slot_ms: u64,
     pub prevote_percent: u64,
@@ -117,11 +118,18 @@ impl Settings {
         let proof_system_count = if system_random.draw_boolean(20) { system_random.draw_integer(2..=5) } else { 0 };
         let (proof_threshold, proof_systems) =
             draw_proof_systems(&mut system_random, proof_system_count, proof_size, slot_ms);
+        let mut stake_random = random.fork("stakes");
+        // The shards of a large validator would load a slow link beyond the delay bound in the demanding cases.
+        let has_stakes = coding.is_empty() && override_percent == 0 && stake_random.draw_boolean(25);
+        let stake_values =
+            if has_stakes { stake_random.choose_item(&[[1, 1, 2], [2, 3, 4], [1, 2, 9]]) } else { [1; 3] };
+        let stakes = Vec::from_iter((0..validator_count).map(|_| stake_random.choose_item(&stake_values)));
+        let stake_key = if has_stakes { format!("stakes = {stakes:?}\n") } else { String::new() };
         let tables = format!(
             r#"
 [validators]
 count = {validator_count}
-
+{stake_key}
 [builders]
 count = {builder_count}
 win_shares = {win_shares}
@@ -168,6 +176,7 @@ work_time_factor = {work_time_factor:?}
         let other_strategy = random.fork("strategy").draw_boolean(SIMPLE_STRATEGY_PERCENT).then(|| "simple".into());
         Settings {
             validators,
+            stakes,
             builders,
             slot_ms,
             prevote_percent,
@@ -181,14 +190,28 @@ work_time_factor = {work_time_factor:?}
         }
     }
 
-    /// Returns W - 1, the most validators that may be Byzantine or have lost their disks.
+    /// Returns W - 1 for equal stakes: the most validators that may be Byzantine or have lost their disks.
     pub fn get_max_faulty_count(&self) -> usize {
-        self.validators.len().div_ceil(3) - 1
+        self.count_largest_validators(self.stakes.iter().sum::<usize>().div_ceil(3) - 1)
     }
 
-    /// Returns N - Q, the most validators that may be absent while the others make progress.
+    /// Returns N - Q for equal stakes: the most validators that may be absent while the others make progress.
     pub fn get_max_down_count(&self) -> usize {
-        self.validators.len() / 3
+        self.count_largest_validators(self.stakes.iter().sum::<usize>() / 3)
+    }
+
+    /// Returns the highest number of validators that never hold more than `max_stake`.
+    fn count_largest_validators(&self, max_stake: usize) -> usize {
+        let (mut stakes, mut total_stake) = (self.stakes.clone(), 0);
+        stakes.sort_unstable();
+        stakes
+            .iter()
+            .rev()
+            .take_while(|&stake| {
+                total_stake += stake;
+                total_stake <= max_stake
+            })
+            .count()
     }
 
     /// Returns the most delay on each hop, in thousandths of a slot, at which no builder may cost its successor: a third

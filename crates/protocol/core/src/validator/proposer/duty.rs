@@ -110,10 +110,9 @@ impl Duty {
             return;
         };
         collector.add_aggregate(&follower.protocol.groups, relay, aggregate);
-        let (quorum, recent_signers) =
-            (context.config.get_quorum(), &follower.chain.tree.get_head_certificate().signers);
+        let (config, recent_signers) = (context.config, &follower.chain.tree.get_head_certificate().signers);
         let Some(certificate) =
-            collector.build_aggregate(context, statement, recent_signers, |merged| merged.signers.len() >= quorum)
+            collector.build_aggregate(context, statement, recent_signers, |merged| config.is_quorum(&merged.signers))
         else {
             return;
         };

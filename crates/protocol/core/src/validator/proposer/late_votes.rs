@@ -33,10 +33,10 @@ impl LateVotes {
         }
         let vote = Aggregate { statement, signers: Bitmap::from_iter([signer]), signature };
         self.collector.add_aggregate(&follower.protocol.groups, signer, Arc::new(vote));
-        let (quorum, recent_signers) = (context.config.get_quorum(), &chain.tree.get_head_certificate().signers);
+        let (config, recent_signers) = (context.config, &chain.tree.get_head_certificate().signers);
         let certificate = self
             .collector
-            .build_aggregate(context, &statement, recent_signers, |merged| merged.signers.len() >= quorum);
+            .build_aggregate(context, &statement, recent_signers, |merged| config.is_quorum(&merged.signers));
         self.has_certificate = certificate.is_some();
         certificate
     }

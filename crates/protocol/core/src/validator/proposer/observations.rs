@@ -96,7 +96,7 @@ impl ObservationCollection {
 
     /// Returns whether a quorum is claimed to have observed blocks up to `block_slot`, as R2 counts them.
     pub fn has_quorum(&self, context: &Context, block_slot: Slot) -> bool {
-        self.collector.get_signers(|statement| statement.block.slot <= block_slot).len() >= context.config.get_quorum()
+        context.config.is_quorum(&self.collector.get_signers(|statement| statement.block.slot <= block_slot))
     }
 
     fn needs_quorum(&self, follower: &Follower) -> bool {
@@ -178,8 +178,9 @@ impl ObservationCollection {
             return None;
         }
         let claims = self.collector.iter_claims().filter(|claim| claim.statement.block.slot <= head_slot);
-        let mut statements: Vec<_> = claims.map(|claim| (claim.signers.len(), claim.statement)).collect();
-        statements.sort_by_key(|&(signer_count, _)| std::cmp::Reverse(signer_count));
+        let mut statements: Vec<_> =
+            claims.map(|claim| (context.config.sum_stake(&claim.signers), claim.statement)).collect();
+        statements.sort_by_key(|&(stake, _)| std::cmp::Reverse(stake));
         statements.truncate(MAX_QUORUM_STATEMENTS);
         let recent_signers = &follower.chain.tree.get_head_certificate().signers;
         let aggregates: Vec<_> = statements
@@ -187,7 +188,7 @@ impl ObservationCollection {
             .filter_map(|(_, statement)| self.collector.build_aggregate(context, statement, recent_signers, |_| true))
             .collect();
         let observers: Bitmap = aggregates.iter().flat_map(|aggregate| aggregate.signers.iter()).collect();
-        self.is_quorum_published = observers.len() >= context.config.get_quorum();
+        self.is_quorum_published = context.config.is_quorum(&observers);
         self.is_quorum_published.then_some(aggregates)
     }
 }

@@ -19,7 +19,7 @@ pub fn send_shard_sources(
     let (config, head) = (context.config, follower.chain.tree.get_head().reference);
     if config.availability == Availability::Full
         && observations.find_evidence(head, View::Late).is_none()
-        && observations.get_viewers(head, View::Timely).len() < config.get_quorum()
+        && !config.is_quorum(&observations.get_viewers(head, View::Timely))
     {
         for validator in observations.get_viewers(head, View::Late).iter() {
             context.send(validator, Message::Announcement(Announcement::Observations(evidence.clone())));

@@ -59,7 +59,7 @@ impl Takeover {
         let tree = &follower.chain.tree;
         let head_slot = tree.get_head().reference.slot;
         let is_acknowledged =
-            self.acknowledgements.0 == proposed_slot && self.acknowledgements.1.len() >= context.config.get_quorum();
+            self.acknowledgements.0 == proposed_slot && context.config.is_quorum(&self.acknowledgements.1);
         let has_failed = proposed_slot + 1 == slot
             && !is_acknowledged
             && head_slot < proposed_slot
