@@ -38,7 +38,7 @@ pub fn generate_case(seed: u64) -> String {
         schedule.add_late_state_loss();
     } else if settings.get_max_faulty_count() > 0 && schedule.random.fork("coalition").draw_boolean(12) {
         schedule.add_coalition_attacks();
-    } else if schedule.random.draw_boolean(12) {
+    } else if schedule.random.draw_boolean(12) && settings.get_max_down_count() > 0 {
         schedule.add_third_down();
     } else {
         schedule.add_epochs();
