@@ -14,6 +14,7 @@ const TIMEOUTS: &str = "--checkpoint-interval 500ms --failover-timeout 3s";
 
 /// Returns the rows that the lost directory had.
 fn lose_coordinator(workspace: &Workspace, run: Process) -> Vec<SlotRow> {
+    wait_until("a row exists", || workspace.open_run().read_rows().is_ok_and(|rows| !rows.is_empty()));
     kill_process(run);
     let rows = workspace.open_run().read_rows().unwrap();
     fs::copy(workspace.get_path("out/bundle.json"), workspace.get_path("bundle.json")).unwrap();
