@@ -25,7 +25,7 @@ fn create_options(host_count: usize) -> (String, PortReservation) {
     let (options, ports) = create_host_options();
     let (names, port) =
         (Vec::from_iter((0..host_count).map(|it| format!("127.0.0.{}", it + 2))), options.rsplit(' ').next());
-    (format!("{SHORT_SLOTS} --failover-timeout 5s --hosts {} --first-port {}", names.join(","), port.unwrap()), ports)
+    (format!("{SHORT_SLOTS} --hosts {} --first-port {}", names.join(","), port.unwrap()), ports)
 }
 
 /// Returns the number of nodes in the directory of each host.
@@ -83,14 +83,22 @@ fn spawn_joining_host(workspace: &Workspace, bundle: &str, number: usize) -> Pro
 #[ignore = "needs many processes"]
 fn every_host_is_replaced_and_a_standby_with_the_first_bundle_takes_over() {
     let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, NODE_FAULTS), create_options(1));
-    let run = workspace.spawn(&format!("run small.toml --output out {options}"));
+    // No host of this test may time out.
+    let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 60s"));
     wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
     fs::copy(workspace.get_path("out/bundle.json"), workspace.get_path("first.json")).unwrap();
     let first_host = spawn_host(&workspace, 0);
     wait_for_hosts(&workspace, &[0]);
-    let standby = workspace.spawn("resume out --bundle first.json --standby");
-    let _second_host = spawn_joining_host(&workspace, "first.json", 3);
+    let standby = workspace.spawn("resume out --bundle first.json --standby --failover-timeout 10s");
+    let mut second_host = spawn_joining_host(&workspace, "first.json", 3);
     wait_for_hosts(&workspace, &[0, 1]);
+    for option in ["--index 1", "--join --address 127.0.0.3"] {
+        let generation = workspace.read_generation();
+        kill_process(second_host);
+        second_host = workspace.spawn(&format!("host first.json {option} --directory disks"));
+        wait_until("the host is admitted again", || workspace.read_generation() > generation);
+        wait_for_hosts(&workspace, &[0, 1]);
+    }
     first_host.send_signal(Signal::SIGTERM);
     assert_output(&first_host.wait_for_output(), 0, "its nodes have moved");
     wait_for_hosts(&workspace, &[1]);
@@ -103,7 +111,8 @@ fn every_host_is_replaced_and_a_standby_with_the_first_bundle_takes_over() {
     kill_process(run);
     fs::remove_dir_all(workspace.get_path("out")).unwrap();
     wait_for_hosts(&workspace, &[1, 2]);
-    assert_eq!(interrupt_run(&workspace, standby).1, [FailureKind::Resume]);
+    let expected = [FailureKind::HostRestart, FailureKind::HostRestart, FailureKind::Resume];
+    assert_eq!(interrupt_run(&workspace, standby).1, expected);
 }
 
 #[test]
@@ -126,7 +135,8 @@ fn join_is_refused_for_another_build_and_hosts_exit_if_all_get_sigterm() {
 fn launcher_restarts_a_killed_host_and_replaces_a_lost_one() {
     let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, NODE_FAULTS), create_options(3));
     write_launcher(&workspace, "[ $i -lt 3 ] || exit");
-    let run = workspace.spawn(&format!("run small.toml --output out {options} --launcher ./launch"));
+    let run =
+        workspace.spawn(&format!("run small.toml --output out {options} --launcher ./launch --failover-timeout 10s"));
     wait_for_hosts(&workspace, &[0, 1, 2]);
     let stopped_agent = find_agent(&workspace, 1);
     kill(stopped_agent, Signal::SIGSTOP).unwrap();

@@ -179,7 +179,7 @@ impl DataService {
             }
             self.supervisor.get().zip(host).into_iter().for_each(|(it, host)| it.send_input(Input::Join(host)));
         }
-        Ok(Ok(self.cluster.list_joined_hosts()))
+        Ok(Ok((self.cluster.list_joined_hosts(), self.plan.lock().membership.lost_hosts.keys().copied().collect())))
     }
 
     fn serve_events(&self, coordinator_id: ProcessId, from: EventCursor, checker_limit: Nanos) -> Result<EventBatch> {

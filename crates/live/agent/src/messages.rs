@@ -90,8 +90,8 @@ pub struct JoinRequest {
     pub host: Option<JoinedHost>,
 }
 
-/// The hosts that have joined, or why no other can.
-pub type JoinResponse = Result<Vec<JoinedHost>, String>;
+/// The hosts that have joined and the indices of those that have left, or why no other can join.
+pub type JoinResponse = Result<(Vec<JoinedHost>, Vec<usize>), String>;
 
 /// A call of the host's [`slotsim_checkpoint::PartStore`], which returns the result of that call.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -11,8 +11,8 @@ use crate::settings::{HostIndex, Settings};
 use crate::speed::{LoadSample, SpeedMonitor};
 
 /// A change that has failed is repeated after this many ticks. Each failure doubles that, because it costs a replay.
-const MIN_BACKOFF_TICKS: u64 = 20;
-const MAX_BACKOFF_TICKS: u64 = 6000;
+const MIN_BACKOFF_TICKS: u64 = 10;
+const MAX_FAILURE_COUNT: u32 = 9;
 /// A leaving host has a weight, because it may be the only one that remains after a failure.
 const LEAVING_WEIGHT: f64 = 1e-9;
 
@@ -23,7 +23,8 @@ pub(crate) struct Balancer {
     pub leaving_hosts: BTreeSet<HostIndex>,
     /// While a change is due: the last checkpoint that had begun before. The change follows a later one.
     previous_checkpoint: Option<CheckpointId>,
-    backoff_ticks: u64,
+    /// The number of changes that have begun since the last one that succeeded.
+    failure_count: u32,
     next_change_at: u64,
 }
 
@@ -94,26 +95,30 @@ impl Balancer {
         let previous = *self.previous_checkpoint.get_or_insert(state.last_begun_checkpoint);
         let id = state.checkpoint.as_ref()?.id;
         (id > previous && id.generation == replica.generation).then(|| {
-            self.backoff_ticks = (2 * self.backoff_ticks).clamp(MIN_BACKOFF_TICKS, MAX_BACKOFF_TICKS);
-            (self.previous_checkpoint, self.next_change_at) = (None, replica.tick + self.backoff_ticks);
+            self.failure_count = MAX_FAILURE_COUNT.min(self.failure_count + 1);
+            (self.previous_checkpoint, self.next_change_at) =
+                (None, replica.tick + (MIN_BACKOFF_TICKS << self.failure_count));
             placement
         })
     }
 
     /// Call it when a generation from [`Balancer::plan_change`] runs.
     pub fn reset_backoff(&mut self) {
-        (self.backoff_ticks, self.next_change_at) = (0, 0);
+        (self.failure_count, self.next_change_at) = (0, 0);
     }
 
     fn find_change(&self, Replica { settings, state, .. }: &Replica, hosts: &BTreeSet<HostIndex>) -> Option<Placement> {
         let (generation, node_hosts) = (state.get_generation()?, &state.lineage.node_hosts);
-        let mut placement = Placement { is_planned: true, ..self.create_placement(settings, hosts) };
+        let mut placement =
+            Placement { is_planned: true, failure_count: self.failure_count, ..self.create_placement(settings, hosts) };
         if placement.weights.is_empty() {
             return None;
         }
-        // The hosts that stay must have most votes, a copy of each part, and half of the validators' stores.
+        // The hosts that stay must have most votes, a copy of each part, half of the stores, and a quarter of the redundant ones.
         let max_host_count = generation.list_voters().len() / 2;
-        let mut store_count = settings.validator_count.div_ceil(2) as usize;
+        let max_count = (settings.validator_count as usize).div_ceil(2);
+        let mut store_count =
+            max_count.min((3 * settings.get_redundant_store_count()).div_ceil(4)) >> self.failure_count;
         for (host, count) in count_nodes(&node_hosts[..settings.validator_count as usize], &self.leaving_hosts) {
             if placement.departing_hosts.len() < max_host_count
                 && count <= store_count

@@ -186,18 +186,19 @@ impl Coordinator {
     /// Replaces a running generation if a host joins, leaves or is slow.
     fn review_placement(&mut self, replica: &mut Replica) -> Result<(), Cause> {
         let hosts = &self.remaining_hosts | &self.spare_hosts;
+        let can_move_nodes = self.settings.replay.is_some() && replica.settings.get_redundant_store_count() > 0;
         let is_leaving = |host: &HostIndex| self.statuses.get(host).is_some_and(|status| status.is_leaving);
         let is_surplus = |host: &HostIndex| is_leaving(host) || self.settings.surplus_hosts.contains(host);
         let leaving_hosts = [&is_surplus as &dyn Fn(&HostIndex) -> bool, &is_leaving]
             .map(|is_selected| BTreeSet::from_iter(hosts.iter().copied().filter(is_selected)))
             .into_iter()
-            .find(|selected| self.settings.replay.is_some() && *selected != hosts);
+            .find(|selected| can_move_nodes && *selected != hosts);
         if leaving_hosts.is_none() && !self.is_standing_by {
             let hosts = hosts.iter().filter(|host| is_leaving(host));
             hosts.for_each(|&host| replica.send_message(Address::Host(host), Body::RefuseHandover));
         }
         self.balancer.leaving_hosts = leaving_hosts.unwrap_or_default();
-        if !self.is_running(replica) || self.settings.replay.is_none() {
+        if !self.is_running(replica) || !can_move_nodes {
             return Ok(());
         }
         if self.attempt.as_ref().is_some_and(|attempt| attempt.placement.is_planned) {

@@ -17,6 +17,8 @@ pub(crate) struct Placement {
     pub weights: BTreeMap<HostIndex, f64>,
     /// Whether nodes move although their hosts answer.
     pub is_planned: bool,
+    /// The number of planned generations that have just failed. Each halves the step, because faults may have destroyed shards.
+    pub failure_count: u32,
     /// They answer, and the generation leaves them out.
     pub departing_hosts: BTreeSet<HostIndex>,
 }
@@ -43,26 +45,28 @@ impl Placement {
     /// Returns the next step toward the shares of `members`, which have every node.
     ///
     /// A moved store is rebuilt from the others. So a step moves fewer than W validators, which a restart from the disks
-    /// tolerates, and leaves enough shards for the loss of the hosts that the run survived before.
+    /// tolerates, and at most half of the redundant stores. It leaves enough shards for the loss of the hosts that the run
+    /// survived before.
     pub fn list_balancing_moves(
         &self,
         settings: &Settings,
         node_hosts: &[HostIndex],
         members: &BTreeSet<HostIndex>,
     ) -> Vec<NodeMove> {
-        let (threshold, mut moves) = (settings.get_witness_threshold(), Vec::new());
+        let max_count = (settings.get_witness_threshold() - 1).min(settings.get_redundant_store_count() / 2);
+        let (max_count, mut moves) = (max_count >> self.failure_count, Vec::new());
         let mut store_counts = count_nodes(&node_hosts[..settings.validator_count as usize], members);
         let survives_losses = |store_counts: &BTreeMap<HostIndex, usize>| {
             let mut counts = Vec::from_iter(store_counts.values().copied());
             counts.sort_unstable();
-            counts.iter().rev().skip(((members.len() - 1) / 2).min(2)).sum::<usize>() >= threshold
+            counts.iter().rev().skip(((members.len() - 1) / 2).min(2)).sum::<usize>() >= settings.holder_threshold
         };
         let (must_survive, mut moved_count) = (survives_losses(&store_counts), 0);
         for node_move in self.list_moves_to_shares(node_hosts, members) {
             if settings.is_validator(node_move.node) {
                 store_counts.entry(node_move.from_host).and_modify(|count| *count -= 1);
                 moved_count += 1;
-                if moved_count > 1 && (moved_count >= threshold || (must_survive && !survives_losses(&store_counts))) {
+                if moved_count > 1 && (moved_count > max_count || (must_survive && !survives_losses(&store_counts))) {
                     break;
                 }
             }
@@ -133,7 +137,9 @@ mod tests {
     fn balance_nodes(mut node_hosts: Vec<HostIndex>, weights: &[f64]) -> (Vec<usize>, Vec<HostIndex>) {
         let placement = Placement { weights: weights.iter().copied().enumerate().collect(), ..Placement::default() };
         let (members, mut move_counts) = (BTreeSet::from_iter(0..weights.len()), Vec::new());
-        let settings = Settings { validator_count: node_hosts.len() as u32 * 9 / 10, ..Settings::default() };
+        let validator_count = node_hosts.len() as u32 * 9 / 10;
+        let settings =
+            Settings { validator_count, holder_threshold: validator_count as usize / 3, ..Settings::default() };
         while !placement.is_balanced(&node_hosts, &members) {
             let moves = placement.list_balancing_moves(&settings, &node_hosts, &members);
             assert!(!moves.is_empty());
@@ -160,7 +166,7 @@ mod tests {
     #[test]
     fn step_leaves_enough_shards_for_the_loss_of_a_host() {
         // W is 4, and three moves would leave 3 stores without the host that keeps 4.
-        let settings = Settings { validator_count: 10, ..Settings::default() };
+        let settings = Settings { validator_count: 10, holder_threshold: 4, ..Settings::default() };
         let node_hosts = Vec::from_iter((0..10).map(|node| node % 2));
         assert_eq!(Placement::default().list_balancing_moves(&settings, &node_hosts, &(0..3).collect()).len(), 2);
     }

@@ -59,6 +59,8 @@ pub struct Settings {
     pub validator_count: u32,
     /// `None` if they are equal.
     pub stakes: Option<Stakes>,
+    /// The number of validators whose shards rebuild a payload.
+    pub holder_threshold: usize,
     /// The index of the first host that joins.
     pub initial_host_count: usize,
     /// The hosts that this process knows to have joined.
@@ -124,6 +126,11 @@ impl Settings {
     /// Returns N - Q, the stake that need not have voted for a saved block.
     pub(crate) fn get_max_lagging_stake(&self) -> usize {
         self.get_total_stake() / 3
+    }
+
+    /// Returns the number of validators' stores that a rebuild can do without.
+    pub(crate) fn get_redundant_store_count(&self) -> usize {
+        (self.validator_count as usize).saturating_sub(self.holder_threshold)
     }
 
     pub(crate) fn is_validator(&self, node: NodeId) -> bool {

@@ -13,6 +13,8 @@ const MIN_WINDOW_COUNT: u32 = 3;
 const MIN_BUSY_SHARE: f64 = 0.5;
 /// A slow host is busy for at least this many times as long as the median of the others.
 const MIN_BUSY_RATIO: f64 = 2.0;
+/// The ratio for a host that has been slow. The first estimate is too high, because part of the work does not depend on the nodes.
+const MIN_REPEATED_BUSY_RATIO: f64 = 1.25;
 /// Smaller shares are below the resolution of the measurement.
 const BUSY_SHARE_RESOLUTION: f64 = 0.01;
 
@@ -36,10 +38,11 @@ pub(crate) struct SpeedMonitor {
     streaks: BTreeMap<(HostIndex, bool), u32>,
 }
 
+/// Takes the greater of two middle values, so that one idle host of three does not make the others slow.
 fn find_median(values: impl Iterator<Item = f64>) -> Option<f64> {
     let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
-    values.get(values.len().checked_sub(1)? / 2).copied()
+    values.get(values.len() / 2).copied()
 }
 
 impl SpeedMonitor {
@@ -58,17 +61,18 @@ impl SpeedMonitor {
 
     fn end_window(&mut self, samples: &BTreeMap<HostIndex, LoadSample>) {
         let get_share = |host| (self.busy_sums[&host] / f64::from(WINDOW_TICKS)).max(BUSY_SHARE_RESOLUTION);
-        let get_rate = |host| samples[&host].relative_node_count / get_share(host);
+        let get_node_cost = |host| get_share(host) / samples[&host].relative_node_count;
         let previous_streaks = std::mem::take(&mut self.streaks);
         for &host in samples.keys() {
             let others = || samples.iter().filter(|it| *it.0 != host && it.1.relative_node_count > 0.0).map(|it| *it.0);
-            let (Some(median_share), Some(median_rate)) =
-                (find_median(others().map(get_share)), find_median(others().map(get_rate)))
+            let (Some(median_share), Some(median_cost)) =
+                (find_median(others().map(get_share)), find_median(others().map(get_node_cost)))
             else {
                 continue;
             };
             let (share, speed) = (get_share(host), self.speeds.get(&host).copied().unwrap_or(1.0));
-            let is_slow = share >= MIN_BUSY_SHARE.max(MIN_BUSY_RATIO * median_share);
+            let min_ratio = if speed < 1.0 { MIN_REPEATED_BUSY_RATIO } else { MIN_BUSY_RATIO };
+            let is_slow = share >= MIN_BUSY_SHARE.max(min_ratio * median_share);
             if !is_slow && (speed == 1.0 || MIN_BUSY_RATIO * share > median_share) {
                 continue;
             }
@@ -76,7 +80,7 @@ impl SpeedMonitor {
             self.streaks.insert((host, is_slow), count);
             // A host without nodes shows no speed, and one that was slow gets its nodes back gradually.
             if count >= MIN_WINDOW_COUNT && samples[&host].relative_node_count > 0.0 {
-                self.speeds.insert(host, (get_rate(host) / median_rate).min(4.0 * speed).min(1.0));
+                self.speeds.insert(host, (median_cost / get_node_cost(host)).min(4.0 * speed).min(1.0));
             }
         }
         self.slow_hosts = self.streaks.keys().filter(|(_, is_slow)| *is_slow).map(|(host, _)| *host).collect();

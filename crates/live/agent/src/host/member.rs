@@ -23,7 +23,7 @@ use slotsim_preflight::{DiskRequirement, Preflight, wait_for_disk_space};
 use super::UnstampedData;
 use super::agent::AgentEvent;
 use super::directory::{has_other_run, lock_directory, remove_other_run};
-use super::join::join_run;
+use super::join::{join_run, send_join_requests};
 use super::migration::read_latest_proofs;
 use super::process::HostProcess;
 use crate::data_service::{DataService, bind_listener};
@@ -54,13 +54,17 @@ pub fn run_cluster_host(
     let mut bundle = Bundle::read_file(bundle_path)?;
     let (tasks, mut children) = (std::mem::take(&mut bundle.tasks), Vec::new());
     let (host_index, listener) = match role {
-        HostRole::Join { address } => {
-            join_run(&bundle, u64::from_le_bytes(generate_random_bytes()?), address.as_deref(), linger_time)?
-        }
+        HostRole::Join { address } => join_run(
+            &bundle,
+            u64::from_le_bytes(generate_random_bytes()?),
+            address.as_deref(),
+            Some(parent_directory),
+            linger_time,
+        )?,
         HostRole::Index(index) if tasks.is_empty() => (index, None),
         HostRole::Index(position) => match tasks.get(position) {
             None => bail!("host index {position} is out of range: the run has {} hosts", tasks.len()),
-            Some(MachineTask::Join { id, name }) => join_run(&bundle, *id, Some(name), linger_time)?,
+            Some(MachineTask::Join { id, name }) => join_run(&bundle, *id, Some(name), None, linger_time)?,
             Some(MachineTask::Run(hosts)) => {
                 let Some((&first, others)) = hosts.split_first() else { return Ok(()) };
                 children = others.iter().map(|&it| spawn_host(&bundle, it, parent_directory)).collect::<Result<_>>()?;
@@ -68,10 +72,14 @@ pub fn run_cluster_host(
             }
         },
     };
+    if bundle.cluster.get_host_address(host_index).is_none() && bundle.plan.clock != ClockMode::Wall {
+        // The bundle may predate the host's join.
+        send_join_requests(&bundle.cluster, None)?;
+    }
     let (host_count, bundle) = (bundle.cluster.list_host_addresses().len(), Arc::new(bundle));
     ensure!(host_index < host_count, "host index {host_index} is out of range: the run has {host_count} hosts");
     if listener.is_some() {
-        eprintln!("host {host_index}: it has joined the run, and takes nodes at the next checkpoint");
+        eprintln!("host {host_index}: it has joined the run");
     }
     Layout::new_uncreated(&get_host_root(parent_directory, host_index))
         .and_then(|layout| run_host(&bundle, (host_index, listener), layout, linger_time))

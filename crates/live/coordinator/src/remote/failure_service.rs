@@ -18,7 +18,10 @@ pub fn serve_failures(cluster_client: Arc<ClusterClient>) -> Result<()> {
             cluster_client.get_contact(host_index).exit_cause = Some(cause);
             Ok(Vec::new())
         }
-        Request::Join(_) => Ok(borsh::to_vec(&Json(JoinResponse::Ok(cluster_client.cluster.list_joined_hosts())))?),
+        Request::Join(_) => {
+            let lost_hosts = cluster_client.get_plan().membership.lost_hosts.keys().copied().collect();
+            Ok(borsh::to_vec(&Json(JoinResponse::Ok((cluster_client.cluster.list_joined_hosts(), lost_hosts))))?)
+        }
         _ => bail!("the coordinator accepts only the failure of a host"),
     });
     Ok(())

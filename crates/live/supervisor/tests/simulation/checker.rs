@@ -1,6 +1,7 @@
 //! The safety properties. They use what the drivers see and what is really on the disks, and none of the supervisor's rules.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use slotsim_supervisor::{Address, Generation, GenerationId, InputEntry, Lineage, Log, Settings, Start};
 use slotsim_types::{Nanos, NodeId, Slot};
@@ -113,7 +114,10 @@ impl Checker {
                 self.attempts[&generation.id].iter_snapshots().any(|it| !kept.includes(&it.disk.knowledge));
             let is_copy_resumed =
                 self.list_forks(&disk.read_state().log).iter().any(|fork| self.has_foreign_log(&fork.coordinator.disk));
-            assert!(!has_diverged || is_copy_resumed, "the run has changed to another timeline");
+            assert!(
+                !has_diverged || is_copy_resumed || self.has_foreign_majority(generations),
+                "the run has changed to another timeline"
+            );
             self.excess = Some(Excess::OtherTimelineAdopted);
             return;
         }
@@ -262,6 +266,19 @@ impl Checker {
         };
         let validator_count = self.settings.validator_count;
         3 * (0..validator_count).zip(&self.lineage.node_hosts).filter(is_later).count() >= validator_count as usize
+    }
+
+    /// Returns whether the coordinator and most voters of the last foreign one of `generations` had foreign logs when they
+    /// continued it. Those may be hosts that have joined only in that timeline.
+    fn has_foreign_majority(&self, generations: &[(Arc<Generation>, Arc<Start>)]) -> bool {
+        let index = generations.iter().rposition(|(it, _)| !self.attempts.contains_key(&it.id)).unwrap();
+        let (foreign, attempt) = (&generations[index].0, &self.attempts[&generations[index + 1].0.id]);
+        let is_foreign = |snapshot: Option<&Snapshot>| snapshot.is_some_and(|it| self.has_foreign_log(&it.disk));
+        let voters = foreign.list_voters();
+        let count =
+            voters.iter().filter(|it| it.get_host().is_none_or(|host| is_foreign(attempt.hosts.get(&host)))).count();
+        let has_joined_member = foreign.members.keys().any(|&host| host >= self.settings.initial_host_count);
+        has_joined_member && is_foreign(attempt.coordinator.as_ref().map(|(_, it)| it)) && 2 * count > voters.len()
     }
 
     fn has_foreign_log(&self, disk: &Disk) -> bool {

@@ -121,7 +121,7 @@ pub fn has_enough_shards(world: &World, generation: GenerationId, query: &ShardQ
         let host = world.checker.attempts[&generation].hosts.get(&query.node_hosts[node.as_usize()]);
         host.and_then(|host| host.disk.stores.get(node)).is_some_and(|store| store.has_shards())
     };
-    3 * query.holders.iter().filter(has_shards).count() >= world.settings.validator_count as usize
+    query.holders.iter().filter(has_shards).count() >= world.settings.holder_threshold
 }
 
 /// Deletes the parts and the undo data that precede `checkpoint`.

@@ -56,6 +56,23 @@ fn leaving_host_stays_until_a_rebuild_has_ended() {
 }
 
 #[test]
+fn host_leaves_in_steps_if_a_rebuild_needs_most_stores() {
+    // The second coordinator does not know the need, as after faults that destroy shards.
+    for known_threshold in [18, 8] {
+        let mut world = start_elastic_run(2, 0);
+        world.settings.holder_threshold = known_threshold;
+        world.start_process(world.host_count);
+        world.settings.holder_threshold = 18;
+        assert_running(&mut world);
+        request_leave(&mut world, 1);
+        run_ticks(&mut world, 800);
+        assert_eq!(count_nodes(&world), [(0, 24)]);
+        let has_failed_attempt = world.checker.attempts.len() > world.checker.lineage.generations.len();
+        assert_eq!(has_failed_attempt, known_threshold < 18);
+    }
+}
+
+#[test]
 fn hosts_exit_at_once_if_all_leave() {
     let mut world = start_elastic_run(3, 0);
     (0..3).for_each(|host| request_leave(&mut world, host));

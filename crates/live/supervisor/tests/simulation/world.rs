@@ -92,8 +92,15 @@ impl World {
         let (validator_count, hosts) = (node_hosts.len() as u32 - 1, BTreeSet::from_iter(node_hosts.clone()));
         let (initial_host_count, is_wall_clock) = (hosts.len(), mode == Mode::WallClock);
         let host_count = initial_host_count + spare_count;
-        let settings =
-            Settings { validator_count, initial_host_count, hosts, node_hosts, is_wall_clock, ..Settings::default() };
+        let settings = Settings {
+            validator_count,
+            holder_threshold: validator_count.div_ceil(3) as usize,
+            initial_host_count,
+            hosts,
+            node_hosts,
+            is_wall_clock,
+            ..Settings::default()
+        };
         let mut world = World {
             mode,
             build: 0,

@@ -1,0 +1,56 @@
+# Hosts that join, leave or are slow
+
+**Problem.** A cluster could only shrink. In one test eight hosts fell to three, although a replacement came for each. One slow host cut a run from 15 slots a second to 0.7, and nothing named it.
+
+## Options
+
+They were compared on paper, except where a figure is given.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a store reach its new host? | Copy its files, or rebuild it from the other stores | Rebuild. It is the path of a lost host, and runs in the background. A copy of 200 GB would hold the clock, or need a second mechanism for the changes during it. |
+| Who gives a new host its index? | The coordinator, or an entry of the log | The log. Any host can propose the entry, so a join needs no address of the coordinator, which a standby changes. |
+| Is an index used again? | For the same machine, or never | Never. A returning machine may be a copy. |
+| How does a host leave? | As a member without nodes and then a second generation, or like a lost host without the timeout | The second. It costs one replay, and the 3 s of the lease. |
+| Where are the addresses? | In the log, or in the plan | Both. The log's fill in what a plan lacks, and the plan's win, because `resume --hosts` changes them. |
+| How is one host of a launcher started again? | A command for each host, or the whole command with a task for each machine | The second, so that `srun` needs no other option than `--overlap`. The other machines' processes exit at once. |
+| `resume` with fewer machines | Declare the rest lost, or run two hosts on one machine until one has left | The second. It needs no majority and no timeout, and on a shared file system it loses no store. |
+| What shows a slow host? | CPU time, or the share of the wall time in which a validator has work | The share. It also covers a slow disk and a starved agent. Builders are left out, because a prover would make its host look slow, and moving it would make the next one look slow. |
+
+## The price of a rebuild
+
+A planned move discards intact stores, so it must not make the run much more fragile.
+
+- A step needs every store intact, and moves fewer than W validators. A restart from the disks then stays possible, unless validators are Byzantine.
+- A step also leaves enough shards for the loss of a host, if the run had that before. Ten validators on two hosts show why: moving three to a third host and then losing the host with four leaves three stores, and W is 4.
+- A host that leaves is excluded at once if it has at most half of the validators. Its alternative is SIGKILL.
+- The old directory stays until a checkpoint after the rebuild.
+
+One hole remains. If the replay of a planned move differs, the moved stores count as lost for the restart, and with Byzantine validators that can exceed the limit. The run then stops. Seed 28287 of an early version of the simulation showed it.
+
+## What the simulation found
+
+The first 8,000 histories with joins had three kinds of failure.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `resume` refused at once for lack of a host | A generation with a spare was installed, and may have started. The coordinator had just learned the spare's address. | It waits for that host like for any other. |
+| A standby found no host | It knew only the first hosts, which had left. | `bundle.json` follows the hosts, and a standby follows the generations. |
+| A restore of the first hosts and the coordinator forked the run | They are a complete older run, and were faster than the hosts that had joined. | A new coordinator gives each host that it knows a second to answer. |
+
+The last case cannot be closed. A backup from before a join does not know the new hosts, so restoring every machine of that time resumes a second copy of the run.
+
+The checker changed for these histories:
+
+- It accepts the loss of an intact store for a planned move, within the limits above.
+- It does not require a fork to ask a host that none of its logs has as a member.
+- It counts the majority of a foreign timeline among that timeline's voters, if hosts have joined there.
+- Two rules were too strict without joins too. A published slot can be lost although a spare or an excluded host is intact, because those never confirmed it. And hosts of `--lost-hosts` may go on in a generation that the other timeline has adopted.
+
+The first design refused a generation with a member that has no nodes. That was wrong: a spare of an installed generation must be sealed by the next one, whether or not nodes can move.
+
+## Slurm
+
+The guide's script ran on Debian's Slurm 22.05, with three `slurmd` on loopback, 12 validators and a time limit of two minutes. One host was killed, and a second
+`srun` started it again, which cost 7.4 s. The job requeued itself three times, exited with 0, and had the virtual run's `model_digest`.
+Slurm does not requeue a job at its time limit by itself, so the script no longer uses `exec`. The loss of a Slurm node was not tried.
