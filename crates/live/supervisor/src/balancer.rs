@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::checkpoint::CheckpointId;
 use crate::message::HostStatus;
 use crate::output::Output;
-use crate::placement::{Placement, count_nodes};
+use crate::placement::{Placement, count_nodes, sum_host_stakes};
 use crate::replica::Replica;
 use crate::settings::{HostIndex, Settings};
 use crate::speed::{LoadSample, SpeedMonitor};
@@ -114,18 +114,17 @@ impl Balancer {
         if placement.weights.is_empty() {
             return None;
         }
-        // The hosts that stay must have most votes, a copy of each part, half of the stores, and a quarter of the redundant ones.
+        // The hosts that stay must have most votes, a copy of each part, half of the stake, and a quarter of the redundant stake.
         let max_host_count = generation.list_voters().len() / 2;
-        let max_count = (settings.validator_count as usize).div_ceil(2);
-        let mut store_count =
-            max_count.min((3 * settings.get_redundant_store_count()).div_ceil(4)) >> self.failure_count;
-        for (host, count) in count_nodes(&node_hosts[..settings.validator_count as usize], &self.leaving_hosts) {
+        let max_stake = settings.get_total_stake().div_ceil(2).min((3 * settings.get_redundant_stake()).div_ceil(4));
+        let mut movable_stake = max_stake >> self.failure_count;
+        for (host, stake) in sum_host_stakes(settings, node_hosts, &self.leaving_hosts) {
             if placement.departing_hosts.len() < max_host_count
-                && count <= store_count
+                && stake <= movable_stake
                 && generation.members.contains_key(&host)
             {
                 placement.departing_hosts.insert(host);
-                store_count -= count;
+                movable_stake -= stake;
             }
         }
         let has_new_host = hosts.iter().any(|host| !generation.members.contains_key(host));

@@ -44,35 +44,36 @@ impl Placement {
 
     /// Returns the next step toward the shares of `members`, which have every node.
     ///
-    /// A moved store is rebuilt from the others. So a step moves fewer than W validators, which a restart from the disks
-    /// tolerates, and at most half of the redundant stores. It leaves enough shards for the loss of the hosts that the run
-    /// survived before.
+    /// A moved store is rebuilt from the others. So a step moves less than W of the stake, which a restart from the disks
+    /// tolerates, and at most half of the redundant stake. It leaves enough shards for the loss of the hosts that the run
+    /// survived before. If no node fits these limits, the step moves the smallest one.
     pub fn list_balancing_moves(
         &self,
         settings: &Settings,
         node_hosts: &[HostIndex],
         members: &BTreeSet<HostIndex>,
     ) -> Vec<NodeMove> {
-        let max_count = (settings.get_witness_threshold() - 1).min(settings.get_redundant_store_count() / 2);
-        let (max_count, mut moves) = (max_count >> self.failure_count, Vec::new());
-        let mut store_counts = count_nodes(&node_hosts[..settings.validator_count as usize], members);
-        let survives_losses = |store_counts: &BTreeMap<HostIndex, usize>| {
-            let mut counts = Vec::from_iter(store_counts.values().copied());
-            counts.sort_unstable();
-            counts.iter().rev().skip(((members.len() - 1) / 2).min(2)).sum::<usize>() >= settings.holder_threshold
+        let max_stake = (settings.get_witness_threshold() - 1).min(settings.get_redundant_stake() / 2);
+        let mut movable_stake = max_stake >> self.failure_count;
+        let mut host_stakes = sum_host_stakes(settings, node_hosts, members);
+        let survives_losses = |host_stakes: &BTreeMap<HostIndex, usize>| {
+            let mut stakes = Vec::from_iter(host_stakes.values().copied());
+            stakes.sort_unstable();
+            stakes.iter().rev().skip(((members.len() - 1) / 2).min(2)).sum::<usize>() >= settings.holder_threshold
         };
-        let (must_survive, mut moved_count) = (survives_losses(&store_counts), 0);
-        for node_move in self.list_moves_to_shares(node_hosts, members) {
-            if settings.is_validator(node_move.node) {
-                store_counts.entry(node_move.from_host).and_modify(|count| *count -= 1);
-                moved_count += 1;
-                if moved_count > 1 && (moved_count > max_count || (must_survive && !survives_losses(&store_counts))) {
-                    break;
-                }
+        let (must_survive, get_stake) = (survives_losses(&host_stakes), |it: &NodeMove| settings.sum_stake([&it.node]));
+        let mut reserve_stake = |node_move: &&NodeMove| {
+            let (stake, mut remaining_stakes) = (get_stake(node_move), host_stakes.clone());
+            remaining_stakes.entry(node_move.from_host).and_modify(|remaining| *remaining -= stake);
+            let is_allowed = stake <= movable_stake && (!must_survive || survives_losses(&remaining_stakes));
+            if is_allowed {
+                (movable_stake, host_stakes) = (movable_stake - stake, remaining_stakes);
             }
-            moves.push(node_move);
-        }
-        moves
+            is_allowed
+        };
+        let candidates = self.list_moves_to_shares(node_hosts, members);
+        let moves = Vec::from_iter(candidates.iter().filter(&mut reserve_stake).copied());
+        if moves.is_empty() { Vec::from_iter(candidates.into_iter().min_by_key(get_stake)) } else { moves }
     }
 
     /// Returns whether every member has about its share of the nodes.
@@ -113,6 +114,19 @@ impl Placement {
         };
         host_pairs.iter().filter_map(create_move).collect()
     }
+}
+
+/// Returns the stake of the validators on each of `hosts`.
+pub(crate) fn sum_host_stakes(
+    settings: &Settings,
+    node_hosts: &[HostIndex],
+    hosts: &BTreeSet<HostIndex>,
+) -> BTreeMap<HostIndex, usize> {
+    let mut stakes = BTreeMap::from_iter(hosts.iter().map(|&host| (host, 0)));
+    for (node, &host) in (0..).map(NodeId).zip(node_hosts) {
+        stakes.entry(host).and_modify(|stake| *stake += settings.sum_stake([&node]));
+    }
+    stakes
 }
 
 /// Returns how often each of `hosts` occurs in `node_hosts`.
@@ -159,8 +173,20 @@ mod tests {
     #[test]
     fn step_moves_fewer_than_a_third_of_the_validators() {
         let (move_counts, node_hosts) = balance_nodes(vec![0; 100], &[1.0; 4]);
-        assert_eq!(move_counts[0], 29);
+        assert_eq!(move_counts[0], 29 + 8, "validators and builders");
         assert!(count_nodes(&node_hosts, &(0..4).collect()).values().all(|count| (23..=27).contains(count)));
+    }
+
+    #[test]
+    fn step_is_limited_by_stake_and_moves_a_large_validator_alone() {
+        let stakes = vec![12, 3, 3, 6].into();
+        let settings =
+            Settings { validator_count: 4, stakes: Some(stakes), holder_threshold: 8, ..Settings::default() };
+        let placement = Placement { weights: [(0, 1e-9)].into(), ..Placement::default() };
+        for (node_hosts, expected) in [([0, 0, 0, 1], vec![1, 2]), ([0, 1, 1, 1], vec![0])] {
+            let moves = placement.list_balancing_moves(&settings, &node_hosts, &[0, 1].into());
+            assert_eq!(Vec::from_iter(moves.iter().map(|it| it.node.0)), expected);
+        }
     }
 
     #[test]

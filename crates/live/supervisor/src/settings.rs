@@ -59,7 +59,7 @@ pub struct Settings {
     pub validator_count: u32,
     /// `None` if they are equal.
     pub stakes: Option<Stakes>,
-    /// The number of validators whose shards rebuild a payload.
+    /// The stake whose shards rebuild a payload.
     pub holder_threshold: usize,
     /// The index of the first host that joins.
     pub initial_host_count: usize,
@@ -107,7 +107,7 @@ pub struct ReplaySettings {
 }
 
 impl Settings {
-    fn get_total_stake(&self) -> usize {
+    pub(crate) fn get_total_stake(&self) -> usize {
         self.stakes.as_ref().map_or(self.validator_count as usize, Stakes::get_total)
     }
 
@@ -128,9 +128,9 @@ impl Settings {
         self.get_total_stake() / 3
     }
 
-    /// Returns the number of validators' stores that a rebuild can do without.
-    pub(crate) fn get_redundant_store_count(&self) -> usize {
-        (self.validator_count as usize).saturating_sub(self.holder_threshold)
+    /// Returns the stake whose stores a rebuild can do without.
+    pub(crate) fn get_redundant_stake(&self) -> usize {
+        self.get_total_stake().saturating_sub(self.holder_threshold)
     }
 
     pub(crate) fn is_validator(&self, node: NodeId) -> bool {

@@ -249,13 +249,15 @@ impl Checker {
         2 * lost_hosts.count() > voters.len()
     }
 
-    /// Returns false for a host that has joined, and is a member in none of the logs of `fork`.
+    /// Returns false for a host that has joined, if every host of `fork` is an old copy and none of its logs has that member.
     fn knows_member(&self, fork: &Fork, host: usize) -> bool {
         let has_member = |snapshot: &Snapshot| {
             let (lineage, ..) = snapshot.disk.read_state().log.read_contents(&self.settings);
             lineage.generations.iter().any(|(generation, _)| generation.members.contains_key(&host))
         };
-        host < self.settings.initial_host_count || fork.hosts.values().chain([fork.coordinator]).any(has_member)
+        host < self.settings.initial_host_count
+            || fork.hosts.values().any(|it| !it.disk.is_restored)
+            || fork.hosts.values().chain([fork.coordinator]).any(has_member)
     }
 
     fn shows_later_generation(&self, fork: &Fork, generation_count: usize) -> bool {
