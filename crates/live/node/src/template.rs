@@ -78,7 +78,9 @@ impl Drop for NodeTemplate {
 pub fn serve_forks(genesis_cache_path: &Path) -> Result<Option<(NodeArguments, CommonTables)>> {
     let tables = DecodedGenesis::map_cache(genesis_cache_path).and_then(|genesis| {
         let builder = NodeId(genesis.config.validator_count);
-        CommonTables::new(genesis, builder).inspect(|tables| tables.backend.build_code_tables())
+        let mut tables = CommonTables::new(genesis, builder)?;
+        tables.backend.build_tables();
+        Ok(tables)
     });
     let mut parser = NodeArguments::augment_args(clap::Command::new("node").no_binary_name(true));
     let mut request = vec![0; MAX_MESSAGE_BYTES];

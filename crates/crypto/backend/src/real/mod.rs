@@ -2,6 +2,7 @@
 
 mod bls;
 mod curve;
+mod ed25519_tables;
 mod erasure;
 #[cfg(target_arch = "x86_64")]
 mod hash_lanes;
@@ -19,6 +20,7 @@ pub use state::{ACCOUNT_COUNT, CLIENT_ACCOUNT_COUNT, GENESIS_BALANCE, MAX_RECEIP
 pub use transfers::{MIN_TRANSFER_PAYLOAD_BYTES, TRANSFER_BYTES, decode_transfers};
 
 use bls::BlsScheme;
+use ed25519_tables::Ed25519Tables;
 use erasure::ErasureCode;
 use keys::SigningKeys;
 use merkle::TreeKind;
@@ -56,6 +58,7 @@ pub struct RealBackend {
     keys: KeyTable,
     signing_keys: HashMap<NodeId, SigningKeys>,
     bls: BlsScheme,
+    ed25519_tables: Option<Ed25519Tables>,
     code: Arc<ErasureCode>,
 }
 
@@ -77,6 +80,7 @@ impl RealBackend {
     ) -> Result<RealBackend, BackendError> {
         let mut backend = RealBackend {
             signing_keys: HashMap::new(),
+            ed25519_tables: None,
             code: Arc::new(ErasureCode::new(config.clone())?),
             bls: BlsScheme::new(config.chain_id, keys.clone(), config.list_validator_groups()),
             keys,
@@ -86,8 +90,12 @@ impl RealBackend {
         Ok(backend)
     }
 
-    /// Builds the process's Reed-Solomon tables, which take 8 MB without GFNI, so that the processes it forks share them.
-    pub fn build_code_tables(&self) {
+    /// Builds the tables of the erasure code and of the first builders' keys. They take up to 50 MB, so call it only in a
+    /// process that forks many others.
+    pub fn build_tables(&mut self) {
+        const MAX_KEY_COUNT: usize = 64;
+        let keys = self.config.iter_builders().take(MAX_KEY_COUNT).filter_map(|node| self.keys.get_ed25519_key(node));
+        self.ed25519_tables = Some(Ed25519Tables::new(keys));
         ErasureCode::build_tables();
     }
 
@@ -150,10 +158,12 @@ impl Backend for RealBackend {
 
     fn verify(&self, signer: NodeId, domain: SigningDomain, digest: &Digest, signature: &Signature) -> bool {
         self.keys.get_ed25519_key(signer).is_some_and(|&key| {
-            let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
-            ed25519_zebra::VerificationKey::try_from(key)
-                .and_then(|key| key.verify(&signature, &self.encode_signed_message(domain, digest)))
-                .is_ok()
+            let message = self.encode_signed_message(domain, digest);
+            let verdict = self.ed25519_tables.as_ref().and_then(|it| it.verify_signature(&key, &message, &signature.0));
+            verdict.unwrap_or_else(|| {
+                let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+                ed25519_zebra::VerificationKey::try_from(key).and_then(|key| key.verify(&signature, &message)).is_ok()
+            })
         })
     }
 
