@@ -56,6 +56,9 @@ fn get_cpu_seconds(pid: Pid) -> f64 {
     clock_getcpuclockid(pid).and_then(|clock| clock.now()).map_or(0.0, |time| time.num_nanoseconds() as f64 / 1e9)
 }
 
+/// One of this many validators gets its exact private memory measured.
+const PAGE_WALK_INTERVAL: usize = 32;
+
 /// Returns the anonymous memory of `process`. Each page that nodes have inherited from their template is divided among them.
 fn read_private_bytes(process: &Process) -> Option<u64> {
     process.smaps_rollup().ok()?.memory_map_rollup.0.first()?.extension.map.get("Pss_Anon").copied()
@@ -103,10 +106,17 @@ impl ResourceSample {
             ..ResourceSample::default()
         };
         let (mut validator_count, mut validator_memory_bytes) = (0, 0);
-        for &SampledProcess { pid, is_validator } in processes {
+        let mut inherited_bytes = 0;
+        for (index, &SampledProcess { pid, is_validator }) in processes.iter().enumerate() {
             let Ok(process) = Process::new(pid.as_raw()) else { continue };
             let (Ok(status), Ok(descriptor_count)) = (process.status(), process.fd_count()) else { continue };
-            let memory_bytes = read_private_bytes(&process).unwrap_or(status.rssanon.unwrap_or(0) * 1024);
+            let resident_bytes = status.rssanon.unwrap_or(0) * 1024;
+            // The walk of the page tables takes 0.5 ms, and the validators of a host have inherited nearly the same pages.
+            if index.is_multiple_of(PAGE_WALK_INTERVAL) || !is_validator {
+                inherited_bytes =
+                    read_private_bytes(&process).map_or(inherited_bytes, |it| resident_bytes.saturating_sub(it));
+            }
+            let memory_bytes = resident_bytes.saturating_sub(inherited_bytes);
             sample.process_count += 1;
             sample.private_memory_bytes += memory_bytes;
             sample.thread_count += status.threads;

@@ -1,6 +1,7 @@
 //! Estimates memory and address space. `journal/decisions/preflight.md` has the measurements behind the constants.
 
 use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
+use slotsim_clock::ClockMode;
 use slotsim_control::layout::iter_nodes;
 use slotsim_node::BUFFERED_PAYLOAD_COUNT;
 use slotsim_scenario::{FaultKind, Scenario, remove_workload_tables};
@@ -32,6 +33,14 @@ const SNAPSHOT_BYTES: f64 = 8e6;
 const BYTES_PER_SCENARIO_BYTE: f64 = 16.0;
 const SWITCH_BASE_BYTES_PER_NODE: f64 = 0.1e6;
 const SWITCH_PAYLOADS_PER_NODE: f64 = 5.0;
+// On the protocol clock, validators share their template's pages and read payloads and proofs in the host's mapping.
+const MAPPED_VALIDATOR_BASE_BYTES: f64 = 1.5e6;
+const MAPPED_SHARD_COUNT: f64 = 16.0;
+const MAPPED_REBUILT_PAYLOAD_COUNT: f64 = 2.5;
+/// The validators of a host that code a snapshot or rebuild a payload at one time. They release the memory afterwards.
+const CODING_VALIDATOR_COUNT: f64 = 64.0;
+/// What each host's guiding run holds for each node of the whole run.
+const GUIDE_BYTES_PER_NODE: f64 = 40e3;
 /// The memory of the largest node divided by the mean of its role.
 const MAX_TO_MEAN_RATIO: f64 = 2.5;
 /// The mappings of the executable and its libraries.
@@ -51,10 +60,12 @@ pub struct MemoryEstimate {
     payload_bytes: f64,
     /// The part of `builder_bytes` that is for replayed payloads.
     replay_bytes: f64,
+    /// What each of [`CODING_VALIDATOR_COUNT`] validators adds to `validator_bytes`.
+    coding_bytes: f64,
 }
 
 impl MemoryEstimate {
-    pub fn new(scenario: &Scenario, config: &Config) -> MemoryEstimate {
+    pub fn new(scenario: &Scenario, config: &Config, clock: ClockMode) -> MemoryEstimate {
         let payload_bytes = f64::from(config.max_payload_bytes);
         // The constants were measured under the default code.
         let coded_payload_bytes = payload_bytes.max(config.get_coding_work_bytes(config.max_payload_bytes).into());
@@ -77,13 +88,16 @@ impl MemoryEstimate {
         let proof_count = if config.gossip.mode == GossipMode::Whole { 0.0 } else { BUFFERED_PROOF_COUNT };
         let proof_bytes = proof_count * f64::from(config.proof_wire_bytes);
         let scenario_text = scenario.to_toml();
-        MemoryEstimate {
+        let snapshot_bytes =
+            if scenario.get_final_slot().0 < config.get_snapshot_interval() { 0.0 } else { SNAPSHOT_BYTES };
+        let shard_bytes = f64::from(config.get_shard_length(config.max_payload_bytes));
+        let estimate = MemoryEstimate {
             validator_bytes: VALIDATOR_BASE_BYTES
                 + proof_bytes
                 + validator_payload_bytes
-                + BUFFERED_SHARD_COUNT * f64::from(config.get_shard_length(config.max_payload_bytes))
+                + BUFFERED_SHARD_COUNT * shard_bytes
                 + if has_outages { REBUILT_PAYLOAD_COUNT * coded_payload_bytes } else { 0.0 }
-                + if scenario.get_final_slot().0 < config.get_snapshot_interval() { 0.0 } else { SNAPSHOT_BYTES }
+                + snapshot_bytes
                 + remove_workload_tables(&scenario_text).len() as f64 * BYTES_PER_SCENARIO_BYTE,
             builder_bytes: BUILDER_BASE_BYTES
                 + proof_bytes
@@ -97,6 +111,21 @@ impl MemoryEstimate {
                 + in_flight_bytes.min(SWITCH_PAYLOADS_PER_NODE * payload_bytes),
             payload_bytes,
             replay_bytes,
+            coding_bytes: 0.0,
+        };
+        if clock == ClockMode::Wall {
+            return estimate;
+        }
+        MemoryEstimate {
+            validator_bytes: MAPPED_VALIDATOR_BASE_BYTES
+                + MAPPED_SHARD_COUNT * shard_bytes
+                + if has_outages { MAPPED_REBUILT_PAYLOAD_COUNT * payload_bytes } else { 0.0 },
+            builder_bytes: estimate.builder_bytes - in_flight_bytes,
+            supervisor_bytes: estimate.supervisor_bytes
+                + slotsim_switch::get_mapping_capacity(config) as f64
+                + GUIDE_BYTES_PER_NODE * config.get_node_count() as f64,
+            coding_bytes: snapshot_bytes,
+            ..estimate
         }
     }
 
@@ -105,6 +134,7 @@ impl MemoryEstimate {
         let resume_bytes = builder_count.min(1.0) * RESUME_TOTAL_PAYLOAD_COUNT * self.payload_bytes;
         self.supervisor_bytes
             + validator_count * self.validator_bytes
+            + validator_count.min(CODING_VALIDATOR_COUNT) * self.coding_bytes
             + builder_count * self.builder_bytes
             + (resume_bytes - builder_count * self.replay_bytes).max(0.0)
     }
@@ -164,6 +194,7 @@ mod tests {
     /// The scenario, slots, validators, builders, megabytes of payload, other settings, and the measured peak in gigabytes.
     type MeasuredRun = (&'static str, u64, u32, u32, Option<u32>, &'static str, f64);
 
+    /// In these, each node held its own copy of each payload, as it does on the wall clock.
     #[rustfmt::skip]
     const MEASURED_RUNS: &[MeasuredRun] = &[
         ("gossip-overload", 22, 30, 4, None, "", 3.66),
@@ -197,10 +228,30 @@ mod tests {
         ("third-down", 100, 50, 8, None, "", 0.95),
     ];
 
+    #[rustfmt::skip]
+    const MAPPED_RUNS: &[MeasuredRun] = &[
+        ("gossip-overload", 22, 30, 4, None, "", 1.29),
+        ("max-payload", 14, 30, 4, Some(16), "network.gossip=whole", 2.32),
+        ("max-payload", 20, 200, 4, None, "network.gossip=whole", 0.59),
+        ("max-payload", 20, 50, 4, Some(16), "network.gossip=announced", 3.15),
+        ("max-payload", 20, 50, 4, Some(16), "network.gossip=segmented", 1.98),
+        ("max-payload", 20, 50, 4, Some(6), "protocol.availability=sampling", 0.89),
+        ("partition", 60, 100, 8, None, "", 1.0),
+        ("quickstart", 22, 7, 4, None, "", 0.09),
+        ("standard", 200, 50, 8, None, "", 0.94),
+        ("standard", 30, 100, 3, None, "prover.proof_wire_size=4MB payload.size=100kB payload.max_size=100kB", 0.3),
+        ("third-down", 100, 50, 8, None, "", 0.8),
+    ];
+
     #[test]
     fn estimate_covers_each_measured_peak_with_a_bounded_margin() {
+        assert_peaks_are_covered(MEASURED_RUNS, ClockMode::Wall);
+        assert_peaks_are_covered(MAPPED_RUNS, ClockMode::Fast);
+    }
+
+    fn assert_peaks_are_covered(runs: &[MeasuredRun], clock: ClockMode) {
         for run @ &(name, slot_count, validator_count, builder_count, payload_megabytes, settings, peak_gigabytes) in
-            MEASURED_RUNS
+            runs
         {
             let payload = payload_megabytes.map(|size| format!("payload.size={size}MB payload.max_size={size}MB"));
             let counts = format!("validators.count={validator_count} builders.count={builder_count}");
@@ -212,7 +263,7 @@ mod tests {
                 &list_rule_names(),
             )
             .unwrap();
-            let estimate = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario));
+            let estimate = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario), clock);
             let bytes = estimate.get_total_bytes(validator_count.into(), builder_count.into());
             let expected_bytes = peak_gigabytes * 1e9..f64::max(2.5 * peak_gigabytes, 1.0) * 1e9;
             assert!(expected_bytes.contains(&bytes), "{run:?}: {bytes}");
@@ -224,7 +275,8 @@ mod tests {
         let text = "slots = 30\nvalidators.count = 100\nbuilders.count = 3\nprover.proof_wire_size = \"4MB\"\n\
                     payload = { size = \"100kB\", max_size = \"100kB\" }";
         let scenario = slotsim_control::setup::parse_scenario(text).unwrap();
-        let bytes = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario)).get_total_bytes(100.0, 3.0);
+        let bytes = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario), ClockMode::Wall)
+            .get_total_bytes(100.0, 3.0);
         assert!((1.4e9..2.1 * 1.4e9).contains(&bytes), "{bytes}");
     }
 
@@ -249,7 +301,7 @@ mod tests {
                  payload = {{ size = '{megabytes}MB', max_size = '{megabytes}MB' }}"
             );
             let scenario = slotsim_control::setup::parse_scenario(&text).unwrap();
-            let estimate = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario));
+            let estimate = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario), ClockMode::Wall);
             let bytes = estimate.get_total_bytes(validator_count.into(), builder_count.into());
             assert!((peak_bytes..2.1 * peak_bytes).contains(&bytes), "{text}: {bytes}");
         }
@@ -259,7 +311,8 @@ mod tests {
     fn estimate_covers_the_measured_peak_of_one_of_eight_hosts_after_resume() {
         let text = "slots = 72\nvalidators.count = 8\nbuilders.count = 8\npayload = { size = '8MB', max_size = '8MB' }";
         let scenario = slotsim_control::setup::parse_scenario(text).unwrap();
-        let bytes = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario)).get_total_bytes(1.0, 1.0);
+        let bytes = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario), ClockMode::Wall)
+            .get_total_bytes(1.0, 1.0);
         assert!((0.63e9..2.1 * 0.63e9).contains(&bytes), "{bytes}");
     }
 
@@ -267,8 +320,8 @@ mod tests {
     fn address_space_covers_the_measured_peak_of_the_switch() {
         let overrides = Overrides { assignments: vec!["validators.count=50".into()], ..Overrides::default() };
         let scenario = Scenario::load("gossip-overload", &overrides, &list_rule_names()).unwrap();
-        let bytes =
-            MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario)).get_address_space_bytes(90.0, 0.0);
+        let bytes = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario), ClockMode::Wall)
+            .get_address_space_bytes(90.0, 0.0);
         assert!((1.82e9..3.64e9).contains(&(bytes * (1.0 - MAX_ARENA_SHARE))), "{bytes}");
     }
 }

@@ -28,7 +28,7 @@ const TRACED_ENTRY_SHARE: f64 = 0.1;
 const THREADS_PER_NODE: f64 = 3.05;
 const WALL_CLOCK_THREADS_PER_NODE: f64 = 7.0;
 /// The threads of the coordinator and the host agent, besides the switch and a pool of one thread a core in each.
-const SUPERVISOR_THREAD_COUNT: f64 = 24.0;
+const SUPERVISOR_THREAD_COUNT: f64 = 29.0;
 /// On the protocol clock a node has up to 18 descriptors besides those for clients, and one in the switch.
 const DESCRIPTORS_PER_NODE: f64 = 24.0;
 const WALL_CLOCK_DESCRIPTORS_PER_NODE: f64 = 100.0;
@@ -146,7 +146,7 @@ impl HostWorkload {
             _ => (count_workers(pool_thread_count as usize), node_count),
         };
         let supervisor_thread_count = SUPERVISOR_THREAD_COUNT + worker_count as f64;
-        let memory = MemoryEstimate::new(scenario, &config);
+        let memory = MemoryEstimate::new(scenario, &config, clock);
         let host_count = (config.get_node_count() as f64 / node_count).round() as usize;
         let journal_bytes = match clock {
             ClockMode::Wall => 0.0,
