@@ -38,6 +38,12 @@ pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
     }
 }
 
+/// Deletes a directory in which a process may be creating files.
+pub fn erase_directory(path: &Path) {
+    assert!(path.is_dir(), "{} does not exist", path.display());
+    wait_until(&format!("{} is deleted", path.display()), || fs::remove_dir_all(path).is_ok());
+}
+
 /// Returns the state letter of a process; `None` if it has ended, reaped or not.
 pub fn get_process_state(pid: i32) -> Option<char> {
     read_process_field(pid, 0)?.chars().next().filter(|state| !"ZX".contains(*state))

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 
-use crate::cluster::{Process, Workspace, assert_output, get_text, reserve_cores, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, erase_directory, get_text, reserve_cores, wait_until};
 use crate::hosts::{
     FREQUENT_CHECKPOINTS, create_host_options, kill_process, spawn_cluster, spawn_host, wait_for_checkpoint,
 };
@@ -64,8 +64,7 @@ fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
 
 #[test]
 fn failover_reads_the_shards_that_would_remain() {
-    let erase_store = |directory: &Path| fs::remove_dir_all(directory).unwrap();
-    fail_host_beside_damaged_stores("pause", 4, FREQUENT_CHECKPOINTS, erase_store, |workspace, run| {
+    fail_host_beside_damaged_stores("pause", 4, FREQUENT_CHECKPOINTS, erase_directory, |workspace, run| {
         let expected_text = "no nodes were moved, because 2 shards of the payload of slot 1 would remain";
         assert_output(&run.wait_for_output(), 3, expected_text);
         assert!(!workspace.open_run().read_summary().unwrap().complete);
@@ -75,8 +74,7 @@ fn failover_reads_the_shards_that_would_remain() {
 /// A replay from genesis needs no store.
 #[test]
 fn failover_before_the_first_checkpoint_survives_the_loss_of_most_stores() {
-    let erase_store = |directory: &Path| fs::remove_dir_all(directory).unwrap();
-    fail_host_beside_damaged_stores("pause", 4, "--checkpoint-interval 1h", erase_store, |workspace, _run| {
+    fail_host_beside_damaged_stores("pause", 4, "--checkpoint-interval 1h", erase_directory, |workspace, _run| {
         workspace.wait_for_saved_slot(6, 3);
         let records = workspace.fetch_json(6, "/v1/slots?limit=3").unwrap();
         let read_plan = || fs::read_to_string(workspace.get_path("out/plan.json")).unwrap();

@@ -9,7 +9,7 @@ use serde_json::Value;
 use slotsim_results::{PromiseStatus, RowOutcome, RunDirectory};
 
 use crate::cluster::{
-    Process, Workspace, assert_output, assert_promises_hold, get_process_state, get_text, wait_until,
+    Process, Workspace, assert_output, assert_promises_hold, erase_directory, get_process_state, get_text, wait_until,
 };
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 
@@ -81,7 +81,7 @@ fn launched_run_resumes_after_sigterm_and_sigkill_of_the_job_and_on_other_machin
     );
 
     assert!(get_text(&workspace.execute("check out")).contains("payloads read again"));
-    fs::remove_dir_all(workspace.get_path("out/host-data/host-2")).unwrap();
+    erase_directory(&workspace.get_path("out/host-data/host-2"));
     assert_output(&workspace.execute("check out"), 3, "the stores of host 2 are not in the run directory");
 }
 
@@ -104,7 +104,7 @@ fn resume_refuses_the_data_of_another_run_and_counts_old_and_absent_host_data_as
     assert_output(&run.wait_for_output(), 3, "slotsim resume out");
 
     let host_path = workspace.get_path("disks/host-4");
-    fs::remove_dir_all(&host_path).unwrap();
+    erase_directory(&host_path);
     ["out", "disks"].iter().for_each(|name| copy_directory(&workspace, name, &format!("{name}-copy")));
     copy_directory(&workspace, "old", "disks-copy/host-4");
     let output = workspace.execute("resume out-copy --launcher ./launch --host-directory disks-copy");
@@ -117,7 +117,7 @@ fn resume_refuses_the_data_of_another_run_and_counts_old_and_absent_host_data_as
     fs::create_dir(workspace.get_path("out/host-data")).unwrap();
     fs::rename(&host_path, workspace.get_path("out/host-data/host-4")).unwrap();
     assert_output(&workspace.execute("check out"), 3, "host-4 belongs to another run");
-    fs::remove_dir_all(workspace.get_path("out/host-data")).unwrap();
+    erase_directory(&workspace.get_path("out/host-data"));
     assert_interrupted_without_violation(&workspace);
     assert_run_continues(&workspace, &workspace.execute("resume out --lost-hosts 4"), &records);
     assert_eq!(copy.read_summary().unwrap().model_digest, workspace.open_run().read_summary().unwrap().model_digest);

@@ -12,7 +12,7 @@ use slotsim_fuzz::find_row_difference;
 use slotsim_node::PortReservation;
 use slotsim_results::{FailureKind, RunDirectory};
 
-use crate::cluster::{Process, Workspace, assert_output, get_parent_pid, get_text, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, erase_directory, get_parent_pid, get_text, wait_until};
 use crate::engine_agreement::NODE_FAULTS;
 use crate::hosts::{create_host_options, kill_process, spawn_host, write_launcher};
 use crate::stale_state::SHORT_SLOTS;
@@ -109,7 +109,7 @@ fn every_host_is_replaced_and_a_standby_with_the_first_bundle_takes_over() {
     wait_until("the moved stores are deleted", || fs::read_dir(&moved_directory).unwrap().next().is_none());
 
     kill_process(run);
-    fs::remove_dir_all(workspace.get_path("out")).unwrap();
+    erase_directory(&workspace.get_path("out"));
     wait_for_hosts(&workspace, &[1, 2]);
     let expected = [FailureKind::HostRestart, FailureKind::HostRestart, FailureKind::Resume];
     assert_eq!(interrupt_run(&workspace, standby).1, expected);

@@ -7,7 +7,9 @@ use std::process::{Command, Output, Stdio};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::cluster::{Process, Workspace, assert_output, get_process_state, reserve_cores, wait_until};
+use crate::cluster::{
+    Process, Workspace, assert_output, erase_directory, get_process_state, reserve_cores, wait_until,
+};
 use crate::hosts::{
     FREQUENT_CHECKPOINTS, assert_run_has_recovered, create_host_options, kill_process, spawn_cluster, spawn_host,
     wait_for_checkpoint,
@@ -246,7 +248,7 @@ fn hosts_restart_from_complete_copies_beside_one_lost_store() {
     let records = read_records(&workspace);
     kill_all_hosts(&workspace, hosts);
     copy_directory(&workspace, "disks", "moved");
-    fs::remove_dir_all(workspace.get_path("moved/host-1/nodes/validator-1/data")).unwrap();
+    erase_directory(&workspace.get_path("moved/host-1/nodes/validator-1/data"));
 
     let _hosts = [0, 2, 3, 4, 1].map(|index| spawn_host_in(&workspace, index, "moved"));
     assert_records_are_served(&workspace, &records);
@@ -260,7 +262,7 @@ fn assert_host_with_one_lost_store_joins_complete_copies(end_hosts: fn(&Workspac
     let records = read_records(&workspace);
     end_hosts(&workspace, hosts);
     copy_directory(&workspace, "disks", "moved");
-    fs::remove_dir_all(workspace.get_path("moved/host-1/nodes/validator-1/data")).unwrap();
+    erase_directory(&workspace.get_path("moved/host-1/nodes/validator-1/data"));
 
     let _hosts = [0, 2, 3, 1, 4].map(|index| spawn_host_in(&workspace, index, "moved"));
     assert_records_are_served(&workspace, &records);
@@ -348,7 +350,7 @@ fn hosts_that_keep_some_stores_and_start_together_form_no_quorum_on_the_wall_clo
     let (_run, hosts) = spawn_logged_cluster(&workspace, &options);
     workspace.wait_for_saved_slot(0, 1);
     kill_all_hosts(&workspace, hosts);
-    (0..10).for_each(|validator| fs::remove_dir_all(get_store_path(&workspace, validator)).unwrap());
+    (0..10).for_each(|validator| erase_directory(&get_store_path(&workspace, validator)));
     let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     wait_for_refusal(&workspace, "run.txt", "10 validators would be lost");
 }
@@ -530,7 +532,7 @@ fn assert_quorum_of_foreign_stores_waits(is_first_host_down: bool) {
     wait_for_refusal(&workspace, "run.txt", "1 store of host 4 is from another timeline");
     kill_hosts(&workspace, hosts);
     for validator in validators {
-        fs::remove_dir_all(get_store_path(&workspace, validator)).unwrap();
+        erase_directory(&get_store_path(&workspace, validator));
         fs::rename(workspace.get_path(&format!("store-{validator}")), get_store_path(&workspace, validator)).unwrap();
     }
     let _hosts = [1, 2, 3, 4].map(|index| spawn_host(&workspace, index));

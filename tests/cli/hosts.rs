@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use slotsim_node::PortReservation;
 use slotsim_results::SlotRow;
 
-use crate::cluster::{Process, Workspace, assert_output, get_text, reserve_cores, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, erase_directory, get_text, reserve_cores, wait_until};
 
 /// A replay from genesis needs no data, so only a later checkpoint lets a loss be too large.
 pub const FREQUENT_CHECKPOINTS: &str = "--checkpoint-interval 300ms";
@@ -110,7 +110,7 @@ fn assert_hosts_rejoin(clock: &str) {
     workspace.wait_for_saved_slot(0, 3);
     [run, old_disk_host, empty_disk_host].into_iter().for_each(kill_process);
     wait_until("the host's nodes have ended", || workspace.fetch_json(4, "/v1/status").is_none());
-    fs::remove_dir_all(workspace.get_path("disks/host-4")).unwrap();
+    erase_directory(&workspace.get_path("disks/host-4"));
 
     let _restarted_hosts = [3, 4].map(|index| spawn_host(&workspace, index));
     assert_run_has_recovered(&workspace, &workspace.execute("resume out"));

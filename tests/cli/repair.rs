@@ -10,7 +10,7 @@ use slotsim_results::{Measurement, PromiseStatus};
 use slotsim_store::list_checkpoint_times;
 use slotsim_types::{NodeId, SECOND};
 
-use crate::cluster::{Workspace, assert_output, get_parent_pid, get_text, reserve_cores, wait_until};
+use crate::cluster::{Workspace, assert_output, erase_directory, get_parent_pid, get_text, reserve_cores, wait_until};
 use crate::resume::{read_files, read_json};
 
 #[test]
@@ -32,7 +32,7 @@ fn data_directory_that_the_operator_erases_changes_no_row() {
     workspace.wait_for_saved_slot(0, 4);
     assert_output(&workspace.execute("fault out crash --validators 0"), 0, "accepted");
     wait_until("validator 0 is down", || workspace.read_pid(0).is_none());
-    fs::remove_dir_all(get_data_path(0)).unwrap();
+    erase_directory(&get_data_path(0));
     assert_output(&workspace.execute("fault out crash --end"), 0, "accepted");
     wait_until("validator 0 is ready", || {
         workspace.fetch_json(0, "/v1/status").is_some_and(|status| status["ready"] == true)
@@ -40,7 +40,7 @@ fn data_directory_that_the_operator_erases_changes_no_row() {
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "slotsim resume out");
 
-    fs::remove_dir_all(get_data_path(1)).unwrap();
+    erase_directory(&get_data_path(1));
     fs::create_dir(get_data_path(1)).unwrap();
     workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
     workspace.assert_promises_hold(&workspace.execute("check out"));
@@ -75,7 +75,7 @@ fn erase_five_stores(options: &str, is_due: impl Fn(&Workspace) -> bool) -> Work
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "slotsim resume out");
     for index in 0..5 {
-        fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap();
+        erase_directory(&workspace.get_path(&format!("out/nodes/validator-{index}/data")));
     }
     workspace
 }
@@ -204,6 +204,6 @@ faults = [
     wait_until("retention has deleted later shards", || !path.exists());
     run.send_signal(Signal::SIGINT);
     assert_output(&run.wait_for_output(), 3, "slotsim resume out");
-    fs::remove_dir_all(workspace.get_path("out/nodes/validator-6/data")).unwrap();
+    erase_directory(&workspace.get_path("out/nodes/validator-6/data"));
     workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
 }

@@ -14,7 +14,7 @@ use slotsim_node::{EventLogReader, EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement, PromiseStatus};
 use slotsim_types::NodeId;
 
-use crate::cluster::{Process, Workspace, assert_output, lock_machine, reserve_cores, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, erase_directory, lock_machine, reserve_cores, wait_until};
 use crate::compatibility::extract_run;
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, interrupt_run};
@@ -118,7 +118,7 @@ fn refusal_names_its_cause_and_changes_no_file() {
     // This build would compute the following stores again, if its last checkpoint precedes their loss.
     workspace.switch_to_other_build();
     for index in 0..7 {
-        fs::remove_dir_all(workspace.get_path(&format!("out/nodes/validator-{index}/data"))).unwrap();
+        erase_directory(&workspace.get_path(&format!("out/nodes/validator-{index}/data")));
     }
     assert_refusal(&workspace, "", "7 stores of host 0 are absent");
 
@@ -240,7 +240,7 @@ fn run_that_is_killed_while_it_writes_its_keys_keeps_its_settings() {
     // This leaves what exists before the first key is written.
     let (mut manifest, mut plan) = (read_json(&workspace, "out/manifest.json"), read_json(&workspace, "out/plan.json"));
     let scenario_text = workspace.open_run().read_scenario_text().unwrap();
-    fs::remove_dir_all(workspace.get_path("out")).unwrap();
+    erase_directory(&workspace.get_path("out"));
     fs::create_dir(workspace.get_path("out")).unwrap();
     (manifest["state"], plan["is_setup_pending"]) = ("incomplete".into(), true.into());
     for (name, text) in
@@ -333,7 +333,7 @@ fn copy_that_predates_a_failover_needs_no_data_of_the_lost_host() {
     let count_rows = || workspace.open_run().read_rows().unwrap().len() as u64;
     interrupt_run(&workspace, run, count_rows() + 15);
     hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
-    fs::remove_dir_all(workspace.get_path("disks/host-4")).unwrap();
+    erase_directory(&workspace.get_path("disks/host-4"));
     old_files.iter().flatten().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     assert_output(&workspace.execute("host out/bundle.json --index 0 --directory disks --linger 1s"), 2, "--linger");
 
@@ -562,7 +562,7 @@ fn resume_beside_running_hosts_does_not_need_its_copy_of_the_log() {
 #[test]
 fn hosts_count_one_erased_data_directory_as_a_lost_disk() {
     let workspace = extract_run("0.4.0", "hosts-interrupted");
-    fs::remove_dir_all(workspace.get_path("out/host-data/host-1/nodes/validator-1/data")).unwrap();
+    erase_directory(&workspace.get_path("out/host-data/host-1/nodes/validator-1/data"));
     workspace.assert_promises_hold_after_outage(&resume_host_fixture(&workspace));
     let table = fs::read_to_string(workspace.get_path("out/nodes.csv")).unwrap();
     let rows: Vec<Vec<_>> = table.lines().map(|line| line.split(',').collect()).collect();
@@ -574,7 +574,7 @@ fn hosts_without_any_data_directory_are_refused() {
     let workspace = extract_run("0.4.0", "hosts-interrupted");
     for index in 0..2 {
         for entry in fs::read_dir(workspace.get_path(&format!("out/host-data/host-{index}/nodes"))).unwrap() {
-            fs::remove_dir_all(entry.unwrap().path().join("data")).unwrap();
+            erase_directory(&entry.unwrap().path().join("data"));
         }
     }
     assert_output(&resume_host_fixture(&workspace), 2, "absent or old copies");

@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use slotsim_results::{FailureKind, SlotRow};
 
-use crate::cluster::{Process, Workspace, assert_output, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, erase_directory, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 use crate::resume::read_json;
 use crate::stale_state::SHORT_SLOTS;
@@ -18,7 +18,7 @@ fn lose_coordinator(workspace: &Workspace, run: Process) -> Vec<SlotRow> {
     kill_process(run);
     let rows = workspace.open_run().read_rows().unwrap();
     fs::copy(workspace.get_path("out/bundle.json"), workspace.get_path("bundle.json")).unwrap();
-    fs::remove_dir_all(workspace.get_path("out")).unwrap();
+    erase_directory(&workspace.get_path("out"));
     rows
 }
 
