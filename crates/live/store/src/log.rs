@@ -94,7 +94,7 @@ pub(crate) fn encode_frame(seed: u64, position: LogPosition, synced_length: u64,
 }
 
 /// A frame whose checksums are valid.
-pub(crate) struct Frame<'a> {
+pub(crate) struct LogFrame<'a> {
     pub start: usize,
     pub end: usize,
     pub rotation: u64,
@@ -102,18 +102,18 @@ pub(crate) struct Frame<'a> {
     body: &'a [u8],
 }
 
-fn decode_frame(seed: u64, bytes: &[u8], start: usize) -> Option<Frame<'_>> {
+fn decode_frame(seed: u64, bytes: &[u8], start: usize) -> Option<LogFrame<'_>> {
     let (header, rest) = bytes[start..].strip_prefix(&FRAME_MAGIC)?.split_at_checked(HEADER_BYTES)?;
     let seed = get_frame_seed(seed, start as u64);
     let FrameHeader { rotation, synced_length, body_length } = decode_checked(seed, header)?;
     let (body, rest) = rest.split_at_checked(usize::try_from(body_length).ok()?)?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let is_valid = xxh3_64_with_seed(body, seed ^ rotation) == u64::from_le_bytes(*checksum);
-    is_valid.then_some(Frame { start, end: bytes.len() - rest.len(), rotation, synced_length, body })
+    is_valid.then_some(LogFrame { start, end: bytes.len() - rest.len(), rotation, synced_length, body })
 }
 
 /// Returns the valid frames of every rotation in `bytes`, in increasing offsets.
-pub(crate) fn scan_frames(seed: u64, bytes: &[u8]) -> Vec<Frame<'_>> {
+pub(crate) fn scan_frames(seed: u64, bytes: &[u8]) -> Vec<LogFrame<'_>> {
     let (mut frames, mut offset) = (Vec::new(), 0);
     while let Some(distance) = bytes[offset..].iter().position(|&byte| byte == FRAME_MAGIC[0]) {
         let frame = decode_frame(seed, bytes, offset + distance);

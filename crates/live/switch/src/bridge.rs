@@ -51,7 +51,7 @@ enum Item {
 }
 
 /// The number of the sender's generation with the items, and the packets.
-type Frame = ((u64, Vec<Item>), Vec<Packet>);
+type BridgeFrame = ((u64, Vec<Item>), Vec<Packet>);
 
 struct CurrentGeneration {
     generation: Arc<Generation>,
@@ -68,7 +68,7 @@ pub(crate) struct HostBridge {
     frame_sender: Sender<Vec<OutgoingFrame>>,
     current: Option<CurrentGeneration>,
     /// The frames of generations that this host has not begun.
-    early_frames: Vec<(usize, Frame)>,
+    early_frames: Vec<(usize, BridgeFrame)>,
     cache: DataCache,
     outgoing: BTreeMap<usize, (Vec<Item>, Vec<Packet>)>,
     batch_sent_at: Instant,
@@ -139,7 +139,7 @@ impl HostBridge {
         other_frames.into_iter().for_each(|(index, frame)| self.handle_frame(index, frame));
     }
 
-    fn handle_frame(&mut self, host_index: usize, frame: Frame) {
+    fn handle_frame(&mut self, host_index: usize, frame: BridgeFrame) {
         if frame.0.0 < self.min_generation_number {
             return;
         }

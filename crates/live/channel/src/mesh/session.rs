@@ -21,7 +21,7 @@ pub struct Peer {
 }
 
 /// The parts of a frame.
-pub(super) type Frame = Arc<[Bytes]>;
+pub(super) type MeshFrame = Arc<[Bytes]>;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct SequenceNumbers {
@@ -32,7 +32,7 @@ pub(super) struct SequenceNumbers {
 /// The unacknowledged frames.
 struct SendQueue {
     first_sequence_number: u64,
-    frames: VecDeque<Frame>,
+    frames: VecDeque<MeshFrame>,
 }
 
 struct ReceiveState {
@@ -64,13 +64,13 @@ impl Session {
         }
     }
 
-    pub fn queue_frame(&self, frame: Frame) {
+    pub fn queue_frame(&self, frame: MeshFrame) {
         self.send_queue.lock().frames.push_back(frame);
         self.frame_queued.notify_one();
     }
 
     /// Returns the oldest unacknowledged frames from `min_sequence_number` on, with their sequence numbers.
-    pub fn get_batch(&self, min_sequence_number: u64) -> Vec<(u64, Frame)> {
+    pub fn get_batch(&self, min_sequence_number: u64) -> Vec<(u64, MeshFrame)> {
         let queue = self.send_queue.lock();
         let start = min_sequence_number.max(queue.first_sequence_number);
         let frames = queue.frames.range((start - queue.first_sequence_number) as usize..);

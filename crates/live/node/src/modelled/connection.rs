@@ -20,7 +20,7 @@ use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::{mem, sync::Arc, time::Duration};
 
-pub enum Frame {
+pub enum SwitchMessage {
     Command(Command),
     Grant(Grant, Vec<Packet>),
     Request(Request),
@@ -52,7 +52,7 @@ impl SwitchConnection {
     }
 
     /// Blocks until the next frame, and returns `None` at the end of the input.
-    pub fn read_frame(&mut self) -> Result<Option<Frame>> {
+    pub fn read_frame(&mut self) -> Result<Option<SwitchMessage>> {
         let (header, packets) = match self.reader.read_mapped_frame(&self.socket, &mut self.mapping) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
             frame => frame.context("cannot read from the switch")?,
@@ -63,10 +63,10 @@ impl SwitchConnection {
                 return self.read_frame();
             }
             ToNode::Command(json) => {
-                Frame::Command(serde_json::from_slice(&json).context("cannot parse a command of the agent")?)
+                SwitchMessage::Command(serde_json::from_slice(&json).context("cannot parse a command of the agent")?)
             }
-            ToNode::Grant(grant) => Frame::Grant(grant, packets),
-            ToNode::Request => Frame::Request(
+            ToNode::Grant(grant) => SwitchMessage::Grant(grant, packets),
+            ToNode::Request => SwitchMessage::Request(
                 decode_values(Packet::unwrap_values(packets)).context("cannot decode a request of the agent")?,
             ),
         }))
@@ -79,10 +79,10 @@ impl SwitchConnection {
             || retry_on_intr(|| poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&timeout)))? > 0
         {
             self.cancellation = Some(match self.read_frame()? {
-                Some(Frame::Command(command)) => return Ok(Some(command)),
-                Some(Frame::Grant(..)) => bail!("received a grant during another one"),
-                Some(Frame::Request(Request::StartReplay(replay))) => Some(replay),
-                Some(Frame::Request(request)) => {
+                Some(SwitchMessage::Command(command)) => return Ok(Some(command)),
+                Some(SwitchMessage::Grant(..)) => bail!("received a grant during another one"),
+                Some(SwitchMessage::Request(Request::StartReplay(replay))) => Some(replay),
+                Some(SwitchMessage::Request(request)) => {
                     self.refuse_request(&request, "it has a grant")?;
                     continue;
                 }

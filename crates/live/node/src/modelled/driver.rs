@@ -1,6 +1,6 @@
 //! Hands the machine its events in order, as far as each grant allows.
 
-use super::connection::{Frame, SwitchConnection, decode_message};
+use super::connection::{SwitchConnection, SwitchMessage, decode_message};
 use super::engine::{EngineState, LiveEngine};
 use crate::process::{MAX_BATCH_DURATION, Process};
 use crate::{Command, NodeError};
@@ -83,7 +83,7 @@ impl<'a> ModelDriver<'a> {
     }
 
     /// Blocks until the next frame. Meanwhile it tells the API whether the node has the payloads that clients request.
-    pub fn read_frame(&mut self) -> Result<Option<Frame>> {
+    pub fn read_frame(&mut self) -> Result<Option<SwitchMessage>> {
         let (LiveEngine { process, connection, .. }, node) = (&mut self.engine, &self.state.machine.process);
         connection
             .wait_for_frame(&process.notifier, || process.api.answer_lookups(|id| node.as_ref()?.find_payload(id)))?;

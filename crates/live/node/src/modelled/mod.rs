@@ -5,7 +5,7 @@ mod driver;
 mod engine;
 mod replay;
 
-use self::connection::{Frame, SwitchConnection};
+use self::connection::{SwitchConnection, SwitchMessage};
 use self::driver::ModelDriver;
 use crate::process::Process;
 use crate::recovery::requests::{Replay, Request, StateOutline};
@@ -39,31 +39,31 @@ fn run_from_store(
     let mut started_store = None;
     while let Some(frame) = connection.read_frame()? {
         match frame {
-            Frame::Command(Command::Start { is_restart, .. }) => {
+            SwitchMessage::Command(Command::Start { is_restart, .. }) => {
                 let (store, recovered) = opened_store.take().context("received an unexpected Start command")?;
                 let stored_state = is_restart.then(|| Box::new(recovered.into_stored_state(&*process.backend)));
                 started_store = Some((store, stored_state));
             }
-            Frame::Command(command) => process.apply_command(command)?,
-            Frame::Grant(grant, _) => {
+            SwitchMessage::Command(command) => process.apply_command(command)?,
+            SwitchMessage::Grant(grant, _) => {
                 let store = started_store.context("received a grant before the Start command")?;
                 return handle_frames(ModelDriver::start(process, connection, store, grant.start_time)?, Some(frame));
             }
-            Frame::Request(Request::StartReplay(replay)) => {
+            SwitchMessage::Request(Request::StartReplay(replay)) => {
                 return Ok(Some((replay, opened_store.map(|it| it.0).or(started_store.map(|it| it.0)))));
             }
-            Frame::Request(request) => connection.refuse_request(&request, "it has not started")?,
+            SwitchMessage::Request(request) => connection.refuse_request(&request, "it has not started")?,
         }
     }
     Ok(None)
 }
 
-fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<Frame>) -> Result<NextReplay, NodeError> {
+fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<SwitchMessage>) -> Result<NextReplay, NodeError> {
     let mut saved_values = Vec::new();
     while let Some(frame) = first_frame.take().map_or_else(|| driver.read_frame(), |frame| Ok(Some(frame)))? {
         match frame {
-            Frame::Command(command) => driver.apply_command(command)?,
-            Frame::Grant(grant, packets) => {
+            SwitchMessage::Command(command) => driver.apply_command(command)?,
+            SwitchMessage::Grant(grant, packets) => {
                 let result = driver.run_until(grant.horizon, &packets);
                 if let Some(replay) = driver.engine.connection.cancellation.take() {
                     return Ok(replay.map(|replay| (replay, Some(driver.engine.store))));
@@ -78,18 +78,20 @@ fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<Frame>) -> Res
                 }
                 driver.send_report()?;
             }
-            Frame::Request(Request::SaveState { time }) => {
+            SwitchMessage::Request(Request::SaveState { time }) => {
                 let state = driver.save_state(time)?;
                 driver.engine.connection.send_response(state.as_ref().map(StateOutline::new).map_err(String::clone))?;
                 saved_values = state.unwrap_or_default().shared_values;
             }
-            Frame::Request(Request::TakeValues { indices }) => {
+            SwitchMessage::Request(Request::TakeValues { indices }) => {
                 let values = mem::take(&mut saved_values);
                 let selected_values = indices.into_iter().map_while(|index| values.get(index).cloned());
                 driver.engine.connection.send_values(selected_values.collect())?;
             }
-            Frame::Request(Request::StartReplay(replay)) => return Ok(Some((replay, Some(driver.engine.store)))),
-            Frame::Request(Request::FinishReplay) => {
+            SwitchMessage::Request(Request::StartReplay(replay)) => {
+                return Ok(Some((replay, Some(driver.engine.store))));
+            }
+            SwitchMessage::Request(Request::FinishReplay) => {
                 let response = driver.finish_replay()?;
                 if driver.is_stopped() {
                     let (process, connection, report) = driver.close_store()?;
@@ -107,10 +109,10 @@ fn handle_frames(mut driver: ModelDriver, mut first_frame: Option<Frame>) -> Res
 fn wait_for_kill(process: &mut Process, connection: &mut SwitchConnection, report: NodeReport) -> Result<NextReplay> {
     while let Some(frame) = connection.read_frame()? {
         match frame {
-            Frame::Command(command) => process.apply_command(command)?,
-            Frame::Grant(..) => connection.send_report(report, iter::empty())?,
-            Frame::Request(Request::StartReplay(replay)) => return Ok(Some((replay, None))),
-            Frame::Request(request) => connection.refuse_request(&request, "a fault has stopped it")?,
+            SwitchMessage::Command(command) => process.apply_command(command)?,
+            SwitchMessage::Grant(..) => connection.send_report(report, iter::empty())?,
+            SwitchMessage::Request(Request::StartReplay(replay)) => return Ok(Some((replay, None))),
+            SwitchMessage::Request(request) => connection.refuse_request(&request, "a fault has stopped it")?,
         }
     }
     Ok(None)

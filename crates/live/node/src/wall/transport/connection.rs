@@ -1,6 +1,6 @@
 //! The two ends of a TCP connection. A connection carries frames in one direction.
 
-use super::frame::{Codec, Frame, PREFIX_BYTES};
+use super::frame::{Codec, PREFIX_BYTES, WireFrame};
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
 use bytes::{Buf, Bytes};
@@ -28,7 +28,7 @@ pub struct Outbound {
     pub stream: TcpStream,
     queue: VecDeque<Bytes>,
     /// Each of these frames enters `queue` only when that is empty.
-    background_frames: VecDeque<Frame>,
+    background_frames: VecDeque<WireFrame>,
     /// The bytes in both queues, and those in `background_frames`.
     pub queued_bytes: usize,
     pub background_bytes: usize,
@@ -65,7 +65,7 @@ impl Outbound {
         })
     }
 
-    pub fn queue_frame(&mut self, frame: Frame, is_background: bool, now: Nanos) {
+    pub fn queue_frame(&mut self, frame: WireFrame, is_background: bool, now: Nanos) {
         if self.queued_bytes == 0 {
             self.active_at = now;
         }
@@ -78,7 +78,7 @@ impl Outbound {
         }
     }
 
-    fn append_parts(&mut self, frame: Frame) {
+    fn append_parts(&mut self, frame: WireFrame) {
         self.queue.extend(frame.0.into_iter().filter(|part| !part.is_empty()));
     }
 

@@ -1,6 +1,6 @@
 //! Small frames as UDP datagrams, which need no state for a pair of nodes.
 
-use super::frame::{Codec, Frame};
+use super::frame::{Codec, WireFrame};
 use super::loss::LossDetector;
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
@@ -37,7 +37,7 @@ pub struct DatagramSockets {
     sockets: Vec<Socket>,
     /// Control frames, and shards. The second queue waits for the first, so that a builder's proof does not wait for
     /// its paced shards (`journal/decisions/multi-host.md`).
-    send_queues: [VecDeque<(SocketAddr, Frame)>; 2],
+    send_queues: [VecDeque<(SocketAddr, WireFrame)>; 2],
     receive_buffer: Vec<u8>,
     /// 0 on loopback.
     pacing_interval: Nanos,
@@ -79,7 +79,7 @@ impl DatagramSockets {
     }
 
     /// Returns false if the queue is full.
-    pub fn queue_frame(&mut self, address: SocketAddr, frame: Frame, is_control: bool) -> bool {
+    pub fn queue_frame(&mut self, address: SocketAddr, frame: WireFrame, is_control: bool) -> bool {
         let queue = &mut self.send_queues[usize::from(!is_control)];
         let has_space = queue.len() < MAX_QUEUED_DATAGRAMS;
         if has_space {
@@ -160,11 +160,11 @@ mod tests {
         let mut sockets = DatagramSockets::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = sockets.sockets[0].local_addr().unwrap().as_socket().unwrap();
         sockets.pacing_interval = PACING_INTERVAL;
-        (0..3000).for_each(|_| assert!(sockets.queue_frame(address, Frame(Default::default()), false)));
+        (0..3000).for_each(|_| assert!(sockets.queue_frame(address, WireFrame(Default::default()), false)));
         let mut now = 0;
         sockets.send_queued_frames(now);
         assert_eq!(3000 - sockets.send_queues[1].len(), PACING_BURST_COUNT as usize + SEND_BATCH_SIZE);
-        assert!(sockets.queue_frame(address, Frame(Default::default()), true));
+        assert!(sockets.queue_frame(address, WireFrame(Default::default()), true));
         while let Some(resume_time) = sockets.get_resume_time() {
             assert!(resume_time > now && !sockets.is_blocked());
             now = resume_time;

@@ -33,9 +33,9 @@ struct Header {
 }
 
 /// An encoded frame. The fragment's data and the padding are shared, not copied.
-pub struct Frame(pub [Bytes; 3]);
+pub struct WireFrame(pub [Bytes; 3]);
 
-impl Frame {
+impl WireFrame {
     pub fn get_length(&self) -> usize {
         self.0.iter().map(Bytes::len).sum()
     }
@@ -67,7 +67,7 @@ impl Codec {
         self.max_frame_bytes
     }
 
-    pub fn encode_frame(&self, to: NodeId, stamp: Stamp, mut message: Message) -> Frame {
+    pub fn encode_frame(&self, to: NodeId, stamp: Stamp, mut message: Message) -> WireFrame {
         let data = get_fragment_data(&mut message).map(mem::take).unwrap_or_default().0;
         let padding = self.proof_padding.find_padding(&message).unwrap_or_default();
         let mut bytes = Vec::with_capacity(256);
@@ -80,13 +80,13 @@ impl Codec {
             padding_length: padding.len() as u32,
             stamp,
         };
-        Frame([self.seal_prefix(to, header, bytes), data, padding])
+        WireFrame([self.seal_prefix(to, header, bytes), data, padding])
     }
 
     /// Returns the frame that opens a stream: it has no body, and the true time `now` in place of the arrival.
-    pub fn encode_handshake(&self, to: NodeId, now: Nanos) -> Frame {
+    pub fn encode_handshake(&self, to: NodeId, now: Nanos) -> WireFrame {
         let header = Header { from: self.node, stamp: Stamp { arrival: now, ..Stamp::default() }, ..Header::default() };
-        Frame([self.seal_prefix(to, header, vec![0; PREFIX_BYTES]), Bytes::new(), Bytes::new()])
+        WireFrame([self.seal_prefix(to, header, vec![0; PREFIX_BYTES]), Bytes::new(), Bytes::new()])
     }
 
     pub fn verify_handshake(&self, prefix: &[u8; PREFIX_BYTES], now: Nanos) -> bool {

@@ -3,7 +3,7 @@
 //! Sender and recipient count them by the quarter slot of their modelled arrival, and the sender then sends its count. A
 //! sequence number would show a loss only with the pair's next datagram, which can be many slots later.
 
-use super::frame::Frame;
+use super::frame::WireFrame;
 use crate::TransportKey;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -94,13 +94,13 @@ impl LossDetector {
     }
 
     /// Removes the counts that are due at `now`, and returns the frame of each with its recipient.
-    pub fn take_count_frames(&mut self, now: Nanos) -> Vec<(NodeId, Frame)> {
+    pub fn take_count_frames(&mut self, now: Nanos) -> Vec<(NodeId, WireFrame)> {
         let ended_periods = ..(now - self.period_duration, NodeId(0));
         let counts = self.sent_counts.extract_if(ended_periods, |_, sent| sent.last_sent_at + COUNT_DELAY <= now);
         let encode_count = |(_, sent): (_, DatagramCount)| {
             let encoding = borsh::to_vec(&sent).expect("writing to a Vec cannot fail");
             let mac = Bytes::copy_from_slice(blake3::keyed_hash(&self.key, &encoding).as_bytes());
-            (sent.to, Frame([mac, encoding.into(), Bytes::new()]))
+            (sent.to, WireFrame([mac, encoding.into(), Bytes::new()]))
         };
         counts.map(encode_count).collect()
     }

@@ -1,7 +1,7 @@
 //! Large frames over TCP connections, which are opened on demand, limited in number and closed when idle.
 
 use super::connection::{Inbound, Outbound, set_congestion_control};
-use super::frame::{Codec, Frame};
+use super::frame::{Codec, WireFrame};
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
 use mio::{Events, Interest, Poll, Token, net::TcpListener};
@@ -94,7 +94,7 @@ impl Streams {
         &mut self,
         codec: &Codec,
         (to, address): (NodeId, SocketAddr),
-        frame: Frame,
+        frame: WireFrame,
         is_background: bool,
         now: Nanos,
     ) -> bool {

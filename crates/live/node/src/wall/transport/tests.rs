@@ -1,6 +1,6 @@
 //! The wire format against corrupt input, and transports on loopback against slow, dead and foreign peers.
 
-use super::frame::{Frame, PREFIX_BYTES};
+use super::frame::{PREFIX_BYTES, WireFrame};
 use super::stream::{MAX_CONNECTION_COUNT, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT};
 use super::*;
 use crate::wall::network::Stamp;
@@ -55,7 +55,7 @@ fn create_block() -> Message {
     Message::Announcement(Announcement::Block(Arc::new(Block::new_genesis(&create_config(), Digest([9; 32])))))
 }
 
-fn join_parts(frame: Frame) -> Vec<u8> {
+fn join_parts(frame: WireFrame) -> Vec<u8> {
     frame.0.concat()
 }
 
