@@ -51,6 +51,16 @@ The coverages are from 2,000 resamples of 150 seeds, with 10 validators and 500 
 | 0.3% `withhold-proof` | 91, 93, 94% | 99.6, 96, 95% | 1.2, 1.1, 1.05 times |
 | 2% against 1% `omit-proof` | 95, 95, 95% | 100, 99, 97% | 1.3, 1.3, 1.1 times |
 
+## Rare independent events
+
+The unobserved burst made the limit for no events eight times the exact one. Student's interval over three seeds doubled that for five events.
+
+The data alone cannot exclude bursts: with no event it says nothing, and three isolated events still allow a mean burst of 3.4 slots.
+So the scenario must give no cause for them, and the data must not contradict that. The interval is then Clopper and Pearson's, up to a rate of 1%.
+
+Its price is that it holds only for the networks that the seeds drew. A rate that varies between seeds is detected only if the variation exceeds that of the counts.
+A search promises a verdict for all seeds, so it keeps the wider interval.
+
 ## What remains
 
 The interval is conservative for a scheduled fault, which it cannot tell from a random burst.
