@@ -42,24 +42,30 @@ impl ChainSharer {
         let delay = DELAY_SLOTS + u64::from(layout.node.0 / 8) % DELAY_SLOTS;
         while let Some(directory) = directory
             && self.next_first_slot + CHAIN_FILE_SLOTS + delay <= tip_slot
+            && share_file(layout, directory, self.next_first_slot).unwrap_or(true)
         {
-            _ = share_file(layout, directory, self.next_first_slot);
             self.next_first_slot = self.next_first_slot + CHAIN_FILE_SLOTS;
         }
     }
 }
 
-fn share_file(layout: &Arc<Layout>, directory: &Path, first_slot: Slot) -> Result<()> {
-    let name = TableKind::Chain.format_file_name(first_slot);
-    let path = layout.directory.join(&name);
-    let (file, base_path) = (File::open(&path).add_context("open", &path)?, get_base_path(&path));
-    // A writer waits for the lock, and writes again if the file then has no name. An undo directory would keep one.
-    let link_count = file.lock().and_then(|()| file.metadata()).add_context("lock", &path)?.nlink();
-    if link_count != 1 || base_path.exists() {
-        return Ok(());
+/// Returns false if the file cannot be shared yet, because a rebuild still writes it or an undo directory has it.
+fn share_file(layout: &Arc<Layout>, directory: &Path, first_slot: Slot) -> Result<bool> {
+    let (name, mut table) = (TableKind::Chain.format_file_name(first_slot), Table::new(layout, TableKind::Chain));
+    let (path, slots) = (layout.directory.join(&name), Vec::from_iter((0..CHAIN_FILE_SLOTS).map(|it| first_slot + it)));
+    let base_path = get_base_path(&path);
+    if base_path.exists() {
+        return Ok(true);
     }
-    let (mut table, slots) = (Table::new(layout, TableKind::Chain), (0..CHAIN_FILE_SLOTS).map(|it| first_slot + it));
-    let values = slots.map(|slot| Ok((slot, table.read_contents(slot)?))).collect::<Result<Vec<_>>>()?;
+    if table.read_index(&slots)?.iter().zip(&slots).any(|(is_present, &slot)| !is_present && slot > Slot::GENESIS) {
+        return Ok(false);
+    }
+    let file = File::open(&path).add_context("open", &path)?;
+    // A writer waits for the lock, and writes again if the file then has no name.
+    if file.lock().and_then(|()| file.metadata()).add_context("lock", &path)?.nlink() != 1 {
+        return Ok(false);
+    }
+    let values = slots.into_iter().map(|slot| Ok((slot, table.read_contents(slot)?))).collect::<Result<Vec<_>>>()?;
 
     let shared_path = directory.join(format!("{name}-{}", layout.node.0 % GROUP_COUNT));
     if !shared_path.exists() {
@@ -75,7 +81,7 @@ fn share_file(layout: &Arc<Layout>, directory: &Path, first_slot: Slot) -> Resul
         Ok(if is_equal { Entry::InBase } else { Entry::new(table.get_seed(*slot), contents) })
     });
     let bytes = encode_file(entries.collect::<Result<Vec<_>>>()?.into_iter());
-    replace_file(&path, &bytes, Durability::Synced).add_context("replace", &path)
+    replace_file(&path, &bytes, Durability::Synced).add_context("replace", &path).map(|()| true)
 }
 
 /// Succeeds also if another node has created the base meanwhile.

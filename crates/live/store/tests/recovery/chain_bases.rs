@@ -94,3 +94,16 @@ fn damaged_base_is_a_hole_that_a_rebuild_fills_in_the_own_file() {
     group.write_store(64, 1);
     assert!(group.read_chain(64) == expected);
 }
+
+#[test]
+fn file_that_a_rebuild_has_not_completed_becomes_no_base() {
+    let group = Group::new();
+    let (mut store, directory) = (group.open_store(0), group.get_directory(0));
+    write_durably(&mut store, group.chain.chunks(1).map(|blocks| create_commit(&group.disk.config, blocks)));
+    let expected = group.read_chain(0);
+    fs::remove_file(directory.join(FILE_NAME)).unwrap();
+    group.open_files(0).restore_block(&expected[0]).unwrap();
+    write_durably(&mut store, [Write::Safety(SafetyState::default())]);
+    drop(store);
+    assert!(!directory.join(BASE_NAME).exists());
+}
