@@ -38,7 +38,9 @@ With [the template](node-template.md) and the guided schedule, the nodes of a st
 ## A replay had the highest peak
 
 Reading the code showed that a node copied its part of a checkpoint three times: from the socket, into the request, and into its state. Large values of a request now
-go through the mapping, and loading shares their allocations (`ReuseSharedValues`). The agent hashes each node's values once more for that. The gain was not measured by itself.
+go through the mapping, and loading shares their allocations (`ReuseSharedValues`). The agent hashes each node's values once more for that.
+With 150 validators and payloads of 2 MB, killing one node raised the private memory of the others from 0.8 MB to 8.5 and 8.9 MB in two runs. It now reaches 0.8 and 1.9 MB.
+The two builds also differ in other commits.
 
 ## The preflight
 
@@ -51,5 +53,7 @@ Peaks of the proportional anonymous and shared memory of all processes, sampled 
 | 16 MB, `whole` | 30, 4 | 6.35 | 2.32 | 0.66 | 1.10 | 0.50 | 0.05 |
 | 16 MB, `segmented` | 50, 4 | 3.99 | 1.98 | 0.76 | 0.74 | 0.40 | 0.08 |
 | Proofs of 4 MB | 100, 3 | 1.4 | 0.30 | 0.09 | 0.06 | 0.15 | 0.00 |
+
+With 200 validators and 40 builders, `gossip-overload` was cut off in slot 23 of 35. Its nodes then held 4.7 GB, of which a validator had 4.1 MB, and that was still rising.
 
 The earlier figures are those of [preflight.md](preflight.md). The wall clock has no mapping, and keeps the earlier estimate.

@@ -37,6 +37,8 @@ const SWITCH_PAYLOADS_PER_NODE: f64 = 5.0;
 const MAPPED_VALIDATOR_BASE_BYTES: f64 = 1.5e6;
 const MAPPED_SHARD_COUNT: f64 = 16.0;
 const MAPPED_REBUILT_PAYLOAD_COUNT: f64 = 2.5;
+/// Under overloaded gossip, some validators rebuild the payloads that they have missed.
+const OVERLOAD_PAYLOAD_COUNT: f64 = 0.5;
 /// The validators of a host that code a snapshot or rebuild a payload at one time. They release the memory afterwards.
 const CODING_VALIDATOR_COUNT: f64 = 64.0;
 /// What each host's guiding run holds for each node of the whole run.
@@ -119,6 +121,11 @@ impl MemoryEstimate {
         MemoryEstimate {
             validator_bytes: MAPPED_VALIDATOR_BASE_BYTES
                 + MAPPED_SHARD_COUNT * shard_bytes
+                + if config.gossip.mode == GossipMode::Segmented {
+                    0.0
+                } else {
+                    OVERLOAD_PAYLOAD_COUNT * payload_bytes
+                }
                 + if has_outages { MAPPED_REBUILT_PAYLOAD_COUNT * payload_bytes } else { 0.0 },
             builder_bytes: estimate.builder_bytes - in_flight_bytes,
             supervisor_bytes: estimate.supervisor_bytes
