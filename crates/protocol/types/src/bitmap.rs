@@ -64,7 +64,8 @@ impl Bitmap {
 
     /// Returns the members that are not in `other`.
     pub fn subtract(&self, other: &Bitmap) -> Bitmap {
-        self.iter().filter(|&node| !other.contains(node)).collect()
+        let other_words = other.words.iter().chain(std::iter::repeat(&0));
+        Bitmap::from_words(self.words.iter().zip(other_words).map(|(own, other)| own & !other).collect())
     }
 
     /// Returns whether every member is below `validator_count` and no word lies wholly beyond it.
