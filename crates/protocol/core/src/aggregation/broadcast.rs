@@ -164,6 +164,10 @@ impl Broadcast {
         let mut timeout = context.config.timing.relay_timeout;
         if matches!(self.announcement, Announcement::Proof(_)) {
             timeout += context.config.get_proof_transfer_time(context.node, message_count);
+        } else {
+            // Signer sets grow with the validators. A retry that queues behind the first attempt would only delay it.
+            let attempt_bytes = groups.groups.len() * self.announcement.get_wire_size(context.config);
+            timeout = timeout.max(2 * context.config.get_upload_time(context.node, attempt_bytes));
         }
         context.set_timer(context.now + timeout, Timer::Broadcast(self.id));
     }
