@@ -59,6 +59,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     if engine == Engine::Virtual {
         live.refuse_live_options()?;
         scenario.require_link_model()?;
+        slotsim_virtual::check_memory(&scenario)?;
         let run = NewRun::create(output.as_deref(), || create_directory("virtual".into()))?;
         let result =
             drive_virtual(threads.map(usize::from), |options| slotsim_virtual::run(&scenario, &run.directory, options));

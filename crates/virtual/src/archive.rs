@@ -3,48 +3,30 @@
 //! Disks share the storage of their chains as far as the chains are equal. That is only compression: an [`Archive`]
 //! reads back exactly what its own disk committed, also if no other disk did.
 
+use crate::chain_entries::{ChainEntries, ChainEntry};
 use rangemap::RangeSet;
-use slotsim_state::{ChunkedVec, Saveable};
+use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Blob, Block, ChainSegment, Config, CustodyChange, Fragment, NodeId, PayloadId, Slot, SnapshotCustody,
     SnapshotWrite,
 };
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-#[derive(Clone, PartialEq, Saveable)]
-struct SharedEntry {
-    block: Arc<Block>,
-    vote_certificate: Option<Arc<Aggregate>>,
-}
-
 /// At each height, the first block and the first vote certificate that a disk of one worker committed. Height 0 is
 /// the child of the genesis block.
-#[derive(Clone, Default, Saveable)]
+#[derive(Clone, Default, PartialEq, Saveable)]
 pub struct SharedChain {
-    entries: ChunkedVec<SharedEntry>,
+    pub entries: ChainEntries,
 }
 
 impl SharedChain {
-    /// Frees this chain's copies of the blocks and certificates at `heights` that `other` also holds.
-    pub fn deduplicate_entries(&mut self, other: &SharedChain, heights: Range<usize>) {
-        for height in heights {
-            let (Some(entry), Some(other)) = (self.entries.get_mut(height), other.entries.get(height)) else { return };
-            if entry.block == other.block {
-                entry.block = other.block.clone();
-            }
-            if entry.vote_certificate == other.vote_certificate {
-                entry.vote_certificate = other.vote_certificate.clone();
-            }
-        }
-    }
-
     /// Makes `target` valid for `archives`, which are all that use this chain. What any archive reads stays the same.
     pub fn merge_into(&mut self, target: &mut SharedChain, archives: &mut [&mut Archive]) {
-        for height in 0..self.entries.len().min(target.entries.len()) {
-            if self.entries[height] == target.entries[height] {
+        for height in self.entries.count_shared_entries(&target.entries)..self.entries.len().min(target.entries.len()) {
+            if self.entries.get_entry(height) == target.entries.get_entry(height) {
                 continue;
             }
-            let (entry, merged) = (self.edit_entry(height), target.edit_entry(height));
+            let (entry, merged) = (self.entries.edit_entry(height), target.entries.edit_entry(height));
             if entry.block != merged.block {
                 let block = std::mem::replace(&mut entry.block, merged.block.clone());
                 for archive in archives.iter_mut().filter(|archive| height < archive.length) {
@@ -63,11 +45,7 @@ impl SharedChain {
                 }
             }
         }
-        target.entries.extend(self.entries.iter().skip(target.entries.len()).cloned());
-    }
-
-    fn edit_entry(&mut self, height: usize) -> &mut SharedEntry {
-        self.entries.get_mut(height).expect("`height` is below the chain's length")
+        self.entries.iter_from(target.entries.len()).for_each(|entry| target.entries.push(entry.into_owned()));
     }
 
     pub fn get_length(&self) -> usize {
@@ -76,8 +54,9 @@ impl SharedChain {
 
     /// Returns the height of the block of `payload` if it is proven on this chain.
     pub fn find_proven_height(&self, payload: &PayloadId) -> Option<usize> {
-        let height = self.entries.partition_point(|entry| entry.block.slot < payload.slot);
-        is_proven(payload, &self.entries.get(height)?.block, &self.entries.get(height + 1)?.block).then_some(height)
+        let height = self.entries.count_blocks_below(payload.slot);
+        is_proven(payload, &self.entries.find_entry(height)?.block, &self.entries.find_entry(height + 1)?.block)
+            .then_some(height)
     }
 }
 
@@ -125,6 +104,12 @@ impl Archive {
         }
     }
 
+    /// Makes the disk hold all of `shared`.
+    pub fn adopt_chain(&mut self, shared: &SharedChain) {
+        self.length = shared.entries.len();
+        self.tip_slot = shared.entries.find_tip().map_or(Slot::GENESIS, |tip| tip.slot);
+    }
+
     fn edit_differences(&mut self) -> &mut Differences {
         Arc::make_mut(self.differences.get_or_insert_default())
     }
@@ -135,17 +120,20 @@ impl Archive {
             let height = self.length;
             (self.length, self.tip_slot) = (height + 1, block.slot);
             if height == shared.entries.len() {
-                shared.entries.push(SharedEntry { block: block.clone(), vote_certificate: None });
+                shared.entries.push(ChainEntry { block: block.clone(), vote_certificate: None });
             }
-            let entry = shared.edit_entry(height);
-            if entry.block != *block {
+            if shared.entries.get_entry(height).block != *block {
                 self.edit_differences().blocks.insert(height, block.clone());
             }
             match segment.vote_certificate.as_ref().filter(|_| index + 1 == segment.blocks.len()) {
                 None => self.edit_differences().uncertified_heights.insert(height..height + 1),
                 Some(certificate) => {
-                    if entry.vote_certificate.get_or_insert_with(|| certificate.clone()) != certificate {
-                        self.edit_differences().vote_certificates.insert(height, certificate.clone());
+                    match shared.entries.get_entry(height).vote_certificate.as_ref().map(|known| known == certificate) {
+                        None => shared.entries.edit_entry(height).vote_certificate = Some(certificate.clone()),
+                        Some(true) => {}
+                        Some(false) => {
+                            drop(self.edit_differences().vote_certificates.insert(height, certificate.clone()))
+                        }
                     }
                 }
             }
@@ -233,22 +221,25 @@ impl Archive {
         tip
     }
 
-    fn get_block<'a>(&'a self, shared: &'a SharedChain, height: usize) -> Option<&'a Arc<Block>> {
+    fn get_block(&self, shared: &SharedChain, height: usize) -> Option<Arc<Block>> {
         let differing_block = self.differences.as_ref().and_then(|differences| differences.blocks.get(&height));
-        (height < self.length).then(|| differing_block.unwrap_or(&shared.entries[height].block))
+        (height < self.length).then(|| differing_block.unwrap_or(&shared.entries.get_entry(height).block).clone())
     }
 
-    fn get_vote_certificate<'a>(&'a self, shared: &'a SharedChain, height: usize) -> Option<&'a Arc<Aggregate>> {
-        let shared_certificate = shared.entries[height].vote_certificate.as_ref();
+    fn get_vote_certificate(&self, shared: &SharedChain, height: usize) -> Option<Arc<Aggregate>> {
+        let shared_certificate = shared.entries.get_entry(height).vote_certificate.clone();
         match &self.differences {
             Some(differences) if differences.uncertified_heights.contains(&height) => None,
-            Some(differences) => differences.vote_certificates.get(&height).or(shared_certificate),
+            Some(differences) => differences.vote_certificates.get(&height).cloned().or(shared_certificate),
             None => shared_certificate,
         }
     }
 
     /// Returns the number of blocks whose slot is below `slot`.
     pub fn count_blocks_below(&self, shared: &SharedChain, slot: Slot) -> usize {
+        if self.differences.as_ref().is_none_or(|differences| differences.blocks.is_empty()) {
+            return shared.entries.count_blocks_below(slot).min(self.length);
+        }
         let (mut low, mut high) = (0, self.length);
         while low < high {
             let middle = low.midpoint(high);
@@ -281,9 +272,9 @@ impl Archive {
     ) -> Option<ChainSegment> {
         let child = self.get_block(shared, heights.end);
         (!heights.is_empty()).then(|| ChainSegment {
-            blocks: heights.clone().filter_map(|height| self.get_block(shared, height).cloned()).collect(),
-            prevote_certificate: child.map_or(tip_certificate, |child| &child.parent_certificate).clone(),
-            vote_certificate: heights.rev().find_map(|height| self.get_vote_certificate(shared, height)).cloned(),
+            blocks: heights.clone().filter_map(|height| self.get_block(shared, height)).collect(),
+            prevote_certificate: child.as_ref().map_or(tip_certificate, |child| &child.parent_certificate).clone(),
+            vote_certificate: heights.rev().find_map(|height| self.get_vote_certificate(shared, height)),
         })
     }
 

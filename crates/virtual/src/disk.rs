@@ -21,8 +21,8 @@ pub struct DiskContents {
 pub struct DiskImage {
     archive: Archive,
     tip_certificate: Option<Arc<Aggregate>>,
-    unsynced_commit: Option<ChainSegment>,
-    working_shards: smallvec::SmallVec<[Fragment; 2]>,
+    unsynced_commit: Option<Box<ChainSegment>>,
+    working_shards: smallvec::SmallVec<[Fragment; 1]>,
 }
 
 impl DiskContents {
@@ -141,7 +141,7 @@ impl DiskContents {
         DiskImage {
             archive: self.archive.clone(),
             tip_certificate: self.get_tip_certificate().cloned(),
-            unsynced_commit: journal.find_unsynced_commit().cloned(),
+            unsynced_commit: journal.find_unsynced_commit().cloned().map(Box::new),
             working_shards: self.working_set.shards.iter().cloned().collect(),
         }
     }
@@ -151,7 +151,7 @@ impl DiskImage {
     pub fn read_chain(&self, shared: &SharedChain, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
         let synced =
             self.tip_certificate.as_ref().and_then(|tip| self.archive.read_chain(shared, after_slot, limit, tip));
-        append_commit(synced, self.unsynced_commit.as_ref(), after_slot, limit)
+        append_commit(synced, self.unsynced_commit.as_deref(), after_slot, limit)
     }
 
     pub fn get_certified_snapshot(&self) -> Option<PayloadId> {

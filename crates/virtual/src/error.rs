@@ -18,6 +18,12 @@ pub enum Error {
     File { path: PathBuf, source: std::io::Error },
     #[error("cannot set up the nodes: {0}")]
     Setup(String),
+    #[error(
+        "the run needs about {:.1} GB of memory, and this host has {:.1} GB; {remedy}",
+        *.needed_bytes as f64 / 1e9,
+        *.total_bytes as f64 / 1e9
+    )]
+    Memory { needed_bytes: u64, total_bytes: u64, remedy: &'static str },
     #[error("interrupted during the pilot runs that calibrate the bids")]
     Interrupted,
     #[error("cannot resume {}: the run is already complete", .0.display())]

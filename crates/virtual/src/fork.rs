@@ -1,8 +1,8 @@
 //! Runs that start from a checkpoint of another run.
 
 use crate::{
-    RunOptions, checkpoint_files::open_checkpoints, create_setup, error::Result, read_scenario_with_inputs, run,
-    simulation::simulate, state::StateHeader,
+    RunOptions, checkpoint_files::open_checkpoints, create_setup, error::Result, node_states::StateHeader,
+    read_scenario_with_inputs, run, simulation::simulate,
 };
 use slotsim_checkpoint::Checkpoint;
 use slotsim_results::{Recorder, RunDirectory, Summary};

@@ -58,7 +58,7 @@ pub fn run_guide(
     let mut run = GuidingRun { setup, worker, next_slot, orders: vec![NodeOrder::default(); config.get_node_count()] };
     match start {
         Some(start) => run.load_state(&start.state)?,
-        None => run.worker.boot_machines(&placement.workers[0]),
+        None => run.worker.boot_machines(&placement.workers[0], next_slot),
     }
     loop {
         run.run_slot();

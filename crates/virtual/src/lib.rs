@@ -12,6 +12,7 @@
 
 mod archive;
 mod audit;
+mod chain_entries;
 mod checkpoint_files;
 mod checkpoint_timer;
 mod disk;
@@ -21,6 +22,8 @@ mod fork;
 mod governor;
 mod guiding_run;
 mod input_log;
+mod memory;
+mod node_states;
 mod parallel;
 mod pilots;
 mod placement;
@@ -28,6 +31,7 @@ mod queue;
 mod replicas;
 mod resume;
 mod schedule;
+mod segments;
 mod setup;
 mod simulation;
 mod slab;
@@ -41,6 +45,7 @@ pub use error::{Error, Result};
 pub use fork::{fork, replay_with_trace};
 pub use guiding_run::{GuideState, GuidingRun, NodeOrder, run_guide};
 pub use input_log::apply_input_log;
+pub use memory::check_memory;
 pub use pilots::calibrate_bids;
 pub use resume::{EarlierResults, ResumeOutcome, resume};
 pub use setup::NodeWrapper;
@@ -96,6 +101,7 @@ pub struct RunOutcome {
 
 /// Runs `scenario` and writes its results into `directory`, which was created with [`ENGINE_NAME`].
 pub fn run(scenario: &Scenario, directory: &RunDirectory, mut options: RunOptions) -> Result<Summary> {
+    check_memory(scenario)?;
     let setup = create_initial_setup(scenario, &mut options)?;
     let recorder = Recorder::create(directory, setup.create_recorder_options())?;
     Ok(simulation::simulate(&setup, recorder, Some(directory), None, options)?.summary)

@@ -20,9 +20,9 @@ pub struct Setup {
     pub faults: Arc<FaultSchedule>,
     /// The first slot that is never simulated.
     pub end_slot: Slot,
-    protocol: Arc<Protocol>,
+    pub protocol: Arc<Protocol>,
     shared_faults: SharedFaultSchedule,
-    node_wrapper: Option<NodeWrapper>,
+    pub node_wrapper: Option<NodeWrapper>,
 }
 
 impl Setup {

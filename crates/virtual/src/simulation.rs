@@ -2,22 +2,29 @@
 
 use crate::{
     RunOptions, RunOutcome,
-    checkpoint_files::spawn_writer,
+    checkpoint_files::{WriteRequest, spawn_writer},
     checkpoint_timer::{CheckpointSchedule, CheckpointTimer},
     error::Result,
     exchange::MAX_WORKER_COUNT,
     governor::ThreadGovernor,
+    node_states::{NodeStates, StateHeader},
     parallel,
     placement::Placement,
+    segments::{SegmentCounts, SegmentPlan, run_segments},
     setup::Setup,
-    state::{StateHeader, load_run, save_run},
+    state::{load_run, save_run},
     supervisor::{Supervisor, Usage},
     worker::{Observer, Worker},
 };
 use slotsim_results::{EngineReport, Recorder, RunDirectory};
 use slotsim_state::SavedState;
 use slotsim_types::Slot;
-use std::{ops::ControlFlow, thread, time::Instant};
+use std::{
+    ops::ControlFlow,
+    sync::{Arc, mpsc::SyncSender},
+    thread,
+    time::Instant,
+};
 
 /// By default a worker thread gets at least this many nodes. With fewer, synchronization costs more than it gains.
 const MIN_NODES_PER_WORKER: usize = 64;
@@ -43,56 +50,84 @@ pub fn simulate(
     let thread_count = if options.observer.is_some() { Some(1) } else { options.thread_count };
     let placement =
         Placement::new(&setup.model.topology, choose_worker_count(thread_count, setup.model.config.get_node_count()));
+    let first_slot = start.as_ref().map(StateHeader::read_from).transpose()?.map_or(Slot::GENESIS, |it| it.next_slot);
+    let plan = SegmentPlan::new(setup, first_slot, thread_count.unwrap_or_else(get_core_count))
+        .filter(|_| !matches!(options.checkpoints, CheckpointSchedule::Slots(_)));
+    // Without that file, the old blocks stay in memory.
+    let spill_file = directory.and_then(|directory| tempfile::tempfile_in(directory.get_path()).ok());
     let directory = directory.filter(|_| options.checkpoints != CheckpointSchedule::Never);
-    let mut supervisor = Supervisor::new(setup, &placement, recorder, CheckpointTimer::new(options.checkpoints));
+    let (timer, has_threads) =
+        (CheckpointTimer::new(options.checkpoints), placement.workers.len() > 1 || plan.is_some());
+    let mut supervisor = Supervisor::new(setup, &placement, recorder, timer, has_threads);
     supervisor.on_progress = options.on_progress.map(|on_progress| on_progress as _);
     supervisor.interrupt = options.interrupt;
     if start.is_some() {
         // The state may be from another directory.
         supervisor.checkpoint_timer.expire_deadline();
     }
-    let mut workers = create_workers(&mut supervisor, start, options.observer.map(|observer| observer as _))?;
-    let mut governor = ThreadGovernor::new(workers.len().min(get_core_count()));
+    let mut nodes = start.map(|state| load_run(state, &mut supervisor)).transpose()?;
     thread::scope(|scope| {
-        let writer = directory.map(|directory| spawn_writer(scope, directory, supervisor.next_slot)).transpose()?;
+        let writer = directory.map(|directory| spawn_writer(scope, directory, first_slot)).transpose()?;
+        let mut segment_counts = None;
+        if let Some(plan) = &plan {
+            let outcome = run_segments(plan, &mut supervisor, nodes.take(), |supervisor, nodes| {
+                let Some(writer) = &writer else { return Ok(()) };
+                send_checkpoint(writer, supervisor, save_run(supervisor, nodes))
+            })?;
+            segment_counts = Some(outcome.counts);
+            if outcome.nodes.is_none() {
+                return finish_run(supervisor, segment_counts);
+            }
+            nodes = outcome.nodes;
+            supervisor.replace_workers(&placement);
+        }
+        supervisor.spill_file = spill_file.map(Arc::new);
+        let mut workers = create_workers(&supervisor, nodes, options.observer.map(|observer| observer as _))?;
+        let mut governor = ThreadGovernor::new(workers.len().min(get_core_count()));
         while run_to_checkpoint(&mut workers, &mut governor, &mut supervisor)?.is_continue() {
             // After the final slot, several workers return at each slot.
             if !supervisor.checkpoint_timer.is_due_at(supervisor.next_slot) {
                 continue;
             }
             let started_at = Instant::now();
-            let state = save_run(&supervisor, &mut workers);
+            let state = save_run(&supervisor, &NodeStates::save_from(&mut workers, &placement, supervisor.next_slot));
             supervisor.checkpoint_timer.record_save(started_at.elapsed());
             if let Some(writer) = &writer {
-                let request = (supervisor.next_slot, state, supervisor.recorder.list_file_lengths()?);
-                writer.send(request).expect("the checkpoint writer panicked");
+                send_checkpoint(writer, &mut supervisor, state)?;
             } else {
                 supervisor.recorder = Recorder::new_in_memory(setup.create_recorder_options());
-                workers = create_workers(&mut supervisor, Some(state), workers[0].engine.observer.take())?;
+                let nodes = load_run(state, &mut supervisor)?;
+                workers = create_workers(&supervisor, Some(nodes), workers[0].engine.observer.take())?;
             }
         }
-        finish_run(supervisor)
+        finish_run(supervisor, segment_counts)
     })
 }
 
+fn send_checkpoint(writer: &SyncSender<WriteRequest>, supervisor: &mut Supervisor, state: SavedState) -> Result<()> {
+    let request = (supervisor.next_slot, state, supervisor.recorder.list_file_lengths()?);
+    writer.send(request).expect("the checkpoint writer panicked");
+    Ok(())
+}
+
+/// Returns workers that continue from `nodes`, or else start at time 0.
 fn create_workers<'a>(
-    supervisor: &mut Supervisor<'a>,
-    start: Option<SavedState>,
+    supervisor: &Supervisor<'a>,
+    nodes: Option<NodeStates>,
     mut observer: Option<Observer<'a>>,
 ) -> Result<Vec<Worker<'a>>> {
-    let (setup, placement) = (supervisor.setup, supervisor.image.placement);
-    let slot = start.as_ref().map(StateHeader::read_from).transpose()?.map_or(Slot::GENESIS, |header| header.next_slot);
+    let (setup, placement, slot) = (supervisor.setup, supervisor.image.placement, supervisor.next_slot);
     let mut workers: Vec<Worker> = (0..placement.workers.len())
         .map(|index| Worker::new(setup, placement, index, slot, supervisor.create_collector(), observer.take()))
         .collect();
-    match start {
-        Some(state) => load_run(&state, supervisor, &mut workers)?,
-        None => workers.iter_mut().zip(&placement.workers).for_each(|(worker, nodes)| worker.boot_machines(nodes)),
+    match nodes {
+        Some(nodes) => nodes.load_into(&mut workers, setup, placement, None)?,
+        None => workers.iter_mut().zip(&placement.workers).for_each(|(worker, ids)| worker.boot_machines(ids, slot)),
     }
     Ok(workers)
 }
 
-fn finish_run(mut supervisor: Supervisor) -> Result<RunOutcome> {
+fn finish_run(mut supervisor: Supervisor, segment_counts: Option<SegmentCounts>) -> Result<RunOutcome> {
     let (placement, simulated_slot_count) = (supervisor.image.placement, supervisor.next_slot.0 as f64);
     let (Usage { event_count, wall_time, cpu_time }, worker_count) =
         (supervisor.measure_usage(), placement.workers.len());
@@ -107,6 +142,10 @@ fn finish_run(mut supervisor: Supervisor) -> Result<RunOutcome> {
     report.figures.insert("worker_count".into(), worker_count.into());
     if worker_count > 1 {
         report.figures.insert("lookahead_ms".into(), (placement.lookahead as f64 / 1e6).into());
+    }
+    if let Some(SegmentCounts { accepted, rejected }) = segment_counts {
+        report.figures.insert("accepted_segment_count".into(), accepted.into());
+        report.figures.insert("rejected_segment_count".into(), rejected.into());
     }
     supervisor.recorder.discard_pending_inputs();
     let (summary, rows) = supervisor.recorder.finish_with_rows([], &mut supervisor.image, report)?;
@@ -128,8 +167,7 @@ fn run_to_checkpoint(
     let [worker] = workers else { return parallel::run_workers(workers, governor, supervisor) };
     loop {
         let slot = supervisor.next_slot;
-        worker.run_until(supervisor.setup.model.config.get_slot_start(slot + 1));
-        worker.finish_slot(slot);
+        worker.run_slot(slot);
         worker.fill_image(slot, &mut supervisor.image.workers[0]);
         let flow = supervisor.check_slot([&mut worker.engine.collector])?;
         if flow.is_break() || supervisor.checkpoint_timer.is_due_at(slot + 1) {

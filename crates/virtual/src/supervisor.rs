@@ -8,8 +8,12 @@ use slotsim_results::{EventCollector, Recorder};
 use slotsim_state::Saveable;
 use slotsim_types::{Slot, Status};
 use std::{
+    fs::File,
     ops::ControlFlow,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -24,12 +28,16 @@ pub struct Supervisor<'a> {
     pub checkpoint_timer: CheckpointTimer,
     pub on_progress: Option<&'a mut dyn FnMut(RunProgress)>,
     pub interrupt: Option<&'a AtomicBool>,
+    /// An unnamed file for the old blocks.
+    pub spill_file: Option<Arc<File>>,
     /// See [`crate::RunOutcome::statuses`].
     pub statuses: Vec<Vec<Option<Status>>>,
     /// The usage when the workers were created, and the clocks at that time.
     start_usage: Usage,
     started_at: Instant,
     start_cpu_time: Duration,
+    /// A run on one thread may share its process with other runs.
+    has_threads: bool,
 }
 
 /// What the slots so far have cost, in whichever process they ran.
@@ -46,6 +54,7 @@ impl<'a> Supervisor<'a> {
         placement: &'a Placement,
         recorder: Recorder,
         checkpoint_timer: CheckpointTimer,
+        has_threads: bool,
     ) -> Self {
         Supervisor {
             setup,
@@ -55,10 +64,12 @@ impl<'a> Supervisor<'a> {
             checkpoint_timer,
             on_progress: None,
             interrupt: None,
+            spill_file: None,
             statuses: Vec::new(),
             start_usage: Usage::default(),
             started_at: Instant::now(),
-            start_cpu_time: read_cpu_time(placement),
+            start_cpu_time: read_cpu_time(has_threads),
+            has_threads,
         }
     }
 
@@ -74,7 +85,7 @@ impl<'a> Supervisor<'a> {
         let slot = self.next_slot;
         self.next_slot = slot + 1;
         self.recorder.advance(collectors, self.setup.model.config.get_slot_start(self.next_slot), &mut self.image)?;
-        self.image.deduplicate_chains();
+        self.image.release_old_blocks(self.spill_file.as_ref());
         if slot.0 >= self.setup.model.slot_count {
             self.statuses.push(self.image.list_statuses());
             self.statuses.drain(..self.statuses.len().saturating_sub(MAX_STATUS_SLOT_COUNT));
@@ -100,21 +111,23 @@ impl<'a> Supervisor<'a> {
         Usage {
             event_count: event_count + self.image.workers.iter().map(|worker| worker.event_count).sum::<u64>(),
             wall_time: wall_time + self.started_at.elapsed(),
-            cpu_time: cpu_time + read_cpu_time(self.image.placement) - self.start_cpu_time,
+            cpu_time: cpu_time + read_cpu_time(self.has_threads) - self.start_cpu_time,
         }
+    }
+
+    /// Continues with new workers that have `placement`.
+    pub fn replace_workers(&mut self, placement: &'a Placement) {
+        self.set_usage(self.measure_usage());
+        self.image = ClusterImage::new(placement);
     }
 
     /// Counts from `usage` on, with new workers.
     pub fn set_usage(&mut self, usage: Usage) {
         (self.start_usage, self.started_at) = (usage, Instant::now());
-        self.start_cpu_time = read_cpu_time(self.image.placement);
+        self.start_cpu_time = read_cpu_time(self.has_threads);
     }
 }
 
-/// A run with one worker may share its process with other runs.
-fn read_cpu_time(placement: &Placement) -> Duration {
-    match placement.workers.len() {
-        1 => cpu_time::ThreadTime::now().as_duration(),
-        _ => cpu_time::ProcessTime::now().as_duration(),
-    }
+fn read_cpu_time(has_threads: bool) -> Duration {
+    if has_threads { cpu_time::ProcessTime::now().as_duration() } else { cpu_time::ThreadTime::now().as_duration() }
 }

@@ -7,13 +7,8 @@ mod state;
 pub use engine::Observer;
 
 use crate::{
-    audit::{NodeImage, WorkerImage},
-    disk::DiskContents,
-    placement::Placement,
-    queue::WindowLength,
-    replicas::Replicas,
-    schedule::Outbox,
-    setup::Setup,
+    archive::SharedChain, audit::WorkerImage, disk::DiskContents, placement::Placement, queue::WindowLength,
+    replicas::Replicas, schedule::Outbox, setup::Setup,
 };
 use engine::WorkerEngine;
 use slotsim_machine::{Engine, EventKind, Machine, fill_input, iter_retrieval_events};
@@ -52,19 +47,26 @@ impl<'a> Worker<'a> {
         Worker { setup, window_lengths, machines: Vec::new(), engine, replicas, event_count: 0 }
     }
 
-    /// Starts the machines of `nodes` at time 0.
-    pub fn boot_machines(&mut self, nodes: &[NodeId]) {
+    /// Starts the machines of `nodes` in their genesis state, at the start of `slot`.
+    pub fn boot_machines(&mut self, nodes: &[NodeId], slot: Slot) {
         let (setup, engine) = (self.setup, &mut self.engine);
+        let time = setup.model.config.get_slot_start(slot);
         let create_machine = |&id: &NodeId| {
             // The node and its disk are allocated together, so that they share memory pages.
             let process = setup.create_node(id);
             let mut machine =
                 Machine::new(id, setup.scenario.get_clock_skew(id), DiskContents::new(&setup.model.config, id));
-            engine.queue_local_event(machine.boot(&setup.model, &setup.faults, process, 0, false));
+            engine.queue_local_event(machine.boot(&setup.model, &setup.faults, process, time, false));
             machine
         };
         self.machines = nodes.iter().map(create_machine).collect();
-        self.engine.load_fault_actions(0);
+        self.engine.load_fault_actions(time);
+    }
+
+    /// Makes every disk hold all of `chain`.
+    pub fn replace_chain(&mut self, chain: SharedChain) {
+        self.machines.iter_mut().for_each(|machine| machine.disk.contents.archive.adopt_chain(&chain));
+        *self.engine.chain.lock() = chain;
     }
 
     pub fn find_max_busy_time(&self) -> Nanos {
@@ -121,6 +123,12 @@ impl<'a> Worker<'a> {
         iter_retrieval_events(config, slot + 1).for_each(|event| engine.queue_local_event(event));
     }
 
+    /// Handles all events of `slot`, if this is the only worker.
+    pub fn run_slot(&mut self, slot: Slot) {
+        self.run_until(self.setup.model.config.get_slot_start(slot + 1));
+        self.finish_slot(slot);
+    }
+
     /// Copies the nodes' state at the end of `slot` to `image`.
     pub fn fill_image(&self, slot: Slot, image: &mut WorkerImage) {
         let config = &*self.setup.model.config;
@@ -128,12 +136,12 @@ impl<'a> Worker<'a> {
         image.event_count = self.event_count;
         let needs_status = slot.0 >= self.setup.model.slot_count;
         let machines = self.machines.iter().take_while(|_| needs_status);
-        let request_time = machines.filter_map(Machine::find_unanswered_retrieval_time).min();
+        let request_time = machines.clone().filter_map(Machine::find_unanswered_retrieval_time).min();
         image.unanswered_request_slot = request_time.map(|time| config.get_slot_at(time));
-        image.nodes.clear();
-        image.nodes.extend(self.machines.iter().map(|machine| NodeImage {
-            disk: machine.disk.contents.create_image(&machine.disk.journal),
-            status: machine.process.as_ref().filter(|_| needs_status).map(|process| process.get_status()),
-        }));
+        image.disks.clear();
+        image
+            .disks
+            .extend(self.machines.iter().map(|machine| machine.disk.contents.create_image(&machine.disk.journal)));
+        image.statuses = machines.map(|machine| machine.process.as_ref().map(|process| process.get_status())).collect();
     }
 }

@@ -84,6 +84,14 @@ impl ModelledBackend {
         compute_checksum(mix_bits(key), &statement.block.id) | 1
     }
 
+    /// Turns the `signature` of `signer_count` validators into their signature of `statement`.
+    pub fn replace_statement(&self, signature: &mut BlsSignature, statement: &Statement, signer_count: usize) {
+        if let Some(sums) = SignatureSums::decode(signature).filter(|sums| sums.signer_sum != 0) {
+            let statement_sum = self.get_statement_tag(statement).wrapping_mul(signer_count as u64);
+            *signature = SignatureSums { statement_sum, ..sums }.encode();
+        }
+    }
+
     fn is_modelled_fragment(&self, fragment: &Fragment) -> bool {
         fragment.data.0.is_empty() && fragment.payload.length <= self.config.get_max_coded_bytes()
     }

@@ -13,6 +13,7 @@ const BLOCK_LENGTH: usize = 8;
 pub(crate) struct Calendar {
     intervals: Vec<Interval>,
     /// The index that [`Calendar::find_start`] found last, which the next reservation mostly needs.
+    #[saveable(cache)]
     found_index: Cell<usize>,
 }
 

@@ -17,6 +17,7 @@ pub(crate) type ConnectionKey = (NodeId, u32);
 pub(crate) struct ConnectionTable {
     entries: Vec<Entry>,
     /// The index after that of the entry used last, or 0 after the last entry.
+    #[saveable(cache)]
     next_index: usize,
     indices: FxHashMap<ConnectionKey, u32>,
 }
@@ -51,13 +52,23 @@ impl ConnectionTable {
         &mut self.entries[index].connection
     }
 
+    /// Forgets the order of first use.
+    pub fn sort_entries(&mut self) {
+        self.entries.sort_unstable_by_key(|entry| entry.key);
+        self.rebuild_indices();
+    }
+
     pub fn retain(&mut self, mut is_retained: impl FnMut(ConnectionKey, &mut Connection) -> bool) {
         let previous_count = self.entries.len();
         self.entries.retain_mut(|entry| is_retained(entry.key, &mut entry.connection));
         if self.entries.len() < previous_count {
-            self.indices.clear();
-            self.indices.extend(self.entries.iter().map(|entry| entry.key).zip(0..));
+            self.rebuild_indices();
         }
+    }
+
+    fn rebuild_indices(&mut self) {
+        self.indices.clear();
+        self.indices.extend(self.entries.iter().map(|entry| entry.key).zip(0..));
     }
 }
 

@@ -104,6 +104,12 @@ impl Uplink {
         Uplink { node, backlog: Backlog::EMPTY, counters, tcp_finish: Nanos::MIN, tcp: Box::default() }
     }
 
+    /// Forgets the transmissions and the connections that no message from `now` on depends on.
+    pub fn expire_history(&mut self, topology: &Topology, now: Nanos) {
+        self.tcp_finish = self.tcp_finish.max(now);
+        self.tcp.expire_history(topology, now);
+    }
+
     /// Returns the number of connections whose state is in memory.
     pub fn get_connection_count(&self) -> usize {
         self.tcp.get_connection_count()

@@ -98,6 +98,13 @@ impl TcpSender {
         calendar.is_active(now).then(|| calendar.reserve_time(ready_at, duration))
     }
 
+    pub fn expire_history(&mut self, topology: &Topology, now: Nanos) {
+        self.calendars.iter_mut().for_each(|calendar| calendar.remove_expired(now));
+        self.remove_idle_connections(topology, now);
+        self.connections.sort_entries();
+        self.overtaking_finish = self.overtaking_finish.max(now);
+    }
+
     /// Makes the calendar of `level` valid from `now`.
     #[inline]
     fn update_calendar(&mut self, level: usize, now: Nanos, control_finish: Nanos) {

@@ -65,6 +65,12 @@ impl Journal {
         unsynced_writes.into_iter().take(flush_targets.back().map_or(0, |count| count - synced_count) as usize)
     }
 
+    /// Counts the writes from the first unsynced one.
+    pub(crate) fn restart_counts(&mut self) {
+        let synced_count = std::mem::take(&mut self.synced_count);
+        self.flush_targets.iter_mut().for_each(|target| *target -= synced_count);
+    }
+
     pub fn find_unsynced_commit(&self) -> Option<&ChainSegment> {
         self.unsynced_writes.iter().find_map(|write| match write {
             Write::Commit(segment) => Some(segment),

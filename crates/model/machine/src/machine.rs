@@ -129,11 +129,24 @@ impl<C> Machine<C> {
         let id = self.id;
         self.process = Some(process);
         (self.busy_until, self.min_crash_time) = (time, time);
-        // Messages of the previous process may be in flight, so each start counts from another value.
-        self.event_counter = derive_random(model.config.seed, "event-order", &[id.0.into()])
-            .wrapping_add(model.config.get_time_counter(time).wrapping_mul(EVENT_COUNTER_STRIDE));
+        self.restart_event_counter(&model.config, time);
         self.apply_local_faults(model, faults, time);
         (self.downlink, self.uplink) = (Downlink::new(id), Uplink::new(id));
+    }
+
+    /// Earlier events may be pending, so each `time` counts from another value.
+    fn restart_event_counter(&mut self, config: &Config, time: Nanos) {
+        self.event_counter = derive_random(config.seed, "event-order", &[self.id.0.into()])
+            .wrapping_add(config.get_time_counter(time).wrapping_mul(EVENT_COUNTER_STRIDE));
+    }
+
+    /// The machine's part of a [`slotsim_types::Expiry`] at `time`.
+    #[cold]
+    pub(crate) fn expire_history(&mut self, model: &Model, time: Nanos) {
+        self.restart_event_counter(&model.config, time);
+        self.uplink.expire_history(&model.topology, time);
+        self.disk.journal.restart_counts();
+        self.cold.background_finish_time = self.cold.background_finish_time.max(time);
     }
 
     /// Replaces [`Machine::boot`] for a node that a crash or a failed write holds down at `time`. The end of that fault starts it.

@@ -11,7 +11,7 @@ use crate::event::{EventClass, EventKind, fill_input};
 use crate::machine::{Machine, ProverJob};
 use crate::model::Model;
 use slotsim_results::Measurement;
-use slotsim_types::{BackgroundResult, BlockRef, Context, Input, Nanos};
+use slotsim_types::{BackgroundResult, BlockRef, Context, Expiry, Input, Nanos, Timer};
 
 struct Step<'a, E: Engine> {
     machine: &'a mut Machine<E::Contents>,
@@ -99,6 +99,10 @@ impl<E: Engine> Step<'_, E> {
                     true
                 }
                 Input::ProofComputed(block) => self.finish_proof(block)?,
+                Input::Timer(Timer::Deadline(slot)) if Expiry::find(slot).is_some() => {
+                    machine.expire_history(self.model, self.now);
+                    true
+                }
                 Input::Timer(timer) => machine.process.as_ref().is_some_and(|node| !node.is_timer_obsolete(timer)),
                 _ => true,
             },

@@ -15,7 +15,8 @@ use slotsim_types::{
 use slotsim_values::error::{SettingError, SettingResult, check_range, find_name};
 use slotsim_values::units::{Duration, Share, Size, SlotTime};
 
-const MAX_VALIDATOR_COUNT: u32 = 30_000;
+const MAX_VALIDATOR_COUNT: u32 = 100_000;
+const MAX_SHARD_MESSAGE_LIMIT: u32 = 30_000;
 const MAX_BUILDER_COUNT: u32 = 1_000;
 const MAX_PAYLOAD_SIZE: Size = Size(16_000_000);
 
@@ -84,7 +85,9 @@ pub(crate) fn resolve_config(settings: &Settings, voting_rules: &[&str]) -> Sett
     config.relay_count = check_range("protocol.relay_count", protocol.relay_count, 1..=16)?;
     config.shard_message_limit = protocol
         .shard_message_limit
-        .map(|limit| check_range("protocol.shard_message_limit", limit, MIN_SHARD_MESSAGE_LIMIT..=MAX_VALIDATOR_COUNT))
+        .map(|limit| {
+            check_range("protocol.shard_message_limit", limit, MIN_SHARD_MESSAGE_LIMIT..=MAX_SHARD_MESSAGE_LIMIT)
+        })
         .transpose()?;
     crate::coding::apply_coding(&mut config, protocol).map_err(|error| error.prefix_key("protocol"))?;
     config.custody_retention_slots = protocol

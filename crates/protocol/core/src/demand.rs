@@ -7,7 +7,7 @@ use crate::chain::Chain;
 use crate::periodic_timer::set_periodic_timer;
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Context, Message, Nanos, Slot, Timer};
+use slotsim_types::{Context, Expiry, Message, Nanos, Slot, Timer};
 
 /// The previous, the current and the next slot, as far as their observations have been requested.
 #[derive(Default, Saveable)]
@@ -22,6 +22,10 @@ impl RequestedSlots {
 
     pub fn contains(&self, slot: Slot) -> bool {
         self.0.contains(&slot)
+    }
+
+    pub fn expire_history(&mut self, expiry: Expiry) {
+        self.0.iter_mut().for_each(|slot| expiry.reset_slot(slot));
     }
 }
 

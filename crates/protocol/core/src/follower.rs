@@ -12,7 +12,7 @@ use slotsim_gossip::{Completion, PayloadGossip};
 use slotsim_spec::recovery;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Announcement, Context, Event, Input, Message, Nanos, NodeId, Output, Read, ReadPurpose, ReadResult, Slot,
+    Announcement, Context, Event, Expiry, Input, Message, Nanos, NodeId, Output, Read, ReadPurpose, ReadResult, Slot,
     StatementKind, Status, StoredState, Timer,
 };
 use std::sync::Arc;
@@ -297,5 +297,11 @@ impl Follower {
             Message::Shard(shard) => self.payloads.handle_shard(context, from, &shard),
             _ => {}
         }
+    }
+
+    pub fn expire_history(&mut self, context: &Context, expiry: Expiry) {
+        self.chain.expire_history(context, expiry);
+        self.payloads.expire_history(expiry);
+        self.requested_observations.expire_history(expiry);
     }
 }

@@ -26,6 +26,7 @@ pub mod testing;
 mod uploads;
 mod validator;
 
+pub use builder::OpenSnapshots;
 pub use payloads::scheduler::{CollectionResult, RequestPolicy, ShardRequest, ShardResponse, ShardScheduler};
 pub use protocol::{ConfigError, Protocol};
 pub use slotsim_spec::voting;

@@ -110,6 +110,12 @@ impl UploadQueue {
         }
         self.burst_start + self.burst_duration
     }
+
+    pub fn expire_history(&mut self, context: &Context) {
+        if context.has_timed_out(self.burst_start, self.burst_duration) {
+            (self.burst_start, self.burst_duration) = (0, 0);
+        }
+    }
 }
 
 /// Returns the time up to which `output` may wait on the uplink of `node` without pacing, or `None` if it is never paced.

@@ -26,6 +26,10 @@ fn expand_type(mut input: DeriveInput) -> Result<TokenStream> {
         }
         Data::Union(_) => return Err(Error::new(input.span(), "a union cannot derive `Saveable`")),
     };
+    let load_body = match input.generics.params.is_empty() {
+        true => quote!(let result = #load_body; result.map(|value| loader.rewrite_value(value))),
+        false => load_body,
+    };
     for parameter in input.generics.type_params_mut() {
         parameter.bounds.push(parse_quote!(::slotsim_state::Saveable));
     }

@@ -92,17 +92,34 @@ impl Saver {
     }
 }
 
+/// Gets each loaded value of a derived type without generic parameters, after its fields, and may change it.
+pub type Rewriter<'a> = &'a dyn Fn(&mut dyn Any);
+
 pub struct Loader<'a> {
     pub(crate) input: &'a [u8],
     shared_values: &'a [Bytes],
     pub(crate) environment: &'a Environment,
     /// Keyed by the index in `shared_values`, and by type because values of two types can have one encoding.
     loaded_values: FxHashMap<(usize, TypeId), Box<dyn Any>>,
+    rewriter: Option<Rewriter<'a>>,
 }
 
 impl<'a> Loader<'a> {
     pub(crate) fn new(input: &'a [u8], shared_values: &'a [Bytes], environment: &'a Environment) -> Loader<'a> {
-        Loader { input, shared_values, environment, loaded_values: FxHashMap::default() }
+        Loader { input, shared_values, environment, loaded_values: FxHashMap::default(), rewriter: None }
+    }
+
+    pub fn with_rewriter(self, rewriter: Option<Rewriter<'a>>) -> Loader<'a> {
+        Loader { rewriter, ..self }
+    }
+
+    #[doc(hidden)]
+    #[inline]
+    pub fn rewrite_value<T: Any>(&self, mut value: T) -> T {
+        if let Some(rewrite) = self.rewriter {
+            rewrite(&mut value);
+        }
+        value
     }
 
     #[inline]

@@ -43,7 +43,7 @@ mod primitives;
 mod saved_state;
 
 pub use chunks::ChunkedVec;
-pub use codec::{Loader, Saveable, Saver, Section, SharedSaveable};
+pub use codec::{Loader, Rewriter, Saveable, Saver, Section, SharedSaveable};
 pub use environment::{Environment, ReuseSharedValues};
 pub use error::{LoadError, LoadResult};
 pub use saved_state::SavedState;

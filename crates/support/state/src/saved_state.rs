@@ -22,6 +22,15 @@ impl From<Saver> for SavedState {
     }
 }
 
+impl Saver {
+    /// Returns an empty saver in which the sections of `state` are valid.
+    pub fn with_shared_values(state: &SavedState) -> Saver {
+        let mut saver = Saver::default();
+        saver.shared_values.extend(state.shared_values.iter().cloned());
+        saver
+    }
+}
+
 /// Keeps the shared values apart, so that the outer state holds equal ones of several inner states once.
 impl Saveable for SavedState {
     fn save_state(&self, saver: &mut Saver) {

@@ -261,6 +261,10 @@ impl FaultSchedule {
         self.faults.iter().any(|fault| fault.kind == kind)
     }
 
+    pub fn has_only_builder_faults(&self) -> bool {
+        self.faults.iter().all(|fault| fault.kind.get_definition().scope == Scope::Builder)
+    }
+
     pub fn has_clock_fault(&self) -> bool {
         self.faults.iter().any(|fault| fault.kind.get_definition().changes_clock)
     }

@@ -4,7 +4,7 @@ use crate::chain::BlockTree;
 use crate::round::Round;
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Attestation, Bitmap, Context, Message, NodeId, Slot, Statement, Timer};
+use slotsim_types::{Aggregate, Attestation, Bitmap, Context, Expiry, Message, NodeId, Slot, Statement, Timer};
 use smallvec::SmallVec;
 use std::sync::Arc;
 
@@ -165,6 +165,10 @@ impl Batcher {
             self.offenders.insert(member.0);
         }
         is_valid
+    }
+
+    pub fn expire_history(&mut self, expiry: Expiry) {
+        expiry.advance_counter(&mut self.timer_count);
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::follower::Follower;
 use slotsim_spec::voting::VotingRule;
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, BlockRef, Context, StatementKind, View};
+use slotsim_types::{Aggregate, BlockRef, Context, Slot, StatementKind, View};
 use std::sync::Arc;
 
 /// Verified evidence about the head or higher blocks, at most one for each block and view.
@@ -41,5 +41,9 @@ impl EvidenceSet {
         self.0.iter().find(|evidence| {
             evidence.statement.block == *block && evidence.statement.kind == StatementKind::Observation(view)
         })
+    }
+
+    pub fn expire_history(&mut self, head_slot: Slot) {
+        self.0.retain(|evidence| evidence.statement.block.slot >= head_slot);
     }
 }

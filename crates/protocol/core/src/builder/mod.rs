@@ -9,14 +9,16 @@ mod publisher;
 mod shard_supply;
 mod snapshots;
 
+pub use snapshots::OpenSnapshots;
+
 use crate::Protocol;
 use crate::chain::ChainChange;
 use crate::follower::Follower;
 use crate::validator::head_certificate;
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
-    Announcement, Context, Event, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, ReadPurpose, ReadResult,
-    RepairMessage, SavedNode, Snapshot, Status, Timer,
+    Announcement, Context, Event, Expiry, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, ReadPurpose,
+    ReadResult, RepairMessage, SavedNode, Snapshot, Status, Timer,
 };
 use std::sync::Arc;
 
@@ -149,6 +151,11 @@ impl Node for Builder {
                 self.publisher.handle_deadline(context);
                 self.executor.handle_deadline(context);
                 self.shard_supply.handle_deadline();
+                if let Some(expiry) = Expiry::find(slot) {
+                    follower.expire_history(context, expiry);
+                    self.publisher.expire_history(expiry, &follower.chain.tree);
+                    self.bidder.expire_history(expiry, follower, context.now);
+                }
             }
             Input::Timer(Timer::Broadcast(id)) => return self.publisher.handle_broadcast_timer(context, follower, id),
             Input::Timer(Timer::EarlyRequests(slot)) => {

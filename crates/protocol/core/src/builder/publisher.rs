@@ -2,13 +2,14 @@
 
 use super::executor::Executor;
 use crate::aggregation::Broadcast;
+use crate::chain::BlockTree;
 use crate::follower::Follower;
 use crate::shard_relay;
 use slotsim_spec::{blocks::meets_proof_threshold, stalls};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Announcement, BlockRef, BroadcastId, Context, Digest, EncodedPayload, Event, Message, NodeId, Output, ProofClaim,
-    Slot, Timer,
+    Announcement, BlockRef, BroadcastId, Context, Digest, EncodedPayload, Event, Expiry, Message, NodeId, Output,
+    ProofClaim, Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -173,5 +174,14 @@ impl Publisher {
         self.proof_broadcasts.retain_mut(|(_, broadcast)| {
             broadcast.id != id || broadcast.handle_timer(context, &follower.protocol.groups, None)
         });
+    }
+
+    pub fn expire_history(&mut self, expiry: Expiry, tree: &BlockTree) {
+        expiry.advance_counter(&mut self.proof_count);
+        let is_retained = |block: &BlockRef| !expiry.covers_slot(block.slot) || tree.find_entry(block).is_some();
+        self.codeword_commitments.retain(|(block, _)| is_retained(block));
+        self.running_provers.retain(|(block, _)| is_retained(block));
+        self.deferred_proofs.retain(|(block, _)| is_retained(block));
+        self.proof_broadcasts.retain(|&(slot, _)| !expiry.covers_slot(slot));
     }
 }

@@ -20,11 +20,21 @@ const CERTIFICATE_SOURCE_COUNT: u64 = 4;
 /// Validators hold the shards of the latest certified snapshot, or else those of the one before.
 const MAX_CANDIDATES: usize = 2;
 
+/// The pre-states of the open snapshot blocks (C1), oldest first. They follow from the chain alone.
+#[derive(Default, Saveable)]
+pub struct OpenSnapshots(pub Vec<Snapshot>);
+
+impl OpenSnapshots {
+    pub fn open_snapshot(&mut self, config: &Config, snapshot: Snapshot) {
+        self.0.retain(|open| config.outranks_snapshot(open.slot, snapshot.slot));
+        self.0.push(snapshot);
+    }
+}
+
 /// Serves the pages of states to validators and other builders.
 #[derive(Default, Saveable)]
 pub struct SnapshotServer {
-    /// The pre-states of the open snapshot blocks (C1), oldest first.
-    open_snapshots: Vec<Snapshot>,
+    open_snapshots: OpenSnapshots,
     /// The states that builders are downloading, each with the slot of its latest request, in that order.
     uploads: Vec<(Arc<dyn ExecutionState>, Slot)>,
     /// The pages sent to validators in this slot.
@@ -41,25 +51,24 @@ fn send_page(context: &mut Context, recipient: NodeId, state: &dyn ExecutionStat
 
 impl SnapshotServer {
     pub fn get_latest_slot(&self) -> Slot {
-        self.open_snapshots.last().map_or(Slot::GENESIS, |snapshot| snapshot.slot)
+        self.open_snapshots.0.last().map_or(Slot::GENESIS, |snapshot| snapshot.slot)
     }
 
     pub fn open_snapshot(&mut self, config: &Config, snapshot: Snapshot) {
-        self.open_snapshots.retain(|open| config.outranks_snapshot(open.slot, snapshot.slot));
-        self.open_snapshots.push(snapshot);
+        self.open_snapshots.open_snapshot(config, snapshot);
     }
 
     /// Returns the state to write to the disk for `saved`. With retention, that is an open snapshot at most two download
     /// windows before `saved`, if there is one, because the replay after a restart yields only later states.
     pub fn select_stored_state(&self, config: &Config, saved: &Snapshot) -> Snapshot {
         let slots = saved.slot - 2 * config.get_snapshot_window()..=saved.slot;
-        let open = self.open_snapshots.iter().find(|open| slots.contains(&open.slot));
+        let open = self.open_snapshots.0.iter().find(|open| slots.contains(&open.slot));
         open.filter(|_| config.custody_retention_slots.is_some()).unwrap_or(saved).clone()
     }
 
     pub fn serve_validator(&mut self, context: &mut Context, validator: NodeId, root: &Digest, page_index: u32) {
         let page_count = self.sent_page_counts.entry(validator).or_default();
-        if let Some(snapshot) = self.open_snapshots.iter().find(|snapshot| snapshot.state.get_root() == *root)
+        if let Some(snapshot) = self.open_snapshots.0.iter().find(|snapshot| snapshot.state.get_root() == *root)
             && self.sent_page_count < MAX_PAGES_PER_SLOT
             && *page_count < MAX_SNAPSHOT_PAGE_COUNT
         {

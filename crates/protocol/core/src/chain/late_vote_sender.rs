@@ -3,7 +3,7 @@
 use super::LateVote;
 use crate::round::Round;
 use slotsim_state::Saveable;
-use slotsim_types::{Context, Message, Nanos, Statement};
+use slotsim_types::{Context, Expiry, Message, Nanos, Statement};
 
 #[derive(Saveable)]
 struct SentVote {
@@ -40,5 +40,9 @@ impl LateVoteSender {
     /// Returns whether `statement` is a prevote that has left with the latest vote.
     pub fn has_sent_prevote(&self, statement: Statement) -> bool {
         self.latest_vote.as_ref().is_some_and(|sent| sent.vote.prevote == Some(statement))
+    }
+
+    pub fn expire_history(&mut self, expiry: Expiry) {
+        self.latest_vote.take_if(|sent| expiry.covers_slot(sent.vote.slot));
     }
 }

@@ -16,9 +16,9 @@ pub use forwarding::Forwarding;
 use slotsim_spec::{recovery, signing};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, Announcement, Attestation, Block, BlockRef, ChainSegment, Config, Context, Event, FrozenView, Message,
-    Nanos, NodeId, Output, PayloadId, Proof, ProofSystemMask, Record, Slot, Statement, StatementKind, View, WorkingSet,
-    Write,
+    Aggregate, Announcement, Attestation, Block, BlockRef, ChainSegment, Config, Context, Event, Expiry, FrozenView,
+    Message, Nanos, NodeId, Output, PayloadId, Proof, ProofSystemMask, Record, Slot, Statement, StatementKind, View,
+    WorkingSet, Write,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -304,5 +304,11 @@ impl Chain {
     pub fn prune(&mut self, slot: Slot) {
         self.orphans.retain(|orphan| orphan.block.slot.0.abs_diff(slot.0) <= 1);
         self.early_proofs.retain(|(proof, _)| proof.claim.block.slot.0.abs_diff(slot.0) <= 1);
+    }
+
+    pub fn expire_history(&mut self, context: &Context, expiry: Expiry) {
+        self.unproven_blocks.retain(|(block, _)| !expiry.covers_slot(block.slot));
+        self.synchronizer.expire_history(context, expiry);
+        self.late_vote_sender.expire_history(expiry);
     }
 }

@@ -3,7 +3,7 @@
 use super::{Chain, read_ahead::ReadAhead, recovery_order::RecoveryOrder, serve, sync_window::SyncWindow};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, BlockRef, ChainSegment, Context, Message, Nanos, NodeId, Slot, Statement, StatementKind, Timer,
+    Aggregate, BlockRef, ChainSegment, Context, Expiry, Message, Nanos, NodeId, Slot, Statement, StatementKind, Timer,
     derive_index,
 };
 use std::sync::Arc;
@@ -86,6 +86,13 @@ impl Synchronizer {
     pub fn list_aggregates(&self, kind: StatementKind) -> Vec<Arc<Aggregate>> {
         let aggregates = self.targets.iter().map(|target| &target.aggregate);
         aggregates.filter(|aggregate| aggregate.statement.kind == kind).cloned().collect()
+    }
+
+    pub fn expire_history(&mut self, context: &Context, expiry: Expiry) {
+        self.window.remove_expired(context);
+        if self.targets.is_empty() {
+            expiry.advance_counter(&mut self.request_id);
+        }
     }
 }
 

@@ -17,8 +17,8 @@ use slotsim_gossip::PayloadGossip;
 use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Context, EncodedPayload, Fragment, GossipMessage, Message, Nanos, NodeId, Output, Payload, PayloadId,
-    PayloadPart, RetrievalError, ShardPart, Slot, Timer,
+    Bitmap, Context, EncodedPayload, Expiry, Fragment, GossipMessage, Message, Nanos, NodeId, Output, Payload,
+    PayloadId, PayloadPart, RetrievalError, ShardPart, Slot, Timer,
 };
 use snapshot_rebuild::SnapshotRebuild;
 use std::{collections::VecDeque, sync::Arc};
@@ -599,6 +599,13 @@ impl Payloads {
         // A request that precedes the response to the previous one would sustain the backlog.
         let min_timeout = if self.gossip.is_congested(context) { 2 * context.config.timing.slot_duration } else { 0 };
         self.retrievals[index].timer_id = start_timer(context, &mut self.timer_count, timeout.max(min_timeout));
+    }
+
+    pub fn expire_history(&mut self, expiry: Expiry) {
+        expiry.advance_counter(&mut self.timer_count);
+        if self.retrievals.is_empty() {
+            self.round_trip_time = 0;
+        }
     }
 }
 

@@ -20,7 +20,7 @@ use crate::uploads::UploadQueue;
 use crate::{Protocol, proofs, shard_relay};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
-    Announcement, Context, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
+    Announcement, Context, Expiry, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
     ReadResult, RepairMessage, SavedNode, Slot, Status, Timer, prefetch_value,
 };
 use std::sync::Arc;
@@ -198,6 +198,12 @@ impl Validator {
         self.custody.handle_deadline(context, &mut self.follower);
         self.proposer.prune(context.get_slot());
         self.snapshots.handle_deadline(context, &mut self.follower);
+        if let Some(expiry) = Expiry::find(slot) {
+            self.follower.expire_history(context, expiry);
+            self.relay.expire_history(expiry);
+            self.proposer.expire_history(expiry);
+            self.uploads.expire_history(context);
+        }
     }
 
     /// Sets every timer again that stands for a reading of the clock. A redundant `SlotStart` has no effect.

@@ -7,7 +7,9 @@ use crate::follower::Follower;
 use crate::round::{Phase, Round};
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Announcement, Attestation, Bitmap, BroadcastId, Context, Event, Message, NodeId, Slot, Statement};
+use slotsim_types::{
+    Announcement, Attestation, Bitmap, BroadcastId, Context, Event, Expiry, Message, NodeId, Slot, Statement,
+};
 
 #[derive(Default, Saveable)]
 pub struct Relay {
@@ -181,5 +183,12 @@ impl Relay {
     pub fn prune(&mut self, slot: Slot) {
         self.solicitations.retain(|(round, _)| round.is_near(slot));
         self.batcher.prune(slot);
+    }
+
+    pub fn expire_history(&mut self, expiry: Expiry) {
+        self.batcher.expire_history(expiry);
+        for attestation in &mut self.attestations {
+            attestation.take_if(|attestation| expiry.covers_slot(attestation.statement.slot));
+        }
     }
 }

@@ -16,7 +16,7 @@ use crate::round::Round;
 use duty::Duty;
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Attestation, Bid, BlockRef, BroadcastId, Context, NodeId, Slot, Timer};
+use slotsim_types::{Aggregate, Attestation, Bid, BlockRef, BroadcastId, Context, Expiry, NodeId, Slot, Timer};
 use std::sync::Arc;
 
 #[derive(Default, Saveable)]
@@ -184,5 +184,10 @@ impl Proposer {
     pub fn prune(&mut self, slot: Slot) {
         self.takeover.prune_heartbeats(slot);
         self.duties.retain(|duty| duty.slot.0.abs_diff(slot.0) <= 1);
+    }
+
+    pub fn expire_history(&mut self, expiry: Expiry) {
+        expiry.reset_slot(&mut self.proposed_slot);
+        self.takeover.expire_history(expiry);
     }
 }

@@ -3,7 +3,7 @@
 use crate::follower::Follower;
 use slotsim_spec::{ProposerRules, auction::list_timeouts};
 use slotsim_state::Saveable;
-use slotsim_types::{Announcement, Bitmap, Block, Config, Context, Message, Nanos, NodeId, Slot, Timer};
+use slotsim_types::{Announcement, Bitmap, Block, Config, Context, Expiry, Message, Nanos, NodeId, Slot, Timer};
 use std::sync::Arc;
 
 #[derive(Default, Saveable)]
@@ -121,6 +121,14 @@ impl Takeover {
     /// Returns whether S3 applies to `slot` and a candidate that ranks above this one is up.
     pub fn has_yielded(&self, context: &Context, follower: &Follower, slot: Slot) -> bool {
         self.has_heartbeat(slot) && context.config.allows_takeover(slot, follower.chain.tree.get_expected_parent(slot))
+    }
+
+    pub fn expire_history(&mut self, expiry: Expiry) {
+        if expiry.covers_slot(self.acknowledgements.0) {
+            self.acknowledgements = Default::default();
+        }
+        self.demoted_slot.take_if(|slot| expiry.covers_slot(*slot));
+        self.head_at_deadline.take_if(|(slot, _)| expiry.covers_slot(*slot));
     }
 }
 

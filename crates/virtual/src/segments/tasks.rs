@@ -1,0 +1,147 @@
+//! The two passes over a segment, each on one thread.
+
+use super::{
+    plan::{SegmentPlan, WARM_UP_SLOT_COUNT},
+    renaming::Renamer,
+};
+use crate::{
+    archive::SharedChain, audit::WorkerImage, error::Result, node_states::NodeStates, setup::Setup, worker::Worker,
+};
+use slotsim_results::EventCollector;
+use slotsim_state::Rewriter;
+use slotsim_types::Slot;
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+/// Where the final pass over a segment starts.
+pub enum Start {
+    /// The end of the accepted segments, which is time 0 without a state.
+    Known(Option<Arc<NodeStates>>),
+    /// The end of a draft of the previous segment, and the chain that it is renamed to.
+    Guessed(Arc<NodeStates>, SharedChain),
+}
+
+/// The result of the final pass.
+pub struct Segment {
+    /// `None` if the start was known.
+    pub guessed_start: Option<NodeStates>,
+    /// The checker's input for each slot.
+    pub slots: Vec<(EventCollector, WorkerImage)>,
+    pub end: NodeStates,
+}
+
+pub struct Simulator<'a> {
+    pub setup: &'a Setup,
+    pub plan: &'a SegmentPlan,
+    pub renamer: Renamer<'a>,
+    pub interrupt: Option<&'a AtomicBool>,
+}
+
+impl<'a> Simulator<'a> {
+    /// Returns the slot at which the draft that begins with `segment` boots its nodes. Its first block is that of an expiry.
+    pub fn get_boot_slot(&self, segment: usize) -> Slot {
+        self.plan.get_slots(segment).start - WARM_UP_SLOT_COUNT - 1
+    }
+
+    /// Starts the nodes from genesis shortly before `segments`, behind `forecast`. Passes the end of each segment to
+    /// `on_draft`.
+    pub fn run_draft(
+        &self,
+        segments: Range<usize>,
+        forecast: SharedChain,
+        is_cancelled: impl Fn() -> bool,
+        mut on_draft: impl FnMut(usize, NodeStates),
+    ) {
+        let mut slot = self.get_boot_slot(segments.start);
+        let mut worker = self.boot_worker(slot);
+        worker.replace_chain(forecast);
+        for segment in segments {
+            while slot < self.plan.get_slots(segment).end {
+                if is_cancelled() {
+                    return;
+                }
+                worker.run_slot(slot);
+                worker.engine.collector = self.create_collector();
+                slot = slot + 1;
+            }
+            on_draft(segment, self.save_nodes(&mut worker, slot));
+        }
+    }
+
+    /// Returns whether the block of `slot` is proven in a run that boots two slots earlier, if that run decides it in time.
+    pub fn simulate_outcome(&self, slot: Slot) -> Option<bool> {
+        if self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed)) {
+            return None;
+        }
+        let mut worker = self.boot_worker(slot - 2);
+        ((slot - 2).0..=slot.0 + 1).for_each(|slot| worker.run_slot(Slot(slot)));
+        Some(worker.engine.chain.lock().entries.find_block(slot + 1)?.parent_proof.is_some())
+    }
+
+    /// Returns `None` if it is cancelled.
+    pub fn run_final_pass(
+        &self,
+        segment: usize,
+        start: Start,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Result<Option<Segment>> {
+        let Range { start: first_slot, end: end_slot } = self.plan.get_slots(segment);
+        let (mut worker, guessed_start) = match start {
+            _ if is_cancelled() => return Ok(None),
+            Start::Known(None) => (self.boot_worker(first_slot), None),
+            Start::Known(Some(nodes)) => (self.load_worker(&nodes, None)?, None),
+            Start::Guessed(draft, chain) => {
+                let nodes = self.rename_draft(&draft, chain)?;
+                (self.load_worker(&nodes, None)?, Some(nodes))
+            }
+        };
+        let mut slots = Vec::new();
+        for slot in (first_slot.0..end_slot.0).map(Slot) {
+            if is_cancelled() {
+                return Ok(None);
+            }
+            worker.run_slot(slot);
+            let mut image = WorkerImage::default();
+            worker.fill_image(slot, &mut image);
+            slots.push((std::mem::replace(&mut worker.engine.collector, self.create_collector()), image));
+        }
+        Ok(Some(Segment { guessed_start, slots, end: self.save_nodes(&mut worker, end_slot) }))
+    }
+
+    fn rename_draft(&self, draft: &NodeStates, chain: SharedChain) -> Result<NodeStates> {
+        let (slot, rewriter) = (draft.header.next_slot, self.renamer.create_rewriter(&draft.chain, &chain));
+        self.load_worker(draft, Some(&rewriter))?;
+        let mut worker = self.load_worker(draft, Some(&rewriter))?;
+        worker.replace_chain(chain.clone());
+        Ok(self.save_nodes(&mut worker, slot))
+    }
+
+    fn create_collector(&self) -> EventCollector {
+        EventCollector::new(self.setup.model.config.clone(), None, Slot::GENESIS)
+    }
+
+    fn create_worker(&self, slot: Slot) -> Worker<'a> {
+        Worker::new(self.setup, &self.plan.placement, 0, slot, self.create_collector(), None)
+    }
+
+    fn boot_worker(&self, slot: Slot) -> Worker<'a> {
+        let mut worker = self.create_worker(slot);
+        worker.boot_machines(&self.plan.placement.workers[0], slot);
+        worker
+    }
+
+    fn load_worker(&self, nodes: &NodeStates, rewriter: Option<Rewriter>) -> Result<Worker<'a>> {
+        let mut worker = self.create_worker(nodes.header.next_slot);
+        nodes.load_into(std::slice::from_mut(&mut worker), self.setup, &self.plan.placement, rewriter)?;
+        Ok(worker)
+    }
+
+    fn save_nodes(&self, worker: &mut Worker, next_slot: Slot) -> NodeStates {
+        NodeStates::save_from(std::slice::from_mut(worker), &self.plan.placement, next_slot)
+    }
+}

@@ -1,0 +1,60 @@
+# Virtual engine: segments of slots in parallel
+
+## The problem
+
+The 50,000 standard slots took about 245 s on 32 cores, only three times as fast as on one. Threads that divide the nodes wait for each other 560 times a slot, and
+[cannot exceed 6.3 times](virtual-engine-windows.md#threads). The target was a quarter of that time, with results that are identical at any thread count.
+
+Timing forgets the past: a cold start matches a long run after about 30 slots. Ids do not. A block's id covers its parent's certificate, and so the signer set of every earlier slot.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Ids and roots that chain only two blocks deep | An earlier prototype. It needs one pass, but a wrong root heals, and the virtual chain stops being a hash chain. Rejected. |
+| Predict the chain from the workload, and start each segment from it | Our first plan. It failed on reading `Header`: winners and outcomes are predictable, but signer sets are not. |
+| One pass, with states compared up to a renaming, and renamed outputs | Not built. It would take about 1.45 units of work instead of 2.05. But the checker would then read values that no node computed, and a bug that depends on an id would make results depend on the threads. |
+| **Two passes, and a comparison of bytes** | Chosen. Nothing but the speed depends on the renaming. |
+
+## The design
+
+1. A *draft* boots all nodes from genesis 56 slots before its first segment. It saves their state after each 128 slots.
+2. The drafts' blocks are chained again, in order, behind the true chain. A hook in the loader gives each saved state those ids, roots and signatures.
+3. The *final pass* runs each segment from that guess. The checker reads it only if the guess equals the end of the previous segment.
+   That comparison covers the bytes of every machine and pending event, as a checkpoint saves them, and the whole chain.
+4. After a wrong guess, the segment runs from the true state, and the later drafts are renamed again.
+
+So every slot that the checker reads was simulated from the state of a sequential run, and every mutant behaves as it does there.
+
+Clients retrieve old payloads, which changes the timing. The prototype made them retrieve only recent ones, which narrows the check of availability. A draft's disks instead hold
+a *forecast* of each slot's payload length and outcome. The final pass reads the true chain.
+`prover-killer` puts 1.7% of the proofs within 40 ms of the deadline, so the forecast simulates four slots around each such proof.
+
+## State that remembered the distant past
+
+We found these with a temporary derive macro that recorded the path of every field, and listed the paths that differed. At the deadline of every 128th slot, both engines now expire them.
+Runs of under 128 slots keep every row.
+
+| State | Expiry | Can it change a row? |
+|---|---|---|
+| The counter that orders simultaneous events | It restarts from the time. | Yes, by breaking ties differently |
+| The sync's request id, which seeds the choice of peers | It jumps to a value of the slot, if no sync runs. | Yes, by drawing other peers |
+| The round trip of the latest download | It is forgotten, if no download runs. | Yes. The next download has the initial timeout. |
+| Idle connections and their order | They are swept and sorted. | Slightly, through the phase of their idle timers |
+| Blocks without a proof, late votes, the latest own proposal, proof broadcasts | Dropped after 16 slots | Only for a proof that is over 16 slots late, or a clock that steps back that far |
+| Timer ids, the journal's write count, ended bursts, stale attestations and evidence, timed-out sync requests | Reset | No |
+| A builder's open snapshots, which span 4,096 slots | None. They follow from the chain, so the renaming derives them. | |
+
+## Wrong guesses
+
+- We expected that ties would need a new seed in every slot. Once in 128 slots is enough.
+- The first renaming missed a lazily combined signature, verification hints, a commitment prefix in a timer, a block that a fast clock proposes before the boundary,
+  and payloads that a builder built on another state than its header names. Each cost only rejections, and the digest was right from the first run.
+- At 100 validators 57 of 59 guesses were right, and at 1,000 a third were wrong. One unanswered sync request stayed in three nodes for ever.
+  A field that is wrong in one node of a thousand rejects every later draft.
+
+## Limits
+
+`whole` gossip, `cubic` and `bbr` keep windows and meshes for as long as they are used, so their states do not converge. Such a run gives up after two rejections in 64 segments.
+A crashed node counts its restarts, and `[transactions]` and `protocol.noop_target` accumulate from genesis, so those runs do not try.
+Many proofs near the deadline make the forecast wrong, and each retrieval of such a payload costs a rejection.
