@@ -119,6 +119,15 @@ impl Exchange {
     }
 }
 
+/// Closes the exchange when a worker returns or panics, so that no other worker waits for it forever.
+pub struct ExchangeGuard<'a>(pub &'a Exchange);
+
+impl Drop for ExchangeGuard<'_> {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
 /// Iterates over the indices of the set bits of `workers`.
 fn iter_workers(mut workers: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {

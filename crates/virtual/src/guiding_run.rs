@@ -1,12 +1,19 @@
-//! The guiding run of the live engine: one worker without a checker, which records when each node receives and sends.
+//! The guiding run of the live engine: workers without a checker, which record when each node receives and sends.
 
-use crate::{archive::SharedChain, error::Result, placement::Placement, setup::Setup, worker::Worker};
-use slotsim_machine::FaultCalendar;
+use crate::{
+    error::Result,
+    exchange::{Exchange, ExchangeGuard, Notice},
+    node_states::{NodeStates, StateHeader},
+    placement::Placement,
+    queue::WindowLength,
+    setup::Setup,
+    worker::Worker,
+};
 use slotsim_results::EventCollector;
 use slotsim_scenario::Scenario;
 use slotsim_state::{Saveable, SavedState, Saver, Section};
 use slotsim_types::{Nanos, NodeId, Slot};
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, thread};
 
 /// The times of one node's events in one slot, each list in ascending order.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -17,30 +24,39 @@ pub struct NodeOrder {
     pub send_times: Vec<Nanos>,
 }
 
-/// The state of a guiding run between two slots.
+/// The state of a guiding run between two slots. Any number of threads can continue it.
 #[derive(Clone, Saveable)]
 pub struct GuideState {
-    pub next_slot: Slot,
     /// No node's work has passed this time, so the state is valid with any inputs that are logged after it.
     pub reached_time: Nanos,
-    /// A [`SavedMachines`].
+    /// A [`SavedNodes`].
     state: SavedState,
 }
 
 #[derive(Saveable)]
-struct SavedMachines {
+struct SavedNodes {
+    header: StateHeader,
     chain: Section,
-    /// Indexed by node id.
     machines: Vec<Section>,
+}
+
+impl GuideState {
+    fn load_nodes(&self, setup: &Setup) -> Result<NodeStates> {
+        let environment = setup.create_environment();
+        let SavedNodes { header, chain, machines } = self.state.load_root(&environment)?;
+        let chain = self.state.create_loader(&environment).load_section(&chain)?;
+        Ok(NodeStates { header, machines, values: self.state.clone(), chain })
+    }
 }
 
 /// A guiding run at the end of a slot.
 pub struct GuidingRun<'a> {
     setup: &'a Setup,
-    worker: Worker<'a>,
+    placement: &'a Placement,
+    workers: Vec<Worker<'a>>,
+    /// Those of the slot before `next_slot`, by worker and by its index of the node.
+    orders: Vec<Vec<NodeOrder>>,
     pub next_slot: Slot,
-    /// Those of the slot before `next_slot`, indexed by node id.
-    pub orders: Vec<NodeOrder>,
 }
 
 /// Runs `scenario` from `start`, or else from time 0, and calls `on_slot` after each slot until that breaks. It does not end
@@ -48,22 +64,26 @@ pub struct GuidingRun<'a> {
 pub fn run_guide(
     scenario: &Scenario,
     start: Option<&GuideState>,
-    mut on_slot: impl FnMut(&GuidingRun) -> ControlFlow<()>,
+    thread_count: usize,
+    mut on_slot: impl FnMut(&mut GuidingRun) -> ControlFlow<()>,
 ) -> Result<()> {
     let setup = &Setup::new_modelled(scenario)?;
-    let (config, placement) = (&setup.model.config, Placement::new(&setup.model.topology, 1));
-    let create_collector = || EventCollector::new(config.clone(), None, Slot::GENESIS);
-    let next_slot = start.map_or(Slot::GENESIS, |state| state.next_slot);
-    let worker = Worker::new(setup, &placement, 0, next_slot, create_collector(), None);
-    let mut run = GuidingRun { setup, worker, next_slot, orders: vec![NodeOrder::default(); config.get_node_count()] };
-    match start {
-        Some(start) => run.load_state(&start.state)?,
-        None => run.worker.boot_machines(&placement.workers[0], next_slot),
+    let placement = &Placement::new(&setup.model.topology, thread_count);
+    let nodes = start.map(|start| start.load_nodes(setup)).transpose()?;
+    let next_slot = nodes.as_ref().map_or(Slot::GENESIS, |nodes| nodes.header.next_slot);
+    let create_collector = || EventCollector::new(setup.model.config.clone(), None, Slot::GENESIS);
+    let create_worker = |index| Worker::new(setup, placement, index, next_slot, create_collector(), None);
+    let mut workers = Vec::from_iter((0..placement.workers.len()).map(create_worker));
+    match nodes {
+        Some(nodes) => nodes.load_into(&mut workers, setup, placement, None)?,
+        None => workers.iter_mut().zip(&placement.workers).for_each(|(it, ids)| it.boot_machines(ids, next_slot)),
     }
+    let orders = placement.workers.iter().map(|ids| vec![NodeOrder::default(); ids.len()]).collect();
+    let mut run = GuidingRun { setup, placement, workers, orders, next_slot };
     loop {
         run.run_slot();
-        run.worker.engine.collector = create_collector();
-        if on_slot(&run).is_break() {
+        run.workers.iter_mut().for_each(|worker| worker.engine.collector = create_collector());
+        if on_slot(&mut run).is_break() {
             return Ok(());
         }
     }
@@ -76,40 +96,54 @@ impl GuidingRun<'_> {
     }
 
     pub fn get_order(&self, node: NodeId) -> &NodeOrder {
-        &self.orders[node.as_usize()]
+        let location = self.placement.locations[node.as_usize()];
+        &self.orders[location.get_worker() as usize][location.get_node_index() as usize]
     }
 
-    pub fn save_state(&self) -> GuideState {
-        let (mut saver, keys) = (Saver::default(), self.worker.list_event_keys());
-        let machines = keys.iter().enumerate().map(|(index, keys)| self.worker.save_machine(index, keys, &mut saver));
-        let machines = machines.collect();
-        let chain = saver.create_section(&*self.worker.engine.chain.lock());
-        saver.save_value(&SavedMachines { chain, machines });
-        let reached_time = self.worker.find_max_busy_time().max(self.get_end_time() - 1);
-        GuideState { next_slot: self.next_slot, reached_time, state: saver.into() }
-    }
-
-    fn load_state(&mut self, saved: &SavedState) -> Result<()> {
-        let (environment, time) = (self.setup.create_environment(), self.get_end_time());
-        let SavedMachines { chain, machines } = saved.load_root(&environment)?;
-        let chain: SharedChain = saved.create_loader(&environment).load_section(&chain)?;
-        let (loader, calendar) =
-            (&mut saved.create_loader(&environment), FaultCalendar::new(self.setup.faults.clone(), time - 1));
-        Ok(self.worker.load_machines(loader, machines.iter(), chain, calendar, time)?)
+    pub fn save_state(&mut self) -> GuideState {
+        let NodeStates { header, machines, values, chain } =
+            NodeStates::save_from(&mut self.workers, self.placement, self.next_slot);
+        let mut saver = Saver::with_shared_values(&values);
+        let chain = saver.create_section(&chain);
+        saver.save_value(&SavedNodes { header, chain, machines });
+        GuideState { reached_time: header.busy_time.max(self.get_end_time() - 1), state: saver.into() }
     }
 
     fn run_slot(&mut self) {
-        let slot = self.next_slot;
+        let (slot, lookahead, exchange) = (self.next_slot, self.placement.lookahead, Exchange::new(self.workers.len()));
         self.next_slot = slot + 1;
-        for NodeOrder { arrivals, send_times } in &mut self.orders {
-            arrivals.clear();
-            send_times.clear();
-        }
-        self.worker.run_with_callback(self.get_end_time(), |event| {
-            let NodeOrder { arrivals, send_times } = &mut self.orders[event.node_index as usize];
-            arrivals.extend(event.is_arrival.then_some(event.time));
-            send_times.extend(event.has_sent.then_some(event.time));
+        let end_time = self.get_end_time();
+        let run_worker = |(index, (worker, orders)): (usize, (&mut Worker, &mut Vec<NodeOrder>))| {
+            let _guard = ExchangeGuard(&exchange);
+            for NodeOrder { arrivals, send_times } in &mut *orders {
+                arrivals.clear();
+                send_times.clear();
+            }
+            for round in 1.. {
+                let notice = Notice { next_time: worker.get_next_window_start(), requests_stop: false };
+                exchange.publish(index, round, notice, &mut worker.engine.outboxes);
+                let notice = exchange.collect(index, round, |outbox| worker.receive_outbox(outbox));
+                let next_time = notice.expect("a worker thread panicked").next_time;
+                let horizon = WindowLength::from_latency(lookahead).get_end(next_time).min(end_time);
+                record_events(worker, horizon, orders);
+                if horizon == end_time {
+                    return worker.finish_slot(slot);
+                }
+            }
+        };
+        let mut parts = self.workers.iter_mut().zip(&mut self.orders).enumerate();
+        let own_part = parts.next().expect("a run has a worker");
+        thread::scope(|scope| {
+            parts.for_each(|part| _ = scope.spawn(move || run_worker(part)));
+            run_worker(own_part);
         });
-        self.worker.finish_slot(slot);
     }
+}
+
+fn record_events(worker: &mut Worker, horizon: Nanos, orders: &mut [NodeOrder]) {
+    worker.run_with_callback(horizon, |event| {
+        let NodeOrder { arrivals, send_times } = &mut orders[event.node_index as usize];
+        arrivals.extend(event.is_arrival.then_some(event.time));
+        send_times.extend(event.has_sent.then_some(event.time));
+    });
 }

@@ -6,7 +6,7 @@
 use crate::{
     audit::WorkerImage,
     error::Result,
-    exchange::{Exchange, Notice},
+    exchange::{Exchange, ExchangeGuard, Notice},
     governor::{ContentionMonitor, ThreadGovernor},
     queue::WindowLength,
     setup::Setup,
@@ -96,15 +96,6 @@ fn run_epochs(mut lanes: Vec<Lane>, governor: &mut ThreadGovernor, setup: &Setup
         });
         let Some(contention_flags) = contention_flags.filter(|_| !lanes[0].is_finished) else { return };
         governor.finish_epoch(contention_flags.contains(&true), started_at.elapsed());
-    }
-}
-
-/// Closes the exchange when a worker returns or panics, so that no other worker waits for it forever.
-struct ExchangeGuard<'a>(&'a Exchange);
-
-impl Drop for ExchangeGuard<'_> {
-    fn drop(&mut self) {
-        self.0.close();
     }
 }
 

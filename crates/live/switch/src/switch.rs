@@ -51,6 +51,8 @@ pub struct SwitchSettings {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SwitchFigures {
     pub grant_count: u64,
+    /// Those of the conservative schedule, or while the guiding run was behind.
+    pub unguided_grant_count: u64,
     pub round_count: u64,
 }
 

@@ -84,6 +84,7 @@ impl Switch {
             self.advance_local_clock(&mut state);
             let Some((node, grant, packets)) = state.scheduler.take_grant() else { return };
             state.figures.grant_count += 1;
+            state.figures.unguided_grant_count += u64::from(!state.scheduler.is_guided());
             self.record_slot_start(&state);
             let port = &self.ports[node.as_usize()];
             let epoch = port.epoch.load(Ordering::SeqCst);

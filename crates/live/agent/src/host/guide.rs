@@ -21,6 +21,9 @@ use super::cancellation::{CancellationGuard, CancellationToken};
 const SAVE_INTERVAL_SLOTS: u64 = 32;
 /// It stays at most this many slots ahead of the watermark, which covers the time of a save.
 const MAX_LEAD_SLOT_COUNT: Nanos = 8;
+/// One thread for each this many nodes keeps ahead of many hosts. Each host repeats the whole run, so it uses few.
+const NODES_PER_THREAD: usize = 2500;
+const MAX_THREAD_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// For tests of a mismatch: the kind and the options of a fault that only the guiding run has, as for `slotsim fault`.
@@ -97,10 +100,12 @@ impl Predictor {
         }
         let (slot_duration, start) = (scenario.get_settings().timing.slot.0, self.states.lock().last().cloned());
         let scenario = scenario.with_fault_commands(&commands)?;
-        Ok(run_guide(&scenario, start.as_ref(), |run| self.handle_slot(run, slot_duration))?)
+        let max_thread_count = (thread::available_parallelism()?.get() / 2).clamp(1, MAX_THREAD_COUNT);
+        let thread_count = (scenario.get_topology().get_node_count() / NODES_PER_THREAD).clamp(1, max_thread_count);
+        Ok(run_guide(&scenario, start.as_ref(), thread_count, |run| self.handle_slot(run, slot_duration))?)
     }
 
-    fn handle_slot(&self, run: &GuidingRun, slot_duration: Nanos) -> ControlFlow<()> {
+    fn handle_slot(&self, run: &mut GuidingRun, slot_duration: Nanos) -> ControlFlow<()> {
         let get_times = |&node: &NodeId| (node, &run.get_order(node).arrivals[..], &run.get_order(node).send_times[..]);
         let (end_time, nodes) = (run.get_end_time(), self.nodes.iter().map(get_times));
         self.switch.update_scheduler(|scheduler| scheduler.extend_guide(self.id, end_time, nodes));

@@ -39,8 +39,11 @@ impl Agent {
     fn read_counters(&self) -> Vec<(&'static str, u64)> {
         let Some(clock) = &self.context.clock else { return Vec::new() };
         let figures = clock.switch.get_figures();
-        let mut counters =
-            vec![("grants", figures.grant_count), ("checkpoint_ms", self.total_saving_duration.as_millis() as u64)];
+        let mut counters = vec![
+            ("grants", figures.grant_count),
+            ("unguided_grants", figures.unguided_grant_count),
+            ("checkpoint_ms", self.total_saving_duration.as_millis() as u64),
+        ];
         if let Some((mesh, _)) = &clock.mesh {
             counters
                 .extend([("rounds", figures.round_count), ("received_bytes", mesh.get_traffic().received_byte_count)]);
