@@ -267,7 +267,7 @@ impl EpochWriter<'_> {
 
     /// Prefers the counts next to a threshold.
     fn draw_validator_count(&mut self) -> usize {
-        let (total, third) = (self.settings.validators.len(), self.settings.get_max_down_count());
+        let (total, third) = (self.settings.validators.len(), self.settings.get_max_down_count().max(1));
         let any_count = self.random.draw_integer(1..=total as u64 - 1) as usize;
         self.random.choose_item(&[1, third, third, third + 1, total - third - 1, total - third, any_count, any_count])
     }
