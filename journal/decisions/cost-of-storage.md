@@ -95,3 +95,12 @@ a request still costs about 45 µs, and the node would hold 334 sockets. Instead
 Three payloads are decoded at a time instead of one.
 
 With 48 clients, one node served 59 payloads at 527 Mbit/s while the run continued, and at 743 Mbit/s while its clock waited. Those are single runs of a development build on the loaded machine.
+
+### What 1,000 clients still cost
+
+The goal is that they lengthen a slot by at most a quarter. **No idle machine has measured that,** and the CPU time makes it doubtful.
+In one run of `scripts/benchmark.py plain clients --clock fast` on the loaded machine, the nodes took 3.1 core-seconds a slot without clients and 9.4 with them. All of the clients' checks held.
+The clients pause in wall time, and those slots took over 2 s, so that is about 3 cores. Private memory rose from 2.0 to 8.7 GB. A validator now releases its buffers after a download too, which was not measured again.
+
+Most of the CPU time probably goes to downloads that share nothing, because each is the only one on its node. 150 such downloads of 2 MB took 0.16 core-seconds each in all nodes together.
+Only about a quarter of the serving node's part was decoding. The next step is to ask one peer for each slot for the whole payload, so that a host collects the shards of a popular payload once. It is not built.

@@ -20,7 +20,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -136,6 +136,7 @@ pub(crate) struct Shared {
     pub is_stopping: watch::Sender<bool>,
     pub counters: Counters,
     pub connection_count: AtomicUsize,
+    pub has_rebuilt: AtomicBool,
     pub genesis_body: OnceLock<Bytes>,
     pub generations: Mutex<Vec<GenerationStart>>,
 }
@@ -160,6 +161,7 @@ impl Shared {
             is_stopping: watch::Sender::default(),
             counters: Counters::default(),
             connection_count: AtomicUsize::default(),
+            has_rebuilt: AtomicBool::default(),
             genesis_body: OnceLock::new(),
             generations: Mutex::default(),
         }
@@ -285,6 +287,11 @@ impl ApiHandle {
     /// Tells the queued retrievals whether the node holds their payloads.
     pub fn answer_lookups(&self, find_payload: impl Fn(&PayloadId) -> Option<Payload>) {
         self.shared.payloads.answer_lookups(find_payload);
+    }
+
+    /// Returns whether a download has rebuilt a payload since the previous call, and so has freed several times its size.
+    pub fn take_rebuild_flag(&self) -> bool {
+        self.shared.has_rebuilt.swap(false, Ordering::Relaxed)
     }
 
     pub fn get_counters(&self) -> &Counters {

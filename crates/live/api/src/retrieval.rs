@@ -56,6 +56,7 @@ async fn retrieve_payload(
     let (bytes, _rebuild_permit) = (rebuild.await.expect("a rebuild does not panic"))
         .ok_or_else(|| create_unavailable_error(id, "its shards do not encode it"))?;
     let copy_permit = buffers.acquire_copy_permit().await;
+    shared.has_rebuilt.store(true, Ordering::Relaxed);
     shared.payloads.success_count.fetch_add(1, Ordering::Relaxed);
     Ok(buffers.insert_buffer(bytes, copy_permit))
 }

@@ -609,6 +609,7 @@ fn download_ignores_wrong_shards_and_fewer_denials_than_make_it_unavailable() {
         },
     });
     node.assert_download(node.request_payload(&node.payload), &node.payload);
+    assert_eq!([(); 2].map(|()| node.api.take_rebuild_flag()), [true, false]);
 }
 
 #[test]

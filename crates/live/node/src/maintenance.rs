@@ -15,6 +15,7 @@ impl Process {
     /// Releases memory, and returns the payloads whose shards the store has found damaged.
     pub fn run_maintenance(&mut self, time: Nanos, store: &mut Store) -> Result<Vec<PayloadId>, NodeError> {
         let is_trim_due = (self.config.get_slot_at(time).0 + u64::from(self.id.0)).is_multiple_of(TRIM_INTERVAL_SLOTS);
+        self.has_rebuilt |= self.api.take_rebuild_flag();
         if self.config.is_validator(self.id) && (std::mem::take(&mut self.has_rebuilt) || is_trim_due) {
             sys::release_freed_memory();
         }
