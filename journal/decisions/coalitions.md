@@ -19,5 +19,5 @@ No signing rule changed, so the exhaustive models did not either.
 
 ## The fuzzer
 
-That commit's fuzzer excused some results of these faults, and drew only bandwidths that carry 16 payloads a slot. Neither was ported.
+That commit's fuzzer excused some results of these faults, and drew only bandwidths that carry 16 payloads a slot. Neither was ported, and [one such draw fails](../bugs/tests/fuzz-downlink-below-one-payload.md).
 Seeds 0 to 699 had one failure, in a new consistency condition: `withhold-payload` can release the rest after the slot, so a falsely accepted block can be proven.

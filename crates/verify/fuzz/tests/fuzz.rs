@@ -34,6 +34,14 @@ fn regression_cases_pass() {
     );
 }
 
+/// See journal/bugs/tests/fuzz-downlink-below-one-payload.md.
+#[test]
+#[should_panic(expected = "failed to return the payload")]
+fn retrieval_succeeds_under_the_lowest_drawn_bandwidth() {
+    let text = include_str!("downlink-below-one-payload.toml");
+    assert_cases_pass(rayon::iter::once(("200 kbit/s".into(), text.into())));
+}
+
 /// Other seeds move the proposers and the nodes that each fault selects.
 #[test]
 fn recovery_completes_beside_uncertified_views_under_any_seed() {
