@@ -53,6 +53,21 @@ Runs of under 128 slots keep every row.
 - At 100 validators 57 of 59 guesses were right, and at 1,000 a third were wrong. One unanswered sync request stayed in three nodes for ever.
   A field that is wrong in one node of a thousand rejects every later draft.
 
+## Measurements
+
+The machine had a load average of 300 to 500 throughout, so its wall times say little.
+
+| Run of `standard`, 50,000 slots, in memory | Digest | Guesses | CPU s | Wall s | Peak memory |
+|---|---|---|---|---|---|
+| One thread | 6615763f | | 914 | 1,694 | 176 MB |
+| Segments on 32 threads, at a high priority | 6615763f | 378 of 383 right | 3,150 | 208 | 6.1 GB |
+
+Both runs preceded the simulation of uncertain outcomes. The forecast then used a fixed threshold, which a run of 16 validators showed to be wrong in about 0.7% of the slots.
+That probably caused the five rejections. Each stalls all threads for a segment, and discards up to 36 final passes.
+
+With 7 validators and 8,400 slots, all 64 guesses are right without faults, under `sampling`, with a retention of 1,000 slots, and with proofs of 300 kB.
+The run without faults at first rejected every guess: a validator kept its latest observation, which only faults replace.
+
 ## Limits
 
 `whole` gossip, `cubic` and `bbr` keep windows and meshes for as long as they are used, so their states do not converge. Such a run gives up after two rejections in 64 segments.

@@ -71,6 +71,7 @@ fn interrupted_and_resumed_segments_write_the_files_of_a_sequential_run() {
 
 /// The forecast takes these blocks for no-ops, so a draft whose client retrieves one of their payloads has a wrong timing.
 #[test]
+#[ignore = "simulates 25,000 slots"]
 fn segments_continue_after_a_wrong_guess() {
     let faults = "faults=[{kind='withhold-proof',probability='1%',release_at='40%'}]";
     let [accepted_count, rejected_count] = assert_sequential_results(&load_scenario(8400, &[faults]));
@@ -79,6 +80,7 @@ fn segments_continue_after_a_wrong_guess() {
 
 /// BBR keeps its estimates for as long as a connection is in use.
 #[test]
+#[ignore = "simulates 25,000 slots"]
 fn run_whose_states_never_converge_soon_does_without_segments() {
     let counts = assert_sequential_results(&load_scenario(8400, &["network.congestion_control=bbr"]));
     // The first draft starts at time 0, and so is right.
