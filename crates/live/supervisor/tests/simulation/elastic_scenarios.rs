@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use slotsim_supervisor::LossCause;
+use slotsim_types::NodeId;
 
-use crate::driver::run_ticks;
+use crate::driver::{run_step, run_ticks};
 use crate::elasticity::{request_join, request_leave};
 use crate::machine::Disk;
 use crate::scripting::*;
@@ -70,6 +71,20 @@ fn host_leaves_in_steps_if_a_rebuild_needs_most_stores() {
         let has_failed_attempt = world.checker.attempts.len() > world.checker.lineage.generations.len();
         assert_eq!(has_failed_attempt, known_threshold < 18);
     }
+}
+
+#[test]
+fn no_node_moves_in_the_generation_that_finds_a_lost_store() {
+    let mut world = start_elastic_run(3, 1);
+    request_join(&mut world, 0);
+    world.machines[1].disk.stores.get_mut(&NodeId(1)).unwrap().report.version.generation.id += 1;
+    // The node continues unaware, and only the validation for the join reads its store.
+    for _ in 0..100 {
+        run_step(&mut world);
+        world.checker.recoveries.latest_stores.remove(&NodeId(1));
+    }
+    let (_, start) = &world.checker.lineage.generations[1];
+    assert_eq!((&start.losses, start.moves.len()), (&list_losses(&[1], LossCause::Foreign), 0));
 }
 
 #[test]
