@@ -36,6 +36,13 @@ impl Setup {
         Setup::new_with_backend(scenario, None, |config| Ok(Arc::new(ModelledBackend::new(config))))
     }
 
+    /// Returns a setup whose nodes can start from genesis in any slot at the same cost.
+    pub fn new_without_records(scenario: &Scenario) -> Result<Setup> {
+        let mut setup = Setup::new_modelled(scenario)?;
+        Arc::get_mut(&mut setup.protocol).expect("a new setup has no nodes").omits_records = true;
+        Ok(setup)
+    }
+
     fn new_with_backend(
         scenario: &Scenario,
         node_wrapper: Option<NodeWrapper>,

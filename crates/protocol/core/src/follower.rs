@@ -42,7 +42,7 @@ impl Follower {
     pub fn new(protocol: &Arc<Protocol>, node: NodeId) -> Follower {
         Follower {
             protocol: protocol.clone(),
-            chain: Chain::new(&protocol.genesis),
+            chain: Chain::new(&protocol.genesis, protocol.omits_records),
             payloads: Payloads::new(PayloadGossip::new(protocol.overlay.clone(), &protocol.config, node)),
             proof_receiver: ProofReceiver::new(protocol, node),
             early_proof_chunks: EarlyProofChunks::default(),

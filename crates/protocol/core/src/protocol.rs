@@ -25,6 +25,9 @@ pub struct Protocol {
     pub(crate) voting_rule: &'static dyn VotingRule,
     pub(crate) strategy: &'static dyn Strategy,
     pub workload: Arc<dyn Workload>,
+    /// New nodes report no records until they are saved and loaded. A node that starts from genesis in a late slot would
+    /// report one for each earlier slot. Only the virtual engine's drafts set it (`journal/decisions/parallel-segments.md`).
+    pub omits_records: bool,
 }
 
 impl Protocol {
@@ -41,6 +44,7 @@ impl Protocol {
             voting_rule: voting::find_rule(&config.voting_rule.name)?,
             strategy: find_strategy(&config)?,
             workload,
+            omits_records: false,
             config,
         }))
     }

@@ -37,6 +37,8 @@ pub struct Segment {
 
 pub struct Simulator<'a> {
     pub setup: &'a Setup,
+    /// The result of [`Setup::new_without_records`], for the runs that the checker does not read.
+    pub draft_setup: &'a Setup,
     pub plan: &'a SegmentPlan,
     pub renamer: Renamer<'a>,
     pub interrupt: Option<&'a AtomicBool>,
@@ -58,7 +60,7 @@ impl<'a> Simulator<'a> {
         mut on_draft: impl FnMut(usize, NodeStates),
     ) {
         let mut slot = self.get_boot_slot(segments.start);
-        let mut worker = self.boot_worker(slot);
+        let mut worker = self.boot_worker(self.draft_setup, slot);
         worker.replace_chain(forecast);
         for segment in segments {
             while slot < self.plan.get_slots(segment).end {
@@ -78,7 +80,7 @@ impl<'a> Simulator<'a> {
         if self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed)) {
             return None;
         }
-        let mut worker = self.boot_worker(slot - 2);
+        let mut worker = self.boot_worker(self.draft_setup, slot - 2);
         ((slot - 2).0..=slot.0 + 1).for_each(|slot| worker.run_slot(Slot(slot)));
         Some(worker.engine.chain.lock().entries.find_block(slot + 1)?.parent_proof.is_some())
     }
@@ -93,7 +95,7 @@ impl<'a> Simulator<'a> {
         let Range { start: first_slot, end: end_slot } = self.plan.get_slots(segment);
         let (mut worker, guessed_start) = match start {
             _ if is_cancelled() => return Ok(None),
-            Start::Known(None) => (self.boot_worker(first_slot), None),
+            Start::Known(None) => (self.boot_worker(self.setup, first_slot), None),
             Start::Known(Some(nodes)) => (self.load_worker(&nodes, None)?, None),
             Start::Guessed(draft, chain) => {
                 let nodes = self.rename_draft(&draft, chain)?;
@@ -125,18 +127,18 @@ impl<'a> Simulator<'a> {
         EventCollector::new(self.setup.model.config.clone(), None, Slot::GENESIS)
     }
 
-    fn create_worker(&self, slot: Slot) -> Worker<'a> {
-        Worker::new(self.setup, &self.plan.placement, 0, slot, self.create_collector(), None)
+    fn create_worker(&self, setup: &'a Setup, slot: Slot) -> Worker<'a> {
+        Worker::new(setup, &self.plan.placement, 0, slot, self.create_collector(), None)
     }
 
-    fn boot_worker(&self, slot: Slot) -> Worker<'a> {
-        let mut worker = self.create_worker(slot);
+    fn boot_worker(&self, setup: &'a Setup, slot: Slot) -> Worker<'a> {
+        let mut worker = self.create_worker(setup, slot);
         worker.boot_machines(&self.plan.placement.workers[0], slot);
         worker
     }
 
     fn load_worker(&self, nodes: &NodeStates, rewriter: Option<Rewriter>) -> Result<Worker<'a>> {
-        let mut worker = self.create_worker(nodes.header.next_slot);
+        let mut worker = self.create_worker(self.setup, nodes.header.next_slot);
         nodes.load_into(std::slice::from_mut(&mut worker), self.setup, &self.plan.placement, rewriter)?;
         Ok(worker)
     }

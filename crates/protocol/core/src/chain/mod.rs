@@ -87,6 +87,9 @@ pub struct Chain {
     durable_tip: Arc<Block>,
     /// The block up to which clients see records (V5): `durable_tip` or its child.
     visible_tip: Arc<Block>,
+    /// See [`crate::Protocol::omits_records`].
+    #[saveable(cache)]
+    omits_records: bool,
     /// The block of this validator's latest vote, which is durable with its prevote certificate (V4).
     voted_block: Option<BlockRef>,
     /// The latest snapshot block (C1) that has become visible since the start, or else the restored one (C5).
@@ -103,7 +106,7 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(genesis: &Arc<Block>) -> Chain {
+    pub fn new(genesis: &Arc<Block>, omits_records: bool) -> Chain {
         let certificate = Arc::new(Aggregate::new_genesis_certificate(genesis.get_ref()));
         Chain {
             tree: BlockTree::new(genesis.clone(), certificate),
@@ -113,6 +116,7 @@ impl Chain {
             vote_certificate: None,
             durable_tip: genesis.clone(),
             visible_tip: genesis.clone(),
+            omits_records,
             voted_block: None,
             snapshot_block: None,
             flush_actions: VecDeque::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY),
@@ -239,7 +243,8 @@ impl Chain {
 
     fn save_records(&mut self, context: &mut Context, blocks: SavedBlocks) {
         for child in blocks {
-            for slot in self.visible_tip.slot.0.max(1)..child.slot.0 {
+            let first_slot = if self.omits_records { child.slot.0 } else { self.visible_tip.slot.0.max(1) };
+            for slot in first_slot..child.slot.0 {
                 let record = Record::derive(context.config, Slot(slot), &self.visible_tip, &child);
                 context.report(Event::Saved(Box::new(record)));
             }
