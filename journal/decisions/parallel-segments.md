@@ -65,6 +65,14 @@ The machine had a load average of 300 to 500 throughout, so its wall times say l
 Both runs preceded the simulation of uncertain outcomes. The forecast then used a fixed threshold, which a run of 16 validators showed to be wrong in about 0.7% of the slots.
 That probably caused the five rejections. Each stalls all threads for a segment, and discards up to 36 final passes.
 
+We blamed the load for the 3,150 CPU seconds, until a profile showed two costs of our own.
+
+| Cost | Share of the samples | Fix |
+|---|---|---|
+| A node that starts from genesis in a late slot reports an empty record for each earlier slot. | About 70% of the first 15 s of a run | Drafts report no records. |
+| Threads in different slots evict each other from the fault schedule's cache of 32 slots. | 13% of a run of 50,000 slots | Each thread has its own schedule. |
+
+With 1,000 validators and 8,400 slots, all 64 guesses are right since the forecast simulates uncertain outcomes.
 With 7 validators and 8,400 slots, all 64 guesses are right without faults, under `sampling`, with a retention of 1,000 slots, and with proofs of 300 kB.
 The run without faults at first rejected every guess: a validator kept its latest observation, which only faults replace.
 

@@ -13,9 +13,8 @@ mod tasks;
 
 pub use plan::SegmentPlan;
 
-use crate::{error::Result, node_states::NodeStates, setup::Setup, supervisor::Supervisor};
+use crate::{error::Result, node_states::NodeStates, supervisor::Supervisor};
 use dispatcher::Dispatcher;
-use renaming::Renamer;
 use std::{sync::Arc, thread};
 use tasks::Simulator;
 
@@ -39,9 +38,7 @@ pub fn run_segments<'a>(
     nodes: Option<NodeStates>,
     mut save_checkpoint: impl FnMut(&mut Supervisor, &NodeStates) -> Result<()>,
 ) -> Result<SegmentOutcome> {
-    let (setup, interrupt) = (supervisor.setup, supervisor.interrupt);
-    let draft_setup = &Setup::new_without_records(&setup.scenario)?;
-    let simulator = Simulator { setup, draft_setup, plan, renamer: Renamer::new(setup), interrupt };
+    let simulator = Simulator::new(&supervisor.setup.scenario, plan, supervisor.interrupt);
     thread::scope(|scope| {
         let mut dispatcher = Dispatcher::new(scope, &simulator);
         let (mut nodes, mut index, mut counts) = (nodes.map(Arc::new), 0, SegmentCounts::default());

@@ -168,6 +168,11 @@ impl Scenario {
         Ok(Scenario { faults: commands.iter().try_fold(self.faults.clone(), apply_command)?, ..self.clone() })
     }
 
+    /// Returns an equal scenario for a thread that is in other slots, and would evict this one's from the schedule's cache.
+    pub fn with_own_fault_cache(&self) -> Scenario {
+        Scenario { faults: Arc::new(FaultSchedule::clone(&self.faults)), ..self.clone() }
+    }
+
     /// Returns a new handle that starts with the faults of the scenario file. Create one per run and process.
     pub fn create_shared_fault_schedule(&self) -> SharedFaultSchedule {
         SharedFaultSchedule::new(self.faults.clone())

@@ -71,7 +71,9 @@ impl<'a> Dispatcher<'a> {
         for _ in 0..simulator.plan.thread_count {
             let (round, guard) = (round.clone(), PanicGuard(report_sender.clone()));
             let (draft_receiver, final_receiver) = (draft_receiver.clone(), final_receiver.clone());
-            scope.spawn(move || run_tasks(simulator, &round, &draft_receiver, &final_receiver, &guard.0));
+            scope.spawn(move || {
+                run_tasks(&simulator.clone_for_thread(), &round, &draft_receiver, &final_receiver, &guard.0)
+            });
         }
         Dispatcher {
             simulator,

@@ -29,12 +29,12 @@ impl Forecast {
     /// Predicts the slots up to `last_slot` on all threads.
     pub fn predict_slots(&mut self, simulator: &Simulator, last_slot: Slot) {
         let slots = Vec::from_iter((self.predictions.len() as u64 + 1..=last_slot.0).map(Slot));
-        let thread_count = simulator.plan.thread_count;
-        self.predictions.extend(map_in_parallel(&slots, thread_count, |&slot| predict_slot(simulator.setup, slot)));
+        self.predictions
+            .extend(map_in_parallel(simulator, &slots, |simulator, &slot| predict_slot(&simulator.setup, slot)));
         let new_start = self.predictions.len() - slots.len();
         let mut uncertain = Vec::from_iter(self.predictions[new_start..].iter_mut().filter(|it| it.is_uncertain));
         uncertain.truncate(slots.len() / MIN_SLOTS_PER_SIMULATED_OUTCOME);
-        let outcomes = map_in_parallel(&uncertain, thread_count, |it| simulator.simulate_outcome(it.slot));
+        let outcomes = map_in_parallel(simulator, &uncertain, |simulator, it| simulator.simulate_outcome(it.slot));
         for (prediction, is_proven) in uncertain.into_iter().zip(outcomes) {
             prediction.is_proven = is_proven.unwrap_or(prediction.is_proven);
         }
@@ -82,10 +82,18 @@ fn predict_slot(setup: &Setup, slot: Slot) -> Prediction {
     }
 }
 
-fn map_in_parallel<T: Sync, U: Send>(items: &[T], thread_count: usize, map: impl Fn(&T) -> U + Sync) -> Vec<U> {
+fn map_in_parallel<T: Sync, U: Send>(
+    simulator: &Simulator,
+    items: &[T],
+    map: impl Fn(&Simulator, &T) -> U + Sync,
+) -> Vec<U> {
+    let map_chunk = &|chunk: &[T]| {
+        let simulator = simulator.clone_for_thread();
+        Vec::from_iter(chunk.iter().map(|item| map(&simulator, item)))
+    };
     thread::scope(|scope| {
-        let chunks = items.chunks(items.len().div_ceil(thread_count).max(1));
-        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(|| Vec::from_iter(chunk.iter().map(&map)))));
+        let chunks = items.chunks(items.len().div_ceil(simulator.plan.thread_count).max(1));
+        let threads = Vec::from_iter(chunks.map(|chunk| scope.spawn(move || map_chunk(chunk))));
         threads.into_iter().flat_map(|thread| thread.join().expect("a forecast thread panicked")).collect()
     })
 }

@@ -24,14 +24,14 @@ pub const FORECAST_COMMITMENT: Digest = Digest([0xf0; 32]);
 /// The nodes still hold losing bids on this many latest blocks.
 const BID_PARENT_COUNT: usize = 3;
 
-pub struct Renamer<'a> {
-    setup: &'a Setup,
+pub struct Renamer {
+    setup: Setup,
     backend: ModelledBackend,
 }
 
-impl Renamer<'_> {
-    pub fn new(setup: &Setup) -> Renamer<'_> {
-        Renamer { setup, backend: ModelledBackend::new(setup.model.config.clone()) }
+impl Renamer {
+    pub fn new(setup: Setup) -> Renamer {
+        Renamer { backend: ModelledBackend::new(setup.model.config.clone()), setup }
     }
 
     /// Appends the blocks of `draft` that follow the tip of `chain`, with the ids that they have there.

@@ -8,6 +8,7 @@ use crate::{
     archive::SharedChain, audit::WorkerImage, error::Result, node_states::NodeStates, setup::Setup, worker::Worker,
 };
 use slotsim_results::EventCollector;
+use slotsim_scenario::Scenario;
 use slotsim_state::Rewriter;
 use slotsim_types::Slot;
 use std::{
@@ -36,15 +37,28 @@ pub struct Segment {
 }
 
 pub struct Simulator<'a> {
-    pub setup: &'a Setup,
+    pub setup: Setup,
     /// The result of [`Setup::new_without_records`], for the runs that the checker does not read.
-    pub draft_setup: &'a Setup,
+    draft_setup: Setup,
     pub plan: &'a SegmentPlan,
-    pub renamer: Renamer<'a>,
-    pub interrupt: Option<&'a AtomicBool>,
+    pub renamer: Renamer,
+    interrupt: Option<&'a AtomicBool>,
 }
 
 impl<'a> Simulator<'a> {
+    /// `scenario` is that of a [`Setup`].
+    pub fn new(scenario: &Scenario, plan: &'a SegmentPlan, interrupt: Option<&'a AtomicBool>) -> Simulator<'a> {
+        let scenario = &scenario.with_own_fault_cache();
+        let [setup, draft_setup] = [Setup::new_modelled(scenario), Setup::new_without_records(scenario)]
+            .map(|setup| setup.expect("the run has a setup of this scenario"));
+        Simulator { renamer: Renamer::new(setup.clone()), setup, draft_setup, plan, interrupt }
+    }
+
+    /// Returns an equal simulator with caches of its own.
+    pub fn clone_for_thread(&self) -> Simulator<'a> {
+        Simulator::new(&self.setup.scenario, self.plan, self.interrupt)
+    }
+
     /// Returns the slot at which the draft that begins with `segment` boots its nodes. Its first block is that of an expiry.
     pub fn get_boot_slot(&self, segment: usize) -> Slot {
         self.plan.get_slots(segment).start - WARM_UP_SLOT_COUNT - 1
@@ -60,7 +74,7 @@ impl<'a> Simulator<'a> {
         mut on_draft: impl FnMut(usize, NodeStates),
     ) {
         let mut slot = self.get_boot_slot(segments.start);
-        let mut worker = self.boot_worker(self.draft_setup, slot);
+        let mut worker = self.boot_worker(&self.draft_setup, slot);
         worker.replace_chain(forecast);
         for segment in segments {
             while slot < self.plan.get_slots(segment).end {
@@ -80,7 +94,7 @@ impl<'a> Simulator<'a> {
         if self.interrupt.is_some_and(|interrupt| interrupt.load(Ordering::Relaxed)) {
             return None;
         }
-        let mut worker = self.boot_worker(self.draft_setup, slot - 2);
+        let mut worker = self.boot_worker(&self.draft_setup, slot - 2);
         ((slot - 2).0..=slot.0 + 1).for_each(|slot| worker.run_slot(Slot(slot)));
         Some(worker.engine.chain.lock().entries.find_block(slot + 1)?.parent_proof.is_some())
     }
@@ -95,7 +109,7 @@ impl<'a> Simulator<'a> {
         let Range { start: first_slot, end: end_slot } = self.plan.get_slots(segment);
         let (mut worker, guessed_start) = match start {
             _ if is_cancelled() => return Ok(None),
-            Start::Known(None) => (self.boot_worker(self.setup, first_slot), None),
+            Start::Known(None) => (self.boot_worker(&self.setup, first_slot), None),
             Start::Known(Some(nodes)) => (self.load_worker(&nodes, None)?, None),
             Start::Guessed(draft, chain) => {
                 let nodes = self.rename_draft(&draft, chain)?;
@@ -127,19 +141,19 @@ impl<'a> Simulator<'a> {
         EventCollector::new(self.setup.model.config.clone(), None, Slot::GENESIS)
     }
 
-    fn create_worker(&self, setup: &'a Setup, slot: Slot) -> Worker<'a> {
+    fn create_worker<'s>(&'s self, setup: &'s Setup, slot: Slot) -> Worker<'s> {
         Worker::new(setup, &self.plan.placement, 0, slot, self.create_collector(), None)
     }
 
-    fn boot_worker(&self, setup: &'a Setup, slot: Slot) -> Worker<'a> {
+    fn boot_worker<'s>(&'s self, setup: &'s Setup, slot: Slot) -> Worker<'s> {
         let mut worker = self.create_worker(setup, slot);
         worker.boot_machines(&self.plan.placement.workers[0], slot);
         worker
     }
 
-    fn load_worker(&self, nodes: &NodeStates, rewriter: Option<Rewriter>) -> Result<Worker<'a>> {
-        let mut worker = self.create_worker(self.setup, nodes.header.next_slot);
-        nodes.load_into(std::slice::from_mut(&mut worker), self.setup, &self.plan.placement, rewriter)?;
+    fn load_worker(&self, nodes: &NodeStates, rewriter: Option<Rewriter>) -> Result<Worker<'_>> {
+        let mut worker = self.create_worker(&self.setup, nodes.header.next_slot);
+        nodes.load_into(std::slice::from_mut(&mut worker), &self.setup, &self.plan.placement, rewriter)?;
         Ok(worker)
     }
 

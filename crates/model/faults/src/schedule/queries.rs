@@ -15,7 +15,7 @@ use std::{iter, ops::Range, sync::Arc};
 const MAX_FAULT_COUNT: usize = 10_000;
 
 /// An immutable schedule. All times are true times, and every fault ends with the scenario's last slot.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct FaultSchedule {
     pub(super) context: FaultContext,
     /// Commands only append to this list.
@@ -105,15 +105,7 @@ impl FaultSchedule {
 
     /// Returns the schedule after `command`. It equals this one at all times before `command.time`.
     pub fn apply_command(&self, command: &FaultCommand) -> Result<FaultSchedule, ScenarioError> {
-        let mut schedule = FaultSchedule {
-            context: self.context.clone(),
-            faults: self.faults.clone(),
-            injection_counter: self.injection_counter,
-            earlier_median_costs: self.earlier_median_costs.clone(),
-            faulty_validators: self.faulty_validators.clone(),
-            byzantine_validators: self.byzantine_validators.clone(),
-            cache: SlotCache::default(),
-        };
+        let mut schedule = self.clone();
         schedule.change_faults(command).map_err(|error| error.locate_at("fault", None))?;
         Ok(schedule)
     }

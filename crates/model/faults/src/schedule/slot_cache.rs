@@ -46,6 +46,13 @@ pub(super) struct Occurrence {
     effect: Arc<OnceLock<Effect>>,
 }
 
+/// A clone is empty.
+impl Clone for SlotCache {
+    fn clone(&self) -> SlotCache {
+        SlotCache::default()
+    }
+}
+
 impl SlotCache {
     pub fn resolve_slot(&self, slot: Slot, faults: &[FaultEntry], context: &FaultContext) -> Arc<ResolvedSlot> {
         self.find_slot(slot).unwrap_or_else(|| {
