@@ -79,6 +79,14 @@ the fault cursor, which resolves one slot at a time and so names every slot star
 
 The kernel here has no `netem`, so no local run had a real round trip.
 
+## Tests
+
+`SLOTSIM_GUIDE_FAULT` gives the guiding run a fault that the nodes lack. With 90% loss, the nodes of one host really run ahead in a wrong order: with the
+usual comparison in the replay, that run is disturbed. On five hosts with one wrong guiding run, the test also passes with the comparison, so it shows only the reporting.
+The live fuzzer passed 60 seeds without a mismatch. The 1,000 seeds that were planned have not run.
+
+Two tests of lost hosts failed once, with 14 tests on 4 cores and a load average of 400, and their output was lost. They have timeouts of 3 s and 8 s, and passed twice with 4 tests at a time.
+
 ## What limits it now
 
 The queue of due nodes is long for most of a slot, so one host is bound by CPU time. In the one slot that was traced, it drained twice for about a tenth of
