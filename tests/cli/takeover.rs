@@ -107,6 +107,27 @@ fn standby_takes_over_hosts_that_have_restarted_since_the_coordinator_was_lost()
 }
 
 #[test]
+#[ignore = "five hosts and two failover timeouts"]
+fn replaced_standby_takes_over_again_after_every_other_process_has_restarted() {
+    let (workspace, (options, _ports)) = (Workspace::new(5000, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --failover-timeout 10s"));
+    let count_rows = |name: &str| fs::read_to_string(workspace.get_path(name)).map_or(0, |it| it.lines().count());
+    let wait_for_progress = |name| {
+        let row_count = count_rows("out/slots.csv").max(count_rows("standby/slots.csv"));
+        wait_until("further slots are checked", || count_rows(name) > row_count + 5);
+    };
+    wait_for_progress("out/slots.csv");
+    let _standby = workspace.spawn("resume standby --bundle out/bundle.json --standby");
+    kill_process(run);
+    wait_for_progress("standby/slots.csv");
+    let run = workspace.spawn("resume out");
+    wait_for_progress("out/slots.csv");
+    [run].into_iter().chain(hosts).for_each(kill_process);
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    wait_for_progress("standby/slots.csv");
+}
+
+#[test]
 fn directory_that_is_lost_during_the_final_check_is_rebuilt() {
     let (workspace, (options, _ports)) = (Workspace::new(20, ""), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --checkpoint-interval 500ms"));

@@ -131,6 +131,9 @@ impl OpenRun<'_> {
             StreamingCheck::open(directory, recorder, &plan, cluster_client.as_ref(), options.interrupt.clone())?;
         let is_start_manual = cluster_client.is_some() && launcher.is_none() && !self.has_running_hosts;
         plan.update(|_| ())?;
+        // A standby outlives its run. The old plan would start the clocks of new hosts before its next takeover.
+        let client = cluster_client.clone();
+        let close_connections = || client.iter().for_each(|client| client.close_connections());
         Coordinator {
             layout,
             scenario,
@@ -145,6 +148,7 @@ impl OpenRun<'_> {
             recorded_run,
         }
         .run_plan(launcher, (self.declared_lost_hosts, is_start_manual))
+        .inspect_err(|_| close_connections())
     }
 }
 
