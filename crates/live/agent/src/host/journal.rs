@@ -80,16 +80,20 @@ impl JobContext {
     }
 
     /// A restart from disk may replace a block that no store has committed, so the checker must not read that it was final.
+    /// It would also take a record whose flush a power loss has erased for a rollback of its node.
     fn finish_journal_recovery(&self, durable_time: Nanos) -> Result<()> {
         let directories = self.list_store_directories();
-        let progress =
-            directories.par_iter().filter_map(|(&node, path)| read_store_progress(path, &self.config, node).ok());
-        let tip_slot = progress.map(|progress| progress.tip_slot).max().unwrap_or_default();
+        let read_tip_slot = |(&node, path): (&NodeId, &PathBuf)| {
+            Some((node, read_store_progress(path, &self.config, node).ok()?.tip_slot))
+        };
+        let tip_slots: BTreeMap<_, _> = directories.par_iter().filter_map(read_tip_slot).collect();
+        let host_tip_slot = tip_slots.values().copied().max().unwrap_or_default();
         directories.par_iter().try_for_each(|(&node, directory)| {
             // The node syncs its log again when it starts, and fails alone.
             _ = sync_log(directory);
             let path = self.layout.get_node_arguments(&self.config, node).event_log;
-            Ok(remove_uncommitted_events(&path, durable_time, tip_slot)?)
+            let node_tip_slot = tip_slots.get(&node).copied().unwrap_or(host_tip_slot);
+            Ok(remove_uncommitted_events(&path, durable_time, node_tip_slot, host_tip_slot)?)
         })
     }
 

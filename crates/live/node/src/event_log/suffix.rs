@@ -91,12 +91,18 @@ impl LogSuffix {
     }
 }
 
-/// Durably cuts the log at `path` at the first event from `time` on that shows a block above `tip_slot` to be final.
-pub fn remove_uncommitted_events(path: &Path, time: Nanos, tip_slot: Slot) -> Result<(), EventLogError> {
+/// Durably cuts the log at `path` at the first event from `time` on that reports a record which the node's store lacks,
+/// or that shows a block to be final which no store of the host has.
+pub fn remove_uncommitted_events(
+    path: &Path,
+    time: Nanos,
+    node_tip_slot: Slot,
+    host_tip_slot: Slot,
+) -> Result<(), EventLogError> {
     let is_uncommitted = |entry: &LogEntry| match &entry.item {
-        LogItem::Event(Event::Saved(record)) => record.slot >= tip_slot,
+        LogItem::Event(Event::Saved(record)) => record.slot >= node_tip_slot,
         LogItem::Event(Event::CertificateFormed(certificate)) => {
-            certificate.statement.kind == StatementKind::Vote && certificate.statement.slot > tip_slot
+            certificate.statement.kind == StatementKind::Vote && certificate.statement.slot > host_tip_slot
         }
         _ => false,
     };
@@ -113,7 +119,7 @@ mod tests {
     use slotsim_types::{Block, Config, Digest, Record};
 
     #[test]
-    fn log_is_cut_at_the_first_record_that_is_neither_durable_nor_committed() {
+    fn log_is_cut_at_the_first_record_that_is_neither_durable_nor_committed_by_its_own_node() {
         let config = Config::new_uniform(4, 1);
         let block = Block::new_genesis(&config, Digest::default());
         let create_event = |slot| Event::Saved(Box::new(Record::derive(&config, Slot(slot as u64), &block, &block)));
@@ -122,7 +128,7 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path().join("events");
             LogSuffix::read_file(&path, 0).unwrap().replace_entries(&entries).unwrap();
-            remove_uncommitted_events(&path, durable_time, Slot(tip_slot)).unwrap();
+            remove_uncommitted_events(&path, durable_time, Slot(tip_slot), Slot(8)).unwrap();
             assert_eq!(EventLogReader::new(&path).read_entries(usize::MAX).unwrap(), entries[..expected_count]);
         }
     }
