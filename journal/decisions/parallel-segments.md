@@ -72,6 +72,11 @@ We blamed the load for the 3,150 CPU seconds, until a profile showed two costs o
 | A node that starts from genesis in a late slot reports an empty record for each earlier slot. | About 70% of the first 15 s of a run | Drafts report no records. |
 | Threads in different slots evict each other from the fault schedule's cache of 32 slots. | 13% of a run of 50,000 slots | Each thread has its own schedule. |
 
+After both fixes, the 50,000 slots took 117 s at a load average of 120, with 2,577 CPU seconds and 5.0 GB. 388 of 389 guesses were right.
+That build has another digest, and we did not repeat the run on one thread with it.
+A pass takes about 24 ms a slot on 32 threads, against 14 to 18 alone, probably because the threads share the L3 cache. Even on 32 idle cores those CPU seconds need 80 s, or a third of the
+earlier time. **The target of a quarter is therefore probably missed.** The option with one pass is the remaining way to it.
+
 With 1,000 validators and 8,400 slots, all 64 guesses are right since the forecast simulates uncertain outcomes.
 With 7 validators and 8,400 slots, all 64 guesses are right without faults, under `sampling`, with a retention of 1,000 slots, and with proofs of 300 kB.
 The run without faults at first rejected every guess: a validator kept its latest observation, which only faults replace.
