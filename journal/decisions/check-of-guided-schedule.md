@@ -24,6 +24,9 @@ The trials had 12 validators and 3 builders, on optimized development builds fro
 These 33 trials have 510,000 recorded operations and 1,824 fault commands. **None lost confirmed data or gave a wrong answer.** No undisturbed row differed, and only
 the wrong guiding runs caused a mismatch. The trial with delayed payloads exited with 1 on both engines, because its `bandwidth` fault kept a validator from downloading.
 
+Three more trials ran on f9dda033, with 93 failures. One passed, and **one had a wrong cell**, which is the finding on `proof_delay_ms` below. In the third, a payload expired
+before the clients had downloaded it, so the checker could not confirm the last 7 transfers. Two earlier trials did not finish, and led to the findings on a joined host and on the standby.
+
 Chain files are shared only from 128 nodes and about 4,200 slots on. That ran at one slot a second, so **sharing was not tested on the unchanged program**.
 Four trials used a build with chain files of 16 slots, 2 groups, a mapping of 400 kB, and a guiding state every 3 slots. The wall clock was not tested.
 
@@ -34,10 +37,11 @@ Four trials used a build with chain files of 16 slots, 2 groups, a mapping of 40
 | One of two hosts gets SIGTERM, at a coding rate of 2/3 or 3/5. | It never hands over. | 2 of 2; not at 1/3 | The size of a move used W instead of K. | Fixed in dd3cf951 |
 | A joined host starts again from the bundle with which it joined. | It exits, or joins as a further host. | 2 of 2; not with the current bundle | That bundle lacks its index. | Fixed in dd3cf951 |
 | A host joins a run with unequal stakes. | One step moves 25 of 47 units of stake. | 2 of 2 | A count of validators was compared with a threshold of stake. | Fixed in 028874d3 |
-| A standby takes over and is replaced. Then that coordinator and the hosts die, and the hosts start again. | The second takeover admits the hosts, and then waits forever. A plain `resume` continues the run. | 3 of 3; not without the first takeover | Not traced | Open |
+| A standby takes over and is replaced. Then that coordinator and the hosts die, and the hosts start again. | The second takeover admits the hosts, and then waits forever. A plain `resume` continues the run. | 3 of 3; not without the first takeover | [Threads of the first takeover sent the old plan.](../bugs/failover/replaced-standby-keeps-sending-its-plan.md) | Fixed in b3418426; not repeated by this check |
+| The coordinator is killed and resumed while most clocks are 2 s ahead. | **`proof_delay_ms` of one row is 2 s too high**, so `model_digest` differs from that of a virtual run. | 3 of 7, one of them on 4322ae1f; 0 of 2 without the kills | By reading: `Recorder::apply_recording` does not restore the releases of `ClockHistory`. | Open |
 | The hosts of a finished run start again beside a standby. | The standby takes over, and writes a disturbed result into its own directory. | 2 of 3; the third hung as above | Nothing tells it that the run has ended. | Open |
 
-The first and the third finding each combine two features that were built at the same time. Reading for uses of a changed threshold found both; no random trial did.
+The findings on the coding rate and on stakes each combine two features that were built at the same time. Reading for uses of a changed threshold found both; no random trial did.
 
 ## Research figures
 
