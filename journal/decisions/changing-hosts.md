@@ -54,3 +54,32 @@ The first design refused a generation with a member that has no nodes. That was 
 The guide's script ran on Debian's Slurm 22.05, with three `slurmd` on loopback, 12 validators and a time limit of two minutes. One host was killed, and a second
 `srun` started it again, which cost 7.4 s. The job requeued itself three times, exited with 0, and had the virtual run's `model_digest`.
 Slurm does not requeue a job at its time limit by itself, so the script no longer uses `exec`. The loss of a Slurm node was not tried.
+
+## A slow host
+
+Four hosts had one core each, with 100 validators under `fast`. After 30 s, 15 busy loops started on the core of one. The machine had a load of 120 to 200 from other work, and each row is one run, so the figures are rough.
+
+| Version | Slots a second before | With the slow host | After the moves | Its nodes, of 26 |
+|---|---|---|---|---|
+| Conservative schedule, one threshold | 3.5 | 0.1 to 1.0 | 0.4 to 1.4 | 8 after 70 s |
+| Guided schedule, and a lower threshold for a host that has been slow | 6.9 | 1.7 | 3.1 to 4.3 | 8 after 50 s, and 6 after 90 s |
+
+The three other hosts alone ran 4.5 slots a second, so the second run regained 70 to 95%. The first estimate of the speed is too high, because a host has work that does not depend on its nodes.
+A slow host is never removed, so one whose delay is per message would still limit the run. That was not measured.
+
+## Random changes on real processes
+
+Three runs of 400 slots with 4 validators had random joins, handovers, restarts, lost hosts, killed nodes and lost coordinators. They took 48 to 54 generations, and used 14 to 18 hosts.
+Each exited with 0 and had the virtual run's `model_digest`. They had no clients.
+
+An independent test then found three faults of the design. The step limits assumed a coding rate of a third, so a handover at two thirds was refused forever. They compared stake with numbers of validators.
+And a joined host could not start again from the bundle with which it had joined.
+
+## Histories after the last change
+
+The million were not repeated. Batches of 104,000 ordinary and 100,000 elastic histories passed, and two further batches failed. Neither seed is fixed.
+
+| Seed | Failure | What the trace shows |
+|---|---|---|
+| 59553, ordinary | An intact store counts as lost. | The log of the only voter was restored to before a checkpoint's completion, and the build changed. The restart then counts one rebuilt store as incomplete, within the limit. |
+| 9990, elastic | A join, a handover or a move does not end. | The run continues and takes checkpoints, but begins no generation. The cause is not traced. |
