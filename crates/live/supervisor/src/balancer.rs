@@ -128,7 +128,12 @@ impl Balancer {
             }
         }
         let has_new_host = hosts.iter().any(|host| !generation.members.contains_key(host));
-        (has_new_host || !placement.departing_hosts.is_empty() || !placement.is_balanced(node_hosts, hosts))
-            .then_some(placement)
+        // `is_balanced` tolerates an excess of one node, but a leaving host must hand over its last node too.
+        let has_leaving_node = node_hosts.iter().any(|host| self.leaving_hosts.contains(host));
+        (has_new_host
+            || has_leaving_node
+            || !placement.departing_hosts.is_empty()
+            || !placement.is_balanced(node_hosts, hosts))
+        .then_some(placement)
     }
 }

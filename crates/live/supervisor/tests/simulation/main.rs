@@ -109,3 +109,16 @@ fn timeline_without_the_declared_hosts_may_start_before_theirs() {
 fn accepted_failover_counts_as_a_lost_host() {
     assert_eq!(run_history(610_854, false).0, Outcome::Refused);
 }
+
+/// A failed change has lowered the stake with which a host may depart to 0, and the leaving host has one validator.
+#[test]
+fn leaving_host_hands_over_its_last_node_after_a_failed_change() {
+    assert_eq!(run_elastic_history(9990).0, Outcome::Running);
+}
+
+/// The log of the only voter is restored to before a checkpoint's completion, and the build changes.
+#[test]
+#[should_panic(expected = "intact data of node 1 is discarded")]
+fn restart_keeps_a_rebuilt_store_after_the_log_is_restored() {
+    run_history(59_553, true);
+}
