@@ -21,6 +21,8 @@ use crate::membership::{Membership, list_initial_hosts};
 pub const MAX_SETTLING_SLOTS: u64 = 30;
 /// The protocol clock runs at most this many slots beyond the start of the first unchecked slot.
 pub const MAX_UNCHECKED_SLOTS: u64 = 3;
+/// A shorter wait of the protocol clock is neither shown nor listed.
+pub const MIN_STALL_DURATION: Duration = Duration::from_secs(2);
 
 /// The slot of a proof, and the proof in Borsh's encoding.
 pub type EncodedProof = (Slot, Vec<u8>);

@@ -206,17 +206,19 @@ impl Hosts for ClusterHosts {
         let launcher_status = self.launcher.as_mut().map(LaunchedHosts::find_early_exit).transpose()?.flatten();
         let describe_host =
             |index: usize| format!("host {index} ({})", self.cluster_client.cluster.list_host_addresses()[index].ip());
-        for index in self.cluster_client.get_plan().iter_members() {
+        let (plan, mut silent_hosts, mut timeout_cause) = (self.cluster_client.get_plan(), Vec::new(), None);
+        for index in plan.iter_members() {
             let (is_lost, contact) = (self.cluster_client.has_timed_out(index), self.cluster_client.get_contact(index));
-            match (&contact.exit_cause, &contact.failure) {
-                (Some(cause), _) => bail!("{} cannot start: {cause}", describe_host(index)),
-                (None, Some((_, cause)))
-                    if is_lost && (self.launcher.is_some() || self.cluster_client.get_plan().is_admitted()) =>
-                {
-                    bail!("{} has not answered within --host-timeout: {cause}", describe_host(index))
-                }
-                _ => {}
+            if let Some(cause) = &contact.exit_cause {
+                bail!("{} cannot start: {cause}", describe_host(index));
             }
+            silent_hosts.extend((is_lost || contact.has_failed_last()).then(|| describe_host(index)));
+            timeout_cause = timeout_cause.or(contact.failure.clone().filter(|_| is_lost));
+        }
+        // The first host to time out may only be slow, so the error names every silent one.
+        if let Some((_, cause)) = timeout_cause.filter(|_| self.launcher.is_some() || plan.is_admitted()) {
+            let verb = if silent_hosts.len() == 1 { "has" } else { "have" };
+            bail!("{} {verb} not answered within --host-timeout: {cause}", silent_hosts.join(", "));
         }
         launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
     }

@@ -81,7 +81,7 @@ impl HostContact {
             && self.failure.as_ref().is_some_and(|(failed_at, _)| *failed_at > self.answered_at + MIN_REFUSAL_DURATION)
     }
 
-    fn has_failed_last(&self) -> bool {
+    pub fn has_failed_last(&self) -> bool {
         self.failure.as_ref().is_some_and(|(failed_at, _)| *failed_at > self.answered_at)
     }
 }

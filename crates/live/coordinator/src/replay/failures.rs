@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use slotsim_control::plan::MIN_STALL_DURATION;
 use slotsim_results::{FailureKind, ReplayedFailure};
 use slotsim_supervisor::{Failure, Lineage, LossCause};
 use slotsim_types::{Bitmap, Nanos, NodeId};
@@ -15,6 +16,7 @@ pub fn list_replayed_failures(
     has_hosts: bool,
 ) -> Vec<ReplayedFailure> {
     let (mut node_hosts, mut failures) = (lineage.node_hosts.clone(), Vec::new());
+    let mut stall_time = None;
     for [(previous, _), (generation, start)] in lineage.generations.array_windows().rev() {
         start.moves.iter().for_each(|node_move| node_hosts[node_move.node.as_usize()] = node_move.from_host);
         if generation.id.number <= generation_number || start.get_replay().is_none() {
@@ -45,6 +47,9 @@ pub fn list_replayed_failures(
             groups.entry((kind, has_hosts.then_some(node_hosts[node.as_usize()] as u32))).or_default().insert(node);
         }
         let time = time.min(start.time).max(0);
+        if start.failures.is_empty() && start.moves.is_empty() {
+            stall_time = Some(time);
+        }
         let groups = groups.into_iter().rev();
         failures.extend(groups.map(|((kind, host), nodes)| ReplayedFailure {
             time,
@@ -53,6 +58,11 @@ pub fn list_replayed_failures(
             nodes,
             wall_time_lost,
         }));
+    }
+    // A host that was silent for the failover timeout returns through a replay, although none of its processes has ended.
+    if failures.is_empty() && wall_time_lost >= MIN_STALL_DURATION.as_nanos() as Nanos {
+        let (kind, host, nodes) = (FailureKind::Stall, None, Bitmap::default());
+        failures.extend(stall_time.map(|time| ReplayedFailure { time, kind, host, nodes, wall_time_lost }));
     }
     failures.reverse();
     failures
@@ -63,6 +73,19 @@ mod tests {
     use slotsim_supervisor::{Generation, GenerationId, NodeMove, Start, StartMode};
 
     use super::*;
+
+    #[test]
+    fn long_wait_that_ends_with_a_replay_and_no_failed_process_is_a_stall() {
+        let replay = Start { time: 9, mode: StartMode::Replay(Default::default()), ..Start::default() };
+        let generations = (1..).zip([Start::default(), replay]).map(|(number, start)| {
+            (Generation { id: GenerationId { number, id: 0 }, ..Generation::default() }.into(), start.into())
+        });
+        let lineage = Lineage { generations: generations.collect(), node_hosts: vec![0] };
+        for (seconds, expected) in [(1, vec![]), (6, vec![FailureKind::Stall])] {
+            let failures = list_replayed_failures(&lineage, 0, (9, seconds * slotsim_types::SECOND), false);
+            assert_eq!(Vec::from_iter(failures.iter().map(|failure| failure.kind)), expected);
+        }
+    }
 
     #[test]
     fn each_replayed_failure_is_listed_once_with_the_host_that_had_its_nodes() {

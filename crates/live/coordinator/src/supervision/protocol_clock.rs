@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use slotsim_control::host_state::HostState;
-use slotsim_control::plan::Plan;
+use slotsim_control::plan::{MIN_STALL_DURATION, Plan};
 use slotsim_control::stopwatch::{ChangeTimer, Stopwatch};
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_types::{Nanos, NodeId};
@@ -16,8 +16,6 @@ use super::monitor::{Monitor, Reaction};
 use crate::hosts::Hosts;
 use crate::options::Notification;
 
-/// A shorter wait is neither shown nor recorded.
-const MIN_STALL_DURATION: Duration = Duration::from_secs(2);
 const MAX_NAMED_CAUSE_COUNT: usize = 3;
 
 /// A wait of the clock that is in progress.
