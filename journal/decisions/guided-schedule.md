@@ -92,3 +92,16 @@ Two tests of lost hosts failed once, with 14 tests on 4 cores and a load average
 The queue of due nodes is long for most of a slot, so one host is bound by CPU time. In the one slot that was traced, it drained twice for about a tenth of
 the slot: before the block spread, and while the builders and the prover ran. [many-machines.md](many-machines.md) has the runs on real hosts, where
 the guiding run took 620 ms a slot on one thread at 10,000 validators.
+
+## Against 0.5.0 on an idle machine
+
+`standard --clock fast --slots 300 --set extra_slots=2` on 32 cores without IFMA, in three alternating runs. 4a6b84a2 has the guided schedule, the shared mapping,
+the template, the scrub's budget and the parallel checker. It lacks the removal of the barrier at each slot start.
+
+| Commit | Wall ms a slot | Core-seconds a slot | Private memory of the nodes |
+|---|---|---|---|
+| 1c8ea52a | 440, 348, 357 | 6.60, 6.20, 6.30 | 23.3 to 23.9 GB |
+| 4a6b84a2 | 194, 188, 186 | 4.51, 4.49, 4.43 | 2.3 to 2.4 GB |
+
+Before the segments landed, 50,000 virtual slots took 263, 260 and 248 s at b37f4230, against 235, 218 and 221 s at 1c8ea52a. So a run without segments is
+1.18 times slower than in 0.5.0, with its checkpoints.
