@@ -38,7 +38,7 @@ Four trials used a build with chain files of 16 slots, 2 groups, a mapping of 40
 | A joined host starts again from the bundle with which it joined. | It exits, or joins as a further host. | 2 of 2; not with the current bundle | That bundle lacks its index. | Fixed in dd3cf951 |
 | A host joins a run with unequal stakes. | One step moves 25 of 47 units of stake. | 2 of 2 | A count of validators was compared with a threshold of stake. | Fixed in 028874d3 |
 | A standby takes over and is replaced. Then that coordinator and the hosts die, and the hosts start again. | The second takeover admits the hosts, and then waits forever. A plain `resume` continues the run. | 3 of 3; not without the first takeover | [Threads of the first takeover sent the old plan.](../bugs/failover/replaced-standby-keeps-sending-its-plan.md) | Fixed in b3418426; not repeated by this check |
-| The coordinator is killed and resumed while most clocks are 2 s ahead. | **`proof_delay_ms` of one row is 2 s too high**, so `model_digest` differs from that of a virtual run. | 2 of 4, one of them on 4322ae1f; 0 of 2 without the kills | By reading: `Recorder::apply_recording` does not restore the releases of `ClockHistory`. | Open |
+| The coordinator is killed and resumed while most clocks are 2 s ahead. | **`proof_delay_ms` of one row is 2 s too high**, so `model_digest` differs from that of a virtual run. | 2 of 4, one of them on 4322ae1f; 0 of 2 without the kills | [The resumed recorder lacked the latest releases.](../bugs/resume-and-interruption/resume-loses-schedule-reader-state.md) | Fixed by the model of this check |
 | The hosts of a finished run start again beside a standby. | The standby takes over, and writes a disturbed result into its own directory. | 2 of 3; the third hung as above | Nothing tells it that the run has ended. | Open |
 
 The findings on the coding rate and on stakes each combine two features that were built at the same time. Reading for uses of a changed threshold found both; no random trial did.
@@ -81,3 +81,14 @@ The findings on the coding rate and on stakes each combine two features that wer
 | 36f60ac0 | `erase_chain_entries` waits for each finding before the next damage. | The damage and the expectation are the same. It no longer covers damage during a rebuild, which the trials above do. |
 | 6cab70c4 | A test of a shortage damages the logs too, at slot 10 instead of 70. | As strict |
 | 868efe71, aa84b0fe | A test waits for a row, and deletions are repeated. | As strict |
+
+## Other changed checks
+
+A model that wrote none of these changes judged them by reading alone.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| dd3cf951 | `has_foreign_majority` excuses the adoption of a foreign timeline. | As strict without a joined host, because it is then false. With one it is weaker, as the table above says. It needs foreign logs on the coordinator and on a strict majority of voters. |
+| 67ca81d7 | The fuzzer compares a payload's arrival with the payload deadline. | As strict without that key: both checks use the observation deadline as before. The key is drawn for a quarter of the undemanding cases, so the same seed can now give another scenario. |
+| b9a816da | The fuzzer bounds a quorum by its smallest and its largest number of members. | As strict for equal stakes, where both are N - N/3 and the limits of faults are unchanged. For unequal stakes, a count between the two passes either way. Faults are drawn as if they hit the largest validators, so they seldom reach the limit of stake. |
+| 67ca81d7, ee81eefe | A late view of the cluster model misses the payload deadline in even slots, and has a late second proof in odd ones. | The same views are late, so the properties are as strict. A proof that is late by a nanosecond now occurs only in odd slots. No case of this model has the default of one system without a payload deadline. |

@@ -136,6 +136,18 @@ impl ScheduleReader {
         faults
     }
 
+    /// Advances past a `batch` that an earlier process has described. It appends to `offset_changes`.
+    pub fn skip_batch(&mut self, batch: &SlotBatch) {
+        self.describe_faults(batch, None);
+        self.clocks.add_releases(batch);
+        self.list_fsync_end_slots(batch.slot);
+    }
+
+    /// Makes the next batch list the Byzantine validators, which a command after the last skipped batch may have extended.
+    pub fn reset_described_schedule(&mut self) {
+        self.described_schedule = None;
+    }
+
     /// Returns the labels of the `proposals` that followed the end of their slot, or whose label differs from that of `batch`.
     pub fn list_block_faults(
         &self,

@@ -50,19 +50,26 @@ impl Recorder {
     }
 
     fn apply_recording(mut self, directory: &RunDirectory, mut reader: RecordingReader) -> Result<Recorder> {
-        let mut length = reader.offset;
+        let (mut length, mut has_offset_changes) = (reader.offset, false);
         while let Some(entry) =
             reader.read_entry()?.filter(|entry| !matches!(entry, Entry::Holdings(_) | Entry::End(_)))
         {
             self.apply_replay_entry(&entry);
             self.analysis.apply_entry(&entry);
+            has_offset_changes |= matches!(entry, Entry::OffsetChanges(_));
             if let Entry::Batch(batch) = &entry {
+                self.schedule.skip_batch(batch);
+                // The changes that the recording of an earlier version lacks precede the next batch.
+                if std::mem::take(&mut has_offset_changes) {
+                    self.schedule.offset_changes.clear();
+                }
                 let nodes = &mut self.get_unopened_files().nodes;
                 nodes.add_batch(batch);
                 nodes.discard_measurements();
             }
             length = reader.offset;
         }
+        self.schedule.reset_described_schedule();
         if reader.offset == length {
             reader.check_torn_tail()?;
         }
