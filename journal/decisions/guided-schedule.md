@@ -105,3 +105,7 @@ the template, the scrub's budget and the parallel checker. It lacks the removal 
 
 Before the segments landed, 50,000 virtual slots took 263, 260 and 248 s at b37f4230, against 235, 218 and 221 s at 1c8ea52a. So a run without segments is
 1.18 times slower than in 0.5.0, with its checkpoints.
+
+A second comparison included the removal of that barrier, the background syncs and the tables for Ed25519. 1c8ea52a took 461, 357 and 359 ms a slot, and b7e3694d
+195, 185 and 184, which is 0.51 times as long. Their CPU times were 6.84, 6.31 and 6.34 against 4.43, 4.31 and 4.29 core-seconds, or 0.68 times. Whole commands took
+0.58 times as long. The three later changes thus gained about 2% of the wall time together, which is inside the range of the runs: the cores are the limit.
