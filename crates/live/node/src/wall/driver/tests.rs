@@ -175,7 +175,10 @@ fn every_second_of_16_validators_syncs_its_event_log_with_a_frozen_view() {
             run_validator(tempfile::tempdir().unwrap().path(), id, vec![Output::Report(event.clone())], |driver| {
                 driver.start_node(None, 0).unwrap();
                 inject_sync_failure();
-                assert_eq!(driver.release_effects().is_err(), is_synced, "validator {id}");
+                // The thread of the background sync inherits the failure.
+                let has_failed =
+                    driver.release_effects().is_err() || driver.process.log.wait_for_background_sync().is_err();
+                assert_eq!(has_failed, is_synced, "validator {id}");
             });
         assert_eq!(items, [LogItem::Event(event.clone())], "the write must precede the sync");
     }
