@@ -86,3 +86,8 @@ The run without faults at first rejected every guess: a validator kept its lates
 `whole` gossip, `cubic` and `bbr` keep windows and meshes for as long as they are used, so their states do not converge. Such a run gives up after two rejections in 64 segments.
 A crashed node counts its restarts, and `[transactions]` and `protocol.noop_target` accumulate from genesis, so those runs do not try.
 Many proofs near the deadline make the forecast wrong, and each retrieval of such a payload costs a rejection.
+
+## On an idle machine
+
+50,000 slots with output files, in three alternating runs on 32 cores: 1c8ea52a took 225, 217 and 233 s, and 8aecdd92 took 111, 115 and 120 s. That is 0.51 times as long,
+against a target of 0.25. The runs used about 2,900 CPU-seconds and 4.9 GB, and accepted 388 of 389 guesses.

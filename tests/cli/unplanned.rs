@@ -67,14 +67,14 @@ fn assert_clock_waits(cluster: &mut Cluster) -> Result<()> {
 
 #[test]
 fn random_failures_on_one_host_change_no_row() {
-    let (_workspace, mut trial) = start_trial(450, "validators.count=4", "--failover-timeout 3s");
+    let (_workspace, mut trial) = start_trial(900, "validators.count=4", "--failover-timeout 3s");
     trial.inject_random_failures(InjectionKind::value_variants(), 11).unwrap();
     assert_trial_passes(trial);
 }
 
 #[test]
 fn random_failures_on_six_hosts_change_no_row() {
-    let (_workspace, mut trial) = start_trial(450, "seed=2", "--hosts 6 --failover-timeout 4s");
+    let (_workspace, mut trial) = start_trial(900, "seed=2", "--hosts 6 --failover-timeout 4s");
     trial.inject_random_failures(InjectionKind::value_variants(), 14).unwrap();
     assert_trial_passes(trial);
 }

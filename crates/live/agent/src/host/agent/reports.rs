@@ -63,6 +63,10 @@ impl Agent {
     }
 
     pub(super) fn send_report(&mut self) -> Result<()> {
+        // A short run can end before its first periodic measurement.
+        if self.cpu_measurement.is_none() && self.stop_requested_at.is_none() {
+            self.measure_cpu_time()?;
+        }
         if self.reported_at.elapsed() >= REPORT_INTERVAL && self.state.phase != HostPhase::Stopped {
             self.update_stopped_nodes();
             self.reported_at = Instant::now();
