@@ -29,3 +29,12 @@ Four hosts are 2.3 times as fast as one, and eight 2.5 times. 10,000 validators 
 
 A wrong guess: `top -H` showed each agent's main thread at 70 to 100% of a core, which looked like a busy loop. The thread's own counters showed
 that it slept, so that line was not the thread's own time.
+
+## The questions of the second trial
+
+One machine of 32 cores can neither run these sizes at speed, nor lose a machine.
+
+1. Does a run of 10,000 validators pass its first snapshots, and what does a slot take now that the guiding run has threads? What does it take with `full`?
+2. Do 30,000 validators start and run on 32 hosts, and do a node's memory and start-up time stay near those at 3,000?
+3. Does a run of 10,000 validators under 1,000 clients keep its rows while more hosts are lost and replaced than it started with, the network is cut,
+   and the coordinator's machine is destroyed beside a standby?
