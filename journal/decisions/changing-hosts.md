@@ -83,3 +83,18 @@ The million were not repeated. Batches of 104,000 ordinary and 100,000 elastic h
 |---|---|---|
 | 59553, ordinary | An intact store counts as lost. | The log of the only voter was restored to before a checkpoint's completion, and the build changed. The restart then counts one rebuilt store as incomplete, within the limit. |
 | 9990, elastic | A join, a handover or a move does not end. | The run continues and takes checkpoints, but begins no generation. A leaving host [kept its last node](../bugs/failover/leaving-host-keeps-last-node.md). |
+
+## The reactions in 0.6.0
+
+Under `paced` and `fast`, nodes move between running hosts. Each move follows a checkpoint and costs a short replay. It changes no row.
+
+| Event | Reaction |
+|---|---|
+| You run `slotsim host bundle.json --join`. | The new host takes an average share of the nodes. It needs the same build. |
+| A host gets SIGTERM. | It hands over its nodes, and exits. It exits at once if no other host remains, or at SIGINT or a second SIGTERM. |
+| A host is slow. | The progress line names it after 10 s. After 30 s it keeps a share in proportion to its speed. It gets nodes back when it is faster. |
+| The process of a launched host ends. | The launcher starts it again. |
+| A launched host is lost. | The launcher adds a new host on its machine, and repeats that until the machine answers. |
+
+The stores of moved nodes are rebuilt on their new host, and count as lost until then. A large move therefore takes
+several steps, each of which waits for the previous rebuild. `bundle.json` follows the hosts, and an older copy works while any of its addresses answers.

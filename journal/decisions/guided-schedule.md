@@ -109,3 +109,19 @@ Before the segments landed, 50,000 virtual slots took 263, 260 and 248 s at b37f
 A second comparison included the removal of that barrier, the background syncs and the tables for Ed25519. 1c8ea52a took 461, 357 and 359 ms a slot, and b7e3694d
 195, 185 and 184, which is 0.51 times as long. Their CPU times were 6.84, 6.31 and 6.34 against 4.43, 4.31 and 4.29 core-seconds, or 0.68 times. Whole commands took
 0.58 times as long. The three later changes thus gained about 2% of the wall time together, which is inside the range of the runs: the cores are the limit.
+
+## The schedules in 0.6.0
+
+The schedule sets the horizons. It changes only the speed.
+
+| `run --schedule` | A node runs |
+|---|---|
+| `guided` (default) | As soon as it has every message that precedes its next send, and up to two slots ahead of the watermark |
+| `conservative` | Only as far as the least latency of a message beyond the watermark |
+
+On the guided schedule each host runs the virtual engine a few slots ahead. This *guiding run* supplies only the times at which each node receives
+and sends. The live nodes compute every byte and timestamp. A fault command rewinds the guiding run, and the schedule is conservative until it has caught up.
+A disturbed run stays conservative.
+
+The watermark verifies the order, and no slot is checked or shown to clients before that. A message that differs from the guiding run is a defect of
+slotsim. The run then replays on the conservative schedule, keeps its rows, and counts the event in `schedule_mismatch_count`.

@@ -101,3 +101,11 @@ Each of its seven properties held over 132,000 operations, on one host and on th
 | The case `builders-replay-under-heavier-loss`, a first attempt for `c6-slow-replay` | Passes with seed 15 and 0.3% packet loss | Expected to fail, with its original 8 extra slots. [A check rejected](../bugs/tests/final-status-under-packet-loss.md) the change to 30. `slow_replay_pauses_while_three_earlier_builders_recover` tests the rule itself. |
 | `transfer_that_reaches_this_host_just_after_the_request_is_pending` | Passes by polling | Unchanged, and passes by the barrier. |
 | The mutant `executable-transfers` | A test of the core fails | Deleted, because the pool has left the core. |
+
+## When a command takes effect
+
+The command prints the slot in which the change takes effect. Builder and validator faults start with the slot after it.
+A change of a builder fault follows every slot that a builder's clock has reached, so a `clock-offset` delays it. The same holds for validators.
+The change is recorded in the input log, survives `resume`, and shows in the `fault` column of `slots.csv`.
+After exit status 2 it never takes effect. Status 3 means that the coordinator ended during the commit, so `resume` decides the outcome. Only the
+owner of the run can reach its socket, on the machine where `run` or `resume` is running.

@@ -96,3 +96,22 @@ and no slot was lost beyond [those that the rules cost](../../docs/concepts/prom
 | `byzantine` | 2 | | 186 ms |
 | `outbidding` | 0 | | 389 ms |
 | `empty-disks` | 0 | 3 | 83 ms |
+
+## The clock's terms and timeouts in 0.6.0
+
+Time in which an agent or the coordinator was itself stopped counts toward no timeout. A coordinator whose own disk hangs
+exits with 3 at most 30 s after `--host-timeout`.
+
+If a power cut has also erased every `timely` view of a proven slot from the event logs, validity is incomplete.
+
+Each node has one socket, to the *switch* in its host's agent. The switch keeps every message until its modelled arrival is due. It then sends
+the recipient a *grant* to run, together with its messages. The node answers with the messages that it has sent and the time of its next input.
+A real flush or proof finishes before the node handles its modelled completion.
+
+| Term | Meaning |
+|---|---|
+| Watermark | The earliest timestamp that any node has not finished. Messages in flight count. |
+| Horizon | The time up to which a node may run. No further message can reach the node by then. |
+| Barrier | The next node fault. The clock stands there until the agent has killed or started the affected processes. |
+
+The clock also waits when it is three slots ahead of the checker. Several machines share one clock.

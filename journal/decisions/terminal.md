@@ -30,3 +30,16 @@ from starting or pausing a node meanwhile. Launchers such as `srun` are not stop
 
 In an interactive bash on a pseudo-terminal, we pressed Ctrl-Z for 8 s in a run of 20 slots, then ran `bg` and `disown` and closed
 the terminal. All 20 nodes stopped, and all 20 slots were proven. With `--clock wall`, 7 were empty and the timing was invalid.
+
+## The signals in 0.6.0
+
+This table applies to `run`, `resume`, `fork` and `sweep`.
+
+| Event | Effect |
+|---|---|
+| Ctrl-C or SIGTERM | The command stops the nodes, writes results marked incomplete and exits with 3. Another one, at least a second later, exits at once. |
+| Ctrl-Z | The command stops, with every node that it has started on this machine. `fg` or `bg` continues them, and a `pause` fault stays in effect. Under `--clock wall` the slots in between are lost, and the run is disturbed. |
+| SIGHUP, or a closed terminal or pipe | The command finishes with its usual files and exit status, and discards the text that it cannot print. It needs no `nohup`. |
+| SIGUSR1, SIGUSR2 | They are ignored, because batch systems send them as warnings. |
+
+`slotsim host` treats Ctrl-Z, SIGHUP and closed output in the same way.
