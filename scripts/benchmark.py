@@ -47,7 +47,7 @@ def parse_options() -> argparse.Namespace:
     add("--repeats", type=integer, default=3, help="runs of each case on each version; default: %(default)s")
     add("--slots", type=integer, default=100, help="default: %(default)s")
     add("--validators", type=integer, default=1000, help="default: %(default)s")
-    add("--clients", type=integer, default=1000, help="in `clients` and `failover`; default: %(default)s")
+    add("--clients", type=integer, default=1000, help="in the cases with clients; default: %(default)s")
     add("--slot-lengths", type=parse_slot_lengths, default="1200,1000,800,700,600", help="ms; default: %(default)s")
     add("--baselines", type=Path, metavar="DIR", help="a directory with the roofline and libp2p packages")
     add("--libp2p-nodes", type=int, help="0 omits libp2p; default: --validators, or as many as fit in memory")

@@ -4,7 +4,18 @@ from dataclasses import dataclass, field
 
 from .host import BenchmarkError
 
-CASE_NAMES = ["standard", "plain", "clients", "deadline", "failover", "repair", "shortest-slot"]
+# These cases run the built-in scenario of their name.
+SCENARIO_NAMES = ["standard", "prover-killer", "noop-run", "partition"]
+CASE_NAMES = [
+    *SCENARIO_NAMES,
+    "standard-clients",
+    "plain",
+    "clients",
+    "deadline",
+    "failover",
+    "repair",
+    "shortest-slot",
+]
 
 # The defaults of a scenario that are not shares of the slot.
 STANDARD_SLOT_MS = 1200
@@ -81,8 +92,10 @@ def create_cases(name: str, workload: Workload) -> list[Case]:
     # The clients' final audit fetches every payload again, and must end before the nodes stop.
     audit_override = f"extra_slots={(12 + slot_count // 10) * (FAST_AUDIT_FACTOR if workload.clock == 'fast' else 1)}"
     match name:
-        case "standard":
-            return [Case(name, "standard", slot_count, overrides)]
+        case _ if name in SCENARIO_NAMES:
+            return [Case(name, name, slot_count, overrides)]
+        case "standard-clients":
+            return [Case(name, "standard", slot_count, [audit_override, *overrides], workload.client_count)]
         case "plain":
             return [Case(name, "max-payload", slot_count, overrides)]
         case "clients":

@@ -49,6 +49,9 @@ class RunFigures:
     holds_clock: bool
     # The counts of proven slots cover only fault-free slots.
     slots: SlotFigures
+    # Of the wall time of single fault-free slots.
+    wall_slot_p50_ms: float | None = None
+    wall_slot_p99_ms: float | None = None
 
 
 def summarize_host_delay(rows: Iterable[Row]) -> HostDelay | None:

@@ -26,7 +26,7 @@ from .host import (
     wait_for_exit,
 )
 from .metrics import RunFigures, SlotFigures, find_repair_phases, summarize_phase, summarize_run
-from .slot_times import SlotTimes, compute_wall_ms_per_slot, record_slot_times
+from .slot_times import SlotTimes, compute_wall_ms_per_slot, compute_wall_ms_percentile, record_slot_times
 
 # Time for starting and stopping the nodes, and for the final checks.
 TIMEOUT_MARGIN_SECONDS = 300
@@ -132,11 +132,16 @@ def add_results(
         report.failures.append(f"no summary: {' '.join(last_lines)}")
         return
     report.failures += run.list_failures()
+    if mismatch_count := run.summary.get("schedule_mismatch_count"):
+        report.failures.append(f"schedule_mismatch_count is {mismatch_count}")
     resources_path = run_directory / "resources.csv"
     resource_rows = read_table(resources_path) if resources_path.exists() else []
     report.figures = summarize_run(run, resource_rows, case.client_count > 0)
     report.recovery_slots = run.summary["recovery_slots"]
     report.figures.slots.wall_ms_per_slot = compute_wall_ms_per_slot(slot_times, range(1, case.slot_count + 1))
+    fault_free_slots = [int(row["slot"]) for row in run.rows if not row["fault"]]
+    report.figures.wall_slot_p50_ms = compute_wall_ms_percentile(slot_times, fault_free_slots, 50)
+    report.figures.wall_slot_p99_ms = compute_wall_ms_percentile(slot_times, fault_free_slots, 99)
     if phases := find_repair_phases(run) if case.name == "repair" else case.phases:
         histograms = json.loads(get_output([tool_directory / SAVE_TIMES_TOOL, run_directory]))
         save_times = {int(slot): histogram for slot, histogram in histograms.items()}

@@ -3,11 +3,13 @@
 import json
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from urllib.parse import urlsplit
+
+from run_results import compute_percentile
 
 POLL_INTERVAL_SECONDS = 0.02
 REQUEST_TIMEOUT_SECONDS = 5
@@ -46,3 +48,9 @@ def compute_wall_ms_per_slot(slot_times: SlotTimes, slots: range) -> float | Non
     if len(observed) < 2:
         return None
     return 1000 * (slot_times[observed[-1]] - slot_times[observed[0]]) / (observed[-1] - observed[0])
+
+
+def compute_wall_ms_percentile(slot_times: SlotTimes, slots: Iterable[int], percent: int) -> float | None:
+    """Returns the percentile of the durations of those `slots` whose start and end were observed."""
+    observed = (slot for slot in slots if slot in slot_times and slot + 1 in slot_times)
+    return compute_percentile([(1000 * (slot_times[slot + 1] - slot_times[slot]), 1) for slot in observed], percent)

@@ -12,6 +12,7 @@ COLUMNS = [
     "case",
     "version",
     "slot ms",
+    "single slot ms",
     "core-s",
     "save ms",
     "wall save ms",
@@ -26,7 +27,7 @@ COLUMNS = [
     "steal s",
 ]
 LEGEND = f"""\
-slot ms: wall time a slot. wall save ms: p99 of the time to save on the wall clock.
+slot ms: wall time a slot. single slot ms: its p50 / p99 without faults. wall save ms: p99 of the time to save on the wall clock.
 core-s: nodes and supervisor, a slot; not the clients. save ms: p50 / p99 (baselines: of payload delivery).
 next slot: fault-free slots (phases: all slots) proven and saved in the next one. memory MB: mean / max of a validator.
 host delay ms: each slot's p99 on proofs, as median / max (slots above {HOST_DELAY_LIMIT_MS:g} ms / slots).
@@ -69,6 +70,7 @@ def format_run(run: RunReport) -> list[Cells]:
     }
     if figures := run.figures:
         cells |= format_slots(figures.slots)
+        cells["single slot ms"] = format_values(figures.wall_slot_p50_ms, figures.wall_slot_p99_ms)
         cells["core-s"] = f"{figures.core_seconds_per_slot:.2f}"
         cells["wall save ms"] = format_values(figures.wall_time_to_save_p99_ms)
         cells["memory MB"] = format_values(

@@ -11,7 +11,7 @@ from pathlib import Path
 from live_benchmark.builds import REPOSITORY
 from live_benchmark.cases import create_failover, scale_timing
 from live_benchmark.metrics import HostDelay, find_repair_phases, fit_core_seconds, summarize_phase, summarize_run
-from live_benchmark.slot_times import compute_wall_ms_per_slot
+from live_benchmark.slot_times import compute_wall_ms_per_slot, compute_wall_ms_percentile
 from run_results import RunResults, compute_percentile
 
 BINARY_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"), "debug")
@@ -88,6 +88,11 @@ class MetricsTest(unittest.TestCase):
         slot_times = {1: 0.0, 3: 10.0, 6: 11.5, 7: 50.0}
         self.assertEqual(compute_wall_ms_per_slot(slot_times, range(2, 6)), 500)
         self.assertIsNone(compute_wall_ms_per_slot(slot_times, range(2, 5)))
+
+    def test_wall_time_percentile_covers_only_selected_slots_with_both_ends_observed(self):
+        slot_times = {1: 0.0, 2: 1.0, 3: 3.0, 4: 13.0, 6: 99.0}
+        self.assertEqual([compute_wall_ms_percentile(slot_times, [1, 2, 4], rank) for rank in (50, 99)], [1000, 2000])
+        self.assertIsNone(compute_wall_ms_percentile(slot_times, [4, 5], 50))
 
     def test_repair_lasts_from_the_first_repaired_shard_to_the_last(self):
         run = create_run()
