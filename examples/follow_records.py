@@ -5,7 +5,7 @@
 """Follow the saved records of a live run, verify each one, and switch node on any failure.
 
 The client trusts only the genesis, which it takes from the first node that answers for the run's chain.
-docs/reference/api.md specifies the encodings.
+docs/reference/payloads.md specifies the encodings.
 """
 
 import argparse

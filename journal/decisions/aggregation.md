@@ -75,3 +75,18 @@ that verification saturated the host. That was only the first cause:
 - A block's parent certificate is compared with the known one and verified only if it differs. Skipping the check whenever the
   parent is known to be certified would let a garbage certificate into the chain, where catch-up would later serve it as the
   certificate at the end of a batch.
+
+## Relays and catch-up in 0.6.0
+
+Validators form floor(sqrt(N)) groups that follow regions. A proposer sends its block, and later each certificate, to one
+relay in each group. The relay forwards it to the members, and returns their attestations as a verified BLS aggregate.
+Observations take the same path to the next slot's proposer, which sends evidence to the builders.
+
+The role of relay rotates among a group's fastest members. If a relay fails, the origin tries more relays after each `relay_timeout`, and in
+the end each member directly. Invalid signatures are found and left out.
+
+A validator with the whole payload derives a missing shard. To retrieve a payload, every node asks the same seeded sequence of validators.
+The first that is up collects K shards, and serves everyone from that one rebuild.
+
+A restarted node asks the validators for their heads (R3), and needs Q answers. Among more than 64 validators it needs two thirds of a seeded sample of 64.
+If a third of the validators have an old chain, fewer than one sample in a million has that many of them.

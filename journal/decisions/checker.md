@@ -102,3 +102,46 @@ into an incomplete check. Version 0.3.0 replaced this rule: see [verdicts.md](ve
 but the run could never finish. Continuing from the old rows is impossible without the old nodes, because no simulated state is
 stored. The complete replay now becomes the result, and the old files move to a subdirectory. Within one version a difference
 remains an error, since it is the only sign of a determinism bug or an edited file.
+
+## The checks in 0.6.0
+
+The checker reads the nodes' events, and the committed blocks and shards on their disks. It derives records and
+thresholds itself. It judges each slot by what was true then: a validator is exempt only
+while it is Byzantine, and its view of a block counts unless it had a Byzantine fault in that slot.
+
+| Promise | Checks |
+|---|---|
+| Agreement | Every record of every honest node equals the one derived from the committed blocks, including those that it restores from its disk. A vote certificate on a successor verifies, and Q votes were reported before the first save. No-ops keep the state. No honest validator signs conflicting prevotes or votes, lowers its lock or changes a view. Where its event log is lost, the chain's certificates show what it signed. A lost disk excuses a lower lock and `timely` becoming `late` (R4); it excuses conflicting votes only with a clock that is off by more than half a slot. |
+| Validity | Each accepted proof binds its block and has the builder's signature. Every honest `timely` view has arrival times within the deadline on its own clock, and one of them also in true time, up to `clock_skew`. Executing the rebuilt payload gives the post-state. Under `view-merge`, no proof is dropped that Q validators had on time, if they stayed non-faulty until the slot was saved. |
+| Availability | When saved, each proven payload is rebuilt from verified shards. Then, and again at the end, honest holders number at least H plus the part of a third that is not already faulty (Byzantine, or without the shard after a disk loss). After every slot with a disk loss, each payload still has W shards. Expired payloads are exempt. A client never gets wrong bytes, and gets the payload if the asked node can reach W holders. |
+| Order | Each node reports consecutive slots, and restarts no lower unless its disk was lost. The one exception is a validator that had not yet flushed the certificate of its latest vote. No node restarts two or more slots before one in which it was active. When a restarted live node becomes caught up, it has every slot that was reported before its restart. Blocks and records link to their predecessors. |
+| Recovery | Each restarted honest node that is up at the end has reported the same records up to `slots`, and signs again. If fewer than five slots were saved after the restart, the last impairment, the last queue drop and the last slot in which it gained on the chain, a lagging node makes the check incomplete instead. A `slow-disk` impairs its own nodes until they restart, or until twice its `amount` after its end, because one slow fsync can wait for another. If that other one belongs to an earlier `slow-disk`, the longer wait counts. Under custody retention, the validators' disks alone yield the final state. |
+
+Live disks are ahead of the checker, under `--clock wall` by any number of slots. The holders of a payload are still those at the
+end of the slot in which it was saved. A shard that the event log shows to be written later does not count. One that was written in
+time counts if it is still on the disk, or if that disk has been lost since. If the log is lost with the disk, the validator counts
+as faulty. Validators keep expired shards until they are audited, and `resume` repeats no audit.
+
+Missing data never passes: a silent node, an unsaved slot or a payload that could not be executed makes the promise
+`incomplete`.
+
+A failure of the checker's own reads is no evidence about the nodes.
+
+| Failure | Reaction |
+|---|---|
+| A store that the checker needs or the event log of a running node cannot be read, or the run directory was moved | The read is repeated for 3 s. The run then stops, names the path and can be resumed. On several hosts, the host counts as not answering. `check` exits with 3. |
+| An event log was truncated, or replaced by an older copy | The node exits, and the replay writes the log again. Events that the checker has missed by then disturb the run. |
+| An event log is corrupt | Damage in what was already checked has no effect on the run in progress. Other damage stops the run, and `resume` replays those events. |
+| `audit-state.bin` does not have the chain's state | `resume` executes the payloads again. |
+
+The seal finds mistakes and is no signature. `report.html` is not sealed; `slotsim report` writes it again. Nor are the copies of data
+files, because `scenario.toml` holds their values. A `note` line says what `check` could not verify:
+
+- Payloads are not audited again after a virtual run, whose disks end with its process, when the hosts' stores are elsewhere, or
+  once they have expired. The audit that the run recorded then stands, and execution starts from a coded snapshot.
+- The run predates the seal.
+- This version derives other values than an intact `summary.json` has. The note names the fields.
+
+For each slot the recording holds the distinct records, statements and views, the order in which each node reported them,
+arrival histograms, the committed block and vote certificate, and the shard holders. A view keeps whether each arrival
+time was within the deadline, not the time itself; a trace has the times.

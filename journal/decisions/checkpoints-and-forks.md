@@ -101,3 +101,36 @@ The past depended on later settings in three ways, which had to go:
 
 Once runs could outlast their final slot, several workers returned at each later slot. The loop took that for a checkpoint, and without a writer it
 replaced the recorder by one without files. Such a run wrote no summary. The loop now asks the timer.
+
+## Checkpoints, `resume` and memory in 0.6.0
+
+`run`, `resume` and `fork` save the whole state to `DIR/checkpoints/` about every 4 s, or every thousand slots in segments.
+A very large run saves less often. Sweeps and searches keep no checkpoints.
+
+Beyond 250 MB, a run deletes checkpoints so that the rest stay evenly spaced. It always keeps the latest two. You may delete the directory,
+which costs only time.
+
+A checkpoint loads at any `--threads`. It is skipped if it is damaged, or if it belongs to another build, scenario or input log. `resume` and
+`fork` also skip it if the results that precede it have changed. The commands then use an earlier checkpoint, or replay from slot 1.
+
+`slotsim resume DIR` truncates the run's files to the latest checkpoint, and continues from there.
+
+Without a checkpoint it replays the run in `DIR/replay.tmp`. The replay replaces the run's files only after it has reproduced every row of
+`slots.csv`. If a row differs, the outcome depends on who recorded it:
+
+| Recorded by | `resume` |
+|---|---|
+| Another build: an executable with other content, whatever its version number | Finishes the replay, which becomes the run's result, and warns. The earlier results move to `DIR/earlier-results-1`, a run directory that `check` and `report` open. Rows of two builds are never mixed. |
+| This build | Fails and changes no file, because the run's files were modified. |
+
+`slotsim check DIR` checks the recorded evidence again, and reads no checkpoint.
+
+A node takes about 20 kB, and a run that cannot fit in the host's memory is refused. Outside segments, a run moves its old blocks to an unnamed file in its directory.
+It still grows by the checker's records, and peaks while it writes a checkpoint or the final tables.
+It also peaks when many nodes save many slots at once, as after a long partition.
+
+To print memory and time along a run, the end of each stall of finality, and the sync time of each restarted node:
+
+```sh
+cargo run --release -p slotsim-virtual --example endurance -- crates/virtual/examples/scenarios/partition-334.toml
+```

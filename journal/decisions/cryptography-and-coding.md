@@ -83,3 +83,57 @@ The first plan was `tag(statement) x signer count`, verified with a popcount. Th
 which would hide an aggregator bug that credits the wrong validator. Signer `i` now also adds
 `weight[i / 64] << (i % 64)`. The sum over a bitmap is then one multiplication a word, and the conformance test holds
 both backends to the exact signer set.
+
+## Workload and modelled backend in 0.6.0
+
+| Accounts | Used by |
+|---|---|
+| 0 to 999 | Clients, as senders. Builders include their executable transfers first, in place of generated ones. The senders take turns, each in nonce order. |
+| 1,000 to 99,999 | Generated transfers, which fill the rest of the payload. The busiest account gets 5.6% of the draws and the busiest 1% get 32%. A client may send to these accounts but not from them. |
+
+Generated transfers depend only on the seed and the pre-state root. After a no-op the next payload therefore starts with
+the same transfers, whoever builds it. Only the last transfer depends on the slot and the builder instead. It is never a client's,
+so a payload needs 212 bytes to hold a client's transfer.
+
+The model charges 1,600,000 bytes for every snapshot, so receipts change no timing. A coded snapshot's id has that length too.
+One with receipts is padded with zeros to K longer shards, and has as many chunks as one without.
+
+| Part | Definition |
+|---|---|
+| Data of a fragment | Its Merkle path from the leaves up, the root of the other tree, then its contents |
+
+A rebuild decodes K shards, encodes the result again and compares commitments. It returns nothing if a shard was wrong,
+or if the builder's chunks and shards encode different payloads.
+
+The coder uses GFNI on CPUs that have it and AVX-512. On other CPUs, a process's first encoding builds 8 MB of tables that it
+keeps. The shards are the same. To measure the time and memory of encoding and rebuilding:
+
+```sh
+cargo run --release -p slotsim-backend --example payload_memory
+```
+
+A node derives both of its keys from one 32-byte secret. One process generates every key of a run, so public keys are
+trusted: they carry no proof of possession and get no subgroup check. Every verified signature gets a subgroup check.
+Signing does not run in constant time, so the keys must not be used outside the run.
+
+The virtual engine uses this backend by default. `crates/crypto/backend/tests/conformance.rs` holds both backends to the same
+results.
+
+| Item | Model |
+|---|---|
+| Ed25519 signature | A checksum of chain id, signer, type and digest |
+| BLS signature | Two additive checksums, so that an aggregate verifies only for its statement and its exact signers |
+| Verification hint | A copy of the signature, with the size of a real hint |
+| Chunk, shard | No data; valid if its index is in range. The link model charges its real size. |
+| Commitment | A hash of pre-state root, slot, builder and length |
+| Rebuild | Succeeds with K distinct shards |
+| State | A hash chain of the executed commitments; no accounts and no receipts |
+
+Anyone can compute a modelled signature, so a fault must sign only through its own `Context`.
+
+With either backend, the machine model charges the CPU times of `get_work_duration`, which were measured with 1,000 validators and without AVX-512 IFMA. To compare those
+durations with those of your machine:
+
+```sh
+cargo run --release -p slotsim-backend --example work_costs
+```

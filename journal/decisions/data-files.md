@@ -55,3 +55,28 @@ skipping those rows would cut off the tail that the study is about.
 A fault's nodes were drawn once for each repetition. A fault that names a proposer now resolves once for each slot. Its validity must not
 depend on the slot, and in `groups` it would if the proposer were assigned in the listed order: a later count could fit in one slot and not
 in the next. So the proposer is assigned last, and leaves whichever group had it.
+
+## The accepted forms in 0.6.0
+
+- The corner of a matrix may have a label. The file is refused if that label or a title names another unit, as `RTT (s)` does.
+- Zeros follow the rules of latency matrices, in any order of the regions. A zero among
+  other times of the same pair is an error.
+- Unless `network.regions` is set, each column of a matrix needs a row of the same name.
+
+| Part | Accepted |
+|---|---|
+| Encoding | UTF-8, or UTF-16 with a byte order mark; any line endings |
+| Delimiter | Comma, semicolon, tab or vertical bar |
+| Header | Case, spaces and punctuation are ignored, so `Proving (ms)` is `proving_ms`. Other columns are ignored, and so are empty ones left of the table. |
+| Skipped rows | Titles above the header, blank rows, `#` comments, repeated headers and aggregates. |
+| Numbers | A decimal point or a decimal comma, thousands separators, exponents, and the column's own unit, as in `93.2 ms` |
+
+One number such as `812,5` decides the notation of the whole file. Without one, `6,600` is refused as ambiguous, and so is `6.600`
+unless commas delimit the file. Every error names the file and, for a cell, its line and column.
+
+A file is refused if its rows may start with row names that have no header cell. In R, write it with `row.names = FALSE` or `col.names = NA`.
+
+A row is skipped if its label is `Total`, `Sum`, `Average`, `Median` or a similar word of a spreadsheet. A file is refused if a row could be either an aggregate or data.
+That is so for a label such as `Max`, `p95` or `sp1 Total`, and for last rows that hold the sums or means of the rows above. The error names the row. Delete it, or change its label if it is data.
+
+Below labels of free text, a footer with an unknown label and other numbers cannot be told from data. Compare the printed row count with yours.

@@ -61,3 +61,41 @@ That left one false violation: a node that is stopped from outside and released 
 only scheduled pauses. The evidence has the slots of such releases and not the nodes, so a failure in one of them is excused,
 as under a pause of the asked node. The rule is in the checker and not in the probe, so the failure stays in the evidence and
 is counted, and it also works on several hosts, where the coordinator cannot read the clock's count of releases.
+
+## Timeouts and limits in 0.6.0
+
+`run_time_ms` is null before slot 1, and while the node's process waits for its start. It is also null from 2.5 s after the node's host has lost
+contact with both the coordinator and another host, or with more than two thirds of the validators. The node may then have moved, so read `endpoints.json` again.
+
+A standard `EventSource` follows one node across restarts and `resume` without a gap or a repeat. It would stop at any
+error status, so `/v1/events` answers every valid request with 200. It waits while the node recovers. For `disk_error` and
+`overloaded` it sends the error as a comment and ends the stream, and the client reconnects.
+
+A download changes no node's state and uses no modelled link, so it also works while the run's clock waits.
+A node serves a payload that it has in memory at once. For any other, it fetches shards in wall time, verifies them and rebuilds the payload.
+It asks no validator that is down, paused, under `false-sync`, or cut off from it by a `partition` or a `loss` of 100%.
+
+| Error | Cause |
+|---|---|
+| `payload_unavailable` | Too many validators have answered that they hold no shard. |
+| `payload_timeout` | Too few shards arrived before the timeout. |
+| `overloaded` | The timeout passed while the request waited behind other downloads. |
+
+The timeout is 10 s or 8 slots, whichever is longer. It must pass on both the wall clock and the run's clock.
+While the faults leave fewer than W validators to ask, either clock suffices.
+
+A download never waits for another client to read. The node moves the payloads of slow clients to temporary files, or retrieves them again later.
+If that retrieval fails, the response ends short of its `Content-Length`. `scripts/measure_downloads.py` measures downloads beside slow and stalled clients.
+
+| Resource | Limit |
+|---|---|
+| Connections | 1,280 from clients, and 64 to validators. Both are lower under a low descriptor limit. |
+| Request head | 16 KiB within 10 s, which is also the idle timeout |
+| Request body | 1 KiB within 5 s |
+| Stalled client | Disconnected after 30 s with full socket buffers |
+| Payload retrievals | 32 at a time. All requests for one payload share one retrieval. |
+| Payloads | 44 in memory, and 512 or 1 GiB in files |
+| Transfers | 500 a second |
+| Pending transfers | An executable transfer is refused while 10,000 are executable or 30,000 are pending. A blocked one is refused while 10,000 are pending. Every sender may still have 16. |
+
+A client may close its sending side after any request except `GET /v1/events`, where this ends the stream.

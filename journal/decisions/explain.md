@@ -28,3 +28,15 @@ remain for the bids, for the path to the last validator, and for one chosen node
 The counts come from the evidence, which a resumed run reads again. Traffic and arrival times by node would add several kilobytes to a slot's
 evidence, more than it has now. They are therefore summed in memory, and a column says from which slot. In a profile of 800 standard slots on one
 thread, the table's functions had 0.5% of the samples. Runs without files, as in `search` and `fuzz`, keep no table.
+
+## Limits of the tables in 0.6.0
+
+`--node` takes the `node` column of `nodes.csv`, `validator-INDEX` or `builder-INDEX`. A message is *not received* if it was lost, or if it
+arrived after the slots that are shown. A trace has no message ids, so a receipt is paired with an equal message on the same link. If those slots
+have several such messages, or if one can have been sent outside them, only one time is listed for each: the send time if `--node` sent it, and otherwise
+that of its receipt. A message about an older slot or about none can have been sent earlier, so the timeline omits its first send if any copy was received.
+
+Another build cannot load the original's checkpoints, so it replays from slot 1. It warns if an earlier row differs, and keeps only its own rows.
+
+A trace covers only the scenario's slots, in true time. It therefore lacks the bids for slot 1, the saves of the last slot, and whatever a node
+whose clock is ahead does before slot 1.

@@ -35,3 +35,27 @@ Each ran once on `scenarios/robustness/unplanned.toml` with `--clock fast`, in t
 | 10 | 20 | 1 and 4 | 400 | 16 restarts of hosts or of the whole run, each | 4 to 6 |
 
 A restart of every node marked 6 slots in 18 of 23 cases, so the limit of 6 has no slack there.
+
+## The kinds and limits in 0.6.0
+
+| `--kinds` | Failure |
+|---|---|
+| `stop-node`, `stop-agent`, `stop-host` | SIGSTOP for less than `--failover-timeout` |
+| `stop-all-nodes`, `stop-coordinator` | SIGSTOP for longer than that |
+| `stall-disk` | `ptrace` blocks every `fsync` of one host's processes for longer than that. |
+| `kill-node`, `hang-node` | SIGKILL, or SIGSTOP until the node is replaced |
+| `restart-host`, `erase-host` | A host is killed, and starts again with its disk or an empty one. |
+| `destroy-host`, `hang-host` | A host is killed for good, or stopped until its nodes have moved. |
+| `kill-coordinator` | SIGKILL, then `resume` |
+| `kill-all` | SIGKILL of every process, then `resume` |
+
+Each failure waits until every node has recovered from the previous one. With `--overlap-percent`, that share of them then overlaps a further `kill-node` or
+`restart-host`, which precedes them by at most a slot. A host loses its disk only while at least four remain. The trial
+exits with 1 unless all of these hold:
+
+- Every row equals that of the undisturbed run in the columns of `model_digest`. That run is virtual, or live with `--reference-engine live`.
+- The run exits with 0, and lists each failure that has ended a process.
+- The run's checker and the history checker find that every promise holds.
+
+The trial exits with 3 if only a failover is too slow. The limits are `--failover-timeout` plus 60 s until the next saved slot, and twice the usual
+p99 for record and status requests to the other hosts meanwhile. `cargo test --test cli unplanned` runs small trials, and fuzz cases on the live engine.

@@ -51,3 +51,29 @@ A long file now starts more slowly, partly because the command parses it once mo
 Indexing did not help a live node's start: with 50,000 overrides each parsed them all, and held 39 MB instead of 6.7 MB,
 which would be 33 GB more at 1,040 nodes. Validators now drop those tables from the text before parsing, and hold 9.3 MB.
 A node still holds 16 MB with 10,000 faults. The preflight's 16 bytes for each byte of text is an estimate from these.
+
+## Selections and large scenarios in 0.6.0
+
+A fault, group, strategy or link override whose shares all round down to no node is an error. So is such a share of `recipients`; write
+`recipients = 0` to select none. The selections `"random:0"` and `"0%"` turn a fault off, as does a `loss` of 0%, and the results then do not name it.
+
+| Selector | Nodes |
+|---|---|
+| `"proposer"`, `"next-proposer"` | In each slot of a fault, the scheduled proposer of that slot or of the next. Each slot is then an occurrence with its own `offset` and `duration`. In `groups`, the proposer leaves any other group. Traces and `network.overrides` hold for the whole run, and refuse these two. |
+
+The first seven need `validators`, `builders` or both. `disk` is, from least to most damaging: `keep` (default),
+`drop-unsynced`, `stale`, `corrupt`, `empty`. Overlapping crashes merge and take the most damaging mode; overlapping
+offsets and delays add up.
+
+Unlisted nodes form one more group, the last. A share or a random selection takes nodes that earlier groups left and
+that no group lists by index. It is an error if too few are left in any repetition.
+`one_way = true` affects only messages from a group to later groups. Without `groups`, `delay` and `loss` affect every
+message.
+
+A scenario has at most 10,000 faults. Occurrences, slot lists and overrides have no limit: a fault's nodes are drawn when
+its slot comes, and overrides are indexed. What still costs:
+
+- The start parses the file once in each process. On the live engine a node holds about 16 bytes for each byte of it,
+  which the preflight counts. Validators skip the `payload` and `prover` overrides, and the rows of a workload file.
+- A slot's cost grows with the faults that apply in that slot, and a message's with the network faults in effect.
+- `resume` goes through the node faults of the slots that have passed.

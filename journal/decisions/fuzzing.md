@@ -149,3 +149,37 @@ a loss counts until a later vote certificate; R2 is what makes it safe.
 `Cluster::restart_node` counts the records on the disk as reported. That adds a comparison of the disk with earlier
 reports, but it would hide a node that had stopped reporting before its crash. `crash_node` now fails in that case unless
 a flush is outstanding, so only the instant between a flush and its report is excused.
+
+## What a seed draws and must satisfy in 0.6.0
+
+| Part | Range |
+|---|---|
+| Nodes | 3 to 42 validators, and rarely up to 140; 1 to 40 builders |
+| Timing | Slots of 60 ms to 12 s, with every deadline and timeout |
+| Modes | Every mode of proposers, observations, availability, gossip, transport and congestion control |
+| Workload | Payloads of 0 to 2 MB, and proofs of 256 B to 300 kB. No client submits transfers. |
+| Retention | None, or 1 to 50 slots |
+| Faults | All kinds, overlapping, at any instant |
+
+Most seeds alternate epochs of faults with intervals that require progress. The others attack inside the delay bound, take a third of the validators down,
+replace every disk in turn, or destroy the state of every builder.
+
+Each schedule stays within the fault model, except that clock steps may make W validators faulty. A late proof
+that only such clocks had on time is then the one violation that a case may have.
+
+| When | Check |
+|---|---|
+| Always | The checker finds no violation and lacks no data. No reason, cause or figure contradicts its row or the summary. |
+| Always | A run that saves and loads its whole state at four random slots has the same digest and verdicts. |
+| With attacks and delay inside the bound | Every slot of an honest proposer has a block. An honest block is proven if its successor's proposer is honest, and if a control run without the attacks delivers its data early. |
+| With a third down and no other fault | Every slot is proven unless its proposer is down, or was restarted in the last 5 slots. |
+| After the faults end | After 5 slots of available proposers, every slot of such a proposer is proven. In the end every validator votes and is timely. |
+| At the end of the run | Every node is ready, has saved the latest slot, lacks no shard and buffers little. If packet loss makes most payloads late, a backlog may instead last two slots. |
+| In a further run of half of the cases, under a weaker voting rule | The same, except that a late proof may be accepted and an attack may cost slots. A timely proof may be dropped only by a captured committee, or by later faults after an empty slot. |
+| In a further run of a quarter of the cases, under the strategy `simple` | Every promise holds, and progress resumes in each interval without faults. |
+
+A scenario file states its intervals in comments, so it does not depend on the generator:
+
+```toml
+#fuzz { first_slot = 38, last_slot = 59, excluded = [3, 5, 6], grace_slots = 5, has_faulty_builders = false }
+```

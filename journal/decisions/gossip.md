@@ -81,3 +81,36 @@ The final model needs no pacing timers: 3 timers a node instead of 39.
 the study's. The study's whole messages are 1.3 to 3.2 times slower than `whole`. Two guesses did not explain it: equal shares
 give 6.95 s at 2 MiB, and answering every IHAVE with IWANT gives 4.67 s, against 4.66 s now and 15.0 s in the study. A
 transport that loses throughput under congestion remains a guess.
+
+## The modes in 0.6.0
+
+A node forwards a payload only after a valid block has named it. It forgets the payload two slots later, after which only shards can rebuild it.
+Peers are static and follow from the seed. There is no peer scoring, discovery, encryption or compression.
+
+The chunks form *stripes*, and each stripe has a static tree that follows the regions and the uplinks. Builders are leaves, because all of them may be
+Byzantine. A slot without faults costs each node one copy of each chunk.
+
+Delivery does not depend on the trees. A node that lacks chunks queries random validators, and requests each missing stripe from one that offers it.
+A payload that was given to one validator therefore reaches all. If a parent has sent nothing by the observation deadline, the node subscribes to
+the peer that served that stripe, until the parent returns.
+
+The trees assume that regions and uplinks are public and true, which an open network cannot ensure. A Byzantine parent that sends part of a stripe keeps its
+children, and costs them a repair in every slot.
+
+A node that holds the complete payload sends IDONTWANT to its mesh, and the payload to each mesh peer from which it has no IDONTWANT. Uploads take turns on the
+uplink and cannot be cancelled. Votes share their connections. At three heartbeats the node also sends IHAVE to peers outside its mesh.
+It prunes a mesh peer that stays silent through a slot with a payload.
+
+`rust-libp2p` requests a payload from one announcer at a time. `go-libp2p` requests it from every announcer, so its duplicates grow with the payload's size.
+
+Validators pace the forwards that would run into the last delay bound before the deadline, so that the next block does not wait behind them. In every mode they also pace
+gossip to builders that outnumber them. Gossipsub does neither, so set `pace_forwards = false` for a claim about it.
+
+A long queue on a node's downlink expires every request, and the responses to the retries would keep it full. Under `segmented` and `announced`, a node that
+receives late duplicates therefore retries only once a slot, until three slots after the last of them. It can then be late for a payload whose first request fails.
+`whole` does not back off, because it models gossipsub's overload.
+
+A few validators cannot send every builder a copy within the delay bound. Builders that outnumber the validators therefore serve each other. Under `segmented`, more than 64 of them form trees of their own.
+
+Under `whole` and `announced`, a proof above 8 KiB travels like a payload, through a second mesh of all nodes. Under `whole`, a node forwards it after
+`prover.verification_time`. Under `announced`, it forwards each chunk at once. Under `segmented`, proofs travel through relays.

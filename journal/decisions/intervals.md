@@ -64,3 +64,47 @@ A search promises a verdict for all seeds, so it keeps the wider interval.
 ## What remains
 
 The interval is conservative for a scheduled fault, which it cannot tell from a random burst.
+
+## The intervals and their coverage in 0.6.0
+
+Every interval is at 95%, lies within its metric's range, and is printed as `mean [low, high]`.
+
+| Metric | Interval |
+|---|---|
+| Rare outcomes of independent slots | Clopper and Pearson's exact interval, over the slots of all seeds. |
+| Other percentages of slots | Clopper and Pearson's, counted in bursts: the variance between ten consecutive parts of each run gives the burst length. Each limit allows for one more burst, of at least 8 slots. With several seeds it is widened to contain Student's interval, whose margin is multiplied by 1 + 1 / seeds because runs need not be normal. |
+| Percentiles of times | Student's, over seeds. It is widened to contain Student's at each rank that the percentile could have among other slots. It is empty with one seed. |
+| All others | Student's, over seeds. It is empty with one seed, or if all seeds agree. |
+
+An outcome is *rare* if it, or its absence, has at most 1% of the slots. Slots count as *independent* under both of these conditions:
+
+- The scenario has only builder faults, and no workload file in sequence, `[transactions]` or `protocol.noop_target`.
+- The events do not cluster in adjacent slots, in a part of a run or in some seeds. Each is tested at the 1% level.
+
+With no event in *n* slots the upper limit is 3.69 / *n* for independent slots, and otherwise 29.5 / *n*.
+The exact interval, and any interval from one seed, holds only for the networks that the seeds drew. Differences and searches always allow for bursts.
+A scheduled fault counts like a random burst of its length, even though every seed has it.
+
+`cargo test -p slotsim-sweep --test intervals -- --nocapture` measures the coverage on seeded series, 1,000 trials each,
+so with a standard error of 0.7 points:
+
+| Series of 10,000 slots | Seeds | Coverage |
+|---|---|---|
+| Independent events, 0.002 to 99.97% | 1 to 10 | 98.2 to 100% |
+| Bursts of 8 slots on average, 0.04 to 40% | 1, 3 | 95.0 to 99.8% |
+| Bursts of 25 or 100 slots, at least ten expected | 1, 3 | 94.5 to 99.4% |
+| A rate that varies by 50% between seeds | 2 to 10 | 95.2 to 99.6% |
+
+No interval can allow for long bursts that the runs were too short to contain.
+
+| Interval | Holds for | Method for percentages of slots |
+|---|---|---|
+| `ci_low`, `ci_high`, which is printed and plotted | Longer runs on the networks that these seeds drew | Events that both runs have in the same slot cancel. The added and the removed events each get the interval in bursts, with an unobserved burst of twice the observed length, and the two margins are combined. |
+| `all_seeds_ci_low`, `all_seeds_ci_high` | The mean over all possible seeds | The first interval, widened to contain Student's over the seeds' differences, as for a mean. It needs two seeds. |
+
+For other metrics both are the interval of a mean, over the seeds' differences. It has no width if all seeds agree on a difference.
+For profits it also allows for a few no-ops that no seed had. A printed difference has one asterisk for each interval
+that excludes zero. With one asterisk, add seeds before you generalize to other networks: three are rarely enough.
+
+The test of the intervals above also measures these on paired series of 2,000 slots, with rates of 0 to 99.9%, bursts of up to 25
+slots on average, rates that vary by 50% between seeds, and 1 to 10 seeds. The first interval covers 95.0 to 100%, and the second 95.4 to 100%.

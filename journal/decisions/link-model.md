@@ -55,3 +55,49 @@ A whole message, uplink and downlink, takes 24.0, 20.0 and 14.8 ns at 1,000 node
   fits in the 60 ms relay timeout.
 - Queues drop at one slot of delay. Unbounded queues would make recovery from an overload as long as the overload.
 - A partition applies at sending. A message in flight when it starts is still delivered.
+
+## Constants and limits in 0.6.0
+
+The uplink is busy for `size / uplink rate`. `size` includes 64 bytes of framing. Spread is constant for a pair and
+jitter only adds, so each pair has a minimum latency, at least 1 us. Jitter can reorder control messages, and under
+`ideal` all messages.
+
+TCP has Linux's constants: an initial window of 10 segments, at most 4 MiB, and a retransmission timeout of the round trip plus 200 ms.
+A cold connection makes a message wait 0 round trips up to 14 kB, 2 for a chunk, 4 for 300 kB and 7 for 2 MB.
+
+| `congestion_control` | Window | After idle time, under `tcp` | After a loss |
+|---|---|---|---|
+| `reno` (default) | As above | Slow start | Half the window |
+| `cubic` | Slow start also ends when the round trip rises (HyStart) | Slow start | 70% of the window, then cubic growth |
+| `bbr` | Version 1: paced at a multiple of the connection's recent delivery rate | Unchanged | Unchanged |
+
+Only `cubic` and `bbr` are calibrated. Under them, connections also share the uplink fairly, and start with a handshake. Under `reno`, the uplink
+sends bytes in the order of writing. On one thread, `standard` takes 2.1 times the CPU time under `cubic`, and 1.5 times under `bbr` (medians of three alternating runs of 150 slots on a busy machine).
+
+With `transport = "host"`, the hosts' own network and kernel carry the messages. Their delay is then a result, and not host delay.
+
+- It needs the live engine with `--clock wall`, and `time_scale` is 1.
+- Regions, classes, `packet_loss` and `uplink_buffer` only describe the network. The nodes still choose trees and timeouts by them.
+- Each TCP socket gets `congestion_control`. Unless the nodes run as root, `net.ipv4.tcp_allowed_congestion_control` must list it.
+- Messages of up to 16 KiB, except chunks, are UDP datagrams.
+- `partition`, `delay` and `loss` faults still apply.
+
+`round_trip_times` has a row for each region, in the order of `regions`. Each includes the time within that region.
+
+| Form | Meaning |
+|---|---|
+| Square | The latency from one region to another is half of the entry in the sender's row, so it may be asymmetric |
+| Upper or lower triangle, with short rows or filled with zeros | Mirrored |
+| An entry `""` or `"-"` | The time of the opposite direction |
+| Any other zero between two regions | An error, unless all of them are zero; write `"1ns"` for no latency |
+
+With `format_version = 1`, every zero means no latency.
+
+- The bytes of acknowledgements, receive windows, later versions of BBR, and QUIC. A recipient's restart keeps the sender's window.
+- Loss from congestion on a downlink. A busy one queues, and keeps its throughput.
+- Under `reno`, handshakes and equal shares of an uplink.
+- A window that limits the sum of small control messages.
+- Delay of a message that is already queued. One that overtakes it is charged to the messages that come later, so a
+  link can briefly exceed its rate by the overtaking bytes, but not on average. Background transfers are
+  optimistic during a payload burst.
+- Congestion in the backbone, cross traffic, and latency that drifts or has a heavy tail.

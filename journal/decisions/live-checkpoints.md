@@ -77,3 +77,48 @@ CPU time rose from 5.60 to 5.79 core-seconds a slot, and that of the agent and t
 
 An interval of 25 s would save a fifth of the cost. It was rejected by an estimate. A run that is bound by its cores and loses two hosts of five would
 replay about 29 s of work at 60% of its speed, which with the start of the nodes leaves no slack below 60 s.
+
+## The run's files and `resume` in 0.6.0
+
+These are in the run directory, beside the results.
+
+| Path | Holds |
+|---|---|
+| `endpoints.json` | `{role, index, url, pid, data_directory, chain_id}` for each node. It follows restarts; `pid` is `null` while the node is down. It is replaced atomically. `resume` keeps the URLs unless another process has taken a port, and then warns. |
+| `resources.csv` | Every 5 s: cumulative CPU time, private memory, descriptors, threads and disk use. |
+| `preflight.json` | Each estimate, with what was available. |
+| `genesis.json` | Public keys, addresses and the scenario. |
+| `plan.json` | The clock's mode, the hosts and the timeouts. It also shows the current generation, the moved nodes and the injected faults. |
+| `supervisor.log`, `hosts/<index>/supervisor.log` | The coordinator's and the host's copy of the replicated log, with the recorded versions of the stores. |
+| `audited-slot.json`, `release-bound.json` | Under custody retention, the slots up to which validators may delete, or may have deleted, expired shards. |
+| `chain-bases/` | The old chain files that stores share. |
+| `flush-positions/<node>` | The log position of each node's latest flush. |
+| `event-gaps.json` | On the wall clock, the times from which the check lacked the events of a silent host. |
+| `nodes/<role>-<index>/` | `data/` (the store, with its stamp `generation-<number>.json`), `events.log`, `stderr.log`, `secrets.json` (mode 600), and the record of the last disk fault. |
+| `hosts/<index>/state.json` | The host agent's latest report. |
+| `hosts/<index>/checkpoints/` | The parts of checkpoints, in a directory of mode 700. It is deleted when the run is complete. |
+| `hosts/<index>/genesis.cache` | The decoded genesis file that the nodes map. |
+| `rebuild/` | The catalog from which stores are rebuilt. The agent deletes it when it exits. |
+| `transfers/socket-path` | The path of the socket through which builders commit clients' transfers, in a directory of mode 700. |
+| `control/fault.sock` | The socket of `slotsim fault`, in a directory of mode 700. |
+
+`plan.json` and the small state files start with a `checksum`. Remove it after an edit, or `resume` refuses the file.
+
+On one machine, no process outlives `run`: the kernel kills the host agent when the coordinator ends, and the nodes when the agent ends,
+paused ones too. After Ctrl-C there is a `summary.json` with `"complete": false`, also if the agent does not react within 12 s and is killed. After SIGKILL, `manifest.json` says
+`incomplete`, `slots.csv` holds the slots checked so far, and `slotsim check` prints their summary.
+
+The checker never goes back. `resume` loads its latest checkpoint, and applies the rest of `evidence.bin`. A checkpoint is complete only once the
+checker has passed it, so a replay gives every event that the checker lacks. The check pauses during a replay, and repeats each read that the replay has
+overlapped. Afterwards it compares a digest of the events of each replayed slot with the recorded one.
+
+In these cases `resume` names the cause, changes no file and exits with 2:
+
+- The preflight fails.
+- `plan.json`, `genesis.json`, `evidence.bin` or a node's `secrets.json` is absent or invalid, or a store belongs to another node or run.
+- `scenario.toml` has other settings than the run began with.
+- The evidence or a store is later than the bound, as in a copy of a running run.
+- Too many stores are lost, as after a backup was restored over a run that had been resumed.
+
+Back up a run while it is stopped, and restore it into an empty directory. If the original has continued, the backup starts another timeline,
+which lacks the later transfers and fault commands.

@@ -79,3 +79,28 @@ socket after binding it, and clients reach it through the agent's descriptor in 
 | `acknowledged_transfer_survives_a_killed_run` | The input log records a failure. | The run is undisturbed. |
 | `validator_serves_a_shard_of_its_log_*` | No shard before the first status | No denial before the first status |
 | `generated_transfers_are_skewed_and_each_executes_once` | Every transfer of a no-op recurs. | [All but the last](../bugs/transfers/transfer-decides-equal-roots.md) recur. |
+
+## A node's part and its replay in 0.6.0
+
+On the protocol clock, the machine model decides every timestamp (`src/modelled/`). A handler's modelled work can end after the bound. The node
+then waits for a later bound, so that no fault command takes effect during work that it has done.
+
+While the clock holds at a checkpoint, the agent collects each node's *part* through the switch (`src/recovery/`). A part holds the machine with its process, the pending
+events, the messages in flight and the store's checkpoint. A node first sends the hashes of its large values, so each distinct value reaches the agent once. Any host can load a part.
+
+| During a replay | Behaviour |
+|---|---|
+| Process | A surviving process loads its part in place. A `crash` or `disk-full` fault stops the node without ending the process. |
+| Store and event log | They stay unchanged until the replay ends. The node compares its writes and events with them. |
+| API of a survivor | It serves what it had published, and takes transfers. It follows the faults at the end of the replay. |
+| API of a new process | It answers clients with `not_ready`, and gives other nodes the shards that it has. |
+
+No node publishes a new state until every node has finished the replay.
+
+The log holds the node's events and measurements, each with its true time. The type `Measurement` of the crate `recording` documents the latter.
+
+Events are written before the messages and API answers that follow from them, so a killed node has sent nothing that its log lacks. Most nodes do not sync the log,
+so a loss of power can cut it short. A replay writes the entries since its checkpoint again.
+
+The log consists of checksummed frames, which `EventLogReader` follows while the file grows. Each process and each checkpoint starts a *segment*. A corrupt frame makes the
+rest of its segment unreadable.

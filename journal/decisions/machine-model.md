@@ -61,3 +61,30 @@ were wrong alike, and that the limit on held messages had no test. All three are
 | `corrupt_disk_serves_nothing_wrong_and_heals_by_syncing` | | Unchanged, but the test inverts the bytes itself. |
 | `outcomes_on_slow_disks_do_not_depend_on_microseconds_of_fsync_time`, `outcomes_under_packet_loss_do_not_depend_on_earlier_messages` | Expected to fail | `saturated_disks_give_the_virtual_rows` and `connections_that_packet_loss_overloads_give_the_virtual_rows` require equal rows for the same scenarios. |
 | The scheduler's tests of gates, impacts and pauses, `deadline_holds_the_gate_*`, `pause_stops_the_process_*`, `impact_changes_the_hold_time_*`, `client_notification_outlasts_the_wait_for_a_proof` | | Deleted with their mechanisms. A seeded test requires that no message arrives within a granted horizon. The test of the limit on held messages moved to the model. |
+
+## Faults and engines in 0.6.0
+
+| Fault | Effect |
+|---|---|
+| `crash` | The process and its prover end at that instant, even inside a handler. Only the disk survives. Messages that the uplink has already scheduled still arrive. |
+| `disk = "keep"` | Writes survive if their flush has been requested, even if it has not finished. |
+| `disk = "drop-unsynced"` | All unsynced writes are lost, as in the modes below. If crashes overlap, those that stop the node decide this. |
+| `disk = "stale"` | The chain loses its last 1 to 32 slots, and the disk loses all later data, votes included. |
+| `disk = "corrupt"` | Up to four shards in custody are lost. Each of these is lost with probability 1/2: a suffix of the chain, the lock and the lease, the recent shards with their views, a builder's snapshot, and each shard and certificate of a coded snapshot. |
+| `disk = "empty"` | Everything is lost. |
+| `pause` | The node receives nothing until the pause ends. Its prover, its link and its disk keep working. |
+| `clock-offset` | The clock steps. Timers that are already set keep their true time. |
+| `disk-full` | The node stops at its next write, and restarts when the fault ends. |
+| `slow-disk` | Every fsync takes `amount` longer. |
+
+An engine implements the traits `Engine` and `Storage`, and passes each event to `Machine::handle_event`.
+
+| | Virtual engine | Live node |
+|---|---|---|
+| Events | One queue for each worker thread | One queue in the node's process |
+| Messages | They move between queues. | They pass the socket to the host's switch. |
+| Durable data | In memory | The store, which is synced when the model completes a flush |
+| Proofs | No work | The model waits until the CPU time has been burnt. |
+| `crash` | The node is replaced. | The agent kills the process, and removes the same items from its store. |
+
+`slotsim fuzz --engine live` checks that both give the same results.

@@ -43,3 +43,13 @@ violation of order. This one found six, one for each erased node: "restarted in 
 In the case with four hosts both checkers found the double signatures, because the coordinator had gathered the first ones. If
 those are lost with a log, the certificates of the chain still name their signers. That covers every prevote in a committed block's
 certificate, and the votes of the certificates that the checker read. A signature in neither a log nor a certificate leaves no evidence.
+
+## What a restart marks in 0.6.0
+
+A replayed failure marks no slot, and neither does any failure under `--clock wall`. In a disturbed run, a restart
+*marks* the slots of its outage. The outage lasts until the nodes sign again, but at most three slots beyond their start. Unmarked slots after it can differ from an undisturbed run too.
+
+The promises are checked in marked slots as anywhere. Their rows have every column, but counts such as `vote_count` omit events that
+were lost in the failure. In `summary.json` they count in `outcomes`, in the
+stalls and in `late_proofs_accepted` and `timely_proofs_dropped`. All other totals, rates, percentiles and histograms of slots leave
+them out, as do `attacks`, the outcome counts of `nodes.csv` and a sweep's rates.

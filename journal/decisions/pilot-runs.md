@@ -57,3 +57,15 @@ From about 8,000 validators on, the cost is bounded in slots, and not in seconds
 
 An interrupt ends the current pilot after one slot. A new virtual run then ends after slot 0 without a checkpoint, which would hold uncalibrated bids for slot 1.
 A run from a checkpoint ends with an error before it changes a file.
+
+## The pilots in 0.6.0
+
+The *proving budget* is the longest proving time with which a block is proven. A builder knows its proving time, and takes the budget
+as normally distributed. Both engines measure it before the run, in *pilot runs* of virtual slots without faults.
+So p is the share of such blocks that are proven, with a standard error of about 7 points where it is 50%.
+
+- Every run first tries its largest payload for 8 slots. If a payload or a proof is late or uses over half of its time, up to 332 further slots follow.
+- A run of over 1,024 validators and under 2,000 slots has shorter pilots, and so a less exact p. Setting `proving_budget` skips them, and so does the transport `host`.
+- If large payloads were late in a pilot, p is lower for them. `proving_budget.late_payloads` holds their `min_size` and `probability`.
+- p is at least 0.1% for the fastest builder, and for the others at least that times their relative speed. A block that nobody can prove is
+  still built, for a bid near zero.

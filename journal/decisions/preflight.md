@@ -69,3 +69,18 @@ The error advised a custody retention for `standard`, although the chain and the
 92 GB. The preflight now bisects each option, parsing the scenario as that command line would. It names only a value that it
 has estimated to fit, which takes under 0.3 s with 10,000 validators. We first offered `validators.count` for disk too. It
 hardly helps, because the shards of a payload have about the same total size for any number of validators.
+
+## The limits that are compared in 0.6.0
+
+| Limit | Compared with |
+|---|---|
+| Cores | The CPU affinity, and the cgroups' CPU quotas |
+| Memory | Available memory, and the cgroups' memory limits |
+| Address space | `ulimit -v` |
+| Disk | Free space at `--output` |
+| Open files | `ulimit -Hn`, `fs.file-max` |
+| Threads | `ulimit -Hu`, `kernel.pid_max`, `kernel.threads-max`, and the cgroups' `pids.max` |
+| Ports, two for each node | Free ports from 10240 up |
+
+If memory or disk is short, the error also names the largest `validators.count`, `--slots` or
+`protocol.custody_retention_slots` that fits, with 5% to spare. It omits a setting for which no value fits:

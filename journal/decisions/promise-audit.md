@@ -222,3 +222,111 @@ Reading V5, V7 and O5 against the code found no way to sign twice. On d9baf75, r
 | A validator may restart without the records of its latest vote's certificate. | Accepted. It covers one block, and a node that is caught up below it is a violation. |
 | Resumed runs may exit with 3. | Accepted. Only marked slots may cause it, and every promise must hold. |
 | The tests of forced releases are deleted, and tests of observations read frozen views. | Accepted. The specified behaviour has changed. |
+
+## The tests of each promise in 0.6.0
+
+| Promise | Suite cases | Other tests |
+|---|---|---|
+| Agreement | `partitions`, `byzantine`, `power-loss` | `crates/protocol/core/tests/protocol/{adversary,clocks}.rs`, `crates/model/faults/tests/it/validator.rs` |
+| Validity | `outbidding`, `byzantine` | `crates/protocol/core/tests/protocol/outcomes.rs`, `crates/model/faults/tests/it/builder.rs` |
+| Availability | `thirds`, `restarts`, `power-loss` | `crates/protocol/core/tests/protocol/custody.rs`, `crates/live/api/tests/http.rs` |
+| Order | `power-loss`, `killed-run`, `partitions` | `crates/live/api/tests/http.rs`, `crates/analysis/run-directory/tests/results/rollbacks.rs`, `tests/cli/interruption.rs` |
+| Recovery | `restarts`, `killed-run`, `thirds` | `crates/protocol/core/tests/protocol/recovery.rs`, `crates/live/store/tests/recovery.rs`, `crates/verify/robustness/tests/long_faults.rs`, `tests/cli/faults.rs` |
+
+```sh
+scenarios/robustness/run.sh                     # live: 1,000 validators, 2 MB payloads, 1,000 clients; about 9 minutes
+scenarios/robustness/run.sh --engine virtual    # the same faults without clients; seconds
+scenarios/robustness/run.sh thirds --set validators.count=100 --set payload.size=200kB --clients 100
+```
+
+The full live suite is sized for 32 cores. `cargo test --test robustness` runs every case on the
+virtual engine at 100 validators, and `killed-run` live at 10.
+
+| Case | Faults |
+|---|---|
+| `thirds` | 333 validators and leading builders are down: contiguous, random, the fastest (every preferred relay), then the slowest. Each third goes down as the previous one returns. |
+| `partitions` | 667/333, 666/334, one-way in each direction, and a third that moves every three slots |
+| `power-loss` | Every node is killed and loses its unsynced writes, at three points of a slot |
+| `killed-run` | SIGKILL of `slotsim run`, then `resume` |
+| `restarts` | 333 restart together. Every disk mode, inside 25 no-ops and during catch-up, among `false-sync` peers. Full disks. |
+| `empty-disks` | 333 validators get an empty disk at once, and repair 100 payloads of 2 MB |
+| `byzantine` | 333 equivocate, observe falsely and sign invalidly, with `split-view` and `omit-proof` builders, pauses across the deadline, and clock steps of -1.5 s and 2 h |
+| `outbidding` | One builder outbids the rest in every slot, with each builder fault in turn |
+
+A case is `FAIL` if either checker finds a violation or lacks data, or if a certificate forms without a quorum. It is
+`SLOW` if it only misses a limit below, which an overloaded host also causes (`timing` is then `invalid`). The exit status
+is 1 and 3 respectively.
+
+| Column | Meaning | Limit |
+|---|---|---|
+| `unexpected` | Empty slots whose proposer was up, connected, not equivocating and less than a slot off the true time since the previous deadline, except those that `crates/verify/robustness/src/cases.rs` allows | 0 |
+| `resume` | Slots from the end or change of a fault until a block is saved | 5 |
+| `signing` | Slots from a restart until the validator signs again | 5 |
+
+These costs follow from the rules:
+
+- A validator that restarts in slot s signs from slot s + 3 (R1, R2). If the quorum needs it, three slots are empty.
+- A slot whose proposer is down is lost, and delays recovery by one slot. If the scheduled proposers of the last three of those 5 slots
+  are held down by a `crash` fault, both limits of that recovery therefore extend to the slot of the next running one. The default seed has no such run; `--seed 4` has.
+  `skip-absent` replaces such proposers.
+- An equivocating proposer can lose its own slot, and beside a `split-view` builder also the next one.
+
+`slotsim-history` (`crates/verify/history`) uses only `endpoints.json` and the HTTP API, and shares no code with the nodes.
+
+```sh
+cargo install --locked --path crates/verify/history
+slotsim run third-down --output runs/a &
+slotsim-history record runs/a --history a.jsonl --final-slot 80 --clients 1000
+slotsim-history check a.jsonl --impaired-slots 10-20
+```
+
+`record` appends to the history, so one file can span a `resume`. It follows nodes that move in `endpoints.json`. Once `--final-slot` is saved, it asks every node for
+every record and fetches every unexpired proven payload again, within the run's `extra_slots`. It also stops at Ctrl-C, and after `--timeout`
+(5 minutes) or `--idle-timeout` (15 s), and refuses endpoints that are not on loopback without `--allow-remote`. The exit
+status is 0 if everything holds, 1 for a violation, 2 for invalid input and 3 for missing data. A history passes only if its last
+session made this final audit.
+
+`record` sends nothing more to an address that answers for another chain, and then stops once no node of its own has answered
+for 2 s. It refuses to append to the history of another chain. With retention, each session continues from the state
+that the previous one stored in the history. A payload that expired before any session executed it leaves validity incomplete.
+
+| Share of clients | Behaviour |
+|---|---|
+| 35% | Follow `/v1/events`, and switch node at random moments with `Last-Event-ID` |
+| 35% | Poll status and records |
+| 10% | Fetch payloads |
+| 10% | Fetch and verify proofs and certificates |
+| 5% | Submit transfers to one or several builders, and again after they have executed |
+| 5% | Send malformed requests and slot 2^64-1, or stall. One also sends 300 requests for one payload, and stalls 12 downloads on one node. |
+
+Nodes, builders and slots are drawn with a probability of about 1/rank. One more client executes every proven payload, and another reads
+the run's clock about twice in each of its slots, at most once per millisecond.
+
+| Check | Requires |
+|---|---|
+| Agreement | Every copy of a record is equal, from any node and at any time. States and block ids chain from genesis. |
+| Validity | Each record follows from a hash chain, a BLS certificate of Q votes and a signed proof. Executing the payload gives its post-state. Whether a proof was on time is visible only to the run's checker. |
+| Availability | The commitment computed from the bytes equals the record's. No node answers `payload_expired` within the retention. None answers `payload_unavailable` or `payload_timeout`, except in `--impaired-slots` or after some node has reported a saved slot at which the payload is expired. |
+| Order | Events and ranges hold exactly the requested slots. A node that is caught up never denies a slot that it has reported. No `run_time_ms` is more than a slot below one that any node gave earlier. |
+| Recovery | In the end every node is caught up and serves every record. It is a violation if a node still answers otherwise after five more saved slots, and missing data if it does not answer, or if the run ends before the records of a node that has just caught up are read. |
+| Transfers | Each executes once, in the slot of its receipt, and no builder denies that afterwards. No acknowledged one is lost. Balances and nonces match the client's own execution. |
+| Responses | Bodies parse, and errors are the documented ones. |
+
+The slots of a request are bounded by the `run_time_ms` of the statuses around it. If those leave open whether such an answer
+overlapped `--impaired-slots`, availability is incomplete and the exit status is 3.
+
+A refused connection or a timeout is counted but is no violation, because the node may be down or paused. The report also
+has latency percentiles and each finality stall. The history is JSON Lines with a `format_version`, and is checked in memory.
+
+| Failure | Required here | Tests |
+|---|---|---|
+| Sync imported the last block of a batch wrongly | Any batch boundary in a no-op run works | `catches_up_with_a_batch_boundary_at_every_offset_of_a_noop_run` |
+| Sync skipped checks of live import | One validation function (B1) | `false_sync_serves_every_kind_of_wrong_history`, `wiped_validator_recovers_records_and_shards_despite_false_sync` |
+| A client kept requesting a payload that never existed | Requests end at the no-op (P4) | `withheld_payload_is_a_noop_and_is_not_requested_afterwards` |
+| Memory and disk grew without finality | Both are bounded (A3, A8, A9), except under the two attacks that A10 names | `memory_and_disk_stay_bounded_through_a_partition_of_2000_slots` |
+| A clock was hours off | Safety holds, and the node rejoins | `node_restarted_with_a_clock_hours_ahead_takes_part_once_corrected`, the `byzantine` case |
+| Logs filled the disk | Output is estimated and bounded; traces are opt-in | `preflight_names_each_unmet_limit_and_the_value_needed`, `disk_use_matches_estimate_with_and_without_retention`, `trace_is_opt_in_by_node_and_slot`, `stops_at_size_limit_with_one_marker` |
+| Stopping left processes that held ports | None survives; runs do not collide | `resumes_after_sigkill_and_after_ctrl_c`, `simultaneous_runs_do_not_collide_and_leave_no_process` |
+| Large runs needed root | The preflight names each limit and the value needed | `preflight_names_each_unmet_limit_and_the_value_needed` |
+| One seed gave different results | One digest at any thread count and across `resume` | `results_do_not_depend_on_the_thread_count`, `resumed_run_equals_an_uninterrupted_one` |
+| A shorter slot broke a fixed timer | Timers derive from the slot | `shorter_slot_scales_every_timer`, `first_seeds_pass` (slots of 60 ms to 12 s) |

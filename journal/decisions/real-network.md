@@ -57,3 +57,19 @@ median of 985 ms, and `bbr` 535, before the last steps above. We found only a p9
 A proof is a second topic of the payload router, so the two cannot drift apart. The proposer's estimate under A2 counts on relays. Without
 them it would have to refuse `proven` below Q timely views, which would bias the no-op rate. Relays therefore still act, but only from the
 deadline on, when they can no longer change a view.
+
+## The calibration in 0.6.0
+
+The repository holds 18 such runs, from virtual machines with shaped links of 30 to 150 Mbit/s and round trips of 20 to 220 ms. They cover all three gossip modes,
+payloads of 200 kB to 2 MB, and 0.5% packet loss. Their nodes were of an earlier build, and ten runs reported host delay. This command prints every figure:
+
+No constant is fitted. The table counts the payload and proof figures of the twelve runs that were first read after the model was written.
+Only BBR's bandwidth filter is newer than that.
+
+In August 2025, mainnet blocks needed [about 800 ms](https://ethresear.ch/t/an-analysis-of-attestation-timings-in-a-6-s-slot/23016) at the p95.
+This run gives a p99 of 1,366 ms, or 482 ms with `network.transport = "tcp-warm"`:
+
+    slotsim run max-payload --engine virtual --slots 12 --set timing.slot=12s --set validators.count=9000 --set builders.count=1 \
+        --set payload.size=100kB --set network.gossip=whole
+
+Mainnet's connections also carry attestations and blobs, so they are probably neither cold nor fully warm. Run both transports to bound a result.

@@ -71,3 +71,24 @@ The count read 1,000 stores of that run in 24 ms. It reads 49 kB of each store f
 Nine runs of 13 validators lost a host or four stores after 150 slots. During the rebuild they then got Ctrl-C, a kill of every process, the loss of a second host,
 disk faults, the end of the run, or downloads from a moved node. Each ended with exit status 0, no unrebuilt store and the digest of a virtual run.
 The disk faults and the end came eight slots after the loss, and no trial confirmed that the rebuild was still running then.
+
+## Limits and speed in 0.6.0
+
+A host rebuilds the archive of a lost store. It also rebuilds an archive file that is corrupt, deleted or from
+another timeline, and lists that as `store-damage`. Neither changes a row.
+
+The chain comes from the host's *catalog*, which records what each node holds and is part of every checkpoint. Shards are decoded from the files
+of the other validators, also of those that a fault has down or cut off. The clock waits only for the entries that a node reads.
+
+The rest is written in the background. Until then the node is not `ready`, and a lost store has the file `unrebuilt`. Records and downloads work
+meanwhile. Retention, a `crash` that damages a disk, and the end of the run wait for the rebuild.
+
+The run stops if too few shards of a needed payload remain, unless a replay from the last checkpoint writes them again. Under retention, all validators therefore keep the expired shards
+of the slots that a lagging validator still has in custody.
+
+A rebuild of 168 of 1,000 stores takes 21 to 25 ms of CPU time for each payload of the standard workload, and uses up to half of the cores.
+This was measured on a busy AMD Zen 5 machine, with a finished live run of 120 slots in `out`:
+
+```text
+cargo run --release -p slotsim-agent --example rebuild_speed -- out 6
+```

@@ -101,3 +101,23 @@ this shows no regression and no fix.
   grew to 12 slots, and the last batches waited that long on a healthy network (fuzz seed 518632). They now follow the latest
   attempt. Of 200 seeds of that case, those that needed 11 or more slots after the loss fell from 44 to 1 at 18% loss, and from
   78 to 10 at 30%. Four repairs without loss, of 7 and 1,000 validators, ended in the same slot as before.
+
+## Rates in 0.6.0
+
+Once a slot, a validator requests its missing shards in batches. It starts with the slots whose shards are missing on the most validators.
+One validator decodes each batch, and sends a shard to every validator that lacks one. Repair has the background priority
+on the links, and delays no vote.
+
+These rates are from the virtual engine, for empty disks after 2,000 slots of the default workload.
+
+| Validators | Empty disks | Payloads a slot |
+|---|---|---|
+| 1,000 | 333 | 400 |
+| 1,000 | 1 | 286 |
+| 7 | 1 | 154 |
+
+To measure a rate, divide the column `repaired_shard_count` of `slots.csv` by the number of disks:
+
+```sh
+slotsim run scenarios/robustness/empty-disks.toml --engine virtual --set slots=2030 --set faults.0.slots=2000
+```

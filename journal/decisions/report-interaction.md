@@ -33,3 +33,29 @@ written only when the view changes, so a live update does not overwrite half a r
 - With those columns, a keystroke in the filter of 480 runs redrew 17,000 cells and took 2.5 s on a busy machine. A table now starts with 4,000 cells.
 - In a PDF the table header was blank on every page after the first, once its titles had become sort buttons.
 - Moving to another slot widened a typed range of 7 slots to the least zoom of 10.
+
+## Filters and links in 0.6.0
+
+Click a column's title to sort by it. A row must match every term of the filter, in which case does not matter.
+
+| Term | Matches rows in which |
+|---|---|
+| `view-merge` | A text cell equals it. If no row has such a cell, a cell only has to contain it. A number needs no thousands separators. |
+| `lost>0`, `Lost slots>0`, `exit_status!=0` | That column of the table or of its CSV file compares as given. A part of its name is enough. The value is the text of a cell, a number in the column's unit, or a number with a unit that converts to it, as in `size>750kB`. The table names any other column or value as invalid. |
+
+The address keeps the view, so Back, reloading and links work, as in `report.html#slots=5200-5400&slot=5310`. An invalid parameter
+is ignored.
+
+| Parameter | Page | Value |
+|---|---|---|
+| `terms` | Both | `12s` |
+| `slots`, `slot` | Run | The visible range, and the selected slot |
+| `x`, `series`, `panels` | Sweep | A varied key; for the last two, empty means none |
+| `fixed.KEY` | Sweep | The value of a varied key that has none of those roles |
+| `compare` | Sweep | The key whose differences are plotted |
+
+The page is in `crates/study/report/page/`: plain JavaScript on Observable Plot, which
+`cargo build` embeds without any other tool. `crates/study/report/browser/run` checks its formatting and tests it in Chromium.
+It installs Chromium and Node.js from Debian's packages if they are missing; `CHROMIUM` names another executable,
+and `SCREENSHOTS` a directory for a picture of each page.
+`.ci/run` calls it, and `cargo test` needs no browser.

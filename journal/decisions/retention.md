@@ -63,3 +63,29 @@ all 130, through two losses of every builder's disk.
 An interrupted run of 0.2.0 may already lack the payloads that its builders need: one with a retention of 8, stopped in slot 53,
 had shards from slot 32 on and no builder snapshot. The checker's `audit-state.bin` is then the only copy of the state, so `resume`
 copies it to the builders once, before any node starts. After a SIGKILL that file is up to 60 s old or absent, and nothing can help.
+
+## Intervals and special cases in 0.6.0
+
+K is R/2, within 16 to 128, and 128 without retention. It is lower if K payloads exceed 256 MiB, and higher if a builder would serve more than 32 validators a slot.
+
+A certificate has the strength of V3: Q validators hold shards, so W remain with a third down or faulty. Votes, records and
+bids never wait for a snapshot.
+
+| Situation | Result |
+|---|---|
+| R is at least 2K | Shards may be deleted as soon as they expire. |
+| R is smaller | Shards outlast R, up to about 1.25 K + 4 slots. A live store deletes them at its next checkpoint. |
+| The checker of a live run lags or is down | Validators keep the expired shards that it has not audited. Under `--clock wall`, disks grow as without retention until it catches up. |
+| A third of the validators need more than K slots for a download | Only every second, fourth or later snapshot is certified, and shards stay that much longer. |
+| Every builder withholds or falsifies snapshots | No certificate forms and nothing more is deleted. Disks grow as without retention, beyond the preflight's estimate. |
+| Every builder restarts before Q validators have downloaded a snapshot | That snapshot may get no certificate. Expired shards then stay up to K slots longer. |
+| Every builder loses its disk | Slots are empty until one has retrieved the snapshot and executed the later payloads. If snapshots were certified, those are at most about 1.25 K. On the default links that takes up to 6 slots, and downloading the blocks adds about one slot for every 20,000 slots of history. |
+
+If the latest certified snapshot is more than both R and 2K slots old, the summary has a `deletion` line that lists those
+slots, as does `overdue_deletion_slots` in `summary.json`.
+
+At the end of a run with retention the checker recovers the final state from the validators' disks alone, and `check` repeats that. A
+failure is a violation of recovery: `state lost`. Recovery is incomplete instead if the disks of unreachable hosts may have the missing shards.
+
+Every K slots a validator downloads, hashes and codes 1.6 MB at background priority, and stores 1/W of that.
+The journal has the measurements.

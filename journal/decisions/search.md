@@ -55,3 +55,23 @@ Batches have 16 or 32 runs on any machine, so the result does not depend on the 
 An attack's effect is often flat with cliffs, so a gradient is of no use. A Latin hypercube, three generations around the best points and a
 final among eight came within 15% of a synthetic peak in 189 of 200 searches, with 192 of 7,803 combinations. The winner of many noisy runs is
 overrated, so its reported mean comes from new seeds. That interval covered the true rate in 197 of 200.
+
+## The procedure in 0.6.0
+
+1. The *exploration* bisects the range with short runs, and lengthens them for a value that is close to the threshold.
+2. The *confirmation* tests the values on both sides with full runs on new seeds. It adds seeds until each value's interval excludes the
+   threshold. If a value reaches `--seeds` first, it is undecided, and the search tests one further out.
+
+All tests of the confirmation share one error probability of 5%, so their printed intervals are wider than
+a sweep's. The search assumes that the metric crosses the threshold once within the range. A value fails if no run has
+the metric, and a metric that is equal in all runs is taken as exact, unless it is a percentage of slots.
+
+Half of the candidates cover the ranges evenly, and the others are drawn ever closer to the best ones. The eight best are compared on
+four more seeds. The winner then runs on new seeds, which give the reported mean and its 95% interval. `--minimize METRIC` finds the lowest mean.
+
+The default step is a round number that divides the range into 40 to 100 steps, and is at least 1 for an integer key. A range has at most
+100,000 steps, and both ends must be valid values. With `--subject-to`, list values in ascending order. After a selector such as
+`random:`, a range holds either counts of nodes or shares, and one that mixes them is refused.
+
+An arrival percentile is unknown if it falls among the validators without an arrival. The search then knows only that it is at least the observation deadline, which may leave a value undecided.
+Under `sampling`, choose a threshold below that deadline for `payload_p50_ms` and `payload_p99_ms`. A search for an extreme ranks an unknown percentile highest, and exits with 3 if the best combination has one.

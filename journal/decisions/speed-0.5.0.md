@@ -132,7 +132,7 @@ unmarked slot had the virtual engine's outcome.
 |---|---|---|---|
 | 8 hosts, 1,500 slots | Two hosts were destroyed in turn. The run continued after 31.5 and 30.4 s. | 5 and 4 | 0 |
 | 6 hosts, 1,500 slots | A host and the coordinator were stopped, a disk was throttled, and a host was cut off. A host lost power, and a node was killed. | 4 for each of the last two | 0 |
-| Ten [trials](../../docs/concepts/promises.md#trials-of-unplanned-failures) of 700 slots, with 1 or 6 hosts on one machine | The six kinds of stall, and one or two kinds of crash | None for a stall, and at most 5 for a crash | 0 |
+| Ten [trials](../../docs/internals/testing.md#trials-of-unplanned-failures) of 700 slots, with 1 or 6 hosts on one machine | The six kinds of stall, and one or two kinds of crash | None for a stall, and at most 5 for a crash | 0 |
 | Two trials of 400 slots | 14 failures each, of every kind | None for a stall, and at most 6 for a crash | 3, because over 1% are marked |
 
 In a shorter run on 8 hosts, the p99 of record and status requests to the other hosts was 47 ms before a host was destroyed, and 11 ms during the failover. It

@@ -74,3 +74,64 @@ The first test of disk use with a 200-slot retention found 1.22x the estimate. R
 so a fast writer makes a generation outgrow its file, and the file never shrank; and expired shards were deleted only
 at checkpoints, not on opening. A log file is now truncated to its capacity when it is reused, and opening deletes
 expired files.
+
+## Writing, rewinding and damage in 0.6.0
+
+Writes stay in memory until a flush appends them to the log. A commit also copies its blocks and their shards to the archive.
+The log alternates between its two files, and each starts with the working set. A file is not overwritten until the archive holds its contents durably.
+Repaired shards go straight to the archive.
+
+Under `paced` and `fast`, a write waits up to 60 s for a full disk. After any failed write or sync, the node stops.
+
+Nothing that depends on a write leaves its host before that write is durable. Under `--clock wall`, each flush therefore syncs its log.
+Under `paced` and `fast`, a flush is instead copied to the ring file `hosts/INDEX/journal`, and one sync of that file serves all nodes.
+
+The agent syncs the journal before a message goes to another host, before the checker reads an event, and before clients see a saved slot.
+A node syncs it before it tells a client that its readiness has changed.
+
+When the ring is half full, the agent syncs all logs and frees their records. While it is full, each node syncs its own log.
+
+After a crash, the next agent restores the logs from the journal before it reads any store.
+It erases every flush after the first lost one, and every event that depends on those. None of that had left the host.
+
+A store's part of a checkpoint holds its working set, its snapshots, its missing shards, and a hash of all its writes. A checkpoint also syncs the log.
+
+A replay changes no file of the store. It reads the archive as of the checkpoint, and writes to a temporary overlay. Clients and the checker keep reading the files.
+At its end the store checks that the replay has passed the hash in the log, and only then writes what the files lack.
+
+A marker file keeps retention from deleting the shards of a kept checkpoint. Before a `crash` fault damages the store, the agent preserves the archive in an undo directory.
+
+A node that a fault stops leaves a *seal*, which is a hash of its working set and snapshots. If the store no longer matches it, a replay restores the store.
+
+Opening a store applies both log files to the archive, and verifies its recent entries. Every read verifies its data, and a background scrub reads the rest from the device.
+After a restart, a validator is not `ready` until the scrub has covered its shards.
+
+The scrub makes separate passes over the slots in custody and over the older ones. In each of them, a node verifies 8 or more slots during one slot of the run.
+Above 256 nodes they share a budget of 2,048, but each verifies at least 2. With 1,000 validators, a pass over 1,000 slots therefore takes 500 slots.
+
+Under `paced` and `fast`, real damage is rebuilt or replayed, and the node never sees it. Without a replay, it has these results:
+
+| Finding | Result |
+|---|---|
+| Invalid log bytes that were never synced | The log ends there. |
+| Other invalid log bytes | Those writes are lost, and later ones are kept. |
+| A corrupt shard or coded snapshot | The node restores it from its log or from its peers. |
+| A corrupt chain entry | The node exits with status 5, and syncs again from the block before. |
+| A corrupt snapshot of a builder | It is ignored. |
+| A page that fails with `EIO` while its file has a readable one | It counts as corrupt. Any other read error stops the node. If that lasts, erase the node's `data` directory. |
+
+A node that has lost flushed data prints the cause to its `stderr.log`, and counts as having lost its disk.
+The store notes its durable log position in `flush-positions/`, outside its directory, and so detects an older copy of itself.
+
+From 128 nodes on, a host keeps only 64 copies of each complete `chain` file. The stores link to these *bases* in `chain-bases/`, and keep only the entries that differ.
+A copy of a run that does not preserve hard links is complete, but larger.
+
+The bytes are from 300 slots of `slotsim run standard --clock fast`. The totals are the preflight's estimate for all 50,000 slots.
+
+| Data | Bytes a node and slot | Full standard run |
+|---|---|---|
+| Chain | 540 before it is shared | 5 GB |
+| Event log | 270 | 14 GB |
+| Shards, without retention | 1/334 of each proven payload, plus 450 | 176 GB |
+| Shards, with a retention of 1,000 slots and what a replay needs | | 6 GB |
+| Logs and host journal | | 0.8 GB |

@@ -45,3 +45,19 @@ I had expected the study's figures for the published rule to change. None does, 
 | The same under the published rule with `simple` | 0 | 0 |
 
 Pacing thus protects the next slot, and turns more of the attacker's own blocks into no-ops. Neither form loses a slot in the second experiment.
+
+## The cases of `adaptive` in 0.6.0
+
+The default keeps more honest blocks under attack, and has many more cases. `crates/protocol/strategy/src/adaptive/` states them, with one file for each of these additions.
+
+**Estimates of the data.** Both outcomes have evidence if between W and Q validators report `timely`. A slow prover causes that, and so does a lying third beside
+one slow validator. The proposer then chooses `proven` if it estimates that a quorum can get the shards and the proof by the prevote deadline. It judges by its own arrivals,
+the observations, the other builders' bids and the uplinks. Otherwise the block becomes a no-op with the reason `data-uncertain`.
+
+**Waits.** Despite `late` evidence, the proposer waits if one more bid or outstanding observations could still let `proven` win.
+
+**Shards.** If no other builder can supply the missing shards, the proposer sends them itself.
+
+**A fallback to `noop`.** Under the weaker voting rules, `late` evidence may never form. A builder that withholds its payload and always bids highest then halts
+the chain, because validators refuse its `proven` bids (V3). After a slot without a block, `adaptive` builders therefore bid `noop` too if `proven` may fail. The proposer ranks
+`proven` last if it knows no source of the data, and `noop` last if that would drop a timely proof.

@@ -104,3 +104,60 @@ The unrepaired validators of a silent host were not counted. All three fixes hav
 After these changes, `SEEDS=140000..1000000` passed. The rest of the million was not run again.
 
 The checker still excuses an unrecorded flush of any age, and an attempt whose log was not adopted. It also skips the nodes of an absent host on the wall clock.
+
+## The rules in 0.6.0
+
+| Entry | Meaning |
+|---|---|
+| Generation | A number, a random id, and the processes that take part |
+| Start | The generation's lost stores and moved nodes, and whether the nodes replay or restart |
+| Join | The address of a new host, which gets the next index |
+| Bound | A protocol time up to which the nodes may run |
+| Input | A fault command or transfers, at a time after the bound |
+| Saved slot | The latest slot that a node has saved, on the protocol clock |
+| Checkpoint | One entry gives it a time after the bound. Another says that three hosts, or all, have each part. |
+
+The *voters* of a generation are its first five hosts, and the coordinator if their number is even. They run OmniPaxos, so an entry is
+committed once most of them have it on disk. The generations that have started form the run's *lineage*.
+
+Every process keeps a copy in `supervisor.log`. A snapshot replaces the old entries, and their inputs move to `supervisor.inputs`.
+
+1. **Seal.** The coordinator asks the hosts to leave their generation.
+2. **Adopt.** It continues the latest log that agrees with its own, unless a running coordinator or standby has seen a longer one.
+3. **Validate.** A store is lost if it is absent, damaged, outside the lineage, or too old. A replay keeps a damaged or old store that has the data of its checkpoint.
+4. **Decide.** The first row of the table that applies is taken.
+5. **Start.** Every host writes the new log, and the voters commit the start. No file changes before this step.
+
+| Decision | Condition |
+|---|---|
+| Replay | The build is the same, and each host's part of the last checkpoint has an intact copy. No replay has differed or failed. |
+| Restart from the disks | No store is lost, or the lost, unrepaired and Byzantine validators are fewer than a third. |
+| Stop | Otherwise. `resume` names the cause at once, and a running run tries again until `--host-timeout`. |
+
+The run also stops if the remaining stores have too few shards, or if a third of the validators' stores are outside the lineage.
+A replay has failed if one node crashes twice, or is killed 16 times, without progress of the run.
+A store that a replay replaces counts as lost for a restart until it is rebuilt and the next checkpoint is complete.
+
+A restarted process may run from an old copy, so it never votes in its former generation. Step 1 therefore needs one of these:
+
+- Most voters are still the same processes.
+- Every host answers, and most voters have the generation in their logs. The hosts of `resume --lost-hosts` count as if they did.
+
+A standby takes these steps once most hosts have heard no coordinator for `--failover-timeout`.
+
+On the wall clock the nodes keep running, and none moves. The validators of returning or silent hosts count as lost until they are `ready`.
+If only the returning ones make a third, every node restarts.
+
+A host that has joined is a *spare* until the next generation. The coordinator begins one directly after a checkpoint if a spare waits, a host
+leaves, or a host is slow. The moved stores count as lost, so such a generation needs a replay, enough shards, and no other loss or rebuild.
+
+One step moves less than a third of the stake, or a single validator. A leaving host is excluded in one step once it has at most half.
+A high coding rate lowers both limits.
+
+A host is slow if its validators have work for most of the time, and for twice as long as those of the median host.
+
+A store's version is its generation and the position of its last flush. The other processes record it about a quarter of a second later.
+A restart needs each store's recorded version, but a replay needs only its data of the checkpoint.
+
+On the protocol clock, clients see a saved slot only once every host and the coordinator have it in their logs. No node waits for that.
+A restart needs a store in every quorum that has reached that slot, so it detects a snapshot whose versions nobody has recorded.

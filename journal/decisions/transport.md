@@ -74,3 +74,20 @@ cores, so a p99 of 250 ms needs less work, not better scheduling.
   Neither that run nor those above separate the gain of `mallopt` from the noise.
 - **Not tried:** `vmsplice` for chunks, which would avoid the sender's copy and the zeroing of socket pages (0.4
   core-seconds) but needs buffers that outlive the transfer; and one wake-up a small message, by holding it at the sender.
+
+## The transport in 0.6.0
+
+On the protocol clock, a node's standard input is a Unix socket to the switch. It carries the node's commands and all of its
+messages. Chunks, large proofs and snapshot pages are stored once a host, in a shared mapping that nodes read in place and verify themselves.
+A message names such data by its offset. The switch reuses an offset once every recipient has dropped the data or has ended. Data that does not fit passes the socket.
+
+The rest of this section describes the wall clock.
+
+Frames of up to 16 KiB are UDP datagrams. Chunks and larger frames use one-way TCP connections that open on demand. Frames, queues and connections are bounded.
+A full queue or a broken connection drops messages, and the protocol retries.
+
+A MAC covers each frame except its chunk or shard data, which the recipient verifies against the payload commitment. An invalid datagram is ignored, and an invalid frame
+closes its connection. All nodes of a run share the transport key, so a modified node could name another sender. Frames are not encrypted.
+
+Unless `network.transport` is `host`, nodes with different IP addresses tell each other how many datagrams they have sent. A recipient that has received fewer logs a
+`message-loss`, unless it was down or paused.

@@ -72,3 +72,43 @@ verdicts of the unreleased 0.1.0 is gone, so its overloaded fixture now shows a 
 298 runs of 0.2.0, of the fuzzer's regression cases and that overload set, keep their exit status under the new `check`. Of the first
 table's cases, its runs with emptied disks and with masked retrievals now exit with 1. Its run with slow clocks still passes, because
 that evidence has arrivals only on the validators' clocks.
+
+## The exact conditions in 0.6.0
+
+| Subject | Tolerated |
+|---|---|
+| Faulty validators | Fewer than W. A validator is faulty if it is Byzantine or has lost disk contents (`stale`, `corrupt`, `empty`, or a payload's shard that it finds corrupt). A Byzantine fault counts from its first slot until a block after its last slot has a vote certificate. A loss counts until a later block has a vote certificate and the validator has repaired its shards. |
+| Clocks | For validity, a validator whose clock is behind by more than `clock_skew` is faulty. If that made a view `timely`, the validator stays faulty until the block is saved. The other promises tolerate any offset while disks are intact. Recovery from a lost disk needs clocks within one slot of each other. |
+
+A validator outside the delay bound does not count toward those Q. If a third of the validators sign false observations, one such
+validator can therefore empty a slot or make an honest block a no-op.
+
+A validator keeps each unsaved block and its shard in memory. A shard has 1/W of the payload's size.
+Unsaved blocks accumulate while every prevote certificate is delayed by
+several slots, or every vote certificate is lost. In a live run of 40 validators with 500 kB payloads, a stall of 70 blocks raised a
+validator's peak memory from 17 to 25 MB.
+
+The machine model asks a seeded node for a proven payload every 4 to 16 slots, and twice a slot while nodes are down, paused or cut off.
+A live run also downloads payloads over HTTP.
+Wrong bytes are always a violation. So is a failure, or no answer in 8 slots of the run's clock, unless the asked node could reach fewer than W
+holders of a shard. The checker reads the holders from the disks. It leaves out each one that, during the retrieval or the slot
+before it:
+
+- was down, paused or Byzantine, or had yet to repair that shard;
+- was separated from the asked node by a `partition`, or by `delay` that adds more than half a slot to a round trip; or
+- was on a host that did not answer.
+
+A retrieval that is still running when the run ends is not judged or counted, so fewer than 8 `extra_slots` can hide a failure in the last slots.
+
+A pause or a silent host of the asked node leaves out all others. Under `--clock wall`, a node that is stopped from
+outside counts as paused. Under `loss`, the answers to one round of
+requests must reach W at three standard deviations below their mean. Clock offsets, slow disks, slow payloads, overloaded links and an overloaded
+host excuse nothing, so links that cannot carry a payload in 8 slots violate availability. A violation says at how many nodes full link queues dropped messages meanwhile. `excused_retrievals` in `summary.json` counts the excused failures.
+
+A live node *refuses* a request if it answers `overloaded` or `disk_error`, or if the request times out before it is accepted or while the node has queued
+retrievals. Other clients can cause that, so it is no violation. The client then asks another node, as it does if one is down, and `refused_retrievals` counts
+the refusals. A download does not time out while it advances, however slow the real link to the coordinator is.
+
+Availability is incomplete if a live run ends with 16 refusals after the last payload that the client got. It is also incomplete if the run has at least 16
+refusals, and more refusals than payloads. Failed connections to nodes that are neither down nor cut off count as refusals. If the client got no payload, one refusal suffices, and so do
+64 proven slots, unless the retention is under 16 slots or the check was over 8 slots behind the nodes.

@@ -119,3 +119,18 @@ instructions. The two carry chains allow one a cycle, which is 170 us at 3.1 GHz
   was in 22 constant-time additions of the groups' sums.
 - [An earlier entry](cryptography-and-coding.md) rejected precomputed lines, because blst's loop for them cannot share squarings.
   blst exports the Fp12 operations, so a loop of our own can.
+
+## The format of a hint
+
+A proposer sends a *hint* of 384 bytes with each certificate that it announces. The hint nearly halves the CPU time that a
+recipient needs to verify the certificate. It is neither signed nor stored, and recipients do not trust it. If it is missing or
+wrong, they verify the certificate without it.
+
+In the table, p is the field's modulus, z is the curve's parameter, and field elements are big-endian.
+
+| Bytes | Value | What the recipient checks | What that replaces |
+|---|---|---|---|
+| 0-95 | An uncompressed curve point S | (1 - z)S is the certificate's signature. | Decompression and the subgroup check |
+| 96-383 | An element a of Fp6, which stands for c = a + w in Fp12 | The Miller product times c^(p - z) becomes 1 when raised to (p^6 - 1)(p^2 + 1). | The final exponentiation |
+
+journal/decisions/verification-hints.md has the measurements and the alternatives.

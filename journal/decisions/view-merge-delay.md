@@ -148,3 +148,60 @@ lock never spread. No bid could fail under the old A2, which had hidden that.
   member and saves a hop, and without latency three hops fit exactly. The tests now add the latency, and keep the evidence from the builders.
 - Updating a block's refusal to the latest reason lost `ProofMissing`: once the block is committed its parent is gone, which reads as
   `BelowLock`. Only missing data replaces a reason now.
+
+## The attacks and their exceptions in 0.6.0
+
+Under the last three a frozen view binds only in the slot after its block, so that a split view cannot halt the chain. Under
+`committee` the other validators sign observations only in slots without a vote certificate, where recovery needs them.
+After an empty slot these rules can therefore accept a late proof or drop a timely one. An accepted late proof violates validity. A dropped one does not, and counts in `timely_proofs_dropped`.
+Each slot's committee is a uniform sample of the validators. Lying members that alone reach a committee's threshold for `late` evidence can drop a timely proof.
+Under `view-merge-unsigned` an honest builder that has the payload carries any proof that it has when it bids, timely or not.
+
+Under `view-merge` with the default strategy, no builder costs the next slot its block while each hop is delayed by at most a third of the delay bound, or 100 ms.
+This needs a prevote deadline no shorter than the bound, as by default, and one builder that bids honestly.
+
+```sh
+cargo run --release -p slotsim-robustness --example successors    # about 25 core-minutes; --help lists the options
+```
+
+The command attacks every third block of 1,000 validators on the virtual engine, with 0, 25, 50, 75 and 100 ms added to every hop.
+In half of the attacks, except those on certificates, the attacker also bids the wrong outcome for the next slot.
+For each requested split, the command prints the values of `timely_count` that the attacks reached. Only one of the four margins of the
+`split` families aims at the exact count. The others let some copies arrive late, or let the recipients forward theirs in time.
+
+| Family | Varies | Attacks | Slots lost | Requested splits that were reached |
+|---|---|---|---|---|
+| `split`, `split-300kB` | Recipients from 0 to 100%, with W and Q and the counts below them, at four margins | 600 | 0 | All 15 counts exactly, at every delay |
+| `proof-release` | The release: by 1 ms near the deadline, and by 50 ms into the next slot | 245 | 0 | |
+| `payload-release`, `2MB-payload`, `sampling-release` | The release of the payload, by 6 ms | 1,287 | 0 | |
+| `sampling-share` | The share of validators that are served, while no builder is | 150 | 0 | |
+| `300kB-proof` | The release and the recipients of a large proof | 140 | 0 | W and Q exactly |
+| `4MB-proof` | The same | 140 | 0 | None: requests for W and Q made 0 to 196 validators timely. Only the release times split more evenly. |
+| `late-certificate` | When the proposer releases the prevote certificate, up to 1,450 ms, at three splits | 315 | 0 | 200, 500 and 800, or one fewer |
+| `split-10%-down`, `split-300kB-10%-down`, `sampling-10%-down` | As above, with a tenth of the validators down | 750 | 0 | About nine tenths of each count, because some recipients are down |
+
+Validators that are down make relays fail, and each retry takes one `relay_timeout` from the prevote round. A retry
+counts toward the delay of its hop.
+
+Under `sampling`, a sole builder that withholds its payload leaves no honest builder to supply shards. If validators are down, it can
+leave fewer than Q `timely` and too few `late` for evidence. The next slot can then be empty with `shard-missing`.
+
+Under `whole` gossip, validators pace their forwards of a late payload or proof (A6). They do not pace one that takes longer than the observation deadline
+to send to a full mesh, which is above 4.6 MB on the default home links. A block can wait behind those copies for longer than the bound, and its slot is then lost.
+
+These cases are outside the delay bound:
+
+- Under `whole` gossip, packet loss can leave a connection less than one payload and one proof a slot. Its blocks are then late without any attack.
+- If a third lies and a further validator's view never reaches the next proposer, fewer than Q validators are honest and connected. A builder can split them so that
+  no evidence forms, and slots are empty until that view arrives. A view that arrives just after the proposal costs that slot too.
+- If a third lies and a further validator is slower than the bound, the quorum needs a liar, which may have reported `timely` without its shard.
+  Under `sampling`, a withheld payload can then empty the next slot unless a builder answers that liar, or the proposer can send every shard in time (A5).
+
+Inside the bound, an honest block is proven if its proof and payload arrive early and the next proposer is honest. That also holds
+if its own proposer equivocates, or if the previous builder withholds its payload. The fuzzer checks it.
+
+A lying third and one validator outside the bound can form `late` evidence against such a block. The next proposer
+overrules it, unless the `timely` observations miss its wait (A4), and except in two cases that have the reason `data-uncertain`:
+
+- The next proposer is that slow validator and still lacks the data, and too few other builders bid `proven`.
+- Under `sampling`, no builder but the block's own bids `proven`, and the proposer cannot rebuild the payload and send the missing shards in time.

@@ -3,6 +3,7 @@ use slotsim_scenario::{BUILTIN_SCENARIOS, Settings, generate_json_schema};
 use slotsim_types::{Availability, MILLISECOND, NodeId, Slot, TransportModel, Workload};
 
 const MANUAL: &str = include_str!("../../../../../docs/reference/scenarios.md");
+const FAULTS_MANUAL: &str = include_str!("../../../../../docs/reference/faults.md");
 const NETWORK_MANUAL: &str = include_str!("../../../../../docs/concepts/network-model.md");
 
 #[test]
@@ -33,7 +34,7 @@ fn builtin_scenarios_round_trip_at_several_sizes() {
 
 #[test]
 fn examples_in_the_manuals_are_valid_and_round_trip() {
-    let examples: Vec<&str> = [MANUAL, NETWORK_MANUAL]
+    let examples: Vec<&str> = [MANUAL, FAULTS_MANUAL, NETWORK_MANUAL]
         .iter()
         .flat_map(|manual| manual.split("```toml\n").skip(1))
         .map(|text| text.split("```").next().unwrap())
