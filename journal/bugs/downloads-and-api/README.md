@@ -1,0 +1,32 @@
+# Bugs: downloads and api
+
+- [Subscribers that replayed events delayed downloads](api-event-replay-delays-downloads.md)
+- [A download waited in the retrieval queue without a limit](api-retrieval-queue-exceeds-eight-slots.md)
+- [A spilled buffer outlived its copy permit](api-spilled-buffer-outlives-permit.md)
+- [Subscribers and downloads on one node made its retrievals time out](api-subscribers-delay-retrieval-wakeups.md)
+- [Abandoned requests made other requests fail](clients-abandoned-downloads.md)
+- [A download that followed an abandoned one failed on several hosts](clients-cancellation-follows-next-download.md)
+- [Concurrent downloads can fail under packet loss](clients-downloads-fail-under-packet-loss.md)
+- [`follow_records.py` reported a halt after its own output had blocked](clients-follower-exits-after-blocked-output.md)
+- [`follow_records.py` exited after it had been suspended](clients-follower-exits-after-suspension.md)
+- [A client that half-closes got no payload](clients-half-close-gets-no-payload.md)
+- [`run_time_ms` was null in the middle of a run](clients-null-run-time.md)
+- [Parallel downloads made payloads unavailable](clients-parallel-downloads.md)
+- [A pause during a client's request hung the run](clients-pause-during-request-hangs-run.md)
+- [Readers of long ranges delayed downloads](clients-range-readers-starve-downloads.md)
+- [An unread range held 480 KiB](clients-range-response-memory.md)
+- [Parallel downloads failed on a node with a slow downlink](clients-slow-downlink-parallel-downloads.md)
+- [`/v1/status` gave the previous slot when no block arrived](clients-status-stale-slot.md)
+- [Subscribers exhausted a builder's descriptors](clients-subscribers-exhaust-descriptors.md)
+- [Clock steps made a retrieval expire at once](clock-steps-expire-retrieval.md)
+- [Clock steps before genesis failed a validator's retrievals](core-clock-steps-fail-retrievals.md)
+- [Builders' requests made a client's retrieval fail](fuzz-failed-retrieval.md)
+- [A half-close after `HEAD /v1/events` dropped the later responses](half-close-after-head-of-events.md)
+- [Abandoned requests made a healthy node refuse retrievals](history-abandoned-requests-fail-retrievals.md)
+- [A retrieval gave up after 0.7 slots](known-rebuild-gives-up-early.md)
+- [Readers of certificates slow downloads, and do not starve them](lead-certificate-readers-starve-downloads.md)
+- [One slow validator fails a retrieval without any fault](one-slow-validator-fails-retrieval.md)
+- [Samples on overloaded uplinks made retrievals fail](samples-starve-retrieval.md)
+- [The reported time decreased at the start of a replay](time-decreases-at-a-replay.md)
+- [A builder that waited for its prover lost a client's notification](unreleased-lost-client-notification.md)
+- [On the wall clock, an intact record seemed to be of another history](wall-clock-generation-looks-like-another-history.md)

@@ -1,0 +1,37 @@
+# Bugs: figures
+
+- [Bids collapsed for blocks that were always proven](bids-collapse-for-proven-blocks.md)
+- [A `clock-offset` counted as a delay](clock-offset-counted-as-delay.md)
+- [Delays and the figures of `nodes.csv` differed from values derived from traces](delays-and-node-figures-biased.md)
+- [Views that preceded the payload had the reason `payload-evicted`](early-views-called-eviction.md)
+- [`explain` omitted a known median](explain-omits-median.md)
+- [`explain` can pair a receipt with the wrong copy of a message](explain-pairs-equal-messages.md)
+- [`explain` paired a receipt with a later send](explain-pairs-untraced-send.md)
+- [A failure during a pause understated the arrivals and times to save of unmarked rows](failure-in-pause-omits-arrivals-and-saves.md)
+- [A reason or a stall's cause contradicted the rows](fuzz-label-contradicts-row.md)
+- [The failure of a delayed validator changed the delays of unmarked rows](kill-on-slow-disk-false-delay.md)
+- [A stall of stopped validators was blamed on the proposers](known-stopped-nodes-stall-cause.md)
+- [Late payloads and packet loss give builders a wrong chance](pilots-misjudge-the-chance.md)
+- [A proof that preceded a late block counted as never received](proof-before-late-block-unreported.md)
+- [A restart during a partition understated the arrivals of unmarked rows](recovery-in-partition-omits-arrivals.md)
+- [A slower network had fewer slots over the delay bound](results-delay-bound-ignores-slowest-validators.md)
+- [A clock that was ahead counted as a delay](results-fast-clock-false-delays.md)
+- [The two fault-free rates added up to more than 100%](results-fault-free-rates-disagree.md)
+- [A validator reported a late proof twice](results-late-proof-counted-twice.md)
+- [A later release improved the percentiles](results-late-release-leaves-percentile.md)
+- [A live run counted traffic after the deadline toward the next slot](results-live-traffic-in-next-slot.md)
+- [Under clock skew, arrivals that happened counted as missing](results-skew-false-missing-arrivals.md)
+- [A clock that was behind still counted as a delay](results-slow-clock-false-proof-delay.md)
+- [The slowest proofs and payloads left the percentiles](results-slowest-arrivals-leave-percentile.md)
+- [`diff` listed false differences for a sorted `slots.csv`](results-sorted-rows-false-differences.md)
+- [A stall with proposed blocks had no bound on memory and CPU time](results-stall-cost-grows-quadratically.md)
+- [A builder that was far too slow still won](results-too-slow-builder-still-wins.md)
+- [Rows were final before their slot began](rows-final-before-their-slot.md)
+- [A voting rule with a payload deadline got the reason `payload-evicted`](rule-deadline-named-payload-evicted.md)
+- [A payload that was released late was called missing under sampling](sampled-late-payload-is-missing.md)
+- [Slots that slow clocks lose name a late message](slow-clocks-get-false-loss-cause.md)
+- [A stall was blamed on absent builders although its slots had blocks](stall-cause-ignores-late-block.md)
+- [A trace omitted the messages of a node whose clock was slots off](trace-omits-messages-under-clock-offset.md)
+- [The `fault` column omits a builder's fault after a late proposal](unreleased-late-proposal-fault-label.md)
+- [With `vanish` after the payload, a later release improved the percentiles](vanish-hides-late-payload.md)
+- [A proven slot had the reason `views-missing` beside a quorum of views](views-missing-beside-late-quorum.md)

@@ -1,0 +1,23 @@
+# Bugs: gossip and links
+
+- [A few control messages lowered BBR's bandwidth estimate](bbr-estimate-collapses.md)
+- [A restarted builder's payloads stayed late until the subscriptions were renewed](builder-restart-stale-subscription.md)
+- [With few peers and a third down, a validator stayed outside gossip](few-peers-isolate-validator.md)
+- [A late 4 MB proof emptied a later slot under `whole` gossip](gossip-late-large-proof-empties-later-slot.md)
+- [A late 4 MB proof still emptied a later slot under `whole` gossip](gossip-late-proof-still-empties-later-slot.md)
+- [Under `sampling`, validators with few peers stayed outside the gossip of proofs](gossip-sampling-proof-mesh-not-reconnected.md)
+- [Under `whole` gossip, a late payload or large proof cost the next slot](known-whole-gossip-costs-successor.md)
+- [`lazy_degree` had no effect below a quarter of the peers](lazy-degree-ignored.md)
+- [With 4 MB proofs, `whole` gossip and packet loss, most slots are empty](lead-lossy-whole-gossip-empties-slots.md)
+- [The upload queue's bound omits the pauses after stale proofs](lead-upload-queue-omits-pauses.md)
+- [One dropped round stopped a connection under BBR](link-bbr-zero-sample-stalls-connection.md)
+- [With 1,000 builders, 17 of 40 slots without a fault were no-ops](publisher-serves-every-builder.md)
+- [A backlog of pushed chunks did not start the backoff](pushed-backlog-starts-no-backoff.md)
+- [Under `whole` gossip, a late large proof still cost slots in a small network](rules-whole-gossip-still-costs-successor.md)
+- [A short pause restarted the busy period of a saturated downlink](short-pause-restarts-busy-period.md)
+- [A backlog on a slow downlink never drained](slow-downlink-collapse.md)
+- [One slow validator made an honest block a no-op under `segmented` gossip](slow-root-delays-stripe.md)
+- [Slow uplinks started the backoff on idle downlinks](slow-uplinks-start-backoff.md)
+- [Runs on a real network had invalid timing](unreleased-real-network-timing.md)
+- [A validator whose mesh peers were all down missed two payloads](validator-mesh-down.md)
+- [A withheld payload made the next honest block a no-op beside crashed roots](withheld-payload-ends-subscriptions.md)

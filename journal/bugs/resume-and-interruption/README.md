@@ -1,0 +1,40 @@
+# Bugs: resume and interruption
+
+- [A run that could not start removed its lock file before its other files](discard-removes-lock-early.md)
+- [An inherited SIGCHLD setting broke a live run](field-inherited-sigchld-breaks-run.md)
+- [A run that `timeout` ended lost its results](field-timeout-command-loses-results.md)
+- [A fault just after `resume` was accepted for slot 1](history-fault-after-resume-in-the-past.md)
+- [An interrupt while a host was down left no results](history-interrupt-writes-no-results.md)
+- [One node that was killed during the start ended the run](history-node-exit-during-resume-ends-run.md)
+- [`resume` omitted the disk mode of a scheduled `crash` fault](history-resume-omits-disk-fault.md)
+- [Three leads about `resume` that needed no change](leads-of-resume.md)
+- [`check` reported a violation after a virtual `resume` was killed](operator-killed-resume-false-check-violation.md)
+- [A live run failed below a path that is not UTF-8](operator-non-utf8-path.md)
+- [A refused `resume` had already deleted the results](operator-refused-resume-deletes-results.md)
+- [`resume` dropped the disk mode of a `crash` fault](operator-resume-drops-disk-fault.md)
+- [`resume` wrote one slot's events to the trace twice](operator-resume-duplicates-trace.md)
+- [`resume` had no timeout before it had read `plan.json`](operator-resume-hangs-before-plan.md)
+- [`resume` ignored an edited `scenario.toml`](operator-resume-ignores-edited-scenario.md)
+- [A run that was killed during start-up resumed on another clock](operator-resume-loses-clock-mode.md)
+- [`resume` deleted the evidence after one corrupt bit](operator-resume-truncates-corrupt-evidence.md)
+- [`resume` ended hosts that were only stalled](operator-resume-while-hosts-stalled.md)
+- [`resume` overwrote a run whose `plan.json` was absent](operator-resume-without-plan-destroys-run.md)
+- [A failure during the setup of a run blocked its directory](operator-unstarted-run-blocks-directory.md)
+- [A resumed run of 0.3.0 changed its bids](operator-upgrade-changes-experiment.md)
+- [`resume` of a 0.4.0 run under `on-demand-volatile` dropped a timely proof](operator-upgrade-volatile-drops-proof.md)
+- [A virtual run could not be resumed after Ctrl-C while a node lagged](operator-virtual-ctrl-c-unresumable.md)
+- [`resume` missed a changed key, and a host refused a key file that it can write again](restore-changed-secret-file.md)
+- [An empty `audited-slot.json` released unaudited shards](restore-empty-audited-slot-releases-unaudited-shards.md)
+- [One fast clock hid the payload delay of another validator](restore-fast-clock-hides-other-validator-delay.md)
+- [A host did not wait for the ports of its killed processes](restore-killed-process-holds-port.md)
+- [A run of 0.2.0 could not be resumed after an early power loss](restore-unwritten-evidence.md)
+- [`diff` understated the traffic and profit of an interrupted run](results-diff-interrupted-run-per-slot-metrics.md)
+- [`resume` refused a run whose clocks had been ahead](results-resume-refuses-clocks-ahead.md)
+- [A virtual run could not be resumed after SIGTERM](results-virtual-resume-refuses-after-interrupt.md)
+- [`resume` beside running hosts of 0.5.0 waited without a message](resume-beside-old-hosts-is-silent.md)
+- [`resume` on one machine left the slots of stopped nodes unmarked](resume-ignores-failure-log.md)
+- [A resumed recorder counted a clock offset as a proof's delay](resume-loses-schedule-reader-state.md)
+- [A proposer sent no shard if only the withholder's bid had arrived](spread-presumed-without-bids.md)
+- [After a short write outage, a run needed 8 to 20 resumes](storage-past-write-errors-fail-resumes.md)
+- [One failed write in `resume` destroyed `genesis.json`](storage-resume-destroys-genesis.md)
+- [`wall_seconds` included protocol time after a `resume` on several hosts](unreleased-wall-seconds-after-resume.md)

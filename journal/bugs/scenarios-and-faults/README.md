@@ -1,0 +1,20 @@
+# Bugs: scenarios and faults
+
+- [The end of a crash restarted a node whose disk was full](core-crash-restarts-node-with-full-disk.md)
+- [A fault that ended with a pause still applied after it](core-ended-fault-applies-after-pause.md)
+- [`diff` called the settings equal after `slotsim fault`](diff-ignores-fault-commands.md)
+- [A new run of an earlier scenario format accepted a share without a node](earlier-format-share-selects-no-node.md)
+- [`fault --end` missed a fault that was accepted while the clock waited](end-misses-accepted-fault.md)
+- [A fault was accepted too late to apply](fault-accepted-too-late.md)
+- [A later builder fault cancelled an earlier one](field-later-fault-cancels-earlier.md)
+- [A fault command that had failed was applied later](history-failed-fault-command-is-applied.md)
+- [A fault without a node was named as injected](known-share-selects-no-node.md)
+- [A fault command to a suspended run was applied after it had failed](operator-failed-fault-command-applied.md)
+- [A share of `recipients` that selected no validator was accepted](recipients-share-selects-no-node.md)
+- [A refused fault command changed later rows](refused-command-is-applied.md)
+- [A repeated partition panicked during the run](results-partition-groups-panic.md)
+- [Random builders depended on the validator count](results-random-builders-depend-on-validator-count.md)
+- [`split-view` leaked through a gossip mesh](results-split-view-leaks-through-mesh.md)
+- [A shorter fork dropped a fault command](short-fork-drops-command.md)
+- [A proven slot had the reason `split-view` and no `timely` view](split-view-without-timely-view.md)
+- [A `relay_timeout` of 1 us made a run very slow](tiny-relay-timeout.md)
