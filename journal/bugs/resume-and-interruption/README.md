@@ -33,6 +33,7 @@
 - [A virtual run could not be resumed after SIGTERM](results-virtual-resume-refuses-after-interrupt.md)
 - [`resume` beside running hosts of 0.5.0 waited without a message](resume-beside-old-hosts-is-silent.md)
 - [`resume` on one machine left the slots of stopped nodes unmarked](resume-ignores-failure-log.md)
+- [A resumed recorder gave other verdicts on availability](resume-loses-custody-auditor-state.md)
 - [A resumed recorder counted a clock offset as a proof's delay](resume-loses-schedule-reader-state.md)
 - [A proposer sent no shard if only the withholder's bid had arrived](spread-presumed-without-bids.md)
 - [After a short write outage, a run needed 8 to 20 resumes](storage-past-write-errors-fail-resumes.md)

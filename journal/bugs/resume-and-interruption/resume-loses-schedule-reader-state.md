@@ -10,7 +10,7 @@
 
 **Where else.** The reader had two more defects with this cause, which the fix covers. It recorded every clock step since the checkpoint again. It also lacked the pending fsyncs of `slow-disk`, so the limit of a recovery could start too early. Neither was seen to change a row or a verdict.
 
-Two other parts of the recorder are not restored, because the recording lacks their data. `PendingArrivals` omits the affected slots from `arrivals.csv`. `CustodyAuditor::resume` starts without the recent repairs and losses of shards. By reading, a retrieval that fails just after a `resume` can then count a validator as a holder that repaired its shard after the request. That was not reproduced.
+Two other parts of the recorder are not restored, because the recording lacks their data. `PendingArrivals` omits the affected slots from `arrivals.csv`. `CustodyAuditor::resume` starts without the recent repairs and losses of shards. By reading, a retrieval that fails just after a `resume` can then count a validator as a holder that repaired its shard after the request. [That was later reproduced and fixed.](resume-loses-custody-auditor-state.md)
 
 **Test.** The three tests of `resumed_faults.rs` resume before each slot, and compare the rows and all later entries with those of an uninterrupted run. Each fails without the fix.
 

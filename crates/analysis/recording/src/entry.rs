@@ -86,6 +86,8 @@ pub enum Entry {
     /// Those of the next batch, unless there are none.
     OffsetChanges(OffsetChanges),
     BlockEconomics(BlockEconomics),
+    /// By the payload's slot, the validators that repaired their shard during the next batch. Only `resume` reads it.
+    Repairs(BTreeMap<Slot, Bitmap>),
 }
 
 /// An unplanned failure that has cost only wall time.

@@ -43,6 +43,8 @@ pub struct Recorder {
     files: Option<RunFiles>,
     /// Until a resumed run first writes.
     unopened_files: Option<UnopenedFiles>,
+    /// The latest batch is that of an earlier process, which may have ended before its audits.
+    may_lack_audits: bool,
     checkpoint_time: Instant,
     checkpoint_slot: Slot,
     is_wall_clock: bool,
@@ -73,6 +75,7 @@ impl Recorder {
             workload: options.scenario.create_workload(&options.faults),
             files: None,
             unopened_files: None,
+            may_lack_audits: false,
             checkpoint_time: Instant::now(),
             checkpoint_slot: Slot::GENESIS,
             is_wall_clock: false,
@@ -228,6 +231,9 @@ impl Recorder {
             while self.pending.has_inputs() {
                 self.check_next_batch(audit)?;
             }
+            if self.may_lack_audits {
+                self.audit_disks(audit)?;
+            }
             self.audit_final_disks(audit)?;
             on_audited(&mut self)?;
         } else if let Some(files) = &mut self.files {
@@ -250,9 +256,15 @@ impl Recorder {
         self.add_entry(entry)
     }
 
+    /// Every state that an entry defines changes here, so that a `resume` restores it.
+    fn apply_entry(&mut self, entry: &Entry) {
+        self.apply_replay_entry(entry);
+        self.analysis.apply_entry(entry);
+        self.custody_auditor.apply_entry(&self.analysis.checker, entry);
+    }
+
     fn add_entry(&mut self, entry: Entry) -> Result<()> {
-        self.apply_replay_entry(&entry);
-        self.analysis.apply_entry(&entry);
+        self.apply_entry(&entry);
         if let (Entry::Batch(batch), Some(files)) = (&entry, &mut self.files) {
             files.nodes.add_batch(batch);
         }

@@ -10,9 +10,9 @@ use crate::{
     disks::{Audit, DiskTime},
     timeline::DiskLoss,
 };
-use slotsim_recording::{CustodyAudit, OpenBatch, PayloadAudit};
+use slotsim_recording::{CustodyAudit, Entry, OpenBatch};
 use slotsim_state::{ChunkedVec, Saveable};
-use slotsim_types::{Bitmap, Config, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An audit that is at most this many slots after its batch has read the disks of that batch.
@@ -20,7 +20,7 @@ const MAX_TIMELY_AUDIT_SLOTS: u64 = 3;
 
 #[derive(Default, Saveable)]
 pub struct CustodyAuditor {
-    /// Indexed by slot: the stake of the holders of its payload when it was saved. Before a `resume`: those at its next audit, and 0 until then.
+    /// Indexed by slot: the stake of the holders of its payload when it was saved. Without that audit: those at its next one, and 0 until then.
     holder_stakes: ChunkedVec<u32>,
     /// The unrepaired validators, by the first slot for which they are not known to hold their shard.
     cursors: BTreeMap<Slot, Bitmap>,
@@ -31,28 +31,67 @@ pub struct CustodyAuditor {
     /// For each retained slot, the validators that restarted without their shard and cannot have written it since. It is
     /// kept only if the disks are ahead of the checker.
     erased_shards: BTreeMap<Slot, Bitmap>,
-    /// [`OpenBatch::shard_writers`] of the latest batch, if the disks are ahead of the checker.
-    pub shard_writers: Option<BTreeMap<PayloadId, Bitmap>>,
+    /// [`ShardWrites::writers`](slotsim_recording::ShardWrites::writers) of the next batch, once it is recorded.
+    shard_writers: Option<BTreeMap<PayloadId, Bitmap>>,
     /// [`OpenBatch::complete_validators`] of the latest batch, if the disks are ahead of the checker.
     pub complete_validators: BTreeMap<Slot, Bitmap>,
+    /// The highest slot that was saved by the end of the latest batch.
+    saved_slot: Slot,
+    /// Those of the latest batch, until they are audited.
+    losses: Option<BatchLosses>,
+    /// Those of a batch whose audit a `resume` has found unrecorded. They are audited with the next batch, which says
+    /// which disks cannot be read any more.
+    interrupted_losses: Option<BatchLosses>,
+}
+
+/// The losses of one batch that can have destroyed a payload.
+#[derive(Saveable)]
+struct BatchLosses {
+    /// Every slot up to this one was saved before the batch.
+    saved_slot: Slot,
+    disks: Vec<DiskLoss>,
+    /// The lowest slot of the lost shards of each validator that has reported any.
+    shard_slots: BTreeSet<Slot>,
 }
 
 impl CustodyAuditor {
-    /// Continues with the unrepaired validators that `checker` knows. The audit of its last batch may be cut off.
-    pub fn resume(checker: &Checker) -> CustodyAuditor {
-        let damaged = checker.run.timeline.list_disk_losses().into_iter().map(|loss| loss.validator);
-        let unrepaired = checker.run.timeline.unrepaired.iter().chain(damaged).collect();
-        CustodyAuditor { cursors: [(Slot(1), unrepaired)].into(), ..Default::default() }
+    /// Takes each entry of the recording after `checker` has, also during a `resume`. It reads no disk.
+    pub fn apply_entry(&mut self, checker: &Checker, entry: &Entry) {
+        match entry {
+            Entry::Payload(audit) => {
+                self.holder_stakes.extend((self.holder_stakes.len() as u64..audit.slot.0).map(|_| 0));
+                self.holder_stakes.push(checker.run.config.sum_stake(&audit.holders) as u32);
+            }
+            Entry::ShardWrites(writes) => self.shard_writers = Some(writes.writers.clone()),
+            Entry::Repairs(repairs) => self.add_repairs(checker, repairs.clone()),
+            Entry::Batch(_) => self.apply_losses(checker),
+            _ => {}
+        }
     }
 
-    pub fn add_payload(&mut self, config: &Config, audit: &PayloadAudit) {
-        self.holder_stakes.extend((self.holder_stakes.len() as u64..audit.slot.0).map(|_| 0));
-        self.holder_stakes.push(config.sum_stake(&audit.holders) as u32);
+    /// Takes the recorded result of an earlier process in place of [`Self::audit_batch`]. The cursors of the unrepaired
+    /// validators stay behind until the next audit.
+    pub fn skip_audit(&mut self, audit: &CustodyAudit) {
+        // That of `find_early_repairs` follows the writes of its batch, and has read no disk.
+        if self.shard_writers.is_none() {
+            let is_unrepaired = |node: &NodeId| audit.unrepaired.contains(*node);
+            self.cursors
+                .values_mut()
+                .for_each(|validators| *validators = validators.iter().filter(is_unrepaired).collect());
+            let added = audit.unrepaired.subtract(&self.list_unrepaired_validators());
+            self.cursors.entry(Slot(1)).or_default().union_with(&added);
+            self.losses = None;
+        }
     }
 
-    pub fn add_repairs(&mut self, batch_slot: Slot, repairs: BTreeMap<Slot, Bitmap>) {
-        self.repairs.retain(|&slot, _| slot + MAX_RETRIEVAL_SLOTS >= batch_slot);
-        self.repairs.insert(batch_slot, repairs);
+    /// Call at the end of the recording from which a run is resumed.
+    pub fn defer_interrupted_audit(&mut self) {
+        self.interrupted_losses = self.losses.take();
+    }
+
+    /// `repairs` is [`OpenBatch::repairs`] of the next batch of `checker`.
+    pub fn add_repairs(&mut self, checker: &Checker, repairs: BTreeMap<Slot, Bitmap>) {
+        self.repairs.insert(checker.run.timeline.next_batch_slot, repairs);
     }
 
     /// Returns the `holders` of the payload of `slot`, without those that repaired their shard in `first_slot` or later.
@@ -61,23 +100,40 @@ impl CustodyAuditor {
         repairs.fold(holders, |holders, repairers| holders.subtract(repairers))
     }
 
-    /// Audits the disks after a batch, before which every slot up to `saved_slot` was saved. Returns `None` if it finds
-    /// nothing that `checker` does not know.
-    pub fn audit_batch(&mut self, checker: &Checker, saved_slot: Slot, audit: &mut dyn Audit) -> Option<CustodyAudit> {
-        let losses = checker.run.timeline.list_disk_losses();
-        if !losses.is_empty() {
-            let damaged: Bitmap = losses.iter().map(|loss| loss.validator).collect();
+    /// Takes the losses of the latest batch of `checker`.
+    fn apply_losses(&mut self, checker: &Checker) {
+        let (timeline, config) = (&checker.run.timeline, &checker.run.config);
+        let saved_slot = std::mem::replace(&mut self.saved_slot, checker.run.chain.saved_slot);
+        self.repairs.retain(|&slot, _| slot + MAX_RETRIEVAL_SLOTS >= timeline.current_slot);
+        let disks = timeline.list_disk_losses();
+        if !disks.is_empty() {
+            let damaged: Bitmap = disks.iter().map(|loss| loss.validator).collect();
             self.cursors.values_mut().for_each(|validators| *validators = validators.subtract(&damaged));
             self.cursors.entry(Slot(1)).or_default().union_with(&damaged);
         }
-        checker.run.timeline.iter_shard_losses().for_each(|(validator, slot)| self.rewind_cursor(validator, slot));
+        timeline.iter_shard_losses().for_each(|(validator, slot)| self.rewind_cursor(validator, slot));
         self.update_reported_losses(checker, saved_slot);
-        self.update_erased_shards(checker, &losses, saved_slot);
-        let lost_payloads = self.find_lost_payloads(checker, &losses, saved_slot, audit);
+        self.update_erased_shards(checker, &disks, saved_slot);
+        // Without a retention limit, the final audit finds what single shards have destroyed.
+        let shard_losses = timeline.iter_shard_losses().filter(|_| config.custody_retention_slots.is_some());
+        let shard_slots: BTreeSet<Slot> = shard_losses.map(|(_, slot)| slot).collect();
+        self.losses =
+            (!disks.is_empty() || !shard_slots.is_empty()).then_some(BatchLosses { saved_slot, disks, shard_slots });
+    }
+
+    /// Audits the disks after a batch. Returns `None` if that had no loss, and `checker` knows the unrepaired validators.
+    pub fn audit_batch(&mut self, checker: &Checker, audit: &mut dyn Audit) -> Option<CustodyAudit> {
+        let losses = Vec::from_iter(self.interrupted_losses.take().into_iter().chain(self.losses.take()));
+        let lost_payloads =
+            BTreeMap::from_iter(losses.iter().flat_map(|losses| self.find_lost_payloads(checker, losses, audit)));
         self.advance_cursors(checker, audit);
-        let unrepaired: Bitmap = self.cursors.values().flat_map(Bitmap::iter).collect();
-        (unrepaired != checker.run.timeline.unrepaired || !lost_payloads.is_empty())
-            .then_some(CustodyAudit { unrepaired, lost_payloads })
+        let unrepaired = self.list_unrepaired_validators();
+        (unrepaired != checker.run.timeline.unrepaired || !losses.is_empty())
+            .then(|| CustodyAudit { unrepaired, lost_payloads: lost_payloads.into_iter().collect() })
+    }
+
+    fn list_unrepaired_validators(&self) -> Bitmap {
+        self.cursors.values().flat_map(Bitmap::iter).collect()
     }
 
     /// Puts the cursor of `validator` at `slot`, unless it is at an earlier one.
@@ -94,7 +150,7 @@ impl CustodyAuditor {
         for (validator, slot) in checker.run.timeline.iter_shard_losses() {
             self.reported_losses.entry(slot).or_default().insert(validator);
         }
-        let repairs = self.repairs.last_key_value().map(|(_, repairs)| repairs);
+        let repairs = self.repairs.get(&checker.run.timeline.current_slot);
         self.reported_losses.retain(|&slot, validators| {
             let repairers = repairs.and_then(|repairs| repairs.get(&slot));
             let is_repaired = |node| repairers.is_some_and(|repairers| repairers.contains(node));
@@ -125,8 +181,7 @@ impl CustodyAuditor {
             });
         }
         if !losses.is_empty() {
-            let slots = (first_slot.0..=saved_slot.0).map(Slot);
-            for slot in slots.filter(|&slot| checker.run.chain.get_proven_payload(slot).is_some()) {
+            for slot in (first_slot.0..=saved_slot.0).map(Slot) {
                 self.erased_shards.entry(slot).or_default().union_with(&list_former_holders(losses, slot, saved_slot));
             }
         }
@@ -142,17 +197,11 @@ impl CustodyAuditor {
     fn find_lost_payloads(
         &mut self,
         checker: &Checker,
-        losses: &[DiskLoss],
-        saved_slot: Slot,
+        &BatchLosses { saved_slot, disks: ref losses, ref shard_slots }: &BatchLosses,
         audit: &mut dyn Audit,
     ) -> Vec<(Slot, Bitmap)> {
-        // Without a retention limit, the final audit finds what single shards have destroyed.
-        let shard_losses =
-            checker.run.timeline.iter_shard_losses().filter(|_| checker.run.config.custody_retention_slots.is_some());
-        let shard_slots: BTreeSet<Slot> = shard_losses.map(|(_, slot)| slot).collect();
         // A validator reports only the lowest slot of the shards that it found lost.
-        let first_damaged_slot = if losses.is_empty() { shard_slots.first().copied() } else { Some(Slot(1)) };
-        let Some(first_damaged_slot) = first_damaged_slot else { return Vec::new() };
+        let first_damaged_slot = shard_slots.first().copied().filter(|_| losses.is_empty()).unwrap_or(Slot(1));
         let unrepaired_stake: usize =
             self.cursors.values().map(|validators| checker.run.config.sum_stake(validators)).sum();
         let is_endangered = |payload: &PayloadId| {

@@ -52,6 +52,7 @@ struct NextBatch {
 }
 
 /// A validator whose disk lost data during the latest batch, or that restarted on such a disk.
+#[derive(Saveable)]
 pub(crate) struct DiskLoss {
     pub validator: NodeId,
     /// The restarted validator had no shard of this slot or a later one; `None` before the restart.

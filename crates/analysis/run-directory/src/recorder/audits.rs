@@ -15,7 +15,15 @@ const MAX_CHAIN_SOURCE_COUNT: usize = 8;
 const HOLDINGS_PER_ENTRY: usize = 1024;
 
 impl Recorder {
-    pub(super) fn audit_payloads(&mut self, audit: &mut dyn Audit) -> Result<()> {
+    /// Audits what the batches so far have saved and lost.
+    pub(super) fn audit_disks(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        self.may_lack_audits = false;
+        self.audit_chain(audit)?;
+        self.audit_payloads(audit)?;
+        self.audit_custody(audit)
+    }
+
+    fn audit_payloads(&mut self, audit: &mut dyn Audit) -> Result<()> {
         while let Some(payload) = self.auditor.audit_next_payload(&self.analysis.checker, audit) {
             // After a `resume`, the payloads since the checkpoint are only executed again: their recorded audits stand.
             // An old copy of the run directory lacks audits of shards that have since been deleted, which stay missing.
@@ -24,7 +32,6 @@ impl Recorder {
                     && payload.slot <= audit.get_released_slot()
             };
             if payload.slot > self.analysis.checker.availability.audited_slot && !is_released(audit) {
-                self.custody_auditor.add_payload(&self.options.config, &payload);
                 self.add_audit_entry(Entry::Payload(payload), audit)?;
             }
             self.auditor.restore_state(&self.analysis.checker, audit);
@@ -32,11 +39,10 @@ impl Recorder {
         Ok(())
     }
 
-    /// Every slot up to `saved_slot` was saved before the latest batch.
-    pub(super) fn audit_custody(&mut self, saved_slot: Slot, audit: &mut dyn Audit) -> Result<()> {
+    fn audit_custody(&mut self, audit: &mut dyn Audit) -> Result<()> {
         audit.check_access().with_path(RECORDING_FILE.as_ref())?;
         audit.take_unread_nodes();
-        if let Some(custody) = self.custody_auditor.audit_batch(&self.analysis.checker, saved_slot, audit) {
+        if let Some(custody) = self.custody_auditor.audit_batch(&self.analysis.checker, audit) {
             self.add_unread_disks(list_decidable_losses(&self.analysis.checker, &custody, audit), audit)?;
             self.add_audit_entry(Entry::Custody(custody), audit)?;
         }
@@ -100,7 +106,7 @@ impl Recorder {
     }
 
     /// Extends the verified chain to the reported slots, from the disks of nodes that reported them.
-    pub(super) fn audit_chain(&mut self, audit: &mut dyn Audit) -> Result<()> {
+    fn audit_chain(&mut self, audit: &mut dyn Audit) -> Result<()> {
         let mut sources: Vec<(NodeId, Slot)> = self.analysis.checker.run.iter_chain_sources().collect();
         let first_index = self.analysis.checker.run.timeline.next_batch_slot.0 as usize * MAX_CHAIN_SOURCE_COUNT
             % sources.len().max(1);

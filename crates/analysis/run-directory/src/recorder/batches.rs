@@ -25,17 +25,21 @@ impl Recorder {
         let mut failed_retrievals = std::mem::take(&mut open_batch.failed_retrievals);
         failed_retrievals.sort();
         let holders_at_failure = std::mem::take(&mut open_batch.holders_at_failure);
-        self.custody_auditor.add_repairs(open_batch.slot, std::mem::take(&mut open_batch.repairs));
-        if let Some(custody) = find_early_repairs(&self.analysis.checker, &open_batch) {
-            self.add_entry(Entry::Custody(custody))?;
-        }
-        let reports = open_batch.take_failure_reports();
+        let (reports, repairs) = (open_batch.take_failure_reports(), std::mem::take(&mut open_batch.repairs));
         if let DiskTime::Ahead(time) = audit.get_disk_time() {
             let writers = std::mem::take(&mut open_batch.shard_writers);
-            self.custody_auditor.shard_writers = Some(writers.clone());
             self.custody_auditor.complete_validators = std::mem::take(&mut open_batch.complete_validators);
             let clock_slot = time.map(|time| self.options.config.get_slot_at(time));
             self.add_entry(Entry::ShardWrites(ShardWrites { writers, clock_slot }))?;
+            if !repairs.is_empty() {
+                self.add_entry(Entry::Repairs(repairs))?;
+            }
+        } else {
+            // Such an engine continues only from checkpoints, which have the repairs.
+            self.custody_auditor.add_repairs(&self.analysis.checker, repairs);
+        }
+        if let Some(custody) = find_early_repairs(&self.analysis.checker, &open_batch) {
+            self.add_entry(Entry::Custody(custody))?;
         }
         let has_clock_offsets = self.options.faults.load().has_clock_fault();
         if has_clock_offsets {
@@ -62,11 +66,8 @@ impl Recorder {
         if !reports.is_empty() || self.analysis.needs_crashed_nodes() {
             self.add_entry(Entry::Failures(BatchFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
         }
-        let saved_slot = self.analysis.checker.run.chain.saved_slot;
         self.add_audit_entry(Entry::Batch(Box::new(batch)), audit)?;
-        self.audit_chain(audit)?;
-        self.audit_payloads(audit)?;
-        self.audit_custody(saved_slot, audit)?;
+        self.audit_disks(audit)?;
         self.audit_retrievals(failed_retrievals, &holders_at_failure, audit)?;
         self.write_arrivals()
     }

@@ -8,7 +8,6 @@ use crate::{
     options::RecorderOptions,
     recording_file::RecordingReader,
 };
-use slotsim_checker::CustodyAuditor;
 use slotsim_recording::{Entry, EventCollector};
 use slotsim_state::{SavedState, Section};
 
@@ -54,8 +53,10 @@ impl Recorder {
         while let Some(entry) =
             reader.read_entry()?.filter(|entry| !matches!(entry, Entry::Holdings(_) | Entry::End(_)))
         {
-            self.apply_replay_entry(&entry);
-            self.analysis.apply_entry(&entry);
+            self.apply_entry(&entry);
+            if let Entry::Custody(audit) = &entry {
+                self.custody_auditor.skip_audit(audit);
+            }
             has_offset_changes |= matches!(entry, Entry::OffsetChanges(_));
             if let Entry::Batch(batch) = &entry {
                 self.schedule.skip_batch(batch);
@@ -82,7 +83,8 @@ impl Recorder {
         }
         let open_slot = self.analysis.checker.run.timeline.next_batch_slot;
         if open_slot > self.pending.get_first_open_slot() {
-            self.custody_auditor = CustodyAuditor::resume(&self.analysis.checker);
+            self.custody_auditor.defer_interrupted_audit();
+            self.may_lack_audits = true;
             self.pending = EventCollector::new(self.options.config.clone(), None, open_slot);
         }
         Ok(self)

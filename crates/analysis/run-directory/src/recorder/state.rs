@@ -37,6 +37,7 @@ impl Recorder {
             options: _,
             workload: _,
             unopened_files: _,
+            may_lack_audits: _,
             checkpoint_time: _,
         } = self;
         let nodes = files.as_ref().map(|files| saver.create_section(&files.nodes));

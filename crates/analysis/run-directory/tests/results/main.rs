@@ -14,6 +14,7 @@ mod model_digest;
 mod node_table;
 mod promises;
 mod restored_chains;
+mod resumed_audits;
 mod resumed_faults;
 mod rollbacks;
 mod rows;
