@@ -39,5 +39,6 @@ mod store_damage;
 mod sweep;
 mod takeover;
 mod terminal;
+mod unflushed_events;
 mod unplanned;
 mod unstarted_run;

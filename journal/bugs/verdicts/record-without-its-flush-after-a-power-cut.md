@@ -8,6 +8,9 @@ Recovery cut each event log only at a record that no store of the host had commi
 That cause follows from the code and the message; the trial's files were overwritten by its later cuts.
 
 Each log is now cut at the first record after the durable watermark that its own store lacks. The checker is unchanged.
-`log_is_cut_at_the_first_record_that_is_neither_durable_nor_committed_by_its_own_node` covers the rule. No test repeats the race.
+`log_is_cut_at_the_first_record_that_is_neither_durable_nor_committed_by_its_own_node` covers the rule.
+
+`record_whose_flush_was_not_durable_is_no_rollback_although_other_stores_have_it` writes the state that the race leaves: it kills a run, and appends a record that only other
+stores have to a builder's event log. Without the fix, `resume` reports the same rollback. So the inferred cause suffices for the symptom. No test repeats the race itself.
 
 Three trials with the fix passed, but so did two of an earlier build. That build synced the journal before every answer to a client, which probably made the race rarer.
