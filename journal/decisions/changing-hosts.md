@@ -77,11 +77,11 @@ And a joined host could not start again from the bundle with which it had joined
 
 ## Histories after the last change
 
-The million were not repeated. Batches of 104,000 ordinary and 100,000 elastic histories passed, and two further batches failed. Seed 9990 is fixed, and seed 59553 has a test that is expected to fail.
+The million were not repeated. Batches of 104,000 ordinary and 100,000 elastic histories passed, and two further batches failed. Both seeds are fixed.
 
 | Seed | Failure | What the trace shows |
 |---|---|---|
-| 59553, ordinary | An intact store counts as lost. | The log of the only voter was restored to before a checkpoint's completion, and the build changed. The restart then counts one rebuilt store as incomplete, within the limit. |
+| 59553, ordinary | An intact store counts as lost. | The log of the only voter was restored to before a checkpoint's completion, and the build changed. The restart then [counted one rebuilt store as incomplete](../bugs/restored-copies/rebuilt-store-counts-as-lost.md), within the limit. |
 | 9990, elastic | A join, a handover or a move does not end. | The run continues and takes checkpoints, but begins no generation. A leaving host [kept its last node](../bugs/failover/leaving-host-keeps-last-node.md). |
 
 ## The reactions in 0.6.0

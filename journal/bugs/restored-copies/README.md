@@ -29,6 +29,7 @@
 - [`resume` from a backup of the stopped run hung if the running hosts were cut off](operator-stopped-backup-resume-hangs.md)
 - [On the wall clock, an outdated original directory and an empty host saved another chain](outdated-original-directory-forks.md)
 - [Under `whole` gossip, copies of a late proof kept the bids from the proposer](proof-copies-delay-bids.md)
+- [A restart discarded a rebuilt store after the log was restored](rebuilt-store-counts-as-lost.md)
 - [A replay discarded the stores of a later generation](replay-discards-later-stores.md)
 - [`resume` on one machine accepted a run without its stores](restore-absent-stores-accepted.md)
 - [`resume` beside running hosts trusted its clock file](restore-clock-file-steps-hosts.md)

@@ -150,6 +150,17 @@ impl LogState {
         }
     }
 
+    /// Returns whether the store of `node`, whose last checkpoint is at `checkpoint_time`, may lack what it had flushed before
+    /// a replay. Its own checkpoint counts too, because a restored log may end before the entry that completes it.
+    pub fn is_store_incomplete(&self, node: NodeId, checkpoint_time: Option<Nanos>) -> bool {
+        let has_lacked_data = |start: &Start| {
+            start.losses.contains_key(&node) || start.get_replay().is_some_and(|it| it.outdated_nodes.contains(&node))
+        };
+        let mut later_starts =
+            self.lineage.generations.iter().rev().take_while(|(_, start)| Some(start.time) >= checkpoint_time);
+        self.incomplete_nodes.contains(&node) && later_starts.any(|(_, start)| has_lacked_data(start))
+    }
+
     pub fn get_generation(&self) -> Option<&Arc<Generation>> {
         self.lineage.generations.last().map(|(generation, _)| generation)
     }

@@ -29,6 +29,8 @@ pub struct StoreReport {
     pub is_unrepaired: bool,
     /// A replay has replaced the store, and some of its earlier archives are still missing.
     pub is_rebuilding: bool,
+    /// The time of the last checkpoint that the store has saved. No node saves one during a replay.
+    pub checkpoint_time: Option<Nanos>,
     /// A protocol time that the node is known to have reached.
     pub reached_time: Option<Nanos>,
     /// The slots of the last committed block and of the lock. They matter only if no host has a running node.

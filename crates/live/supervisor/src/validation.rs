@@ -126,7 +126,7 @@ impl Assessment {
                 assessment.rebuilding_nodes.extend(store.is_rebuilding.then_some(node));
             }
             if let Some(store) = store.filter(|_| validate_store(state, &[], node, store).is_none()) {
-                let is_incomplete = store.is_rebuilding || state.incomplete_nodes.contains(&node);
+                let is_incomplete = store.is_rebuilding || state.is_store_incomplete(node, store.checkpoint_time);
                 assessment.incomplete_nodes.extend(is_incomplete.then_some(node));
                 valid_stores.push((node, store));
                 reached_time = reached_time.max(store.reached_time);

@@ -26,7 +26,7 @@ pub struct Store {
 impl Store {
     pub fn create_report(&self) -> StoreReport {
         let tip_slot = Slot(self.height as u64);
-        StoreReport { tip_slot, lock_slot: tip_slot, ..self.report }
+        StoreReport { tip_slot, lock_slot: tip_slot, checkpoint_time: Some(self.newest_checkpoint.time), ..self.report }
     }
 
     pub fn can_rewind(&self, checkpoint: CheckpointId) -> bool {

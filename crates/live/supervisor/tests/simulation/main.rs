@@ -118,7 +118,6 @@ fn leaving_host_hands_over_its_last_node_after_a_failed_change() {
 
 /// The log of the only voter is restored to before a checkpoint's completion, and the build changes.
 #[test]
-#[should_panic(expected = "intact data of node 1 is discarded")]
 fn restart_keeps_a_rebuilt_store_after_the_log_is_restored() {
     run_history(59_553, true);
 }

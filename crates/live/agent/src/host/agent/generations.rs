@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::iter_nodes;
 use slotsim_rebuild::is_unrebuilt;
+use slotsim_store::list_checkpoint_times;
 use slotsim_supervisor::{GenerationId, Input, Inventory, Lineage, Output, Start, StoreReport};
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{Nanos, NodeId};
@@ -99,8 +100,9 @@ impl Agent {
             }
         };
         for (&node, store) in &mut stores {
-            store.is_rebuilding =
-                is_unrebuilt(&self.context.layout.get_node_arguments(&self.context.config, node).data_directory);
+            let directory = self.context.layout.get_node_arguments(&self.context.config, node).data_directory;
+            store.is_rebuilding = is_unrebuilt(&directory);
+            store.checkpoint_time = list_checkpoint_times(&directory).ok().and_then(|times| times.into_iter().max());
         }
         let is_wall_clock_running = self.has_clock_started && self.context.clock.is_none();
         let clock_time = self.plan.get_time().filter(|&time| is_wall_clock_running && time >= 0);
