@@ -15,4 +15,4 @@ process had ended, so nothing was. The log is synced more often since it carries
 
 **Under overload.** Ten copies of these tests ran beside a whole CI build, at a load of 600. Both stalls were then listed in every run, but in two of ten the second
 was split or shorter than 4 s. `run_survives_the_loss_of_two_of_four_hosts_at_once` failed in four of ten, because its failover took longer than its
-`--host-timeout` of 8 s. That timeout does not count the steps of a recovery as progress. Neither is fixed.
+`--host-timeout` of 8 s. That timeout did not count the steps of a recovery as progress, which [is fixed](recovery-is-no-progress.md).

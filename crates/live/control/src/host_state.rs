@@ -86,6 +86,8 @@ pub struct HostState {
     pub replay_time: Option<Nanos>,
     /// Increases while stores are being rebuilt.
     pub rebuild_step_count: u64,
+    /// Increases with each start of a generation or a node, and with each phase of a replay.
+    pub recovery_step_count: u64,
     /// The time and the node of each finding of real damage.
     pub damaged_stores: Vec<(Nanos, NodeId)>,
     /// Why the run must stop.

@@ -302,7 +302,7 @@ impl Coordinator<'_> {
             ClockMode::Wall => {
                 Box::new(WallMonitor::new(config.clone(), plan.get_host_count(), self.check.get_open_slot()))
             }
-            _ => Box::new(StallMonitor::new(plan.get_host_count(), step_count.clone())),
+            _ => Box::new(StallMonitor::new(plan.get_host_count(), step_count.clone(), recovery.step_count.clone())),
         };
         if !plan.has_ended(config, &self.scenario) {
             self.check.start_following(self.genesis.clone(), shared_plan.clone());

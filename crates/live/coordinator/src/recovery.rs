@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub struct RecoveryStatus {
 
 pub struct Recovery {
     pub supervisor: SupervisorHandle,
+    /// Increases with each [`Output::RecoveryAdvanced`].
+    pub step_count: Arc<AtomicU64>,
     status: Mutex<RecoveryStatus>,
     config: Arc<Config>,
     plan: Arc<SharedPlan>,
@@ -126,6 +129,7 @@ impl Recovery {
         let (config, plan, faults) = (config.clone(), shared_plan.clone(), faults.clone());
         let recovery = Arc::new(Recovery {
             supervisor,
+            step_count: Arc::default(),
             status: Mutex::default(),
             config,
             plan,
@@ -226,6 +230,7 @@ impl Recovery {
                         mismatched_nodes,
                     });
                 }
+                Output::RecoveryAdvanced => _ = self.step_count.fetch_add(1, Ordering::Relaxed),
                 Output::Wait(cause) => self.get_status().wait_cause = Some(cause),
                 Output::Stop(cause) => return Err(cause.into()),
                 Output::ListFaultyValidators { generation, time, pending_inputs } => {

@@ -15,6 +15,7 @@ use crate::placement::Placement;
 use crate::quorum::{Answer, Survey};
 use crate::replica::{RETRY_TICKS, Replica};
 use crate::settings::{CoordinatorSettings, HostIndex, ProcessId, convert_to_ticks};
+use crate::snapshot::FetchPosition;
 use crate::validation::{Assessment, Verdict};
 use crate::witness::CommitPosition;
 
@@ -58,6 +59,9 @@ pub(crate) enum Phase {
     /// The `Start` is proposed or committed.
     Starting,
 }
+
+/// How far an attempt has come: its phase, and the number of answers or fetched items in that.
+pub(crate) type Step = (Phase, usize);
 
 /// Why an attempt ends without a generation.
 pub(crate) enum Abort {
@@ -106,6 +110,14 @@ impl Attempt {
 
     pub fn is_sealed(&self) -> bool {
         self.sealed_hosts.len() == self.members.len()
+    }
+
+    pub fn get_step(&self) -> Step {
+        let FetchPosition { entry_index, input_index } = self.log.get_fetch_position();
+        match self.phase {
+            Phase::Fetching(_) => (self.phase, entry_index + input_index),
+            _ => (self.phase, self.members.len() - self.list_awaited_hosts().len()),
+        }
     }
 
     /// Returns the members whose answers the current phase still needs.

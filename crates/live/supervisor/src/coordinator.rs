@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::attempt::{Abort, Attempt, Phase};
+use crate::attempt::{Abort, Attempt, Phase, Step};
 use crate::balancer::Balancer;
 use crate::cause::Cause;
 use crate::checkpointer::Checkpointer;
@@ -37,8 +37,10 @@ pub(crate) struct Coordinator {
     /// They answer, but `attempt` leaves them out. Their peers stop reporting the broken links then, which is no return.
     cut_off_processes: BTreeSet<ProcessId>,
     next_attempt_at: u64,
-    /// When the current recovery began, or passed its validation.
+    /// When the current recovery began, passed its validation, or reached `furthest_step`.
     progress_at: u64,
+    /// Repeated attempts that fail at the same step make no progress.
+    furthest_step: Option<Step>,
     wait_cause: Option<Cause>,
     /// Why the statuses allow no attempt, and the tick since which they say so.
     unconfirmed_refusal: Option<(Cause, u64)>,
@@ -66,6 +68,7 @@ impl Coordinator {
             cut_off_processes: BTreeSet::new(),
             next_attempt_at: 0,
             progress_at: 0,
+            furthest_step: None,
             wait_cause: None,
             unconfirmed_refusal: None,
             seen_position: None,
@@ -128,7 +131,7 @@ impl Coordinator {
     /// Ends an attempt or a generation that no longer fits the hosts, and begins the next attempt when it can.
     fn review_hosts(&mut self, replica: &mut Replica) -> Result<(), Cause> {
         if self.is_running(replica) {
-            (self.progress_at, self.wait_cause) = (replica.tick, None);
+            (self.progress_at, self.wait_cause, self.furthest_step) = (replica.tick, None, None);
             self.settings.declared_lost_hosts.clear();
         }
         self.update_lost_hosts(replica);
@@ -325,7 +328,11 @@ impl Coordinator {
         }
         let Err(abort) = result else {
             if !was_validated && attempt.phase > Phase::CheckingShards {
-                (self.progress_at, self.wait_cause) = (replica.tick, None);
+                (self.wait_cause, self.furthest_step) = (None, None);
+            }
+            if !replica.is_started() && Some(attempt.get_step()) > self.furthest_step {
+                (self.progress_at, self.furthest_step) = (replica.tick, Some(attempt.get_step()));
+                replica.outputs.push(Output::RecoveryAdvanced);
             }
             return Ok(());
         };

@@ -65,6 +65,8 @@ pub enum Output {
     PostponeMoves(String),
     /// Standby: it has sealed the hosts, and is the coordinator from now on.
     TakeOver,
+    /// Coordinator: the recovery has come further than before, so a timeout for lack of progress starts again.
+    RecoveryAdvanced,
     /// Coordinator: the cause for which the recovery waits has changed. `Start` ends the wait.
     Wait(Cause),
     /// Coordinator: stop the run. No output follows. After [`Cause::Replaced`], leave the hosts alone.

@@ -17,6 +17,8 @@ use crate::hosts::Hosts;
 use crate::options::Notification;
 
 const MAX_NAMED_CAUSE_COUNT: usize = 3;
+/// The steps of recoveries extend a wait to at most this many timeouts, because a host that keeps failing repeats them forever.
+const MAX_RECOVERY_TIMEOUT_COUNT: u32 = 10;
 
 /// A wait of the clock that is in progress.
 struct Stall {
@@ -38,6 +40,10 @@ pub struct StallMonitor {
     checker_step_count: Arc<AtomicU64>,
     /// Follows the clock, a replay, the checker and the provers. A wait for something that is merely slow has no timeout.
     progress_timer: ChangeTimer<(Nanos, Option<Nanos>, u64, u64)>,
+    /// Increases while the supervisor prepares a generation.
+    supervisor_step_count: Arc<AtomicU64>,
+    /// Follows the steps of a recovery, on the coordinator and on the hosts.
+    recovery_timer: ChangeTimer<(u64, u64)>,
     stall: Option<Stall>,
     recorded_damage: BTreeSet<(Nanos, NodeId)>,
     /// The generation and the number of node exits when the clock last moved; `None` if it has waited for a replay since.
@@ -69,7 +75,11 @@ impl Monitor for StallMonitor {
 }
 
 impl StallMonitor {
-    pub fn new(host_count: usize, checker_step_count: Arc<AtomicU64>) -> StallMonitor {
+    pub fn new(
+        host_count: usize,
+        checker_step_count: Arc<AtomicU64>,
+        supervisor_step_count: Arc<AtomicU64>,
+    ) -> StallMonitor {
         StallMonitor {
             stopwatch: Stopwatch::start(),
             healths: vec![HostHealth::default(); host_count],
@@ -77,6 +87,8 @@ impl StallMonitor {
             moved_at: Instant::now(),
             checker_step_count,
             progress_timer: ChangeTimer::default(),
+            supervisor_step_count,
+            recovery_timer: ChangeTimer::default(),
             stall: None,
             recorded_damage: BTreeSet::new(),
             restart_counts: Some((0, 0)),
@@ -118,8 +130,12 @@ impl StallMonitor {
             states.iter().map(|state| state.blocked_answer_count + state.rebuild_step_count).sum(),
         );
         let idle_duration = self.progress_timer.measure_age(progress, now);
+        let host_step_count = states.iter().map(|state| state.recovery_step_count).sum();
+        let step_age =
+            self.recovery_timer.measure_age((self.supervisor_step_count.load(Ordering::Relaxed), host_step_count), now);
         let Some((host, cause)) = wait else { return reactions };
-        let has_timed_out = idle_duration >= plan.host_timeout;
+        let has_timed_out =
+            idle_duration.min(step_age).max(idle_duration / MAX_RECOVERY_TIMEOUT_COUNT) >= plan.host_timeout;
         let Some(cause) = cause.or_else(|| has_timed_out.then(|| describe_reached_limit(states, plan))) else {
             return reactions;
         };
@@ -172,16 +188,20 @@ mod tests {
     fn create_monitor() -> (StallMonitor, Plan) {
         let (hosts, clock_table) = (vec![String::new(); HOST_COUNT], Some(ClockTable::create().unwrap().into()));
         let plan = Plan { hosts, clock_table, host_timeout: crate::options::DEFAULT_HOST_TIMEOUT, ..Plan::default() };
-        (StallMonitor::new(HOST_COUNT, Arc::default()), plan)
+        (StallMonitor::new(HOST_COUNT, Arc::default(), Arc::default()), plan)
     }
 
     /// Returns the second at which a run stops whose clock reads 0 although every host answers, and the cause.
-    fn find_stop(checker_limit: Nanos, checker_seconds: u64, prover_seconds: u64) -> Option<(u64, String)> {
+    /// `update_progress` gets each second.
+    fn find_stop(
+        checker_limit: Nanos,
+        update_progress: impl Fn(u64, &StallMonitor, &mut HostState),
+    ) -> Option<(u64, String)> {
         let (mut monitor, plan) = create_monitor();
         plan.clock_table.as_ref().unwrap().set_checker_limit(checker_limit);
-        (0..1000).find_map(|second| {
-            monitor.checker_step_count.store(second.min(checker_seconds), Ordering::Relaxed);
-            let state = HostState { blocked_answer_count: second.min(prover_seconds), ..HostState::default() };
+        (0..2000).find_map(|second| {
+            let mut state = HostState::default();
+            update_progress(second, &monitor, &mut state);
             let now = Duration::from_secs(second);
             match monitor.follow_stall(&vec![state; HOST_COUNT], &plan, 0, now, now).pop()? {
                 Reaction::Stop(cause) => Some((second, cause)),
@@ -219,9 +239,24 @@ mod tests {
         let create_stop = |second, cause| {
             Some((second, format!("the clock has waited longer than --host-timeout (120s) for {cause}")))
         };
-        assert_eq!(find_stop(0, 0, 0), create_stop(120, "the checker"));
-        assert_eq!(find_stop(0, 300, 0), create_stop(420, "the checker"));
-        assert_eq!(find_stop(1, 0, 0), create_stop(120, "its hosts, which all answer and report no cause"));
-        assert_eq!(find_stop(1, 0, 300), create_stop(420, "its hosts, which all answer and report no cause"));
+        assert_eq!(find_stop(0, |_, _, _| ()), create_stop(120, "the checker"));
+        let stop =
+            find_stop(0, |second, monitor, _| monitor.checker_step_count.store(second.min(300), Ordering::Relaxed));
+        assert_eq!(stop, create_stop(420, "the checker"));
+        assert_eq!(find_stop(1, |_, _, _| ()), create_stop(120, "its hosts, which all answer and report no cause"));
+        let stop = find_stop(1, |second, _, state| state.blocked_answer_count = second.min(300));
+        assert_eq!(stop, create_stop(420, "its hosts, which all answer and report no cause"));
+    }
+
+    #[test]
+    fn steps_of_a_recovery_defer_the_timeout_up_to_a_limit() {
+        for (last_second, expected) in [(300, 420), (u64::MAX, 1200)] {
+            let count_steps = |second: u64| second.min(last_second) / 100;
+            let stops = [
+                find_stop(1, |second, it, _| it.supervisor_step_count.store(count_steps(second), Ordering::Relaxed)),
+                find_stop(1, |second, _, state| state.recovery_step_count = count_steps(second)),
+            ];
+            assert_eq!(stops.map(|stop| stop.unwrap().0), [expected; 2]);
+        }
     }
 }

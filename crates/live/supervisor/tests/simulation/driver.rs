@@ -189,7 +189,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 world.known_host_count = world.known_host_count.max(count);
             }
             Output::SlowHosts(hosts) => assert!(hosts.iter().all(|&host| world.machines[host].is_slow)),
-            Output::PostponeMoves(_) => {}
+            Output::PostponeMoves(_) | Output::RecoveryAdvanced => {}
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::history::submit_input;
 use crate::machine::Disk;
 use crate::nodes::run_slot;
 use crate::scripting::*;
-use crate::world::{Defect, Mode, World};
+use crate::world::{Defect, HOST_TIMEOUT_TICKS, Mode, World};
 
 fn start_run_with_checkpoint(host_count: usize) -> World {
     let mut world = World::new(2, host_count, 12, Mode::Replay);
@@ -235,4 +235,18 @@ fn checkpoint_completes_in_a_run_whose_slots_take_longer_than_the_first_timeout(
         run_slot(&mut world);
     }
     assert!(world.checker.recoveries.get_checkpoint() > previous);
+}
+
+/// Each answer takes most of the timeout.
+#[test]
+fn recovery_whose_steps_together_exceed_the_timeout_continues() {
+    let mut world = start_run_with_checkpoint(3);
+    world.start_process(0);
+    for pattern in [&["Sealed("], &["Verified("], &["Installed"], &["Paxos("]] {
+        world.lost_message_patterns = pattern;
+        run_ticks(&mut world, HOST_TIMEOUT_TICKS * 3 / 4);
+        assert_eq!((world.checker.lineage.generations.len(), &world.cause), (1, &None), "{pattern:?}");
+    }
+    world.lost_message_patterns = &[];
+    assert!(assert_running(&mut world).get_replay().is_some());
 }

@@ -367,6 +367,14 @@ impl Agent {
     }
 
     fn handle_event(&mut self, event: AgentEvent) -> Result<()> {
+        self.state.recovery_step_count += u64::from(matches!(
+            event,
+            AgentEvent::Spawned(..)
+                | AgentEvent::Listening(_)
+                | AgentEvent::ReplayPrepared(_)
+                | AgentEvent::ReplayFinished(..)
+                | AgentEvent::Supervisor(Output::Start(_))
+        ));
         match event {
             AgentEvent::Spawned(id, process) => {
                 let node = self.nodes.get_mut(&id).context("a job reported a node of another host")?;
