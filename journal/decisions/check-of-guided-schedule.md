@@ -39,7 +39,7 @@ Four trials used a build with chain files of 16 slots, 2 groups, a mapping of 40
 | A host joins a run with unequal stakes. | One step moves 25 of 47 units of stake. | 2 of 2 | A count of validators was compared with a threshold of stake. | Fixed in 028874d3 |
 | A standby takes over and is replaced. Then that coordinator and the hosts die, and the hosts start again. | The second takeover admits the hosts, and then waits forever. A plain `resume` continues the run. | 3 of 3; not without the first takeover | [Threads of the first takeover sent the old plan.](../bugs/failover/replaced-standby-keeps-sending-its-plan.md) | Fixed in b3418426; not repeated by this check |
 | The coordinator is killed and resumed while most clocks are 2 s ahead. | **`proof_delay_ms` of one row is 2 s too high**, so `model_digest` differs from that of a virtual run. | 2 of 4, one of them on 4322ae1f; 0 of 2 without the kills | [The resumed recorder lacked the latest releases.](../bugs/resume-and-interruption/resume-loses-schedule-reader-state.md) | Fixed by the model of this check |
-| The hosts of a finished run start again beside a standby. | The standby takes over, and writes a disturbed result into its own directory. | 2 of 3; the third hung as above | Nothing tells it that the run has ended. | Open |
+| The hosts of a finished run start again beside a standby. | The standby takes over, and writes a disturbed result into its own directory. | 2 of 3; the third hung as above | [Nothing tells it that the run has ended.](../bugs/failover/standby-takes-over-a-complete-run.md) | Fixed |
 
 The findings on the coding rate and on stakes each combine two features that were built at the same time. Reading for uses of a changed threshold found both; no random trial did.
 

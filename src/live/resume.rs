@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use slotsim_live::{BundledRun, DeploymentChanges, ExitTimer};
+use slotsim_live::{BundledRun, DeploymentChanges, ExitTimer, StandbyOutcome};
 use slotsim_results::{RunDirectory, Summary};
 
 use super::display::drive_live;
@@ -60,8 +60,13 @@ impl ResumeArguments {
         loop {
             if self.standby {
                 eprintln!("standing by until the hosts lose their coordinator");
-                if !run.wait_for_takeover(&self.clone().into_changes(), &*register_interrupt()?)? {
-                    eprintln!("No host answers any more, so there is no run to take over.");
+                let exit_cause = match run.wait_for_takeover(&self.clone().into_changes(), &*register_interrupt()?)? {
+                    StandbyOutcome::CoordinatorLost => None,
+                    StandbyOutcome::HostsExited => Some("No host answers any more"),
+                    StandbyOutcome::RunComplete => Some("The run is complete"),
+                };
+                if let Some(cause) = exit_cause {
+                    eprintln!("{cause}, so there is no run to take over.");
                     return Ok(ExitCode::SUCCESS);
                 }
             }

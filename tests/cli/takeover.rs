@@ -128,6 +128,18 @@ fn replaced_standby_takes_over_again_after_every_other_process_has_restarted() {
 }
 
 #[test]
+fn standby_does_not_take_over_the_restarted_hosts_of_a_complete_run() {
+    let (workspace, (options, _ports)) = (Workspace::new(3, ""), create_host_options());
+    let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
+    hosts.into_iter().for_each(|host| assert_output(&host.wait_for_output(), 0, ""));
+    let _hosts = [0, 1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
+    let output = workspace.execute("resume standby --bundle out/bundle.json --standby --failover-timeout 3s");
+    assert_output(&output, 0, "The run is complete");
+    assert!(!workspace.get_path("standby").exists());
+}
+
+#[test]
 fn directory_that_is_lost_during_the_final_check_is_rebuilt() {
     let (workspace, (options, _ports)) = (Workspace::new(20, ""), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --checkpoint-interval 500ms"));

@@ -33,6 +33,7 @@
 - [`resume` from another working directory missed a relative `--host-directory`](operator-relative-host-directory.md)
 - [On the wall clock, a replaced coordinator confirmed faults that no host applied](operator-wall-two-coordinators-lose-fault.md)
 - [A download during a replay stopped the run](read-during-a-replay-stops-the-run.md)
+- [`--host-timeout` stopped a run that was recovering](recovery-is-no-progress.md)
 - [A replaced coordinator called a fault command's outcome unknown](replaced-coordinator-reports-unknown-outcome.md)
 - [A replaced standby hung at its second takeover](replaced-standby-keeps-sending-its-plan.md)
 - [A refusal on several hosts changed the start files and the event logs](restore-host-refusal-changes-files.md)
@@ -41,3 +42,4 @@
 - [A stall that ended with a replay was not listed](stall-before-a-replay-not-listed.md)
 - [A stalled second coordinator found no majority among intact hosts](stalled-coordinator-finds-no-majority.md)
 - [A standby took restarted hosts for silent](standby-ignores-restarted-hosts.md)
+- [A standby took over a run that was complete](standby-takes-over-a-complete-run.md)

@@ -12,7 +12,7 @@ use slotsim_channel::{Mesh, serve_requests};
 use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::HostPhase;
-use slotsim_control::layout::Layout;
+use slotsim_control::layout::{Layout, read_json};
 use slotsim_control::plan::Plan;
 use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
@@ -47,6 +47,7 @@ pub struct DataService {
     scenario: Scenario,
     host_index: usize,
     process_id: ProcessId,
+    was_run_complete: bool,
     stores: LocalStores,
     parts: Arc<PartStore>,
     /// Set once the host has passed its preflight.
@@ -79,7 +80,9 @@ impl DataService {
         mesh: Option<Arc<Mesh>>,
         parts: Arc<PartStore>,
     ) -> Result<Arc<DataService>> {
+        let complete_chain_id = read_json(&layout.get_completion_path(host_index)).unwrap_or_default();
         let service = Arc::new(DataService {
+            was_run_complete: complete_chain_id == Some(config.chain_id),
             stores: LocalStores::open(config, |_| layout),
             cluster: cluster.clone(),
             layout: layout.clone(),
@@ -132,6 +135,7 @@ impl DataService {
             is_admitted: plan.is_admitted(),
             is_stop_requested: plan.is_stop_requested,
             is_exiting: plan.is_interrupted || plan.is_released,
+            was_run_complete: self.was_run_complete,
             host_addresses: plan.host_addresses.clone(),
             genesis_monotonic_time: plan.genesis_monotonic_time.filter(|_| plan.is_admitted()),
             monotonic_time: slotsim_clock::get_monotonic_time(),
@@ -313,6 +317,7 @@ mod tests {
         let scenario = parse_scenario("slots = 1").unwrap();
         let (layout, config) = (Layout::new(root.path()).unwrap(), Arc::new(create_unkeyed_config(&scenario)));
         DataService {
+            was_run_complete: false,
             stores: LocalStores::open(&config, |_| &layout),
             cluster: ClusterSettings::new(
                 slotsim_channel::ServiceKey::generate().unwrap(),

@@ -119,6 +119,8 @@ pub struct HostStatus {
     pub is_stop_requested: bool,
     /// Whether the run was interrupted or has ended, so that no coordinator can continue with this process.
     pub is_exiting: bool,
+    /// Whether a coordinator had written the complete results before this process started.
+    pub was_run_complete: bool,
     pub host_addresses: Vec<SocketAddr>,
     /// The start of slot 0 and the time of this response, both on the host's clock.
     pub genesis_monotonic_time: Option<Nanos>,

@@ -95,6 +95,11 @@ impl Layout {
         self.get_host_directory(host_index).join("state.json")
     }
 
+    /// The file has the chain id of a run whose complete results the host has seen written.
+    pub fn get_completion_path(&self, host_index: usize) -> PathBuf {
+        self.get_host_directory(host_index).join("complete.json")
+    }
+
     pub fn get_nodes_directory(&self) -> PathBuf {
         self.root.join("nodes")
     }

@@ -30,6 +30,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A coordinator that runs reaches a new host well within this time.
 const INTRODUCTION_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Why a standby has stopped waiting.
+pub enum StandbyOutcome {
+    CoordinatorLost,
+    HostsExited,
+    RunComplete,
+}
+
 /// A run of which this machine has only `bundle.json`.
 pub struct BundledRun(Bundle);
 
@@ -82,8 +89,7 @@ impl BundledRun {
         genesis.write_file(&layout.get_genesis_path())
     }
 
-    /// Returns true once the hosts have lost their coordinator, and false if they have all exited.
-    pub fn wait_for_takeover(&self, changes: &DeploymentChanges, interrupt: &AtomicBool) -> Result<bool> {
+    pub fn wait_for_takeover(&self, changes: &DeploymentChanges, interrupt: &AtomicBool) -> Result<StandbyOutcome> {
         let (mut plan, log_directory) = (self.0.plan.clone(), tempfile::tempdir()?);
         changes.update_plan(&mut plan);
         let cluster = &self.0.cluster;
@@ -98,17 +104,22 @@ impl BundledRun {
         )?;
         let (_introduction_guard, end) = mpsc::channel::<()>();
         let (peers, mut waiting_processes) = (cluster.clone(), Default::default());
+        let (completion_sender, completions) = mpsc::channel();
         thread::spawn(move || {
             while end.recv_timeout(INTRODUCTION_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                introduce_standby(&peers, &plan, &mut waiting_processes);
+                if !introduce_standby(&peers, &plan, &mut waiting_processes) {
+                    _ = completion_sender.send(());
+                    break;
+                }
             }
         });
         let wait_for_decision = || {
             while !interrupt.load(Ordering::Relaxed) {
                 match outputs.recv_timeout(POLL_INTERVAL) {
+                    _ if completions.try_recv().is_ok() => return Ok(StandbyOutcome::RunComplete),
                     Ok(Output::LearnHosts(hosts)) => cluster.learn_hosts(&hosts),
-                    Ok(Output::TakeOver) => return Ok(true),
-                    Ok(Output::Stop(Cause::SilentHosts(_))) => return Ok(false),
+                    Ok(Output::TakeOver) => return Ok(StandbyOutcome::CoordinatorLost),
+                    Ok(Output::Stop(Cause::SilentHosts(_))) => return Ok(StandbyOutcome::HostsExited),
                     Ok(Output::Stop(cause)) => return Err(cause.into()),
                     Ok(_) | Err(RecvTimeoutError::Timeout) => {}
                     Err(error) => return Err(error).context("the supervisor has stopped"),

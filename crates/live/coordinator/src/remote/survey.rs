@@ -66,8 +66,8 @@ pub fn release_hosts(cluster: &ClusterSettings, is_selected: impl Fn(&HostStatus
 }
 
 /// Sends `plan` to each host that has had none in two calls in a row, whose processes are in `waiting_processes`. A host starts
-/// its supervisor only then, and a standby would otherwise take it for silent.
-pub fn introduce_standby(cluster: &ClusterSettings, plan: &Plan, waiting_processes: &mut BTreeSet<ProcessId>) {
+/// its supervisor only then, and a standby would otherwise take it for silent. Returns false if a host knows that the run is complete.
+pub fn introduce_standby(cluster: &ClusterSettings, plan: &Plan, waiting_processes: &mut BTreeSet<ProcessId>) -> bool {
     let introduce_to_host = |mut client| {
         let status = request_status(&mut client).ok().filter(|status| status.plan_version.0 == 0)?;
         if waiting_processes.contains(&status.process_id) {
@@ -75,7 +75,9 @@ pub fn introduce_standby(cluster: &ClusterSettings, plan: &Plan, waiting_process
             let update = Box::new(Json(PlanUpdate { coordinator_id, plan, genesis_monotonic_time: None }));
             _ = client.send_request::<Json<HostStatus>>(&Request::Status { update: Some((status.process_id, update)) });
         }
-        Some(status.process_id)
+        Some(status)
     };
-    *waiting_processes = call_hosts(cluster, introduce_to_host).into_iter().flatten().collect();
+    let statuses = Vec::from_iter(call_hosts(cluster, introduce_to_host).into_iter().flatten());
+    *waiting_processes = statuses.iter().map(|status| status.process_id).collect();
+    !statuses.iter().any(|status| status.was_run_complete)
 }
