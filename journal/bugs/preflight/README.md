@@ -15,5 +15,6 @@
 - [The coordinator of several hosts had no disk preflight](restore-hosts-preflight-omits-trace.md)
 - [The preflight of `resume` counted a finished trace again](restore-preflight-counts-trace-twice.md)
 - [The memory estimate omitted the replay after `resume`](restore-preflight-omits-resume.md)
+- [`resume` counted the host journal and the checkpoints twice](resume-counts-journal-and-checkpoints-twice.md)
 - [Thousands of fast clocks made a run exceed its disk estimate](storage-clock-offsets-exceed-disk-estimate.md)
 - [Undo data filled the disk under the fast clock](undo-data-fills-the-disk.md)

@@ -83,8 +83,12 @@ impl Layout {
         self.root.join("control")
     }
 
+    pub fn get_hosts_directory(&self) -> PathBuf {
+        self.root.join("hosts")
+    }
+
     pub fn get_host_directory(&self, host_index: usize) -> PathBuf {
-        self.root.join(format!("hosts/{host_index}"))
+        self.get_hosts_directory().join(host_index.to_string())
     }
 
     pub fn get_genesis_cache_path(&self, host_index: usize) -> PathBuf {

@@ -26,6 +26,8 @@ const UNDO_SECONDS: f64 = 40.0;
 #[derive(Default)]
 pub struct CheckpointEstimate {
     pub disk_bytes: f64,
+    /// The part of `disk_bytes` that is in the stores.
+    pub undo_bytes: f64,
     pub memory_bytes: f64,
 }
 
@@ -51,11 +53,13 @@ impl CheckpointEstimate {
         };
         let undo_slot_count = slot_count.min(undo_duration / config.timing.slot_duration as f64);
         let undo_bytes = validator_count * undo_slot_count * f64::from(config.get_shard_length(payload_bytes as u32));
+        let undo_bytes = if deletes_shards { undo_bytes } else { 0.0 };
         CheckpointEstimate {
             disk_bytes: part_count * STORED_CHECKPOINT_COUNT * part_bytes
                 + (part_count + 1.0) * slot_count * CATALOG_BYTES_PER_SLOT
                 + result_copy_bytes
-                + if deletes_shards { undo_bytes } else { 0.0 },
+                + undo_bytes,
+            undo_bytes,
             memory_bytes: MEMORY_COPY_COUNT * part_bytes,
         }
     }

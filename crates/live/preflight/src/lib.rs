@@ -139,6 +139,7 @@ impl Preflight {
         let mut workload = HostWorkload::new(scenario, nodes, clock, first_slot)?;
         if let Ok(layout) = Layout::new(directory) {
             workload.stored_bytes = measure_disk_bytes(layout.get_nodes_directory()) as f64;
+            workload.recovery_bytes = measure_disk_bytes(layout.get_hosts_directory()) as f64;
         }
         workload.directory = directory.into();
         workload.are_files_in_memory =
@@ -321,6 +322,25 @@ mod tests {
         slotsim_files::sync_path(&path).unwrap();
         // Only the chain and the event log grow, by under 1 kB a slot.
         assert!((50_000..120_000).contains(&estimate_bytes(900)), "{} bytes", estimate_bytes(900));
+    }
+
+    #[test]
+    fn disk_estimate_of_a_later_start_leaves_out_the_existing_journal_and_checkpoints() {
+        let text = "slots = 1000\nvalidators.count = 4\nbuilders.count = 1\npayload.size = \"20kB\"\n\
+                    protocol.custody_retention_slots = 100";
+        let (scenario, directory) = (parse_scenario(text).unwrap(), tempfile::tempdir().unwrap());
+        let estimate_bytes = || {
+            let preflight = Preflight::estimate(&scenario, &[NodeId(0)], ClockMode::Fast, Slot(1), directory.path());
+            preflight.unwrap().get_disk_bytes()
+        };
+        for (name, file_bytes) in [("hosts/0/journal", 1 << 20), ("hosts/0/checkpoints/part", 1 << 20)] {
+            let (path, previous_bytes) = (directory.path().join(name), estimate_bytes());
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            let mut random_bytes = std::io::Read::take(std::fs::File::open("/dev/urandom").unwrap(), file_bytes);
+            std::io::copy(&mut random_bytes, &mut std::fs::File::create(&path).unwrap()).unwrap();
+            slotsim_files::sync_path(&path).unwrap();
+            assert!(estimate_bytes() + file_bytes <= previous_bytes + 1, "{name} counts twice");
+        }
     }
 
     #[test]

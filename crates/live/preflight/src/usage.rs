@@ -45,6 +45,8 @@ pub struct HostWorkload {
     first_slot: Slot,
     /// The disk space that the host's nodes already use.
     pub stored_bytes: f64,
+    /// That of its journal and its checkpoints.
+    pub recovery_bytes: f64,
     pub directory: PathBuf,
     /// Whether `directory` is on a file system whose pages the kernel cannot reclaim.
     pub are_files_in_memory: bool,
@@ -88,6 +90,7 @@ impl HostWorkload {
             clock,
             first_slot,
             stored_bytes: 0.0,
+            recovery_bytes: 0.0,
             directory: PathBuf::new(),
             are_files_in_memory: false,
             pool_thread_count,
@@ -156,9 +159,10 @@ impl HostWorkload {
             ClockMode::Wall => CheckpointEstimate::default(),
             _ => CheckpointEstimate::new(scenario, (&config, clock), [validator_count, builder_count], payload_bytes),
         };
+        // What the stores have beyond their estimate may be undo data.
+        let existing_recovery_bytes = self.recovery_bytes + (stored_bytes - existing_bytes).min(checkpoints.undo_bytes);
         let disk_bytes = estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
-            + journal_bytes
-            + checkpoints.disk_bytes
+            + (journal_bytes + checkpoints.disk_bytes - existing_recovery_bytes).max(0.0)
             + result_bytes
             + traced_entry_bytes;
         let file_memory_bytes = if self.are_files_in_memory { disk_bytes } else { 0.0 };

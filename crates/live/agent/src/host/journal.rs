@@ -66,6 +66,8 @@ impl JobContext {
         previous.iter().try_for_each(|previous| self.finish_journal_recovery(previous.durable_time))?;
         let host_count = self.bundle.as_ref().map_or(1, |bundle| bundle.plan.hosts.len());
         let (path, id) = (self.get_journal_path(), u64::from_le_bytes(generate_random_bytes()?));
+        // The logs now have its flushes, and the disk may lack space for two journals.
+        _ = fs::remove_file(&path);
         (journal.create_file(&path, id, select_journal_capacity(&self.config, host_count)))
             .and_then(|()| journal.write_durable_time(start_time))
             .with_context(|| format!("cannot create {}", path.display()))?;
