@@ -1,6 +1,7 @@
 # Bugs: resume and interruption
 
 - [A run that could not start removed its lock file before its other files](discard-removes-lock-early.md)
+- [A run of 0.2.0 with retention could not be resumed](expired-shards-of-0-2-0-stop-the-rebuild.md)
 - [An inherited SIGCHLD setting broke a live run](field-inherited-sigchld-breaks-run.md)
 - [A run that `timeout` ended lost its results](field-timeout-command-loses-results.md)
 - [A fault just after `resume` was accepted for slot 1](history-fault-after-resume-in-the-past.md)

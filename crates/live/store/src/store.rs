@@ -4,7 +4,7 @@ mod replay;
 
 use self::replay::Replay;
 use crate::{
-    archive::{Archive, Finding},
+    archive::{Archive, Finding, sync_archive},
     backup::ArchiveReport,
     coded_snapshots::apply_custody_write,
     error::Result,
@@ -344,6 +344,20 @@ impl Store {
     /// Replaces the stored snapshot by the encoded `state` before `slot`, and waits for the disk.
     pub fn import_snapshot(&self, slot: Slot, state: Blob) -> Result<()> {
         write_snapshot(&self.archive.layout, slot, state)
+    }
+
+    /// Durably records the absent shards up to `last_slot` as missing, so that no backup is asked for them.
+    pub fn record_absent_shards(&mut self, last_slot: Slot) -> Result<()> {
+        for slot in (1..=last_slot.0).map(Slot) {
+            if let Finding::MissingShard(payload) = self.archive.verify_slot(slot, self.state.get_tip_slot())? {
+                self.state.missing_shards.insert(payload);
+            }
+        }
+        self.flusher.flush()?;
+        let paths = self.archive.take_unsynced_paths();
+        sync_archive(&self.archive.layout, &paths)?;
+        self.flusher.rotate_log(&self.state)?;
+        self.flusher.flush()
     }
 
     /// See [`Flusher::set_disk_full`].

@@ -12,7 +12,7 @@ use slotsim_control::layout::{Layout, iter_nodes, read_json, read_number};
 use slotsim_control::plan::{EncodedProof, Plan};
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_store::{Reader, Store, read_store_progress};
+use slotsim_store::{ArchiveFiles, Reader, Store, read_store_progress};
 use slotsim_supervisor::StoreReport;
 use slotsim_types::{Config, Event, Nanos, NodeId, ObservationMode, Proof, Slot, StatementKind, View, Write};
 
@@ -220,5 +220,24 @@ pub fn restore_views(layout: &Layout, config: &Arc<Config>, nodes: &[NodeId], pr
             store.append(Write::TimelyView(proof.clone()))?;
         }
         Ok(store.get_flusher().flush()?)
+    })
+}
+
+/// Version 0.2.0 deleted expired shards without a snapshot, so they are in custody again. No rebuild could restore them.
+pub fn record_expired_shards(layout: &Layout, config: &Arc<Config>, nodes: &[NodeId]) -> Result<()> {
+    let Some(slot_count) = config.custody_retention_slots else { return Ok(()) };
+    nodes.par_iter().filter(|&&node| config.is_validator(node)).try_for_each(|&node| {
+        let arguments = layout.get_node_arguments(config, node);
+        let directory = &arguments.data_directory;
+        let last_slot = read_store_progress(directory, config, node)?.tip_slot - 2 - slot_count;
+        if last_slot == Slot::GENESIS
+            || ArchiveFiles::open(directory, config.clone(), node).read_snapshot_slot()? > Slot::GENESIS
+        {
+            return Ok(());
+        }
+        std::fs::create_dir_all(layout.get_flush_position_directory())?;
+        let (mut store, _) =
+            Store::open_audited(directory, config.clone(), node, arguments.get_external_store_paths())?;
+        Ok(store.record_absent_shards(last_slot)?)
     })
 }

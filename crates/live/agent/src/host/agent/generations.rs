@@ -16,7 +16,7 @@ use slotsim_types::{Nanos, NodeId};
 use super::{Agent, AgentEvent, PendingFence, ReplayPhase, STARTUP_TIMEOUT};
 use crate::host::bound::start_bound_requests;
 use crate::host::inventory::read_stores;
-use crate::host::migration::{read_latest_proofs, restore_views};
+use crate::host::migration::{read_latest_proofs, record_expired_shards, restore_views};
 use crate::host::node::{HostedNode, NodeState, RestartBlocker};
 use crate::host::takeover::{Interruption, Takeover};
 use crate::host_part::remove_checkpoints;
@@ -187,6 +187,10 @@ impl Agent {
             let is_unstamped = |&node: &NodeId| context.stores.read_generation(node) == GenerationId::default();
             let nodes = new_nodes.iter().copied().filter(|node| !proofs.is_empty() && !start.losses.contains_key(node));
             restore_views(&context.layout, &context.config, &Vec::from_iter(nodes.filter(is_unstamped)), &proofs)?;
+            if context.clock.is_some() {
+                let nodes = new_nodes.iter().copied().filter(|node| !start.losses.contains_key(node));
+                record_expired_shards(&context.layout, &context.config, &Vec::from_iter(nodes))?;
+            }
         }
         if self.nodes.is_empty() {
             self.skip_actions(if self.start_time > 0 { self.start_time } else { Nanos::MIN }, &new_nodes);
