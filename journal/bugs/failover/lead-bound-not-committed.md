@@ -22,4 +22,24 @@ A checkpoint, which that test takes every 2 s, would also hold the watermark at 
 **Change.** Each host reports whether its clock stands at the bound or at a checkpoint, and the timeout names that. A shorter wait stays unnamed, because it
 would be recorded as an unplanned failure.
 
-**Open.** The run itself was not reproduced, so which of the two it was is unknown.
+The run itself was not reproduced, so which of the two it was is unknown.
+
+## A defect after all
+
+The supervisor's simulation reproduces slow commits without any loss. Each message took a uniformly random time up to the limit below, in order. The table has the longest wait for a bound,
+as the range over six seeds. The first row ran for 200 s and the others for 100 s. Four latencies should suffice.
+
+| Longest latency | 0.4 s | 0.6 s | 0.8 s | 1 s | 1.4 s |
+|---|---|---|---|---|---|
+| Today | 1.1 to 1.3 s | 4.1 to 6.0 s | 5.3 to 7.6 s | 2.7 to 17 s | 2.6 to 17 s |
+| Longer election rounds after late heartbeats | 1.0 to 1.2 s | 1.5 to 4.8 s | 5.4 to 6.4 s | 7.1 to 14 s | 7.8 to 14 s |
+| All timers of the library doubled until they exceed the round trip | 1.0 to 1.3 s | 1.5 to 1.8 s | 2.1 to 4.8 s | 2.2 to 7.2 s | 5.0 to 7.7 s |
+| The leader drops a `Promise` or `PrepareReq` that predates its answer | 1.0 to 1.2 s | 2.4 to 3.1 s | 3.7 to 4.7 s | 2.7 to 4.1 s | 2.5 to 3.7 s |
+
+**Cause.** The guess that elections alone explain it was wrong: with stable elections the commits stayed slow. OmniPaxos repeats `PrepareReq`, `Prepare` and `Promise` every 0.3 s, and starts a session for each `Promise`.
+The follower joins the first session, takes the next for a lost message, and asks again. One change of the leader starts that loop, and round trips of about one election timeout cause such changes.
+
+The last option needs no timer: each message carries the latest sequence number that its sender has received from the recipient. What remains with it is probably the elections.
+
+**Open.** None of the three is applied. None removes the wait, and the last changes 93 of 200 random histories and four of the eleven seeds that tests keep for earlier bugs. Those seeds would have to be found again,
+at about one in 250,000 histories. `bound_takes_a_few_latencies_on_a_slow_network` is expected to fail.

@@ -204,6 +204,9 @@ fn send_message(world: &mut World, sender: usize, to: Address, message: Message)
         Address::Coordinator(id) => (world.machines.iter().rposition(|machine| has_process(machine, id)), Some(id)),
     };
     let Some(recipient) = recipient.filter(|&recipient| !world.is_cut(sender, recipient)) else { return };
+    if world.max_latency_steps > 0 {
+        return world.schedule_slow_input(sender, recipient, process, Input::Message(message));
+    }
     if world.draw_event(world.loss_probability) {
         world.schedule_input(recipient, process, Input::Message(message.clone()));
     }

@@ -9,7 +9,7 @@ use crate::driver::{run_step, run_ticks};
 use crate::elasticity::{request_join, request_leave};
 use crate::machine::Disk;
 use crate::scripting::*;
-use crate::world::{Mode, World};
+use crate::world::{Defect, Mode, World};
 
 fn start_elastic_run(host_count: usize, spare_count: usize) -> World {
     let node_hosts = (0..24).map(|node| node % host_count).collect();
@@ -127,4 +127,16 @@ fn slow_host_keeps_a_share_in_proportion_to_its_speed() {
     assert_eq!(count_nodes(&world)[1], (1, 8));
     run_ticks(&mut world, 100);
     assert_eq!(count_nodes(&world)[1], (1, 1));
+}
+
+/// The previous hosts still have the stores of the moved nodes.
+#[test]
+#[should_panic(expected = "TooManyLosses")]
+fn restart_after_a_planned_move_whose_replay_differs_loses_no_store() {
+    let mut world = start_elastic_run(3, 1);
+    world.checker.recoveries.byzantine_validators = (0..7).map(NodeId).collect();
+    world.defect = Some(Defect::ReplayDiffers(0));
+    request_join(&mut world, 0);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
 }

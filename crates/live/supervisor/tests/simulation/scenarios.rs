@@ -11,7 +11,7 @@ use crate::history::submit_input;
 use crate::machine::Disk;
 use crate::nodes::run_slot;
 use crate::scripting::*;
-use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, Mode, World};
+use crate::world::{FAILOVER_TICKS, HOST_TIMEOUT_TICKS, Mode, STEPS_PER_TICK, World};
 
 #[test]
 fn quorum_of_copies_that_lack_one_flush_is_refused_until_the_originals_return() {
@@ -478,5 +478,23 @@ fn slot_is_published_only_once_every_machine_has_it_in_its_log() {
         assert_eq!(world.checker.published_slot, slot, "machine {stalled_machine}");
         world.machines[stalled_machine].stalled_until = 0;
         run_until(&mut world, |world| world.checker.published_slot > slot);
+    }
+}
+
+/// A bound needs a proposal, an accept, its answer and the decision. Round trips here take about one election timeout.
+#[test]
+#[should_panic(expected = "a bound has waited")]
+fn bound_takes_a_few_latencies_on_a_slow_network() {
+    const MAX_LATENCY_TICKS: u64 = 8;
+    let mut world = start_run(Mode::Replay);
+    world.slot_probability = 1.0;
+    for tick_count in 1..=MAX_LATENCY_TICKS {
+        world.max_latency_steps = tick_count * STEPS_PER_TICK;
+        run_ticks(&mut world, 5);
+    }
+    for _ in 0..20 {
+        let bound = world.get_process(1).knowledge.bound;
+        run_ticks(&mut world, 4 * MAX_LATENCY_TICKS);
+        assert!(world.get_process(1).knowledge.bound > bound, "a bound has waited for more than four latencies");
     }
 }

@@ -60,6 +60,10 @@ pub struct World {
     pub cut_until: Vec<Vec<u64>>,
     /// The probability that a message is lost, and that it is duplicated. Twice as many are delayed.
     pub loss_probability: f32,
+    /// Each message takes a uniformly random number of steps up to this one, and overtakes no other of its connection.
+    pub max_latency_steps: u64,
+    /// By sender and recipient: the step at which the latest such message arrives.
+    arrival_steps: BTreeMap<(usize, usize), u64>,
     /// A message is lost if its `Debug` form contains one of these.
     pub lost_message_patterns: &'static [&'static str],
     /// The probability that the nodes run a slot in a tick.
@@ -120,6 +124,8 @@ impl World {
             machines: (0..host_count + 4).map(|_| Machine::default()).collect(),
             cut_until: vec![vec![0; host_count + 4]; host_count + 4],
             loss_probability: 0.0,
+            max_latency_steps: 0,
+            arrival_steps: BTreeMap::new(),
             lost_message_patterns: &[],
             slot_probability: 0.5,
             is_awaiting_outcome: false,
@@ -216,6 +222,18 @@ impl World {
     pub fn schedule_input(&mut self, index: usize, process: Option<u64>, input: Input) {
         let max_delay = if self.draw_event(2.0 * self.loss_probability) { 1 << self.rng.u32(..8) } else { 0 };
         let delay = self.rng.usize(..=max_delay);
+        self.queue_input(delay, index, process, input);
+    }
+
+    /// Applies `max_latency_steps` to a message from `sender`.
+    pub fn schedule_slow_input(&mut self, sender: usize, index: usize, process: Option<u64>, input: Input) {
+        let arrival_step = self.arrival_steps.entry((sender, index)).or_default();
+        *arrival_step = (self.step + self.rng.u64(..=self.max_latency_steps)).max(*arrival_step);
+        let delay = *arrival_step - self.step;
+        self.queue_input(delay as usize, index, process, input);
+    }
+
+    fn queue_input(&mut self, delay: usize, index: usize, process: Option<u64>, input: Input) {
         self.deliveries.resize_with(self.deliveries.len().max(delay + 1), Vec::new);
         self.deliveries[delay].push((index, process, input));
     }
