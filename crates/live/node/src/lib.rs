@@ -24,6 +24,8 @@ mod startup;
 mod store_loss;
 mod sys;
 mod template;
+#[cfg(test)]
+mod test_support;
 mod transfer_socket;
 mod wall;
 

@@ -4,6 +4,8 @@ mod connection;
 mod driver;
 mod engine;
 mod replay;
+#[cfg(test)]
+mod tests;
 
 use self::connection::{SwitchConnection, SwitchMessage};
 use self::driver::ModelDriver;

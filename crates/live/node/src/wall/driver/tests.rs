@@ -1,26 +1,16 @@
 //! A scripted validator whose clock stands still, with a real store and event log.
 
 use super::Driver;
+use crate::test_support::*;
 use crate::{clock::Clock, process::Process, *};
-use slotsim_backend::KeySet;
 use slotsim_clock::ClockTable;
 use slotsim_results::Measurement;
-use slotsim_scenario::{Overrides, Scenario};
 use slotsim_store::Store;
 use slotsim_types::*;
-use std::{fs, net::TcpListener, path::Path, sync::Arc};
+use std::{fs, path::Path, sync::Arc};
 
 #[path = "../../../../store/tests/common/mod.rs"]
 mod chains;
-
-const SCENARIO: &str = r#"
-validators.count = 16
-builders.count = 1
-faults = [
-    { kind = "disk-full", validators = "1", slots = "5" },
-    { kind = "clock-offset", validators = "9", slots = "5-9", amount = "60s" },
-]
-"#;
 
 /// Emits `outputs` and has saved slot 1 once it has started.
 #[derive(Default)]
@@ -37,28 +27,6 @@ impl Node for ScriptedNode {
 
     fn get_status(&self) -> Status {
         self.status
-    }
-}
-
-fn create_arguments(directory: &Path, id: u32) -> NodeArguments {
-    let [genesis, secrets, data_directory, event_log] =
-        ["genesis", "secrets", "data", "events"].map(|name| directory.join(name));
-    let (genesis_cache, clock_table, audited_slot_file, api_address) = Default::default();
-    NodeArguments {
-        journal_table: None,
-        generation: None,
-        is_replay: false,
-        input_log: None,
-        id,
-        genesis,
-        genesis_cache,
-        clock_table,
-        audited_slot_file,
-        flush_position_file: Some(directory.join("host-flush-position")),
-        api_address,
-        secrets,
-        data_directory,
-        event_log,
     }
 }
 
@@ -82,69 +50,6 @@ fn run_validator(
     entries.into_iter().map(|entry| entry.item).collect()
 }
 
-fn create_process(arguments: &NodeArguments, clock: &Clock) -> (Process, Store) {
-    let scenario = Scenario::parse("test", SCENARIO, &Overrides::default(), &["view-merge"]).unwrap();
-    let (config, node) = (Arc::new(scenario.create_config(Digest([1; 32]))), NodeId(arguments.id));
-    let KeySet { public_keys, secret_keys } = KeySet::generate(&config).unwrap();
-    let signing_keys = secret_keys.into_iter().nth(node.as_usize()).unwrap();
-    let secrets = Secrets { signing_keys, transport_key: TransportKey::generate().unwrap() };
-    let paths = arguments.get_external_store_paths();
-    let (store, _) = Store::open_audited(&arguments.data_directory, config.clone(), node, paths).unwrap();
-    let genesis =
-        Genesis { config, scenario: SCENARIO.into(), calibrated_scenario: None, public_keys, addresses: Vec::new() };
-    let (genesis, listener) = (DecodedGenesis::decode(genesis).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    (
-        Process::create(
-            arguments,
-            (crate::CommonTables::new(genesis, node).unwrap(), secrets),
-            listener,
-            store.get_reader(),
-            None,
-            clock,
-        )
-        .unwrap(),
-        store,
-    )
-}
-
-/// Makes every later `fdatasync` of the calling thread fail with `EIO`.
-fn inject_sync_failure() {
-    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
-    install_filter([
-        (BPF_LD | BPF_ABS, 0, std::mem::offset_of!(libc::seccomp_data, nr) as u32),
-        (BPF_JMP | BPF_JEQ, 1, libc::SYS_fdatasync as u32),
-        (BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EIO as u32),
-        (BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
-    ]);
-}
-
-/// Makes every later `read` of the calling thread fail with `EIO`, and every `pread` from `start` to before `end`.
-fn inject_read_failure(start: u32, end: u32) {
-    use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_RET};
-    install_filter([
-        (BPF_LD | BPF_ABS, 0, std::mem::offset_of!(libc::seccomp_data, nr) as u32),
-        (BPF_JMP | BPF_JEQ, 1, libc::SYS_read as u32),
-        (BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EIO as u32),
-        (BPF_JMP | BPF_JEQ, 3, libc::SYS_pread64 as u32),
-        (BPF_LD | BPF_ABS, 0, (std::mem::offset_of!(libc::seccomp_data, args) + 3 * size_of::<u64>()) as u32),
-        (BPF_JMP | BPF_JGE, 1, start),
-        (BPF_JMP | BPF_JGE, 1, end),
-        (BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
-        (BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EIO as u32),
-    ]);
-}
-
-/// Each instruction has its code, the jump if its condition is false, and its operand.
-fn install_filter<const LENGTH: usize>(instructions: [(u32, u8, u32); LENGTH]) {
-    let mut filter = instructions.map(|(code, jf, k)| libc::sock_filter { code: code as u16, jt: 0, jf, k });
-    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
-    // SAFETY: `program` and `filter` outlive the call, in which the kernel copies them.
-    unsafe {
-        assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1usize, 0usize, 0usize, 0usize), 0);
-        assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER as usize, &raw const program), 0);
-    }
-}
-
 #[test]
 fn status_is_not_published_after_a_failed_write() {
     for (slot, is_disk_full) in [(Slot(2), false), (Slot(5), true)] {
@@ -160,14 +65,7 @@ fn status_is_not_published_after_a_failed_write() {
 
 #[test]
 fn every_second_of_16_validators_syncs_its_event_log_with_a_frozen_view() {
-    let view = Event::ViewFrozen(FrozenView {
-        block: BlockRef::default(),
-        view: View::Timely,
-        block_received_at: 0,
-        payload_received_at: Some(0),
-        proof_received_at: Some(0),
-        has_invalid_proof: false,
-    });
+    let view = create_view_event(Slot::GENESIS);
     for (id, event, is_synced) in
         [(0, &view, true), (1, &view, false), (14, &view, true), (0, &Event::DeletionOverdue, false)]
     {
@@ -180,7 +78,7 @@ fn every_second_of_16_validators_syncs_its_event_log_with_a_frozen_view() {
                     driver.release_effects().is_err() || driver.process.log.wait_for_background_sync().is_err();
                 assert_eq!(has_failed, is_synced, "validator {id}");
             });
-        assert_eq!(items, [LogItem::Event(event.clone())], "the write must precede the sync");
+        assert_eq!(items, [LogItem::Event(event.clone())], "the failed sync must not prevent the write");
     }
 }
 
