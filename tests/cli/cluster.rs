@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Condvar, Mutex};
 use std::thread::{available_parallelism, sleep};
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use slotsim_live::Endpoint;
 use slotsim_results::{PromiseStatus, RowOutcome, RunDirectory, SlotRow, Summary};
+use slotsim_robustness::ClockHold;
 use tempfile::TempDir;
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -47,6 +49,12 @@ pub fn erase_directory(path: &Path) {
 /// Returns the state letter of a process; `None` if it has ended, reaped or not.
 pub fn get_process_state(pid: i32) -> Option<char> {
     read_process_field(pid, 0)?.chars().next().filter(|state| !"ZX".contains(*state))
+}
+
+/// Returns whether a thread of the process still exists. The last one to end releases its ports and locks.
+pub fn has_threads(pid: i32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).any(|id| get_process_state(id).is_some())
 }
 
 pub fn get_parent_pid(pid: i32) -> i32 {
@@ -116,20 +124,39 @@ pub fn reserve_cores() -> CoreReservation {
 }
 
 /// A background command that is killed when a test ends before it does.
-pub struct Process(Option<Child>);
+///
+/// A run that a [`Workspace`] has started does not begin its last slot before [`Process::wait_for_output`], except on the
+/// wall clock. It therefore cannot end before a test has injected its failures, however fast it is.
+pub struct Process(Option<Child>, Cell<Option<ClockHold>>);
 
 impl From<Child> for Process {
     fn from(child: Child) -> Process {
-        Process(Some(child))
+        Process(Some(child), Cell::new(None))
     }
 }
 
 impl Process {
     pub fn send_signal(&self, signal: Signal) {
+        // The clock stays held, so that the run cannot finish before it has handled the signal.
+        if [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL].contains(&signal) {
+            self.1.take();
+        }
         kill(Pid::from_raw(self.0.as_ref().unwrap().id() as i32), signal).unwrap();
     }
 
+    /// Stops the clock at the start of `slot` instead of the last one, for an injection that must precede `slot`.
+    pub fn hold_clock_at(&self, slot: u64) {
+        let hold = self.1.take().unwrap();
+        hold.hold_at_slot(slot).unwrap();
+        self.1.set(Some(hold));
+    }
+
+    pub fn release_clock(&self) {
+        self.1.take().iter().for_each(|hold| hold.release_clock().unwrap());
+    }
+
     pub fn wait_for_output(mut self) -> Output {
+        self.release_clock();
         self.0.take().unwrap().wait_with_output().unwrap()
     }
 }
@@ -178,7 +205,16 @@ impl Workspace {
 
     /// Starts `slotsim` with `arguments`, which are separated by spaces.
     pub fn spawn(&self, arguments: &str) -> Process {
-        Process(Some(self.create_command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()))
+        self.spawn_command(self.create_command(arguments).stdout(Stdio::piped()).stderr(Stdio::piped()))
+    }
+
+    pub fn spawn_command(&self, command: &mut Command) -> Process {
+        static PROCESS_COUNT: AtomicU32 = AtomicU32::new(0);
+        let index = PROCESS_COUNT.fetch_add(1, Ordering::Relaxed);
+        let hold = ClockHold::new(self.get_path(&format!("clock-hold-{index}")));
+        hold.hold_at_last_slot().unwrap();
+        hold.apply_to_command(command);
+        Process(Some(command.spawn().unwrap()), Cell::new(Some(hold)))
     }
 
     /// Makes every later command use a build with another id, which cannot replay the runs of this one.
@@ -239,6 +275,13 @@ impl Workspace {
 
     pub fn fetch_json(&self, node_index: usize, path: &str) -> Option<serde_json::Value> {
         serde_json::from_slice(&self.fetch_bytes(node_index, path)?).ok()
+    }
+
+    /// Executes `slotsim fault out` with `arguments`, and returns the slot in which the fault begins.
+    pub fn inject_fault(&self, arguments: &str) -> u64 {
+        let output = self.execute(&format!("fault out {arguments}"));
+        assert_output(&output, 0, "accepted");
+        get_text(&output).split_whitespace().last().unwrap().parse().unwrap()
     }
 
     /// Returns the number of the latest generation that the coordinator in `out` has started.

@@ -73,6 +73,7 @@ fn clock_waits_for_a_host_that_stops_answering() {
 fn all_hosts_restart_beside_a_running_coordinator_without_repeating_a_slot() {
     let (workspace, (options, _ports)) = (Workspace::new(60, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock fast"));
+    run.hold_clock_at(30);
     workspace.wait_for_saved_slot(0, 5);
     hosts.into_iter().for_each(kill_process);
     wait_until("the nodes have ended", || (0..9).all(|index| workspace.fetch_json(index, "/v1/status").is_none()));

@@ -168,5 +168,5 @@ fn resume_names_the_cause_if_it_declares_too_many_hosts_dead() {
 #[test]
 fn resume_without_most_hosts_replays_from_genesis_before_the_first_checkpoint() {
     let workspace = Workspace::new(12, "");
-    workspace.assert_run_is_undisturbed(&resume_without_hosts(&workspace, "--clock paced", 3));
+    workspace.assert_run_is_undisturbed(&resume_without_hosts(&workspace, "--checkpoint-interval 1h", 3));
 }

@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::cluster::{
-    Process, Workspace, assert_output, erase_directory, get_process_state, reserve_cores, wait_until,
+    Process, Workspace, assert_output, erase_directory, get_process_state, has_threads, reserve_cores, wait_until,
 };
 use crate::hosts::{
     FREQUENT_CHECKPOINTS, assert_run_has_recovered, create_host_options, kill_process, spawn_cluster, spawn_host,
@@ -20,7 +20,7 @@ use crate::store_damage::read_disk_loss_counts;
 /// Starts `slotsim` with `arguments`, and with its standard error in the file `name`.
 fn spawn_logged(workspace: &Workspace, arguments: &str, name: &str) -> Process {
     let file = File::create(workspace.get_path(name)).unwrap();
-    workspace.create_command(arguments).stdout(Stdio::piped()).stderr(file).spawn().unwrap().into()
+    workspace.spawn_command(workspace.create_command(arguments).stdout(Stdio::piped()).stderr(file))
 }
 
 /// Like [`spawn_cluster`], with the coordinator's standard error in `run.txt`.
@@ -555,12 +555,18 @@ fn host_that_returns_to_its_original_directory_has_lost_the_other_one() {
     let (run, [_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} --clock wall"));
     // Host 4 has validator 4 alone. Its first store gets the longer log, and its second store the later slots.
     workspace.wait_for_saved_slot(4, 16);
-    kill_process(host);
-    wait_until("validator 4 has ended", || workspace.fetch_json(4, "/v1/status").is_none());
+    // Its thread of the lowest priority can keep a killed node's ports for many seconds on a loaded machine.
+    let kill_host = |host| {
+        wait_until("validator 4 has a pid", || workspace.read_pid(4).is_some_and(has_threads));
+        let pid = workspace.read_pid(4).unwrap();
+        kill_process(host);
+        wait_until("validator 4 has ended", || !has_threads(pid));
+    };
+    kill_host(host);
     let slot_count = read_records(&workspace).len() as u64;
     let host = spawn_host_in(&workspace, 4, "unmounted");
     workspace.wait_for_saved_slot(4, slot_count + 5);
-    kill_process(host);
+    kill_host(host);
     let _host = spawn_host(&workspace, 4);
     workspace.assert_promises_hold_after_outage(&run.wait_for_output());
 }

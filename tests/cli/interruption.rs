@@ -6,6 +6,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
 use nix::unistd::{Pid, mkfifo};
 use slotsim_results::{RowOutcome, RunState};
+use slotsim_robustness::CLOCK_LEAD_SLOTS;
 
 use crate::cluster::{Workspace, assert_output, get_parent_pid, get_process_state, wait_until};
 use crate::hosts::{create_host_options, kill_process, spawn_cluster};
@@ -18,7 +19,7 @@ fn resumes_after_sigkill_and_after_ctrl_c() {
     let run = workspace.spawn_run();
     workspace.wait_for_saved_slot(0, 3);
     assert_output(&workspace.execute("resume out"), 2, "in use by another slotsim process");
-    assert_output(&workspace.execute("fault out pause --validators 6 --duration 3s"), 0, "accepted");
+    run.hold_clock_at(workspace.inject_fault("pause --validators 6 --duration 3s") + 5);
     let pids: Vec<i32> = workspace.read_endpoints().iter().map(|endpoint| endpoint.pid.unwrap()).collect();
     wait_until("validator 6 is paused", || workspace.is_paused(6));
     let served_records = workspace.fetch_json(0, "/v1/slots?from=1&limit=100").unwrap();
@@ -70,6 +71,7 @@ fn killed_validators_change_no_later_row_under_message_loss_or_skip_absent() {
         fs::write(workspace.get_path("small.toml"), format!("builders.count = 2\npayload.size = '5kB'\n{settings}"))
             .unwrap();
         let run = workspace.spawn("run small.toml --output out --clock fast --checkpoint-interval 200ms");
+        run.hold_clock_at(slot + CLOCK_LEAD_SLOTS);
         workspace.wait_for_saved_slot(6, slot - 1);
         let pids = Vec::from_iter((0..validator_count).map(|index| workspace.read_pid(index).unwrap()));
         pids.into_iter().for_each(|pid| kill(Pid::from_raw(pid), Signal::SIGKILL).unwrap());
@@ -139,6 +141,7 @@ fn coordinator_whose_disk_is_full_for_a_moment_loses_no_row_or_command() {
     assert_eq!(unsafe { nix::libc::unshare(nix::libc::CLONE_NEWNS) }, 0);
     execute_script("mount --make-rprivate /; mkdir out; mount -t tmpfs -o size=64m none out");
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --checkpoint-interval 500ms"));
+    run.hold_clock_at(50);
     workspace.wait_for_saved_slot(0, 8);
     execute_script("! cat /dev/zero >out/filler");
     let command = workspace.spawn("fault out withhold-proof --slots 55");

@@ -1,7 +1,8 @@
 //! End-to-end tests of the `slotsim` binary.
 //!
 //! Clusters on the wall clock get cores of their own, because a loaded machine may lose their slots and invalidate their
-//! timing. No test asserts on speed, and tests wait for conditions rather than for durations.
+//! timing. No test asserts on speed, and tests wait for conditions rather than for durations. The paced clock catches up
+//! at full speed after a stall, so a test holds the clock to inject a failure before a given slot, as on the fast clock.
 
 mod check;
 mod clients;

@@ -356,6 +356,7 @@ fn host_that_restarts_on_a_full_disk_waits_for_space() {
     disk.execute_script("cat /dev/zero >disk/filler || :");
     let last_host = spawn_last_host();
     disk.execute_script("sleep 4; rm disk/filler");
+    run.release_clock();
     assert_output(&last_host.wait_for_output(), 0, "");
     workspace.assert_run_is_undisturbed(&run.wait_for_output());
 }

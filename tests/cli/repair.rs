@@ -82,7 +82,7 @@ fn erase_five_stores(options: &str, is_due: impl Fn(&Workspace) -> bool) -> Work
 
 #[test]
 fn five_erased_data_directories_change_no_row_before_the_first_checkpoint() {
-    let workspace = erase_five_stores("--checkpoint-interval 30s", |_| true);
+    let workspace = erase_five_stores("--checkpoint-interval 1h", |_| true);
     workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
 }
 

@@ -170,9 +170,9 @@ fn killed_agent_and_kills_during_its_recovery_change_no_row() {
 #[ignore = "runs in real time"]
 fn damage_to_the_store_of_a_crashed_node_changes_no_row() {
     for (role, disk_mode, options, pattern) in [
-        ("builder", "keep", "--checkpoint-interval 30s", "snapshot"),
-        ("builder", "stale", "--checkpoint-interval 30s", "snapshot"),
-        ("validator", "stale", "--checkpoint-interval 30s", ""),
+        ("builder", "keep", "--checkpoint-interval 1h", "snapshot"),
+        ("builder", "stale", "--checkpoint-interval 1h", "snapshot"),
+        ("validator", "stale", "--checkpoint-interval 1h", ""),
         ("validator", "keep", FREQUENT_CHECKPOINTS, "log-"),
     ] {
         let settings = format!(
@@ -181,6 +181,7 @@ fn damage_to_the_store_of_a_crashed_node_changes_no_row() {
         );
         let mut observed = ObservedRun { workspace: Workspace::new(60, &settings), records: Vec::new() };
         let run = observed.spawn_run(&format!("{options} --set timing.slot=120ms"));
+        run.hold_clock_at(52);
         // Builder 0 writes its first snapshot in slot 32.
         observed.wait_for_record(38);
         let entries = fs::read_dir(observed.workspace.get_path(&format!("out/nodes/{role}-0/data"))).unwrap().flatten();

@@ -4,6 +4,7 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 use slotsim_results::RowOutcome;
+use slotsim_robustness::CLOCK_LEAD_SLOTS;
 
 use crate::cluster::{Process, Workspace, assert_output, reserve_cores};
 
@@ -26,6 +27,7 @@ fn spawn_run(workspace: &Workspace, options: &str) -> Process {
 /// Stops the run once `slot` is saved.
 fn interrupt_run(workspace: &Workspace, slot: u64, signal: Signal) {
     let run = spawn_run(workspace, "");
+    run.hold_clock_at(slot + CLOCK_LEAD_SLOTS);
     workspace.wait_for_saved_slot(0, slot);
     run.send_signal(signal);
     run.wait_for_output();

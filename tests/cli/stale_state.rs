@@ -47,10 +47,8 @@ fn store_that_is_restored_from_an_old_copy_changes_no_row() {
 
 /// Crashes both builders for four slots, and returns a slot that is empty for that reason once every validator has saved it.
 pub fn inject_empty_slot(workspace: &Workspace) -> u64 {
-    let output = workspace.execute("fault out crash --builders 0-1 --duration 500ms");
-    assert_output(&output, 0, "accepted");
     // The fault can begin many slots after the slot that the nodes report.
-    let fault_slot: u64 = get_text(&output).split_whitespace().last().unwrap().parse().unwrap();
+    let fault_slot = workspace.inject_fault("crash --builders 0-1 --duration 500ms");
     (0..7).for_each(|index| workspace.wait_for_saved_slot(index, fault_slot + 15));
     assert_outcome(workspace, fault_slot + 2, "empty");
     fault_slot + 2
@@ -232,10 +230,12 @@ fn run_directory_and_store_of_another_timeline_are_not_accepted_by_hosts() {
 fn events_that_a_power_loss_erases_are_replayed_or_else_leave_only_their_timeliness_unchecked() {
     let (_lock, workspace) = (lock_machine(), Workspace::new(60, ""));
     let run = workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}"));
+    run.hold_clock_at(15);
     workspace.wait_for_saved_slot(0, 5);
     let logs = fs::read_dir(workspace.get_path("out/nodes")).unwrap().map(|it| it.unwrap().path().join("events.log"));
     let paths = logs.chain([workspace.get_path("out/evidence.bin")]);
     let lengths: Vec<_> = paths.map(|path| (path.metadata().unwrap().len(), path)).collect();
+    run.hold_clock_at(50);
     workspace.wait_for_saved_slot(0, 30);
     kill_process(run);
     for (length, path) in lengths {
@@ -276,6 +276,7 @@ fn old_run_directory_reports_no_expired_payload_as_lost() {
 fn old_run_directory_that_lacks_an_injected_fault_gets_it_from_the_hosts() {
     let (workspace, (options, _ports)) = (Workspace::new(70, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
+    run.hold_clock_at(50);
     workspace.wait_for_saved_slot(0, 3);
     copy_run_directory(&workspace, &run);
     assert_output(&workspace.execute("fault out withhold-proof --slots 60"), 0, "accepted");

@@ -13,6 +13,8 @@ use crate::cluster::{Process, Workspace, assert_output, reserve_cores, wait_unti
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 use crate::resume::read_files;
 
+/// No test reaches it, however long it waits on the fast clock.
+const SLOT_COUNT: u64 = 100_000;
 pub const OPTIONS: &str = "--clock fast --set timing.slot=120ms --set prover.cost=1ms";
 const WALL_OPTIONS: &str = "--clock wall --set timing.slot=120ms --set prover.cost=1ms";
 
@@ -46,9 +48,11 @@ fn assert_no_row_has_changed(workspace: &Workspace, expected_nodes: &[usize]) {
         Vec::from_iter((0..9).map(|node| u64::from(expected_nodes.contains(&node))))
     );
     assert_eq!(workspace.open_run().read_summary().unwrap().disturbed_from_slot, None);
-    assert_output(&workspace.execute("fork out --slot 1 --output virtual"), 0, "");
-    let expected = RunDirectory::open(&workspace.get_path("virtual")).unwrap().read_rows().unwrap();
     let rows = workspace.open_run().read_rows().unwrap();
+    // All runs of 256 slots or more make their retrievals in the same slots.
+    let command = format!("run out/scenario.toml --engine virtual --output virtual --slots {}", rows.len().max(256));
+    assert_output(&workspace.execute(&command), 0, "");
+    let expected = RunDirectory::open(&workspace.get_path("virtual")).unwrap().read_rows().unwrap();
     let row_count = rows.len() - INCOMPLETE_ROW_COUNT;
     assert_eq!(find_row_difference(&expected[..row_count], &rows[..row_count]), None);
 }
@@ -68,6 +72,7 @@ faults = [
 ]"#;
     let workspace = Workspace::new(44, settings);
     let run = workspace.spawn("run small.toml --output out --set timing.slot=120ms");
+    run.hold_clock_at(32);
     workspace.wait_for_saved_slot(0, 22);
     for index in 0..4 {
         for (path, bytes) in read_files(&workspace.get_path(&format!("out/nodes/validator-{index}/data"))) {
@@ -96,7 +101,7 @@ faults = [
 
 #[test]
 fn corrupt_catalog_enters_no_checkpoint() {
-    let workspace = Workspace::new(1000, "");
+    let workspace = Workspace::new(SLOT_COUNT, "");
     let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS} --checkpoint-interval 100ms"));
     let path = workspace.get_path("out/rebuild/entries-0.bin");
     wait_until("a checkpoint has written the catalog", || path.metadata().is_ok_and(|it| it.len() > 0));
@@ -125,7 +130,7 @@ fn each_corrupt_chain_entry_restarts_its_node_on_the_wall_clock() {
 }
 
 fn erase_chain_entries(options: &str) -> Workspace {
-    let workspace = Workspace::new(1000, "");
+    let workspace = Workspace::new(SLOT_COUNT, "");
     let run = workspace.spawn(&format!("run small.toml --output out {options}"));
     for (index, slot) in [3, 12].into_iter().enumerate() {
         workspace.wait_for_saved_slot(1, slot + 2);
@@ -164,7 +169,7 @@ fn store_whose_changed_files_are_restored_counts_as_one_lost_disk_on_the_wall_cl
 
 fn restore_changed_files(options: &str) -> Workspace {
     let fault = r#"faults = [{ kind = "crash", validators = "2", slots = "2-3", disk = "empty" }]"#;
-    let workspace = Workspace::new(1000, fault);
+    let workspace = Workspace::new(SLOT_COUNT, fault);
     interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {options}")));
     let paths = ["log-0", "log-1", "chain-0000000000", "shards-0000000000"]
         .map(|name| workspace.get_path("out/nodes/validator-1/data").join(name));
@@ -177,7 +182,7 @@ fn restore_changed_files(options: &str) -> Workspace {
 
 #[test]
 fn snapshot_of_a_whole_node_directory_changes_no_row() {
-    let workspace = Workspace::new(1000, "");
+    let workspace = Workspace::new(SLOT_COUNT, "");
     interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {OPTIONS}")));
     let copies = read_files(&workspace.get_path("out/nodes/validator-1"));
     interrupt_run(&workspace, workspace.spawn("resume out"));
@@ -201,7 +206,7 @@ fn host_snapshot_with_a_current_time_bound_changes_no_row() {
 
 /// Restores the logs and the flush position of the only node of host 4, and the file `name` in that node's directory.
 fn assert_host_snapshot_changes_no_row(name: &str) {
-    let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_host_options());
     let (run, [_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} {OPTIONS}"));
     workspace.wait_for_saved_slot(4, 3);
     // Writing the old contents in place keeps every inode and leaves no sign in the file times, like a snapshot.

@@ -36,6 +36,7 @@ fn directory_is_rebuilt_after_one_host_was_lost_earlier_and_another_with_the_coo
     let (options, _ports) = create_host_options();
     let (run, [first_host, second_host, _hosts @ ..]) =
         spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} {TIMEOUTS}"));
+    run.hold_clock_at(75);
     workspace.wait_for_saved_slot(2, 8);
     kill_process(first_host);
     workspace.wait_for_saved_slot(2, 45);
@@ -75,6 +76,7 @@ fn directory_is_rebuilt_from_hosts_that_have_all_restarted() {
 fn standby_writes_nothing_until_it_replaces_a_stopped_coordinator() {
     let (workspace, (options, _ports)) = (Workspace::new(80, ""), create_host_options());
     let run = workspace.spawn(&format!("run small.toml --output first {options} {SHORT_SLOTS} {TIMEOUTS}"));
+    run.hold_clock_at(55);
     wait_until("the plan exists", || workspace.get_path("first/plan.json").exists());
     let _hosts = [0, 1, 2, 3, 4]
         .map(|index| workspace.spawn(&format!("host first/bundle.json --index {index} --directory disks")));

@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 use nix::sys::signal::Signal;
 use slotsim_results::RowOutcome;
 
-use crate::cluster::{Process, Workspace, assert_output, get_parent_pid, get_process_state, wait_until};
+use crate::cluster::{Process, Workspace, get_parent_pid, get_process_state, wait_until};
 use crate::hosts::{create_host_options, spawn_cluster, write_launcher};
 
 /// Writes to it fail with `EPIPE`.
@@ -21,19 +21,19 @@ fn create_closed_terminal() -> OwnedFd {
 }
 
 fn spawn_with_output(workspace: &Workspace, arguments: &str, output: OwnedFd) -> Process {
-    workspace.create_command(arguments).stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap().into()
+    workspace.spawn_command(workspace.create_command(arguments).stdout(output.try_clone().unwrap()).stderr(output))
 }
 
 fn is_stopped(pid: i32) -> bool {
     get_process_state(pid) == Some('T')
 }
 
-/// Pauses validator `index` for 4 s of protocol time, and returns its pid.
-fn pause_validator(workspace: &Workspace, index: usize) -> i32 {
+/// Pauses validator `index` for 4 s of protocol time, holds the clock of `run` within that time, and returns its pid.
+fn pause_validator(workspace: &Workspace, run: &Process, index: usize) -> i32 {
     workspace.wait_for_saved_slot(0, 1);
     wait_until("every pid is known", || workspace.read_endpoints().iter().all(|endpoint| endpoint.pid.is_some()));
     let pid = workspace.read_pid(index).unwrap();
-    assert_output(&workspace.execute(&format!("fault out pause --validators {index} --duration 4s")), 0, "accepted");
+    run.hold_clock_at(workspace.inject_fault(&format!("pause --validators {index} --duration 4s")) + 7);
     wait_until("the validator is paused", || workspace.is_paused(index));
     pid
 }
@@ -96,7 +96,7 @@ fn coordinator_and_launcher_survive_sighup_and_a_closed_pipe() {
 fn ctrl_z_stops_every_process_and_sigcont_ends_no_pause_fault() {
     let workspace = Workspace::new(16, "");
     let run = workspace.spawn_run();
-    let paused_pid = pause_validator(&workspace, 6);
+    let paused_pid = pause_validator(&workspace, &run, 6);
     let agent_pid = get_parent_pid(paused_pid);
     let mut pids = vec![agent_pid, get_parent_pid(agent_pid)];
     pids.extend(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid));
@@ -116,7 +116,7 @@ fn ctrl_z_of_a_host_stops_its_own_nodes() {
     let (workspace, (options, _ports)) = (Workspace::new(16, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &options);
     // Host 1 has validators 1 and 6.
-    let paused_pid = pause_validator(&workspace, 6);
+    let paused_pid = pause_validator(&workspace, &run, 6);
     let pids = [get_parent_pid(paused_pid), workspace.read_pid(1).unwrap()];
     hosts[1].send_signal(Signal::SIGTSTP);
     wait_until("the host and its nodes are stopped", || pids.into_iter().all(is_stopped));

@@ -1,8 +1,5 @@
 //! Unplanned failures under client load. Each trial checks the rows against an undisturbed run, the exit status, and the
 //! promises as both checkers see them.
-//!
-//! Short trials run on the paced clock with short slots, because on the fast clock an idle machine could finish them before
-//! their failures are injected.
 
 use std::path::Path;
 use std::thread::sleep;
@@ -67,14 +64,14 @@ fn assert_clock_waits(cluster: &mut Cluster) -> Result<()> {
 
 #[test]
 fn random_failures_on_one_host_change_no_row() {
-    let (_workspace, mut trial) = start_trial(900, "validators.count=4", "--failover-timeout 3s");
+    let (_workspace, mut trial) = start_trial(450, "validators.count=4", "--failover-timeout 3s");
     trial.inject_random_failures(InjectionKind::value_variants(), 11).unwrap();
     assert_trial_passes(trial);
 }
 
 #[test]
 fn random_failures_on_six_hosts_change_no_row() {
-    let (_workspace, mut trial) = start_trial(900, "seed=2", "--hosts 6 --failover-timeout 4s");
+    let (_workspace, mut trial) = start_trial(450, "seed=2", "--hosts 6 --failover-timeout 4s");
     trial.inject_random_failures(InjectionKind::value_variants(), 14).unwrap();
     assert_trial_passes(trial);
 }
@@ -93,7 +90,10 @@ fn assert_stalls_cost_no_slot(slot_count: u64, assignments: &str, clock: &str) {
         start_trial(slot_count, assignments, &format!("--clock {clock} --failover-timeout 3s"));
     let stop_nodes = |cluster: &mut Cluster| stop_processes(&cluster.list_node_pids(0)?, STALL_DURATION);
     trial.inject_failure("stop", 5, |cluster| stop_nodes(cluster).map(|()| Reaction::Wait)).unwrap();
-    let stall_disk = |cluster: &mut Cluster| stall_syncs(&cluster.list_host_pids(0)?, STALL_DURATION);
+    let stall_disk = |cluster: &mut Cluster| {
+        // The clock can run on after the first blocked sync.
+        stall_syncs(&cluster.list_host_pids(0)?, || cluster.wait_for_stall(STALL_DURATION))?
+    };
     trial.inject_failure("disk stall", 0, |cluster| stall_disk(cluster).map(|()| Reaction::Wait)).unwrap();
     let failures = assert_trial_passes(trial).summary.unplanned_failures;
     let long_failures = failures.iter().filter(|failure| failure.wall_seconds_lost > 4.0);
@@ -148,7 +148,7 @@ fn host_that_restarts_while_the_clock_waits_for_the_checker_does_not_hold_the_ch
         sleep(Duration::from_secs(3));
         cluster.kill_hosts(&[1])?;
         cluster.start_host(1)?;
-        cluster.resume_run().map(|()| Reaction::Restart)
+        cluster.resume_run("").map(|()| Reaction::Restart)
     };
     trial.inject_failure("restarts", 20, restart_both).unwrap();
     assert_trial_passes(trial);
@@ -198,6 +198,7 @@ fn node_that_restarts_during_a_pause_does_not_hold_the_clock() {
 fn node_that_is_killed_during_a_pause_changes_no_row() {
     let workspace = Workspace::new(70, r#"faults = [{ kind = "pause", validators = "6", slots = "2-60" }]"#);
     let run = workspace.spawn("run small.toml --output out --set timing.slot=120ms --set prover.cost=1ms");
+    run.hold_clock_at(55);
     workspace.wait_for_saved_slot(0, 3);
     send_signal(&[nix::unistd::Pid::from_raw(workspace.read_pid(6).unwrap())], Signal::SIGKILL).unwrap();
     workspace.assert_run_is_undisturbed(&run.wait_for_output());
@@ -257,7 +258,7 @@ fn run_that_loses_too_many_hosts_stops_and_resumes() {
         assert_ne!(cluster.open_run()?.read_manifest()?.state, RunState::Complete);
         cluster.kill_hosts(&[0])?;
         (0..4).try_for_each(|host| cluster.start_host(host))?;
-        cluster.resume_run().map(|()| Reaction::Restart)
+        cluster.resume_run("--host-timeout 2min").map(|()| Reaction::Restart)
     };
     trial.inject_failure("loss of two hosts", 20, lose_hosts).unwrap();
     assert_eq!(list_failed_nodes(&assert_trial_passes(trial).summary, FailureKind::HostLost), [0u32; 0]);

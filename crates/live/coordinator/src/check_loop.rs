@@ -14,6 +14,7 @@ use slotsim_scenario::Scenario;
 use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
 
 use crate::checking::StreamingCheck;
+use crate::clock_hold::read_held_slot;
 use crate::options::Notification;
 use crate::recovery::Recovery;
 use crate::remote::ClusterClient;
@@ -61,6 +62,7 @@ impl CheckLoop<'_> {
             let (slot_end, stop_time) = (config.get_slot_start(slot + 1), self.stop_time.load(Ordering::Relaxed));
             let limit = config.get_slot_start(slot + MAX_UNCHECKED_SLOTS);
             let limit = check.find_exact_end(plan.clock).map_or(limit, |time| time.clamp(slot_end, limit));
+            let limit = read_held_slot(scenario).map_or(limit, |slot| limit.min(config.get_slot_start(slot)));
             check.gate.set_checker_limit(limit);
             let is_replaying = !check.follow_replays()?;
             if !is_replaying && self.is_last_slot_checked {

@@ -7,6 +7,7 @@ extern crate slotsim_console;
 
 mod check_loop;
 mod checking;
+mod clock_hold;
 mod coordinator;
 mod disk_timeouts;
 mod event_feed;

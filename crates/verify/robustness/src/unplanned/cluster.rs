@@ -16,11 +16,15 @@ use slotsim_node::PortReservation;
 use slotsim_results::RunDirectory;
 use slotsim_scenario::Scenario;
 
+use super::clock_hold::{CLOCK_LEAD_SLOTS, ClockHold};
 use super::processes::{is_running, list_children, send_signal};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
+/// A condition may need protocol time, so each such interval of a wait lets a held clock run one slot further. The run
+/// records no wait of its clock that is this short.
+const SLOT_GRANT_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Endpoint {
@@ -32,6 +36,8 @@ pub struct Endpoint {
 #[derive(Deserialize)]
 struct NodeStatus {
     ready: bool,
+    slot: u64,
+    run_time_ms: Option<f64>,
     saved_slot: u64,
 }
 
@@ -51,6 +57,9 @@ impl Drop for OwnedProcess {
 }
 
 /// The processes of one run. With one host, the coordinator starts the agent. With more, each is a `slotsim host`.
+///
+/// Until [`Cluster::wait_for_exit`], the clock runs only a few slots beyond the latest one that a call has named or
+/// returned. A failure therefore cannot come too late, however fast the run is.
 pub struct Cluster {
     slotsim_path: PathBuf,
     directory: PathBuf,
@@ -59,6 +68,8 @@ pub struct Cluster {
     agents: BTreeMap<usize, OwnedProcess>,
     http_client: ureq::Agent,
     ports: PortReservation,
+    clock_hold: ClockHold,
+    max_slot: u64,
 }
 
 impl Cluster {
@@ -84,7 +95,10 @@ impl Cluster {
             agents: BTreeMap::new(),
             http_client: ureq::Agent::config_builder().proxy(None).timeout_global(Some(STATUS_TIMEOUT)).build().into(),
             ports: PortReservation::reserve(Ipv4Addr::LOCALHOST.into(), port_pair_count)?,
+            clock_hold: ClockHold::new(std::path::absolute(directory.join("clock-hold"))?),
+            max_slot: 0,
         };
+        cluster.allow_slot(0)?;
         let mut arguments = format!("run scenario.toml --output run {run_options}");
         if let Some(address) = cluster.ports.get_addresses().first() {
             let hosts: Vec<_> = (1..=host_count).map(|number| format!("127.0.0.{number}")).collect();
@@ -102,6 +116,7 @@ impl Cluster {
         let log = File::options().create(true).append(true).open(self.directory.join(log_name))?;
         let mut command = Command::new(&self.slotsim_path);
         command.args(arguments.split_whitespace()).current_dir(&self.directory);
+        self.clock_hold.apply_to_command(&mut command);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         command.spawn().map(OwnedProcess).with_context(|| format!("cannot start {}", self.slotsim_path.display()))
     }
@@ -184,14 +199,23 @@ impl Cluster {
         self.coordinator = None;
     }
 
-    pub fn resume_run(&mut self) -> Result<()> {
-        self.coordinator = Some(self.spawn_command("resume run", "coordinator.log")?);
+    /// Lets the clock run until `slot` is saved.
+    pub fn allow_slot(&mut self, slot: u64) -> Result<()> {
+        self.max_slot = self.max_slot.max(slot);
+        Ok(self.clock_hold.hold_at_slot(self.max_slot + CLOCK_LEAD_SLOTS)?)
+    }
+
+    /// `options` are those of `slotsim resume`, separated by spaces.
+    pub fn resume_run(&mut self, options: &str) -> Result<()> {
+        self.allow_slot(0)?;
+        self.coordinator = Some(self.spawn_command(&format!("resume run {options}"), "coordinator.log")?);
         Ok(())
     }
 
     /// Returns the coordinator's exit status. It fails if `slots.csv` stops growing before then.
     pub fn wait_for_exit(&mut self) -> Result<i32> {
         let mut coordinator = self.coordinator.take().context("no coordinator is running")?;
+        self.clock_hold.release_clock()?;
         let read_table_size = || fs::metadata(self.get_run_path().join("slots.csv")).map_or(0, |file| file.len());
         loop {
             let table_size = read_table_size();
@@ -211,7 +235,14 @@ impl Cluster {
         condition: &str,
         mut get_value: impl FnMut(&Cluster) -> Option<T>,
     ) -> Result<T> {
+        let mut granted_at = Instant::now();
         poll_value(condition, || {
+            if granted_at.elapsed() >= SLOT_GRANT_INTERVAL {
+                if self.fetch_first_status().is_some_and(|status| status.slot > self.max_slot) {
+                    self.allow_slot(self.max_slot + 1)?;
+                }
+                granted_at = Instant::now();
+            }
             if let Some(coordinator) = &mut self.coordinator
                 && let Some(status) = coordinator.0.try_wait()?
             {
@@ -230,20 +261,39 @@ impl Cluster {
         serde_json::from_slice(&response.body_mut().read_to_vec().ok()?).ok()
     }
 
+    fn fetch_first_status(&self) -> Option<NodeStatus> {
+        self.read_endpoints().iter().find_map(|endpoint| self.fetch_status(endpoint))
+    }
+
+    /// Waits until no node has reported a later time of the clock for `duration`.
+    pub fn wait_for_stall(&mut self, duration: Duration) -> Result<()> {
+        let (mut time_ms, mut moved_at) = (None, Instant::now());
+        self.wait_until("the clock stalls", |cluster| {
+            let current_time_ms = cluster.fetch_first_status().and_then(|status| status.run_time_ms);
+            if current_time_ms > time_ms {
+                (time_ms, moved_at) = (current_time_ms, Instant::now());
+            }
+            moved_at.elapsed() >= duration
+        })
+    }
+
     /// Waits until the first node that answers has saved `min_slot`, and returns its saved slot.
     pub fn wait_for_saved_slot(&mut self, min_slot: u64) -> Result<u64> {
+        self.allow_slot(min_slot)?;
         let mut next_slot = 0;
         while next_slot <= min_slot {
             next_slot = self.wait_for_value(&format!("slot {next_slot} is saved"), |cluster| {
-                let status = cluster.read_endpoints().iter().find_map(|endpoint| cluster.fetch_status(endpoint))?;
+                let status = cluster.fetch_first_status()?;
                 (status.saved_slot >= next_slot).then_some(status.saved_slot + 1)
             })?;
         }
+        self.allow_slot(next_slot - 1)?;
         Ok(next_slot - 1)
     }
 
     /// Waits until every node has saved `min_slot` and has repaired its shards.
     pub fn wait_until_ready(&mut self, min_slot: u64) -> Result<()> {
+        self.allow_slot(min_slot)?;
         let mut ready_count = 0;
         self.wait_until("every node is ready", |cluster| {
             let is_ready = |endpoint: &&Endpoint| {

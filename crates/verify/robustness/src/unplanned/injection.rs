@@ -102,7 +102,7 @@ impl InjectionKind {
             StopAgent => stop_processes(&[cluster.find_agent_pid(host)?], short_duration)?,
             StopHost => stop_processes(&cluster.list_host_pids(host)?, short_duration)?,
             StopCoordinator => stop_processes(&[cluster.get_coordinator_pid()?], long_duration)?,
-            StallDisk => stall_syncs(&cluster.list_host_pids(host)?, long_duration)?,
+            StallDisk => stall_syncs(&cluster.list_host_pids(host)?, || sleep(long_duration))?,
             KillNode | HangNode => {
                 send_signal(&[node_pid], if self == KillNode { Signal::SIGKILL } else { Signal::SIGSTOP })?;
                 cluster.wait_until(&format!("node {node} has ended"), |_| !is_running(node_pid))?;
@@ -118,7 +118,7 @@ impl InjectionKind {
                 cluster.kill_hosts(&hosts)?;
                 sleep(short_duration);
                 hosts.iter().try_for_each(|&host| cluster.start_host(host))?;
-                cluster.resume_run()?;
+                cluster.resume_run("")?;
                 if kills_hosts || cluster.is_single_host() {
                     return Ok(Reaction::Restart);
                 }

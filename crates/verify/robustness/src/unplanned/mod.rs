@@ -1,10 +1,12 @@
 //! A *trial*: a live run under client load that meets unplanned failures, compared with an undisturbed run.
 
+mod clock_hold;
 mod cluster;
 mod injection;
 mod processes;
 mod report;
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,6 +19,7 @@ use slotsim_history::{RecordOptions, read_history, record_history};
 use slotsim_results::SlotRow;
 use slotsim_scenario::Scenario;
 
+pub use self::clock_hold::{CLOCK_LEAD_SLOTS, ClockHold};
 pub use self::cluster::Cluster;
 use self::injection::EarlierFailure;
 pub use self::injection::{InjectionKind, Reaction};
@@ -123,16 +126,21 @@ impl Trial {
     pub fn inject_random_failures(&mut self, kinds: &[InjectionKind], count: u64) -> Result<()> {
         let (mut random, timeout) = (self.random.fork(), self.options.failover_timeout);
         let (slot_count, host_count) = (self.reference_rows.len() as u64, self.cluster.list_running_hosts().len());
-        for (slot, kind) in injection::draw_schedule(kinds, count, slot_count, host_count, &mut random)? {
+        let schedule = injection::draw_schedule(kinds, count, slot_count, host_count, &mut random)?;
+        for (index, &(slot, kind)) in schedule.iter().enumerate() {
+            let next_slot = schedule.get(index + 1).map_or(slot_count, |&(next_slot, _)| next_slot);
+            let slots = slot..=slot.midpoint(next_slot);
             self.cluster.wait_until_ready(1)?;
             let host = kind.draw_host(&self.cluster, &mut random)?;
             let name = format!("{} (host {host})", kind.get_name());
             if self.random.u8(..100) >= self.options.overlap_percent {
-                self.inject_failure(&name, slot, |cluster| kind.apply_to_host(cluster, host, timeout, &mut random))?;
+                self.inject_failure_within(&name, slots, |cluster| {
+                    kind.apply_to_host(cluster, host, timeout, &mut random)
+                })?;
                 continue;
             }
             let earlier = EarlierFailure::draw_failure(&self.cluster, host, &mut self.random);
-            self.inject_failure(&format!("{earlier}, {name}"), slot, |cluster| {
+            self.inject_failure_within(&format!("{earlier}, {name}"), slots, |cluster| {
                 earlier.apply_to_cluster(cluster, timeout, &mut random)?;
                 kind.apply_to_host(cluster, host, timeout, &mut random)
             })?;
@@ -147,9 +155,22 @@ impl Trial {
         min_slot: u64,
         apply_failure: impl FnOnce(&mut Cluster) -> Result<Reaction>,
     ) -> Result<()> {
+        let first_slot = self.cluster.wait_for_saved_slot(0)?.max(min_slot);
+        let last_slot = first_slot + self.reference_rows.len() as u64 / 8;
+        self.inject_failure_within(name, first_slot..=last_slot, apply_failure)
+    }
+
+    /// The clock may run to the end of `slots`, so that the failure usually meets nodes that are working.
+    fn inject_failure_within(
+        &mut self,
+        name: &str,
+        slots: RangeInclusive<u64>,
+        apply_failure: impl FnOnce(&mut Cluster) -> Result<Reaction>,
+    ) -> Result<()> {
         let cluster = &mut self.cluster;
         cluster.wait_until_ready(1)?;
-        let slot = cluster.wait_for_saved_slot(min_slot)?;
+        cluster.allow_slot(*slots.end())?;
+        let slot = cluster.wait_for_saved_slot(*slots.start())?;
         let observe_failure = || {
             ensure!(slot < self.reference_rows.len() as u64, "the scenario has no slot left");
             let start_time = Duration::from_micros(slotsim_history::get_time_us());

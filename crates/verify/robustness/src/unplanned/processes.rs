@@ -1,9 +1,10 @@
 //! Stops processes, and stalls their disk syncs.
 
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread::{self, sleep};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use nix::errno::Errno;
 use nix::libc::{SYS_fdatasync, SYS_fsync};
 use nix::sys::ptrace;
@@ -40,29 +41,34 @@ pub fn stop_processes(pids: &[Pid], duration: Duration) -> Result<()> {
     send_signal(pids, Signal::SIGCONT)
 }
 
-/// Blocks each thread of `pids` at its next `fsync` or `fdatasync`, until `duration` after the first such call.
+/// Blocks each thread of `pids` at its next `fsync` or `fdatasync`, until `wait_for_end` returns. It is called once
+/// the first thread is blocked.
 ///
 /// The processes see a disk that hangs, and the real disk is unaffected. Tracing descendants needs no privileges.
-pub fn stall_syncs(pids: &[Pid], duration: Duration) -> Result<()> {
-    // The kernel detaches and resumes all tracees when their tracer thread ends.
-    thread::scope(|scope| scope.spawn(|| trace_syncs(pids, duration)).join().expect("the tracer does not panic"))
+pub fn stall_syncs<T>(pids: &[Pid], wait_for_end: impl FnOnce() -> T) -> Result<T> {
+    thread::scope(|scope| {
+        let ((sync_sender, syncs), (end_sender, end)) = (mpsc::channel(), mpsc::channel());
+        // The kernel detaches and resumes all tracees when their tracer thread ends.
+        let tracer = scope.spawn(|| trace_syncs(pids, sync_sender, end));
+        let value = syncs.recv_timeout(FIRST_SYNC_TIMEOUT).map(|()| wait_for_end());
+        drop(end_sender);
+        tracer.join().expect("the tracer does not panic")?;
+        value.context("no process synced a file")
+    })
 }
 
-fn trace_syncs(pids: &[Pid], duration: Duration) -> Result<()> {
+/// Reports each blocked sync to `sync_sender`, until `end` is disconnected.
+fn trace_syncs(pids: &[Pid], sync_sender: Sender<()>, end: Receiver<()>) -> Result<()> {
     let tasks = pids.iter().filter_map(|pid| Process::new(pid.as_raw()).ok()?.tasks().ok()).flatten().flatten();
     for thread_id in tasks.map(|task| Pid::from_raw(task.tid)) {
         let result = ptrace::seize(thread_id, ptrace::Options::PTRACE_O_TRACESYSGOOD);
         ignore_ended_process(result.and_then(|()| ptrace::interrupt(thread_id)))
             .with_context(|| format!("cannot trace thread {thread_id}"))?;
     }
-    let (started_at, mut first_sync_at) = (Instant::now(), None::<Instant>);
-    while first_sync_at.is_none_or(|time| time.elapsed() < duration) {
-        ensure!(first_sync_at.is_some() || started_at.elapsed() < FIRST_SYNC_TIMEOUT, "no process synced a file");
+    while end.try_recv() == Err(TryRecvError::Empty) {
         let flags = WaitPidFlag::WNOHANG | WaitPidFlag::__WALL | WaitPidFlag::__WNOTHREAD;
         match waitpid(None, Some(flags))? {
-            WaitStatus::PtraceSyscall(thread_id) if is_syncing(thread_id) => {
-                first_sync_at.get_or_insert_with(Instant::now);
-            }
+            WaitStatus::PtraceSyscall(thread_id) if is_syncing(thread_id) => sync_sender.send(())?,
             WaitStatus::PtraceSyscall(thread_id) | WaitStatus::PtraceEvent(thread_id, ..) => {
                 ignore_ended_process(ptrace::syscall(thread_id, None))?;
             }
