@@ -39,6 +39,7 @@ fn block_in_a_slot_that_should_lack_a_quorum_fails() {
 
 /// Limits on slots depend on the host's speed, so only the promises are asserted.
 #[test]
+#[ignore = "runs in real time"]
 fn clients_see_the_same_history_before_a_kill_and_after_resume() {
     let directory = tempfile::tempdir().unwrap();
     let options = LiveOptions {

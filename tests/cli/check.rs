@@ -5,7 +5,7 @@ use std::process::Output;
 
 use serde_json::Value;
 
-use crate::cluster::{Workspace, assert_output, get_text, lock_machine};
+use crate::cluster::{Workspace, assert_output, get_text};
 use crate::compatibility::extract_run;
 
 /// Runs `check` while the file `name` of the run has the bytes that `change_bytes` returns.
@@ -101,9 +101,8 @@ fn assert_stores_are_checked(workspace: &Workspace, validator_count: usize) {
 
 #[test]
 fn notices_changes_to_a_live_run() {
-    let (lock, workspace) = (lock_machine(), Workspace::new(8, ""));
+    let workspace = Workspace::new(8, "");
     workspace.assert_promises_hold(&workspace.spawn_run().wait_for_output());
-    drop(lock);
     let output = workspace.execute("check out");
     workspace.assert_promises_hold(&output);
     assert!(!get_text(&output).contains("note"), "{}", get_text(&output));

@@ -43,6 +43,7 @@ fn wait_for_transfer_status(workspace: &Workspace, path: &str, expected_status: 
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn acknowledged_transfer_survives_a_killed_run() {
     let workspace = Workspace::new(30, "");
     let run = workspace.spawn_run();
@@ -98,6 +99,7 @@ fn surviving_nodes_answer_during_a_replay_and_new_ones_give_them_shards() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn builder_of_a_lagging_host_never_denies_an_acknowledged_transfer() {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (_run, hosts) = spawn_cluster(&workspace, &format!("{options} --failover-timeout 100s"));
@@ -120,6 +122,7 @@ fn builder_of_a_lagging_host_never_denies_an_acknowledged_transfer() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn download_needs_w_validators_that_are_up_and_reachable() {
     let workspace = Workspace::new(1000, "");
     let _run = workspace.spawn_run();
@@ -139,6 +142,7 @@ fn download_needs_w_validators_that_are_up_and_reachable() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn downloads_and_transfers_change_no_model_column() {
     let settings = r#"protocol.custody_retention_slots = 32
         faults = [{ kind = "crash", builders = "all", slots = "24", disk = "empty" }]"#;

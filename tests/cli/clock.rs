@@ -54,6 +54,7 @@ fn wall_clock_keeps_the_promises() {
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn node_that_is_stopped_from_outside_invalidates_the_timing_on_the_wall_clock() {
     let (_lock, workspace) = (reserve_cores(), Workspace::new(20, ""));
     let run = workspace.spawn("run small.toml --output out --clock wall");
@@ -66,6 +67,7 @@ fn node_that_is_stopped_from_outside_invalidates_the_timing_on_the_wall_clock() 
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn stop_that_is_reported_many_slots_late_disturbs_the_run_on_the_wall_clock() {
     let (_lock, workspace) = (reserve_cores(), Workspace::new(1000, ""));
     let run = workspace.spawn("run small.toml --output out --clock wall --allow-overload");
@@ -84,6 +86,7 @@ fn stop_that_is_reported_many_slots_late_disturbs_the_run_on_the_wall_clock() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn stopping_every_process_loses_no_slot() {
     let workspace = Workspace::new(12, "");
     let run = workspace.spawn("run small.toml --output out --failover-timeout 3s --host-timeout 4s");

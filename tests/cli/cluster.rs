@@ -83,15 +83,10 @@ thread_local! {
     static HAS_RESERVED_CORES: Cell<bool> = const { Cell::new(false) };
 }
 
-fn lock_file(name: &str, lock: fn(&File) -> std::io::Result<()>) -> File {
-    let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join(name)).unwrap();
+fn lock_file(lock: fn(&File) -> std::io::Result<()>) -> File {
+    let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("cores.lock")).unwrap();
     lock(&file).unwrap();
     file
-}
-
-/// Keeps the other tests that call it, in any process, from running until it is dropped.
-pub fn lock_machine() -> File {
-    lock_file("cluster.lock", File::lock)
 }
 
 /// The number of reservations in this process, and the exclusive lock that they share.
@@ -112,12 +107,12 @@ impl Drop for CoreReservation {
 
 /// Keeps every test with a [`Workspace`] and no reservation from running until it is dropped, because the wall clock does
 /// not wait for a node that gets no core. Reservations overlap only if each has `RESERVED_CORE_COUNT` cores. The caller
-/// must not have a workspace yet, and must not call [`lock_machine`].
+/// must not have a workspace yet. Its name must contain `wall_clock`, because `.ci/run` runs those tests in one process.
 pub fn reserve_cores() -> CoreReservation {
     let max_count = (available_parallelism().unwrap().get() / RESERVED_CORE_COUNT).max(1);
     let reservations = RESERVATION_ENDED.wait_while(RESERVATIONS.lock().unwrap(), |(count, _)| *count == max_count);
     let (count, lock) = &mut *reservations.unwrap();
-    lock.get_or_insert_with(|| lock_file("cores.lock", File::lock));
+    lock.get_or_insert_with(|| lock_file(File::lock));
     *count += 1;
     HAS_RESERVED_CORES.set(true);
     CoreReservation(())
@@ -183,13 +178,13 @@ impl Drop for Workspace {
 
 impl Workspace {
     pub fn new(slot_count: u64, additional_settings: &str) -> Workspace {
-        let lock = (!HAS_RESERVED_CORES.get()).then(|| lock_file("cores.lock", File::lock_shared));
+        let lock = (!HAS_RESERVED_CORES.get()).then(|| lock_file(File::lock_shared));
         Workspace::with_lock(slot_count, additional_settings, lock)
     }
 
     /// Like `new`, but no other test has a workspace until this one is dropped, so no other run takes a freed port.
     pub fn new_exclusive(slot_count: u64, additional_settings: &str) -> Workspace {
-        Workspace::with_lock(slot_count, additional_settings, Some(lock_file("cores.lock", File::lock)))
+        Workspace::with_lock(slot_count, additional_settings, Some(lock_file(File::lock)))
     }
 
     fn with_lock(slot_count: u64, additional_settings: &str, lock: Option<File>) -> Workspace {

@@ -11,7 +11,7 @@ use slotsim_history::{CheckOptions, check_history, read_history};
 use slotsim_node::PortReservation;
 use slotsim_results::{RowOutcome, RunDirectory, RunState, SlotRow, Summary, compute_percentiles, read_save_times};
 
-use crate::cluster::{Workspace, assert_output, assert_run_is_checked, get_text, lock_machine, reserve_cores};
+use crate::cluster::{Workspace, assert_output, assert_run_is_checked, get_text, reserve_cores};
 use crate::hosts::write_launcher;
 
 const VERSIONS: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
@@ -122,6 +122,7 @@ fn resume_live_run(workspace: &Workspace, version: &str, assert_verdict: impl Fn
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn interrupted_live_run_continues_from_its_node_data() {
     for version in &VERSIONS[2..] {
         let workspace = extract_run(version, "live-interrupted");
@@ -146,6 +147,7 @@ fn interrupted_live_run_continues_from_its_node_data() {
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn interrupted_run_on_the_wall_clock_proves_a_block_unless_every_slot_is_overloaded() {
     let _lock = reserve_cores();
     for version in &VERSIONS[..2] {
@@ -160,9 +162,10 @@ fn interrupted_run_on_the_wall_clock_proves_a_block_unless_every_slot_is_overloa
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn interrupted_run_with_retention_continues_from_its_snapshot() {
     for version in &VERSIONS[2..] {
-        let (_lock, workspace) = (lock_machine(), extract_run(version, "live-retention"));
+        let workspace = extract_run(version, "live-retention");
         let earlier_rows = check_interrupted_run(&workspace, "out");
         // The only builder must retrieve the state from the validators' snapshot shards.
         fs::remove_dir_all(workspace.get_path("out/nodes/builder-0/data")).unwrap();
@@ -174,6 +177,7 @@ fn interrupted_run_with_retention_continues_from_its_snapshot() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn interrupted_run_on_two_hosts_continues_at_other_addresses() {
     for version in &VERSIONS[2..] {
         let workspace = extract_run(version, "hosts-interrupted");

@@ -51,6 +51,7 @@ fn virtual_run_is_repeated_from_its_directory_without_the_files() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn live_run_on_several_hosts_resumes_without_the_files() {
     let (workspace, (options, _ports)) = (create_workspace(), create_host_options());
     write_launcher(&workspace, "");

@@ -112,6 +112,7 @@ fn empty_payloads_of_two_builders_are_one_payload_on_both_engines() {
 
 /// After a clock step, the demand timer of a slot is due when the next block is the tip. It is obsolete only until then.
 #[test]
+#[ignore = "needs much CPU time"]
 fn timer_that_was_obsolete_for_a_while_is_delivered() {
     assert_engines_agree_on_scenario(
         "seed = 7000023
@@ -221,6 +222,7 @@ fn messages_after_the_deadline_count_toward_their_own_slot() {
 
 /// A bid takes the builders' cores several slots, and their handlers run that far ahead of the clock.
 #[test]
+#[ignore = "needs much CPU time"]
 fn fault_command_takes_effect_after_the_work_that_nodes_have_begun() {
     let workspace = Workspace::new(40, "virtual.work_time_factor = 300");
     let scenario = fs::read_to_string(workspace.get_path("small.toml")).unwrap();
@@ -240,6 +242,7 @@ fn fault_command_takes_effect_after_the_work_that_nodes_have_begun() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn another_code_with_withheld_shards_and_impaired_validators_gives_the_virtual_rows() {
     let settings = "protocol = { coding_rate = '5/7', custody_count = 3, availability = 'sampling', sample_count = 1 }
         faults = [
@@ -259,6 +262,7 @@ const FORK_PARTITION: &str =
     "{ kind = 'partition', slots = '3-12', groups = [{ validators = '3-4', builders = '0' }] }";
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn every_strategy_of_less_than_a_third_gives_the_virtual_rows() {
     let strategies = [
         ("fork", "3-12", ""),
@@ -277,6 +281,7 @@ fn every_strategy_of_less_than_a_third_gives_the_virtual_rows() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn third_of_the_validators_forks_the_chain_on_both_engines() {
     let faults = format!("faults = [{FORK_PARTITION}, {{ kind = 'fork', slots = '3-12', validators = '0-2' }}]");
     let workspace = Workspace::new(16, &faults);

@@ -9,6 +9,7 @@ use slotsim_results::RowOutcome;
 use crate::cluster::{Workspace, assert_output, get_process_state, get_text, wait_until};
 
 #[test]
+#[ignore = "runs in real time"]
 fn nodes_recover_from_every_disk_mode_and_from_a_full_disk() {
     let faults = r#"faults = [
         { kind = "crash", validators = "0", builders = "0", slots = "3-4", disk = "empty" },
@@ -27,6 +28,7 @@ fn nodes_recover_from_every_disk_mode_and_from_a_full_disk() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn clocks_that_step_back_before_a_slot_do_not_lose_it() {
     let faults = r#"faults = [
         { kind = "clock-offset", validators = "all", slots = "2-3", every = 3, offset = "480ms", amount = "-10ms" },
@@ -38,6 +40,7 @@ fn clocks_that_step_back_before_a_slot_do_not_lose_it() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn injects_and_ends_faults() {
     let workspace = Workspace::new(30, "");
     let run = workspace.spawn_run();

@@ -117,6 +117,7 @@ fn live_run_is_forked_and_explained_through_its_input_log() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn commands_replay_equally_while_clocks_are_ten_slots_ahead() {
     let fault =
         "faults = [{ kind = 'clock-offset', validators = 'all', builders = 'all', slots = '2-50', amount = '1000%' }]";
@@ -132,6 +133,7 @@ fn commands_replay_equally_while_clocks_are_ten_slots_ahead() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn restart_from_disk_is_in_the_input_log_and_neither_a_replayed_exit_nor_a_crash_fault_is() {
     let workspace = Workspace::new(24, "faults = [{ kind = 'crash', validators = '1', slots = '2' }]");
     let run = workspace.spawn_run();

@@ -38,6 +38,7 @@ fn hosts_have_the_outcomes_of_the_virtual_engine() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn injected_fault_reaches_every_host_in_time_on_the_fast_clock() {
     let (workspace, (options, _ports)) = (Workspace::new(100_000, ""), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} --clock fast"));
@@ -52,6 +53,7 @@ fn injected_fault_reaches_every_host_in_time_on_the_fast_clock() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn clock_waits_for_a_host_that_stops_answering() {
     let (workspace, (options, _ports)) = (Workspace::new(12, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &options);
@@ -70,6 +72,7 @@ fn clock_waits_for_a_host_that_stops_answering() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn all_hosts_restart_beside_a_running_coordinator_without_repeating_a_slot() {
     let (workspace, (options, _ports)) = (Workspace::new(60, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock fast"));
@@ -88,6 +91,7 @@ fn all_hosts_restart_beside_a_running_coordinator_without_repeating_a_slot() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn time_in_which_a_host_is_stopped_does_not_count_toward_its_linger_time() {
     let (workspace, (options, _ports)) = (Workspace::new(12, ""), create_host_options());
     let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 5s"));
@@ -104,6 +108,7 @@ fn time_in_which_a_host_is_stopped_does_not_count_toward_its_linger_time() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn retrievals_that_fail_in_partitions_that_begin_inside_a_slot_are_excused_on_the_fast_clock() {
     let groups = (0..7).map(|index| format!("{{ validators = '{index}-{index}' }}")).collect::<Vec<_>>().join(", ");
     let faults = [(10, 8), (28, 12), (46, 20), (64, 40)].map(|(first_slot, offset_ms)| {
@@ -121,6 +126,7 @@ fn retrievals_that_fail_in_partitions_that_begin_inside_a_slot_are_excused_on_th
 /// A node of the region `far` fails each seeded retrieval, because its round trip exceeds the timeout. Most of them overlap
 /// a partition, some only at their end. The virtual engine, which has one exact clock, decides which are excused.
 #[test]
+#[ignore = "needs many processes"]
 fn partition_in_the_last_slot_of_a_failed_retrieval_excuses_it_on_the_fast_clock() {
     let settings = r#"seed = 5
         timing.observation_deadline = "75%"

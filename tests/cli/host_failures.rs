@@ -42,6 +42,7 @@ fn fail_host_beside_damaged_stores(
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
     // A complete copy would be no loss, so this one lacks its write-ahead logs.
     let replace_with_copy = |directory: &Path| {
@@ -63,6 +64,7 @@ fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn failover_reads_the_shards_that_would_remain() {
     fail_host_beside_damaged_stores("pause", 4, FREQUENT_CHECKPOINTS, erase_directory, |workspace, run| {
         let expected_text = "no nodes were moved, because 2 shards of the payload of slot 1 would remain";
@@ -73,6 +75,7 @@ fn failover_reads_the_shards_that_would_remain() {
 
 /// A replay from genesis needs no store.
 #[test]
+#[ignore = "needs many processes"]
 fn failover_before_the_first_checkpoint_survives_the_loss_of_most_stores() {
     fail_host_beside_damaged_stores("pause", 4, "--checkpoint-interval 1h", erase_directory, |workspace, _run| {
         workspace.wait_for_saved_slot(6, 3);
@@ -89,6 +92,7 @@ fn failover_before_the_first_checkpoint_survives_the_loss_of_most_stores() {
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn host_that_is_unreachable_on_the_wall_clock_disturbs_the_run_also_if_no_coordinator_sees_it() {
     let _lock = reserve_cores();
     let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
@@ -151,12 +155,14 @@ fn resume_without_hosts(workspace: &Workspace, run_options: &str, lost_count: us
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn resume_does_not_wait_for_a_host_that_it_declares_dead_on_the_wall_clock() {
     let (_lock, workspace) = (reserve_cores(), Workspace::new(12, ""));
     workspace.assert_promises_hold(&resume_without_hosts(&workspace, "--clock wall", 1));
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn resume_names_the_cause_if_it_declares_too_many_hosts_dead() {
     assert_output(
         &resume_without_hosts(&Workspace::new(1000, ""), FREQUENT_CHECKPOINTS, 3),
@@ -166,6 +172,7 @@ fn resume_names_the_cause_if_it_declares_too_many_hosts_dead() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn resume_without_most_hosts_replays_from_genesis_before_the_first_checkpoint() {
     let workspace = Workspace::new(12, "");
     workspace.assert_run_is_undisturbed(&resume_without_hosts(&workspace, "--checkpoint-interval 1h", 3));

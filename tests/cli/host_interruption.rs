@@ -53,6 +53,7 @@ fn copy_directory(workspace: &Workspace, source: &str, destination: &str) {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn launched_run_resumes_after_sigterm_and_sigkill_of_the_job_and_on_other_machines() {
     let (workspace, (options, _ports)) = (Workspace::new(32, ""), create_host_options());
     write_launcher(&workspace, "");
@@ -86,6 +87,7 @@ fn launched_run_resumes_after_sigterm_and_sigkill_of_the_job_and_on_other_machin
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn resume_refuses_the_data_of_another_run_and_counts_old_and_absent_host_data_as_lost() {
     let (workspace, (options, _ports)) = (Workspace::new(24, ""), create_host_options());
     write_launcher(&workspace, "");
@@ -125,6 +127,7 @@ fn resume_refuses_the_data_of_another_run_and_counts_old_and_absent_host_data_as
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn stop_of_all_hosts_is_no_loss_of_their_disks_and_hosts_may_start_before_resume() {
     let (workspace, (options, _ports)) = (Workspace::new(16, ""), create_host_options());
     let ((run, hosts), mut records) = (spawn_cluster(&workspace, &format!("{options} --host-timeout 4s")), Vec::new());

@@ -17,7 +17,8 @@ fn host_transport_needs_the_wall_clock_and_no_time_scale() {
 }
 
 #[test]
-fn host_transport_does_not_apply_the_described_latency() {
+#[ignore = "needs eight cores for the wall clock"]
+fn host_transport_does_not_apply_the_described_latency_on_the_wall_clock() {
     let _lock = reserve_cores();
     let settings = r#"network.transport = "host"
     network.congestion_control = "reno"
@@ -30,6 +31,7 @@ fn host_transport_does_not_apply_the_described_latency() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn engines_agree_on_gossiped_proofs_under_cubic_and_bbr() {
     for (algorithm, gossip) in [("cubic", "whole"), ("bbr", "announced")] {
         let settings = format!(

@@ -122,17 +122,20 @@ fn assert_hosts_wait_for_their_data(clock: &str) {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn quorum_of_hosts_without_data_waits_on_the_protocol_clock() {
     assert_hosts_wait_for_their_data("paced");
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn quorum_of_hosts_without_data_waits_on_the_wall_clock() {
     let _lock = reserve_cores();
     assert_hosts_wait_for_their_data("wall");
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn all_hosts_without_data_or_from_old_copies_wait_beside_a_running_coordinator() {
     let (workspace, (options, _ports)) = (Workspace::new(24, ""), create_host_options());
     let (run, hosts) = spawn_logged_cluster(&workspace, &format!("{options} {FREQUENT_CHECKPOINTS}"));
@@ -180,6 +183,7 @@ fn assert_records_are_served(workspace: &Workspace, records: &[Value]) {
 /// Hosts 1 to 4 have five of the seven validators. Validators 0 and 5 are down, and those of hosts 1 to 3 are too few to
 /// repair their stores. Host 1 has two, so no other host may join without its store.
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn hosts_that_lose_their_stores_in_turn_form_no_quorum_on_the_wall_clock() {
     let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
     let (_run, [_first_host, second_host, hosts @ ..]) =
@@ -225,11 +229,13 @@ fn assert_every_host_rejoins_after_the_previous_repair(clock: &str) {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn every_host_may_lose_its_stores_after_the_previous_repair_on_the_protocol_clock() {
     assert_every_host_rejoins_after_the_previous_repair("paced");
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn every_host_may_lose_its_stores_after_the_previous_repair_on_the_wall_clock() {
     let _lock = reserve_cores();
     assert_every_host_rejoins_after_the_previous_repair("wall");
@@ -269,11 +275,13 @@ fn assert_host_with_one_lost_store_joins_complete_copies(end_hosts: fn(&Workspac
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn host_with_one_lost_store_joins_complete_copies_on_the_wall_clock() {
     assert_host_with_one_lost_store_joins_complete_copies(kill_all_hosts);
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn host_with_one_lost_store_joins_copies_of_stopped_hosts_on_the_wall_clock() {
     assert_host_with_one_lost_store_joins_complete_copies(|workspace, [hosts @ .., last_host]| {
         wait_for_host_reports(workspace, 1);
@@ -295,6 +303,7 @@ fn wait_for_host_reports(workspace: &Workspace, slot: usize) {
 
 /// Hosts 0, 2 and 3 have four of the seven validators, and host 1 has two.
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn empty_host_waits_beside_old_copies_on_the_wall_clock() {
     let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
     let (_run, hosts) = spawn_logged_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
@@ -306,6 +315,7 @@ fn empty_host_waits_beside_old_copies_on_the_wall_clock() {
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn empty_host_waits_beside_outdated_original_directories_on_the_wall_clock() {
     let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
     let (_run, hosts) = spawn_logged_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
@@ -327,6 +337,7 @@ fn empty_host_waits_beside_outdated_original_directories_on_the_wall_clock() {
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn original_directories_are_outdated_after_a_short_run_from_copies_and_a_new_coordinator_on_the_wall_clock() {
     let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} --clock wall --allow-overload"));
@@ -344,6 +355,7 @@ fn original_directories_are_outdated_after_a_short_run_from_copies_and_a_new_coo
 
 /// Each host has three of 15 validators, and keeps the store of one.
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn hosts_that_keep_some_stores_and_start_together_form_no_quorum_on_the_wall_clock() {
     let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(1000, ""), create_host_options());
     let options = format!("{options} --clock wall --allow-overload --set validators.count=15");
@@ -398,16 +410,19 @@ fn assert_host_with_one_lost_store_joins_resumed_copies(clock: &str, stop_signal
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_with_one_lost_store_joins_resumed_copies_on_the_protocol_clock() {
     assert_host_with_one_lost_store_joins_resumed_copies("paced", Signal::SIGINT);
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_with_one_lost_store_joins_resumed_copies_of_a_killed_run() {
     assert_host_with_one_lost_store_joins_resumed_copies("paced", Signal::SIGKILL);
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn host_with_one_lost_store_joins_resumed_copies_on_the_wall_clock() {
     let _lock = reserve_cores();
     assert_host_with_one_lost_store_joins_resumed_copies("wall --allow-overload", Signal::SIGINT);
@@ -465,11 +480,13 @@ fn assert_hosts_that_lose_data_in_turn_are_rebuilt(restart_host: fn(&Workspace, 
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn hosts_that_lose_their_stores_in_turn_are_rebuilt() {
     assert_hosts_that_lose_data_in_turn_are_rebuilt(restart_host_without_stores);
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn hosts_that_lose_their_node_directories_in_turn_are_rebuilt() {
     assert_hosts_that_lose_data_in_turn_are_rebuilt(|workspace, index, host| {
         kill_process(host);
@@ -540,17 +557,20 @@ fn assert_quorum_of_foreign_stores_waits(is_first_host_down: bool) {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn quorum_of_foreign_stores_waits() {
     assert_quorum_of_foreign_stores_waits(false);
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn quorum_of_foreign_stores_waits_if_the_only_other_host_starts_last() {
     assert_quorum_of_foreign_stores_waits(true);
 }
 
 #[test]
-fn host_that_returns_to_its_original_directory_has_lost_the_other_one() {
+#[ignore = "needs eight cores for the wall clock"]
+fn host_that_returns_to_its_original_directory_has_lost_the_other_one_on_the_wall_clock() {
     let (_lock, workspace, (options, _ports)) = (reserve_cores(), Workspace::new(40, ""), create_host_options());
     let (run, [_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} --clock wall"));
     // Host 4 has validator 4 alone. Its first store gets the longer log, and its second store the later slots.
@@ -572,6 +592,7 @@ fn host_that_returns_to_its_original_directory_has_lost_the_other_one() {
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn quorum_of_old_copies_waits_on_the_wall_clock() {
     let _lock = reserve_cores();
     let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());

@@ -92,11 +92,13 @@ fn resumed_coordinator_finishes_without_a_lost_host() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn hosts_rejoin_on_the_protocol_clock() {
     assert_hosts_rejoin("paced");
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn hosts_rejoin_on_the_wall_clock() {
     let _lock = reserve_cores();
     assert_hosts_rejoin("wall");
@@ -131,6 +133,7 @@ fn launcher_passes_the_bundle_on_standard_input() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_that_cannot_start_ends_the_run_with_its_cause() {
     let (workspace, (options, _ports)) = (Workspace::new(6, ""), create_host_options());
     let command =

@@ -14,6 +14,7 @@ use crate::resume::{read_files, skip_to_time};
 use crate::stale_state::SHORT_SLOTS;
 
 #[test]
+#[ignore = "runs in real time"]
 fn resumes_after_sigkill_and_after_ctrl_c() {
     let workspace = Workspace::new_exclusive(30, "");
     let run = workspace.spawn_run();
@@ -82,6 +83,7 @@ fn killed_validators_change_no_later_row_under_message_loss_or_skip_absent() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn ctrl_c_during_a_stall_of_the_agent_writes_incomplete_results() {
     let workspace = Workspace::new(1000, "");
     let run = workspace.spawn("run small.toml --output out --clock paced --host-timeout 1h");

@@ -25,6 +25,7 @@ fn erasing_each_disk_after_1500_slots_loses_no_payload() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn data_directory_that_the_operator_erases_changes_no_row() {
     let workspace = Workspace::new(40, "");
     let get_data_path = |index: usize| workspace.get_path(&format!("out/nodes/validator-{index}/data"));
@@ -81,12 +82,14 @@ fn erase_five_stores(options: &str, is_due: impl Fn(&Workspace) -> bool) -> Work
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn five_erased_data_directories_change_no_row_before_the_first_checkpoint() {
     let workspace = erase_five_stores("--checkpoint-interval 1h", |_| true);
     workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn shards_that_five_running_validators_lose_before_the_first_checkpoint_are_replayed() {
     let workspace = Workspace::new(5000, "");
     let _run = workspace.spawn("run small.toml --output out --checkpoint-interval 1h --set timing.slot=100ms");

@@ -121,6 +121,7 @@ fn replay_of_every_node_fault_changes_no_row() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn node_starts_again_after_its_template_was_killed_or_stopped() {
     let workspace = Workspace::new(100_000, "");
     let run = workspace.spawn("run small.toml --output out --set timing.slot=120ms --set prover.cost=1ms");
@@ -224,6 +225,7 @@ fn two_lost_hosts_of_five_change_no_row() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn damaged_checkpoint_restarts_every_node_from_its_disk() {
     let mut observed = ObservedRun { workspace: Workspace::new(60, ""), records: Vec::new() };
     let run = observed.spawn_run(&format!("{FREQUENT_CHECKPOINTS} --set timing.slot=120ms"));

@@ -14,7 +14,7 @@ use slotsim_node::{EventLogReader, EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement, PromiseStatus};
 use slotsim_types::NodeId;
 
-use crate::cluster::{Process, Workspace, assert_output, erase_directory, lock_machine, reserve_cores, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, erase_directory, reserve_cores, wait_until};
 use crate::compatibility::extract_run;
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host, write_launcher};
 use crate::stale_state::{SHORT_SLOTS, copy_directory, interrupt_run};
@@ -134,17 +134,20 @@ fn refusal_names_its_cause_and_changes_no_file() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn old_host_data_is_refused_before_the_results_are_removed() {
     assert_host_refusal_keeps_files(&["evidence.bin", "summary.json", "slots.csv", "slots.parquet", "nodes.csv"]);
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn refusal_on_several_hosts_keeps_the_start_files_and_the_event_logs() {
     assert_host_refusal_keeps_files(&[".", "../disks"]);
 }
 
 #[test]
-fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_its_evidence() {
+#[ignore = "needs eight cores for the wall clock"]
+fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_its_evidence_on_the_wall_clock() {
     let (_lock, workspace) = (reserve_cores(), extract_run("0.2.0", "live-interrupted"));
     fs::write(workspace.get_path("out/evidence.bin"), [0; 12]).unwrap();
     // A summary is written after a sync, so with one the zeros are damage.
@@ -157,7 +160,7 @@ fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_i
 
 #[test]
 fn validity_is_incomplete_after_a_power_loss_in_a_version_that_synced_no_view() {
-    let (_lock, workspace) = (lock_machine(), extract_run("0.3.0", "live-interrupted"));
+    let workspace = extract_run("0.3.0", "live-interrupted");
     let logs = fs::read_dir(workspace.get_path("out/nodes")).unwrap().map(|it| it.unwrap().path().join("events.log"));
     for path in logs.chain([workspace.get_path("out/evidence.bin")]) {
         let bytes = fs::read(&path).unwrap();
@@ -173,8 +176,9 @@ fn validity_is_incomplete_after_a_power_loss_in_a_version_that_synced_no_view() 
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn views_that_version_0_4_0_did_not_flush_are_restored() {
-    let (_lock, (host_options, _ports)) = (lock_machine(), create_host_options());
+    let (host_options, _ports) = create_host_options();
     let port = host_options.rsplit(' ').next().unwrap();
     for (name, options) in [("live", String::new()), ("hosts", format!(" --first-port {port} --launcher ./launch"))] {
         let workspace = extract_run("0.4.0", &format!("{name}-volatile-interrupted"));
@@ -225,6 +229,7 @@ fn assert_host_refusal_keeps_files(names: &[&str]) {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn resume_times_out_if_the_read_of_the_plan_hangs() {
     let workspace = extract_run("0.3.0", "live-interrupted");
     // Opening a FIFO that has no writer blocks.
@@ -255,6 +260,7 @@ fn run_that_is_killed_while_it_writes_its_keys_keeps_its_settings() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn disk_mode_of_a_crash_that_ends_in_the_skipped_time_is_applied_once() {
     let fault = r#"faults = [{ kind = "crash", validators = "6", slots = "2-299", disk = "empty" }]"#;
     let workspace = Workspace::new(330, fault);
@@ -307,6 +313,7 @@ fn node_that_is_killed_before_the_clock_starts_is_started_again() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn coordinator_that_is_lost_during_the_final_check_is_replaced_without_a_restart() {
     let (workspace, (options, _ports)) = (Workspace::new(4, ""), create_host_options());
     let run = workspace.spawn(&format!("run small.toml --output out --set timing.slot=2s {options}"));
@@ -320,6 +327,7 @@ fn coordinator_that_is_lost_during_the_final_check_is_replaced_without_a_restart
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn copy_that_predates_a_failover_needs_no_data_of_the_lost_host() {
     let (workspace, (options, _ports)) = (Workspace::new(1000, ""), create_host_options());
     let (run, [hosts @ .., last_host]) =
@@ -359,6 +367,7 @@ fn files_that_hold_keys_are_synced_before_they_are_replaced() {
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn wall_clock_records_the_time_until_its_last_node_exits() {
     let (_lock, workspace) = (reserve_cores(), Workspace::new(1000, ""));
     let run = workspace.spawn("run small.toml --output out --clock wall --allow-overload");
@@ -373,6 +382,7 @@ fn wall_clock_records_the_time_until_its_last_node_exits() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn launcher_keeps_its_working_directory_and_an_old_copy_finds_the_hosts_at_their_new_addresses() {
     let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
     write_launcher(&workspace, "");
@@ -397,11 +407,13 @@ fn launcher_keeps_its_working_directory_and_an_old_copy_finds_the_hosts_at_their
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn resume_waits_for_stalled_hosts_instead_of_restarting_their_nodes() {
     assert_resume_waits_for_stalled_hosts(false);
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn resume_from_a_backup_of_the_stopped_run_waits_for_stalled_hosts() {
     assert_resume_waits_for_stalled_hosts(true);
 }
@@ -429,6 +441,7 @@ fn assert_resume_waits_for_stalled_hosts(is_stop_recorded: bool) {
 }
 
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 fn replaced_coordinator_on_the_wall_clock_exits_and_accepts_no_fault() {
     let _lock = reserve_cores();
     let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
@@ -476,12 +489,14 @@ fn extract_run_with_lowered_attempt() -> Workspace {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn clock_file_that_version_0_4_0_kept_after_lowering_the_attempt_is_accepted() {
     let workspace = extract_run_with_lowered_attempt();
     workspace.assert_promises_hold_after_outage(&resume_host_fixture(&workspace));
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn clock_file_that_version_0_4_0_kept_is_accepted_after_failed_starts() {
     let workspace = extract_run_with_lowered_attempt();
     for name in ["out/plan.json", "out/host-data/host-0/plan.json", "out/host-data/host-1/plan.json"] {
@@ -524,6 +539,7 @@ fn changed_key_is_refused_before_any_file_changes() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_writes_absent_and_corrupt_secret_files_again() {
     let workspace = extract_run("0.4.0", "hosts-interrupted");
     fs::remove_file(workspace.get_path("out/host-data/host-1/nodes/validator-1/secrets.json")).unwrap();
@@ -532,6 +548,7 @@ fn host_writes_absent_and_corrupt_secret_files_again() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_waits_for_a_port_that_a_killed_process_still_has() {
     let (workspace, (options, _ports)) = (extract_run("0.4.0", "hosts-interrupted"), create_host_options());
     let first_port = options.rsplit(' ').next().unwrap();
@@ -547,6 +564,7 @@ fn host_waits_for_a_port_that_a_killed_process_still_has() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn resume_beside_running_hosts_does_not_need_its_copy_of_the_log() {
     let (workspace, (options, _ports)) = (Workspace::new(10_000, ""), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
@@ -560,6 +578,7 @@ fn resume_beside_running_hosts_does_not_need_its_copy_of_the_log() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn hosts_count_one_erased_data_directory_as_a_lost_disk() {
     let workspace = extract_run("0.4.0", "hosts-interrupted");
     erase_directory(&workspace.get_path("out/host-data/host-1/nodes/validator-1/data"));

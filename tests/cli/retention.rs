@@ -34,6 +34,7 @@ fn interrupt_run(workspace: &Workspace, slot: u64, signal: Signal) {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn chain_survives_resume_and_empty_builder_disks_and_check_needs_the_snapshot() {
     let settings = "protocol.custody_retention_slots = 1
         faults = [{ kind = 'crash', builders = 'all', slots = '54', disk = 'empty' }]";
@@ -71,7 +72,8 @@ fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_sta
 }
 
 #[test]
-fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload() {
+#[ignore = "needs eight cores for the wall clock"]
+fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload_on_the_wall_clock() {
     let settings = "protocol.custody_retention_slots = 8
         faults = [{ kind = 'crash', validators = '0-2', slots = '20', disk = 'empty' }]";
     let (_lock, workspace) = (reserve_cores(), Workspace::new(50, settings));
@@ -88,6 +90,7 @@ fn checker_that_lags_beyond_the_retention_and_a_disk_loss_audits_every_payload()
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn fast_run_deletes_expired_shards_however_long_its_checkpoint_interval_is() {
     let workspace = Workspace::new(230, "protocol.custody_retention_slots = 8");
     let options = "--clock fast --checkpoint-interval 1h --set payload.size=30kB --set prover.cost=1ms";

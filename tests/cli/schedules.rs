@@ -26,6 +26,7 @@ fn assert_mismatch_changes_no_row(workspace: &Workspace, run: Process) {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn node_faults_give_the_virtual_rows_on_the_conservative_schedule() {
     assert_engines_agree(&Workspace::new(40, NODE_FAULTS), "--clock fast --schedule conservative");
 }

@@ -10,6 +10,7 @@ fn read_result(workspace: &Workspace, directory: &str) -> serde_json::Value {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn finds_the_limit_that_a_constant_proving_time_implies_with_any_thread_count() {
     let workspace = Workspace::new(20, "");
     let command = "search small.toml --set prover.cost=310ms --subject-to noop_percent<10";

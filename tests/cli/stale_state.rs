@@ -8,8 +8,7 @@ use nix::unistd::Pid;
 use slotsim_results::PromiseStatus;
 
 use crate::cluster::{
-    Process, Workspace, assert_output, get_parent_pid, get_process_state, get_text, lock_machine, reserve_cores,
-    wait_until,
+    Process, Workspace, assert_output, get_parent_pid, get_process_state, get_text, reserve_cores, wait_until,
 };
 use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 
@@ -36,8 +35,9 @@ pub fn interrupt_run(workspace: &Workspace, run: Process, slot: u64) {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn store_that_is_restored_from_an_old_copy_changes_no_row() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(60, ""));
+    let workspace = Workspace::new(60, "");
     interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
     copy_directory(&workspace, "out/nodes/validator-1/data", "copy");
     interrupt_run(&workspace, workspace.spawn("resume out"), 25);
@@ -82,8 +82,9 @@ fn spawn_second_timeline(workspace: &Workspace) -> (Process, u64) {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn store_of_an_abandoned_timeline_is_renamed_by_resume() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(1000, ""));
+    let workspace = Workspace::new(1000, "");
     let (run, abandoned_slot_count) = spawn_second_timeline(&workspace);
     interrupt_run(&workspace, run, abandoned_slot_count + 10);
     copy_directory(&workspace, "abandoned", STORE);
@@ -97,8 +98,9 @@ fn store_of_an_abandoned_timeline_is_renamed_by_resume() {
 
 /// The store has the generation of the backup, and differs only after the backup's last row.
 #[test]
+#[ignore = "runs in real time"]
 fn store_that_has_run_on_after_a_backup_is_refused() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(1000, ""));
+    let workspace = Workspace::new(1000, "");
     let run = workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}"));
     workspace.wait_for_saved_slot(0, 3);
     copy_run_directory(&workspace, &run);
@@ -110,7 +112,7 @@ fn store_that_has_run_on_after_a_backup_is_refused() {
 
 #[test]
 fn api_shows_which_generations_two_timelines_share() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(1000, ""));
+    let workspace = Workspace::new(1000, "");
     interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}")), 3);
     let slot_count = workspace.open_run().read_rows().unwrap().len() as u64;
     copy_directory(&workspace, "out", "backup");
@@ -164,8 +166,9 @@ fn count_renamed_stores(workspace: &Workspace, store: &str) -> usize {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn store_of_an_abandoned_timeline_or_of_an_earlier_generation_is_renamed_during_a_run() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(2000, ""));
+    let workspace = Workspace::new(2000, "");
     let (run, _) = spawn_second_timeline(&workspace);
     for (source, expected_count) in [("backup/nodes/validator-1/data", 1), ("abandoned", 2)] {
         replace_store_during_crash(&workspace, 1, source, STORE);
@@ -178,8 +181,9 @@ fn store_of_an_abandoned_timeline_or_of_an_earlier_generation_is_renamed_during_
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn logs_of_an_abandoned_timeline_are_recognized_beside_the_current_stamp() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(2000, ""));
+    let workspace = Workspace::new(2000, "");
     let (_run, _) = spawn_second_timeline(&workspace);
     let stamps = ["abandoned", STORE].map(|name| workspace.get_path(name).join("generation-2.json"));
     fs::copy(&stamps[1], &stamps[0]).unwrap();
@@ -188,6 +192,7 @@ fn logs_of_an_abandoned_timeline_are_recognized_beside_the_current_stamp() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn run_directory_and_store_of_another_timeline_are_not_accepted_by_hosts() {
     const HOST_STORE: &str = "disks/host-4/nodes/validator-4/data";
     let (workspace, (options, _ports)) = (Workspace::new(2000, ""), create_host_options());
@@ -227,8 +232,9 @@ fn run_directory_and_store_of_another_timeline_are_not_accepted_by_hosts() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn events_that_a_power_loss_erases_are_replayed_or_else_leave_only_their_timeliness_unchecked() {
-    let (_lock, workspace) = (lock_machine(), Workspace::new(60, ""));
+    let workspace = Workspace::new(60, "");
     let run = workspace.spawn(&format!("run small.toml --output out {SHORT_SLOTS}"));
     run.hold_clock_at(15);
     workspace.wait_for_saved_slot(0, 5);
@@ -259,6 +265,7 @@ fn events_that_a_power_loss_erases_are_replayed_or_else_leave_only_their_timelin
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn old_run_directory_reports_no_expired_payload_as_lost() {
     let (workspace, (options, _ports)) =
         (Workspace::new(80, "protocol.custody_retention_slots = 8"), create_host_options());
@@ -273,6 +280,7 @@ fn old_run_directory_reports_no_expired_payload_as_lost() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn old_run_directory_that_lacks_an_injected_fault_gets_it_from_the_hosts() {
     let (workspace, (options, _ports)) = (Workspace::new(70, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
@@ -288,6 +296,7 @@ fn old_run_directory_that_lacks_an_injected_fault_gets_it_from_the_hosts() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn two_coordinators_that_resume_at_once_do_not_wait_for_each_other() {
     let (workspace, (options, _ports)) = (Workspace::new(40, ""), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS}"));
@@ -302,6 +311,7 @@ fn two_coordinators_that_resume_at_once_do_not_wait_for_each_other() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_that_is_lost_during_a_failover_changes_no_row() {
     // Of 10 validators, each host has two, so a restart from empty disks would exceed the fault model.
     let (workspace, (options, _ports)) = (Workspace::new(40, ""), create_host_options());
@@ -321,6 +331,7 @@ fn host_that_is_lost_during_a_failover_changes_no_row() {
 
 /// No file that remains shows the slots after the copy. See `journal/bugs/restored-copies/restore-every-host-from-one-copy.md`.
 #[test]
+#[ignore = "needs eight cores for the wall clock"]
 #[should_panic(expected = "a saved slot has changed")]
 fn restoring_every_host_from_one_copy_changes_no_saved_slot_on_the_wall_clock() {
     let _lock = reserve_cores();

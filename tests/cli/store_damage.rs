@@ -156,6 +156,7 @@ fn erase_chain_entries(options: &str) -> Workspace {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn store_whose_changed_files_are_restored_changes_no_row() {
     assert_no_row_has_changed(&restore_changed_files(OPTIONS), &[2]);
 }
@@ -181,6 +182,7 @@ fn restore_changed_files(options: &str) -> Workspace {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn snapshot_of_a_whole_node_directory_changes_no_row() {
     let workspace = Workspace::new(SLOT_COUNT, "");
     interrupt_run(&workspace, workspace.spawn(&format!("run small.toml --output out {OPTIONS}")));
@@ -195,11 +197,13 @@ fn snapshot_of_a_whole_node_directory_changes_no_row() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_that_restarts_from_a_snapshot_of_its_file_system_changes_no_row() {
     assert_host_snapshot_changes_no_row("../../hosts/4/supervisor.log");
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_snapshot_with_a_current_time_bound_changes_no_row() {
     assert_host_snapshot_changes_no_row("data/generation-1.json");
 }

@@ -142,6 +142,7 @@ fn standby_does_not_take_over_the_restarted_hosts_of_a_complete_run() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn directory_that_is_lost_during_the_final_check_is_rebuilt() {
     let (workspace, (options, _ports)) = (Workspace::new(20, ""), create_host_options());
     let (run, _hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --checkpoint-interval 500ms"));

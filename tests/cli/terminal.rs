@@ -82,6 +82,7 @@ fn ctrl_c_writes_results_after_it_has_ended_the_reader_of_the_pipe() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn coordinator_and_launcher_survive_sighup_and_a_closed_pipe() {
     let (workspace, (options, _ports)) = (Workspace::new(5, ""), create_host_options());
     write_launcher(&workspace, "echo starting");
@@ -112,6 +113,7 @@ fn ctrl_z_stops_every_process_and_sigcont_ends_no_pause_fault() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn ctrl_z_of_a_host_stops_its_own_nodes() {
     let (workspace, (options, _ports)) = (Workspace::new(16, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &options);

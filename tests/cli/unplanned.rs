@@ -63,6 +63,7 @@ fn assert_clock_waits(cluster: &mut Cluster) -> Result<()> {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn random_failures_on_one_host_change_no_row() {
     let (_workspace, mut trial) = start_trial(450, "validators.count=4", "--failover-timeout 3s");
     trial.inject_random_failures(InjectionKind::value_variants(), 11).unwrap();
@@ -70,6 +71,7 @@ fn random_failures_on_one_host_change_no_row() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn random_failures_on_six_hosts_change_no_row() {
     let (_workspace, mut trial) = start_trial(450, "seed=2", "--hosts 6 --failover-timeout 4s");
     trial.inject_random_failures(InjectionKind::value_variants(), 14).unwrap();
@@ -77,6 +79,7 @@ fn random_failures_on_six_hosts_change_no_row() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn overlapping_failures_change_no_row() {
     use InjectionKind::*;
     let (_workspace, mut trial) = start_trial(300, "", "--hosts 4 --overlap-percent 100");
@@ -101,16 +104,19 @@ fn assert_stalls_cost_no_slot(slot_count: u64, assignments: &str, clock: &str) {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn stall_of_every_node_or_of_the_disk_costs_no_slot_on_the_fast_clock() {
     assert_stalls_cost_no_slot(400, "extra_slots=300 validators.count=4", "fast");
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn stall_of_every_node_or_of_the_disk_costs_no_slot_on_the_paced_clock() {
     assert_stalls_cost_no_slot(60, "", "paced");
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn restart_from_an_old_and_an_empty_disk_rolls_nothing_back() {
     let (_workspace, mut trial) = start_trial(60, "", "--hosts 3 --failover-timeout 1min");
     let restart_hosts = |cluster: &mut Cluster| {
@@ -127,6 +133,7 @@ fn restart_from_an_old_and_an_empty_disk_rolls_nothing_back() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_that_outlives_the_others_and_loses_its_disk_does_not_sign_twice() {
     let (_workspace, mut trial) = start_trial(60, "", "--hosts 4 --failover-timeout 3s");
     let restart_hosts = |cluster: &mut Cluster| {
@@ -155,6 +162,7 @@ fn host_that_restarts_while_the_clock_waits_for_the_checker_does_not_hold_the_ch
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn killed_validators_restart_and_are_named_in_the_results() {
     let (_workspace, mut trial) = start_trial(610, "extra_slots=300 validators.count=7", "--clock fast");
     let kill_validators = |cluster: &mut Cluster| {
@@ -169,6 +177,7 @@ fn killed_validators_restart_and_are_named_in_the_results() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn node_that_hangs_after_its_restart_is_restarted_again() {
     let (_workspace, mut trial) = start_trial(60, "", "--hosts 3 --failover-timeout 3s");
     let hang_restart = |cluster: &mut Cluster| {
@@ -184,6 +193,7 @@ fn node_that_hangs_after_its_restart_is_restarted_again() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn node_that_restarts_during_a_pause_does_not_hold_the_clock() {
     let faults = r#"faults=[{kind="crash",validators="6",slots="2-3"},{kind="pause",validators="6",slots="3-6"}]"#;
     for options in ["--hosts 1", "--hosts 3"] {
@@ -205,6 +215,7 @@ fn node_that_is_killed_during_a_pause_changes_no_row() {
 }
 
 #[test]
+#[ignore = "runs in real time"]
 fn builders_without_free_descriptors_change_no_row() {
     let (_workspace, mut trial) = start_trial(200, "", "");
     for builder in [10, 11] {
@@ -226,16 +237,19 @@ fn assert_two_hosts_fail_over(kind: InjectionKind) {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn run_survives_the_loss_of_a_host_and_of_another_after_the_repair() {
     assert_two_hosts_fail_over(InjectionKind::DestroyHost);
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn host_that_returns_after_its_nodes_have_moved_ends_them() {
     assert_two_hosts_fail_over(InjectionKind::HangHost);
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn run_survives_the_loss_of_two_of_four_hosts_at_once() {
     let (_workspace, mut trial) = start_trial(60, "", "--hosts 4 --failover-timeout 3s --host-timeout 8s");
     trial
@@ -245,6 +259,7 @@ fn run_survives_the_loss_of_two_of_four_hosts_at_once() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
 fn run_that_loses_too_many_hosts_stops_and_resumes() {
     let (_workspace, mut trial) = start_trial(60, "", "--hosts 4 --failover-timeout 3s --host-timeout 8s");
     let lose_hosts = |cluster: &mut Cluster| {
@@ -265,6 +280,7 @@ fn run_that_loses_too_many_hosts_stops_and_resumes() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn time_to_save_on_a_lan_is_that_of_the_virtual_engine() {
     let settings =
         "--slots 5 --set extra_slots=2 --set validators.count=100 --set builders.count=4 --set network.profile=lan";
@@ -278,6 +294,7 @@ fn time_to_save_on_a_lan_is_that_of_the_virtual_engine() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn fuzz_cases_keep_the_promises_and_make_progress_on_the_live_engine() {
     for seed in 0..6 {
         let (workspace, case) = (Workspace::new(1, ""), slotsim_fuzz::generate_case(seed));

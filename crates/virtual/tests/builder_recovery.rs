@@ -59,6 +59,7 @@ fn builder_does_not_wait_for_builders_that_are_down() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn many_builders_recover_as_fast_as_one_under_packet_loss() {
     let settings = "payload.size = '2MB'\nnetwork.packet_loss = '0.1%'";
     let [single_count, empty_count] = [1, 40].map(|builder_count| count_empty_slots(4, builder_count, settings, 100));

@@ -23,6 +23,7 @@ fn list_slots(rows: &[SlotRow], outcome: RowOutcome) -> Vec<u64> {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn either_cause_alone_leaves_every_block_proven() {
     for assignment in ["faults=[]", "payload.overrides=[]"] {
         assert_eq!(
@@ -35,6 +36,7 @@ fn either_cause_alone_leaves_every_block_proven() {
 
 /// The overload alone can split the views of an honest block, in about one run in eight, so several seeds are pooled.
 #[test]
+#[ignore = "needs much CPU time"]
 fn both_causes_cost_honest_successors_of_attacked_blocks() {
     let runs = [1, 2, 3, 4].map(|seed| (seed, std::thread::spawn(move || run_arm(&[&format!("seed={seed}")]))));
     let (mut attack_loss_count, mut overload_loss_count) = (0, 0);
@@ -62,6 +64,7 @@ fn both_causes_cost_honest_successors_of_attacked_blocks() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn view_merge_loses_no_slot_to_both_causes() {
     let rows = run_arm(&["protocol.voting_rule=view-merge"]);
     for outcome in [RowOutcome::Empty, RowOutcome::Unsaved] {

@@ -18,6 +18,7 @@ fn assert_no_row(rows: &[SlotRow], is_unexpected: impl Fn(&SlotRow) -> bool) {
 
 /// A7. The delay keeps the evidence from the builders until they have bid both outcomes.
 #[test]
+#[ignore = "needs much CPU time"]
 fn both_bids_that_an_equivocating_proposer_signs_are_proven() {
     for setting in ["", "prover.cost = '500ms'", "payload.size = '0B'", "protocol.availability = 'sampling'"] {
         let rows = run_scenario(&format!(
@@ -150,6 +151,7 @@ fn assert_no_lost_slot(seeds: &[u64], text: &str) {
 
 /// O4 and O7. The relays stop while they forward a prevote certificate.
 #[test]
+#[ignore = "needs much CPU time"]
 fn crash_of_the_fastest_third_during_a_slot_costs_no_running_proposer_its_slot() {
     assert_no_lost_slot(
         &[1, 3],
@@ -198,12 +200,14 @@ fn direct_copies_of_a_late_proof_cost_no_successor_under_whole_gossip() {
 
 /// F5 and A6. Copies of the proof must not keep the `noop` bids from the proposer.
 #[test]
+#[ignore = "needs much CPU time"]
 fn late_proof_whose_gossip_exceeds_the_delay_bound_costs_no_successor() {
     assert_no_lost_slot(&[8], &format_late_proof_scenario(50, ""));
 }
 
 /// A6.
 #[test]
+#[ignore = "needs much CPU time"]
 fn late_large_proof_costs_no_successor_under_whole_gossip() {
     for builder_count in [4, 40] {
         let text = format!(
@@ -233,6 +237,7 @@ fn validators_with_few_peers_rejoin_gossip_while_a_third_is_down() {
 
 /// F6. Under packet loss, a second copy of each proof kept the validators' connections busy for the whole run.
 #[test]
+#[ignore = "needs much CPU time"]
 fn relays_leave_lossy_connections_the_capacity_for_finality() {
     let count_saved_slots = |seed| {
         let rows = run_scenario(&format!(
@@ -286,6 +291,7 @@ fn split_block_is_proven_after_two_slots_without_a_quorum() {
 /// C6. Builder 3 is ahead of the other three, so it does not pause for them. The order of simultaneous events
 /// changes the count of one seed by up to 10, so the limit also applies to the mean.
 #[test]
+#[ignore = "needs much CPU time"]
 fn builders_on_lossy_links_cost_at_most_15_slots() {
     const SEED_COUNT: usize = 40;
     let text = "slots = 90\nvalidators.count = 4\nbuilders.count = 4\npayload.size = '2MB'

@@ -16,6 +16,7 @@ fn assert_proven_slots(validator_count: u32, builder_count: u32, faults: &str) {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn slots_without_faults_are_proven_with_a_thousand_builders() {
     for validator_count in [4, 100, 1000] {
         assert_proven_slots(validator_count, 1000, "");

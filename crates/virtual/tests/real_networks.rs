@@ -52,11 +52,13 @@ fn assert_calibrated(algorithm: &str) {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn cubic_is_within_20_percent_in_32_of_36_figures() {
     assert_calibrated("cubic");
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn bbr_is_within_20_percent_in_32_of_36_figures() {
     assert_calibrated("bbr");
 }

@@ -76,6 +76,7 @@ fn defaults_follow_the_slot() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn builtin_scenarios_follow_the_slot() {
     for builtin in BUILTIN_SCENARIOS {
         assert_rows_follow_the_slot(builtin.name, builtin.text);
@@ -83,6 +84,7 @@ fn builtin_scenarios_follow_the_slot() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn other_modes_and_faults_follow_the_slot() {
     for text in [
         "protocol.availability = 'sampling'",

@@ -235,6 +235,7 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "waits for timeouts in real time"]
     fn missing_log_is_an_error_unless_its_node_is_down_and_a_replaced_one_is_a_recorded_loss_unless_a_replay_can_restore_it()
      {
         for (is_down, replayable_after) in [(false, None), (true, None), (false, Some(20)), (false, Some(19))] {

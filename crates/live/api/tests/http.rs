@@ -516,6 +516,7 @@ fn evicted_download_continues_after_another_retrieval_or_ends_short() {
 }
 
 #[test]
+#[ignore = "waits for timeouts in real time"]
 fn payload_timeout_follows_the_run_clock_and_excludes_a_queue_that_advances() {
     let time = Arc::new(AtomicI64::new(0));
     let node = TestNode::start_with(NodeId(0), |options| {
@@ -823,6 +824,7 @@ fn serves_streams_up_to_the_connection_limit_and_rejects_the_next() {
 }
 
 #[test]
+#[ignore = "waits for timeouts in real time"]
 fn closes_connections_whose_request_is_incomplete() {
     let node = TestNode::start(BUILDER);
     node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
@@ -859,6 +861,7 @@ fn closes_a_connection_whose_client_accepts_no_data() {
 }
 
 #[test]
+#[ignore = "waits for timeouts in real time"]
 fn queued_request_gets_overloaded_at_its_timeout_although_the_queue_advances() {
     let time = Arc::new(AtomicI64::new(0));
     let node = TestNode::start_with(NodeId(0), |options| {

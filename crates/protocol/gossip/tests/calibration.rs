@@ -21,6 +21,7 @@ fn assert_within_tolerance(network: Network, cold_transport: TransportModel, see
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn matches_rust_libp2p_on_cold_and_warm_connections() {
     assert_within_tolerance(Network::RustLibp2p, TransportModel::Tcp, 3);
 }
@@ -31,6 +32,7 @@ fn matches_waku_with_a_slow_publisher() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn matches_the_duplicates_of_go_libp2p_on_mixed_links() {
     assert_within_tolerance(Network::GoLibp2p, TransportModel::TcpWarm, 3);
 }

@@ -120,6 +120,7 @@ fn survives_failure_of_a_third_and_of_the_other_builders_in_small_networks() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn survives_a_third_that_offers_chunks_and_never_sends_them() {
     for third in Third::ALL {
         let mut simulation = create_standard_network(1);

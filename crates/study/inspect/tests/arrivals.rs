@@ -22,6 +22,7 @@ fn list_arrivals(directory: &RunDirectory, slot: u64) -> Vec<ArrivalRow> {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn percentiles_of_the_ranked_arrivals_equal_those_of_the_row() {
     let faults = "faults = [
         { kind = 'split-view', slots = '2' },

@@ -123,6 +123,7 @@ fn width_follows_the_number_of_bursts() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn exact_interval_covers_independent_events_and_observed_bursts() {
     let rates = [0.000_02, 0.000_3, 0.000_8, 0.004, 0.01, 0.5, 0.999_7];
     let processes = rates.map(|rate| Process::new(10_000, rate, None));

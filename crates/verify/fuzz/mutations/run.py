@@ -19,7 +19,7 @@ SOURCE_DIRECTORIES = {"mutations.toml": "crates/protocol/core/src", "supervisor.
 TEST_COMMAND = ["test", "-p", "slotsim-core", "--test", "protocol", "--", "--exact"]
 MODEL_COMMAND = [
     *["test", "--config", "profile.dev.package.slotsim-spec.opt-level=1"],
-    *["-p", "slotsim-spec", "--test", "model", "--", "--exact"],
+    *["-p", "slotsim-spec", "--test", "model", "--", "--include-ignored", "--exact"],
 ]
 SIMULATION_COMMAND = [
     *["test", "--config", "profile.dev.package.slotsim-supervisor.opt-level=1"],

@@ -14,6 +14,7 @@ fn crash_after_an_equivocating_vote_is_no_rollback() {
 
 /// See journal/bugs/tests/final-status-under-packet-loss.md.
 #[test]
+#[ignore = "needs much CPU time"]
 fn no_node_has_a_lasting_backlog_under_packet_loss() {
     slotsim_fuzz::check_case(include_str!("builders-replay-under-heavier-loss.toml")).unwrap();
 }

@@ -28,6 +28,7 @@ fn compare_fork(seed: u64, source_faults: &str, fork_faults: &str) {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn fork_from_checkpoint_equals_replay_under_random_faults() {
     for seed in SEEDS {
         let case: toml::Table = generate_case(seed).parse().unwrap();

@@ -20,11 +20,13 @@ fn check_small_case(requirement: &str, faults: &str) -> Result<(), Failure> {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn first_seeds_pass() {
     assert_cases_pass((0..SEED_COUNT).into_par_iter().map(|seed| (format!("seed {seed}"), generate_case(seed))));
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn regression_cases_pass() {
     let entries = Path::new(env!("CARGO_MANIFEST_DIR")).join("regressions").read_dir().unwrap();
     let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
@@ -44,6 +46,7 @@ fn retrieval_succeeds_under_the_lowest_drawn_bandwidth() {
 
 /// Other seeds move the proposers and the nodes that each fault selects.
 #[test]
+#[ignore = "needs much CPU time"]
 fn recovery_completes_beside_uncertified_views_under_any_seed() {
     let text = include_str!("../regressions/recovery-observations.toml");
     assert!(text.contains("seed = 732002349"));
@@ -52,6 +55,7 @@ fn recovery_completes_beside_uncertified_views_under_any_seed() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn withheld_payload_costs_no_slot_with_three_validators_and_forty_builders() {
     let text = include_str!("../regressions/pushed-shard-misses-prevote.toml");
     let create_case = |seed| (format!("seed {seed}"), text.replace("seed = 20", &format!("seed = {seed}")));

@@ -12,6 +12,7 @@ fn run_family(family: &Family, delay_ms: i64, voting_rule: &str) -> GridResult {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn no_attack_costs_an_honest_successor() {
     for family in &FAMILIES {
         for delay_ms in [0, 100] {

@@ -11,17 +11,20 @@ fn assert_case_passes(seed: u64, proposer_selection: &str) {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn run_of_absent_proposers_is_skipped() {
     assert_case_passes(4, "skip-absent");
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn catch_up_finds_a_peer_when_half_of_the_signers_are_down() {
     assert_case_passes(2, "skip-absent");
 }
 
 /// See journal/bugs/protocol/thirds-seed-4.md.
 #[test]
+#[ignore = "needs much CPU time"]
 fn finality_resumes_with_the_first_running_scheduled_proposer() {
     assert_case_passes(4, "scheduled");
 }
@@ -38,6 +41,7 @@ fn proposers_that_have_not_recovered_extend_no_limit() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn down_proposers_extend_the_signing_limit_of_only_one_restart() {
     let case = CASES.iter().find(|case| case.name == "thirds").unwrap();
     let scenario = case.load_scenario(&Overrides { seed: Some(4), ..Overrides::default() }).unwrap();

@@ -53,11 +53,13 @@ fn chances_match_outcomes_under_segmented_gossip() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn chances_match_outcomes_under_whole_gossip() {
     assert_calibrated_at_every_proof_size("whole");
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn chances_match_outcomes_under_announced_gossip() {
     assert_calibrated_at_every_proof_size("announced");
 }
@@ -132,6 +134,7 @@ fn chances_match_outcomes_if_late_payloads_are_rare() {
 
 /// The first blocks of these runs are proven. Later ones are late at random, or behind a backlog that grows slowly.
 #[test]
+#[ignore = "needs much CPU time"]
 fn chances_match_outcomes_if_the_largest_payload_is_only_sometimes_late() {
     for (seed, size) in [(1, "7MB"), (6, "7MB"), (1, "8MB"), (2, "8MB")] {
         assert_mean_chance_matches(&format!(

@@ -47,6 +47,7 @@ fn assert_coverage(metric_name: &str, true_mean: Option<f64>) {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn consecutive_seeds_give_independent_binomial_counts() {
     let probability = Binomial::new(VANISH_PROBABILITY, SLOT_COUNT).unwrap().cdf(30);
     let is_low = |run: &RunOutcome| run.summary.slots.outcomes.noop <= 30;
@@ -57,11 +58,13 @@ fn consecutive_seeds_give_independent_binomial_counts() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn interval_of_a_rate_covers_the_fault_probability() {
     assert_coverage("noop_percent", Some(100.0 * VANISH_PROBABILITY));
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn interval_of_a_paired_difference_covers_the_added_fault_probability() {
     let metric = Metric::find_by_name("noop_percent").unwrap();
     let misses = (1..=100).zip(RUNS.iter()).map(|(seed, baseline)| {
@@ -73,6 +76,7 @@ fn interval_of_a_paired_difference_covers_the_added_fault_probability() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn intervals_of_totals_and_medians_cover_their_means() {
     for metric_name in ["builder_profit_per_slot", "messages_per_node_slot", "proof_p50_ms"] {
         assert_coverage(metric_name, None);
@@ -81,6 +85,7 @@ fn intervals_of_totals_and_medians_cover_their_means() {
 
 /// See journal/bugs/sweeps-and-searches/intervals-of-high-percentiles.md.
 #[test]
+#[ignore = "needs much CPU time"]
 fn interval_of_a_high_percentile_covers_its_mean() {
     assert_coverage("time_to_save_p99_ms", None);
 }

@@ -146,11 +146,13 @@ fn recovers_from_partition() {
 }
 
 #[test]
+#[ignore = "waits for timeouts in real time"]
 fn recovers_from_partition_towards_acceptor() {
     check_recovery_from_partition([true, false]);
 }
 
 #[test]
+#[ignore = "waits for timeouts in real time"]
 fn recovers_from_partition_towards_dialer() {
     check_recovery_from_partition([false, true]);
 }

@@ -16,6 +16,7 @@ fn scrub_finds_each_new_corruption_without_a_read_or_a_checkpoint() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn custody_is_unverified_from_the_first_damage_until_every_lost_shard_is_reported() {
     let disk = Disk::new(None);
     let chain = create_proven_chain(&disk.config, 4110, 0);

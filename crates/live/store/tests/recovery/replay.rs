@@ -233,11 +233,13 @@ fn check_replays(retention_slots: Option<u64>, seed: u64) {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn replay_reproduces_every_read_without_retention() {
     (0..3).for_each(|seed| check_replays(None, seed));
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn replay_reproduces_every_read_with_retention() {
     (3..6).for_each(|seed| check_replays(Some(8), seed));
 }

@@ -473,6 +473,7 @@ fn late_votes_keep_agreement_beside_a_byzantine_validator() {
 }
 
 #[test]
+#[ignore = "needs much CPU time"]
 fn late_votes_keep_agreement_under_wipes_in_turn() {
     assert_violation(Cluster { has_late_votes: true, ..Cluster::new("view-merge", Fault::Wipes, 5, 3, 0) }, None);
 }
