@@ -147,6 +147,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Do the tests of 0.6.0's fixes fail without them?](decisions/tests-without-their-fixes.md)
 - [Which known issues are limits or findings](decisions/limits-and-findings.md)
 - [The duration of CI](decisions/ci-duration.md)
+- [Tests hold the clock](decisions/clock-hold.md)
 
 ### Releases
 

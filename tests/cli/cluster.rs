@@ -57,6 +57,11 @@ pub fn has_threads(pid: i32) -> bool {
     threads.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).any(|id| get_process_state(id).is_some())
 }
 
+/// Returns the clock tick at which a process has started; `None` if it has ended, reaped or not.
+pub fn read_start_time(pid: i32) -> Option<u64> {
+    get_process_state(pid).and(read_process_field(pid, 19))?.parse().ok()
+}
+
 pub fn get_parent_pid(pid: i32) -> i32 {
     read_process_field(pid, 1).unwrap().parse().unwrap()
 }

@@ -4,9 +4,10 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 use slotsim_results::RowOutcome;
-use slotsim_robustness::CLOCK_LEAD_SLOTS;
 
-use crate::cluster::{Process, Workspace, assert_output, reserve_cores};
+use crate::cluster::{Process, Workspace, assert_output, reserve_cores, wait_until};
+use crate::hosts::kill_process;
+use crate::stale_state::interrupt_run;
 
 fn list_data_files(workspace: &Workspace, node: &str, prefix: &str) -> Vec<std::path::PathBuf> {
     let entries = fs::read_dir(workspace.get_path(&format!("out/nodes/{node}/data"))).unwrap().map(Result::unwrap);
@@ -24,23 +25,19 @@ fn spawn_run(workspace: &Workspace, options: &str) -> Process {
     workspace.spawn(format!("run small.toml --output out {overrides} {options}").trim_end())
 }
 
-/// Stops the run once `slot` is saved.
-fn interrupt_run(workspace: &Workspace, slot: u64, signal: Signal) {
-    let run = spawn_run(workspace, "");
-    run.hold_clock_at(slot + CLOCK_LEAD_SLOTS);
-    workspace.wait_for_saved_slot(0, slot);
-    run.send_signal(signal);
-    run.wait_for_output();
-}
-
 #[test]
 #[ignore = "runs in real time"]
 fn chain_survives_resume_and_empty_builder_disks_and_check_needs_the_snapshot() {
     let settings = "protocol.custody_retention_slots = 1
         faults = [{ kind = 'crash', builders = 'all', slots = '54', disk = 'empty' }]";
     let workspace = Workspace::new(66, settings);
-    interrupt_run(&workspace, 44, Signal::SIGKILL);
-    assert!(list_data_files(&workspace, "validator-0", "shards-0000000000").is_empty());
+    let run = spawn_run(&workspace, "");
+    run.hold_clock_at(54);
+    workspace.wait_for_saved_slot(0, 44);
+    wait_until("the first shards are deleted", || {
+        list_data_files(&workspace, "validator-0", "shards-0000000000").is_empty()
+    });
+    kill_process(run);
     delete_data_files(&workspace, "builder", 2, "snapshot");
     let rows = workspace.assert_promises_hold_after_outage(&workspace.execute("resume out"));
     assert!(rows[56..].iter().any(|row| row.outcome == RowOutcome::Proven));
@@ -53,7 +50,9 @@ fn chain_survives_resume_and_empty_builder_disks_and_check_needs_the_snapshot() 
 fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_state() {
     let settings = "protocol.custody_retention_slots = 1\nfaults = [{ kind = 'withhold-snapshot', slots = '1-26' }]";
     let workspace = Workspace::new(40, settings);
-    interrupt_run(&workspace, 20, Signal::SIGINT);
+    let run = spawn_run(&workspace, "--checkpoint-interval 1h");
+    run.hold_clock_at(26);
+    interrupt_run(&workspace, run, 20);
     // This is what version 0.2.0 leaves.
     delete_data_files(&workspace, "validator", 7, "shards-0000000000");
     delete_data_files(&workspace, "builder", 2, "snapshot");
@@ -61,7 +60,6 @@ fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_sta
     let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&manifest_path).unwrap()).unwrap();
     manifest["build_id"].take();
     fs::write(manifest_path, manifest.to_string()).unwrap();
-    workspace.switch_to_other_build();
 
     let (state_path, hidden_path) = (workspace.get_path("out/audit-state.bin"), workspace.get_path("hidden"));
     fs::rename(&state_path, &hidden_path).unwrap();

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use nix::sys::signal::Signal;
 use slotsim_results::{RowOutcome, RunDirectory};
 
-use crate::cluster::{Workspace, assert_output, assert_promises_hold, get_process_state, wait_until};
+use crate::cluster::{Workspace, assert_output, assert_promises_hold, read_start_time, wait_until};
 
 #[test]
 fn runs_quickstart_by_default() {
@@ -30,12 +30,17 @@ fn simultaneous_runs_do_not_collide_and_leave_no_process() {
     let workspaces = [Workspace::new(8, ""), Workspace::new(8, "")];
     let runs = workspaces.each_ref().map(Workspace::spawn_run);
     workspaces.iter().for_each(|workspace| workspace.wait_for_saved_slot(0, 1));
+    let has_pids = |workspace: &Workspace| workspace.read_endpoints().iter().all(|it| it.pid.is_some());
+    wait_until("every pid is known", || workspaces.iter().all(has_pids));
     let endpoints = workspaces.each_ref().map(Workspace::read_endpoints);
     assert!(endpoints[0].iter().all(|first| endpoints[1].iter().all(|second| first.url != second.url)));
+    // Another process may get one of these pids later.
+    let list_start_times = || Vec::from_iter(endpoints.iter().flatten().map(|it| read_start_time(it.pid.unwrap())));
+    let start_times = list_start_times();
     for (workspace, run) in workspaces.iter().zip(runs) {
         workspace.assert_promises_hold(&run.wait_for_output());
     }
-    assert!(endpoints.iter().flatten().all(|endpoint| get_process_state(endpoint.pid.unwrap()).is_none()));
+    assert!(start_times.iter().zip(list_start_times()).all(|(start_time, current)| *start_time != current));
 }
 
 #[test]
