@@ -17,6 +17,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Absent proposers](decisions/absent-proposers.md)
 - [Fewer flushes](decisions/flushes.md)
 - [Timers and clock steps](decisions/clock-steps.md)
+- [Types for the clocks](decisions/time-types.md)
 - [Unequal stake](decisions/stake.md)
 - [Proofs of k of n systems](decisions/proof-systems.md)
 

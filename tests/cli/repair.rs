@@ -8,7 +8,7 @@ use nix::unistd::Pid;
 use slotsim_node::{EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{Measurement, PromiseStatus};
 use slotsim_store::list_checkpoint_times;
-use slotsim_types::{NodeId, SECOND};
+use slotsim_types::{NodeId, ProtocolTime, SECOND};
 
 use crate::cluster::{Workspace, assert_output, erase_directory, get_parent_pid, get_text, reserve_cores, wait_until};
 use crate::resume::{read_files, read_json};
@@ -119,7 +119,7 @@ fn five_erased_data_directories_leave_too_few_shards_for_a_replay_from_a_checkpo
     // A store keeps the times of the complete checkpoint and of later ones.
     let workspace = erase_five_stores("--checkpoint-interval 100ms", |workspace| {
         let times = list_checkpoint_times(&workspace.get_path("out/nodes/validator-0/data")).unwrap();
-        times.into_iter().min() >= Some(2 * SECOND)
+        times.into_iter().min() >= Some(ProtocolTime::from_nanos(2 * SECOND))
     });
     let expected_files = read_files(&workspace.get_path("out/nodes"));
     let expected = "2 shards of the payload of slot 1 would remain, and 3 are required";
@@ -144,7 +144,10 @@ fn five_erased_data_directories_on_the_wall_clock_are_refused_unless_their_loss_
         fs::create_dir(get_stamp_path(index).parent().unwrap()).unwrap();
         fs::write(get_stamp_path(index), stamp.to_string()).unwrap();
         let mut log = EventLogWriter::open(&path).unwrap();
-        log.append_entry(&LogEntry { time, item: LogItem::Measurement(Measurement::DiskLost(NodeId(index))) });
+        log.append_entry(&LogEntry {
+            time: ProtocolTime::from_nanos(time),
+            item: LogItem::Measurement(Measurement::DiskLost(NodeId(index))),
+        });
         log.write_frames().unwrap();
     }
     assert_output(&workspace.execute("resume out"), 1, "payload lost");

@@ -12,7 +12,7 @@ use nix::unistd::{Pid, mkfifo};
 use serde_json::Value;
 use slotsim_node::{EventLogReader, EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement, PromiseStatus};
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, ProtocolTime};
 
 use crate::cluster::{Process, Workspace, assert_output, erase_directory, reserve_cores, wait_until};
 use crate::compatibility::extract_run;
@@ -65,8 +65,8 @@ pub fn skip_to_time(workspace: &Workspace, time: i64) {
                 let stores = (0..9).map(|index| (NodeId(index), store)).collect();
                 host.send_input(Input::Fenced { generation, inventory: Inventory { stores, ..Inventory::default() } });
             }
-            Output::Start(_) => host.send_input(Input::RequestBound(time - 1)),
-            Output::RaiseBound(bound) if bound == time - 1 => break,
+            Output::Start(_) => host.send_input(Input::RequestBound(ProtocolTime::from_nanos(time - 1))),
+            Output::RaiseBound(bound) if bound == ProtocolTime::from_nanos(time - 1) => break,
             _ => {}
         }
     }

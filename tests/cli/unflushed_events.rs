@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use slotsim_journal::JournalContents;
 use slotsim_node::{EventLogReader, EventLogWriter, LogEntry, LogItem};
 use slotsim_results::PromiseStatus;
-use slotsim_types::Event;
+use slotsim_types::{Event, ProtocolTime};
 
 use crate::cluster::{Workspace, get_process_state, get_text, wait_until};
 use crate::hosts::kill_process;
@@ -33,7 +33,7 @@ fn record_whose_flush_was_not_durable_is_no_rollback_although_other_stores_have_
     };
     let item = list_records("validator-0").swap_remove(list_records("builder-0").len()).item;
     let journal = File::open(workspace.get_path("out/hosts/0/journal")).unwrap();
-    let time = JournalContents::read(journal).unwrap().unwrap().durable_time;
+    let time = ProtocolTime::from_nanos(JournalContents::read(journal).unwrap().unwrap().durable_time);
     let mut log = EventLogWriter::open(&get_log_path("builder-0")).unwrap();
     log.append_entry(&LogEntry { time, item });
     log.write_frames().unwrap();

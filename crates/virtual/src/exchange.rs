@@ -7,8 +7,8 @@
 use crate::schedule::Outbox;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use slotsim_types::{Nanos, prefetch_line_for_write};
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use slotsim_types::{AtomicProtocolTime, ProtocolTime, prefetch_line_for_write};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 /// The most workers of a run: one bit each in `Bulletin::recipients`.
 pub const MAX_WORKER_COUNT: usize = 64;
@@ -19,7 +19,7 @@ const SPIN_COUNT: u32 = 2000;
 #[derive(Default)]
 struct Bulletin {
     round: AtomicU64,
-    next_time: AtomicI64,
+    next_time: AtomicProtocolTime,
     recipients: AtomicU64,
     requests_stop: AtomicBool,
 }
@@ -28,7 +28,7 @@ struct Bulletin {
 #[derive(Clone, Copy)]
 pub struct Notice {
     /// The window of no pending event starts earlier.
-    pub next_time: Nanos,
+    pub next_time: ProtocolTime,
     /// Every worker returns after this round.
     pub requests_stop: bool,
 }
@@ -85,7 +85,7 @@ impl Exchange {
     pub fn collect(&self, worker: usize, round: u64, mut receive: impl FnMut(&mut Outbox)) -> Option<Notice> {
         let (parity, worker_count) = (round as usize % 2, self.bulletins.len());
         let mut pending_senders = u64::MAX >> (64 - worker_count);
-        let mut notice = Notice { next_time: Nanos::MAX, requests_stop: false };
+        let mut notice = Notice { next_time: ProtocolTime::MAX, requests_stop: false };
         let mut attempt_count = 0;
         loop {
             let was_closed = attempt_count > SPIN_COUNT && self.is_closed.load(Ordering::Acquire);

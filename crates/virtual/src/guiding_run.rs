@@ -12,23 +12,23 @@ use crate::{
 use slotsim_results::EventCollector;
 use slotsim_scenario::Scenario;
 use slotsim_state::{Saveable, SavedState, Saver, Section};
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 use std::{ops::ControlFlow, thread};
 
 /// The times of one node's events in one slot, each list in ascending order.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NodeOrder {
     /// One for each message that reaches the node's downlink, even if it is then lost.
-    pub arrivals: Vec<Nanos>,
+    pub arrivals: Vec<ProtocolTime>,
     /// Those of the events that send a message or start a proof.
-    pub send_times: Vec<Nanos>,
+    pub send_times: Vec<ProtocolTime>,
 }
 
 /// The state of a guiding run between two slots. Any number of threads can continue it.
 #[derive(Clone, Saveable)]
 pub struct GuideState {
     /// No node's work has passed this time, so the state is valid with any inputs that are logged after it.
-    pub reached_time: Nanos,
+    pub reached_time: ProtocolTime,
     /// A [`SavedNodes`].
     state: SavedState,
 }
@@ -91,7 +91,7 @@ pub fn run_guide(
 
 impl GuidingRun<'_> {
     /// Returns the start of `next_slot`.
-    pub fn get_end_time(&self) -> Nanos {
+    pub fn get_end_time(&self) -> ProtocolTime {
         self.setup.model.config.get_slot_start(self.next_slot)
     }
 
@@ -140,7 +140,7 @@ impl GuidingRun<'_> {
     }
 }
 
-fn record_events(worker: &mut Worker, horizon: Nanos, orders: &mut [NodeOrder]) {
+fn record_events(worker: &mut Worker, horizon: ProtocolTime, orders: &mut [NodeOrder]) {
     worker.run_with_callback(horizon, |event| {
         let NodeOrder { arrivals, send_times } = &mut orders[event.node_index as usize];
         arrivals.extend(event.is_arrival.then_some(event.time));

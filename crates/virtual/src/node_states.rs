@@ -3,14 +3,14 @@
 use crate::{archive::SharedChain, error::Result, placement::Placement, setup::Setup, worker::Worker};
 use slotsim_machine::FaultCalendar;
 use slotsim_state::{Environment, Rewriter, Saveable, SavedState, Saver, Section};
-use slotsim_types::{Nanos, Slot};
+use slotsim_types::{ProtocolTime, Slot};
 
 /// The start of a saved state.
 #[derive(Clone, Copy, PartialEq, Saveable)]
 pub struct StateHeader {
     pub next_slot: Slot,
     /// The latest time that any node's work has reached. A backlog makes it later than the start of `next_slot`.
-    pub busy_time: Nanos,
+    pub busy_time: ProtocolTime,
 }
 
 impl StateHeader {
@@ -41,7 +41,7 @@ impl NodeStates {
             let (worker, node_index) = (location.get_worker() as usize, location.get_node_index() as usize);
             workers[worker].save_machine(node_index, &keys[worker][node_index], &mut saver)
         }));
-        let busy_time = workers.iter().map(Worker::find_max_busy_time).fold(0, Nanos::max);
+        let busy_time = workers.iter().map(Worker::find_max_busy_time).fold(ProtocolTime::ZERO, Ord::max);
         let chain = chain.lock().clone();
         NodeStates { header: StateHeader { next_slot, busy_time }, machines, values: saver.into(), chain }
     }

@@ -5,7 +5,7 @@
 //! states do not fit in the cache together, and a visit loads one only once (`journal/decisions/virtual-engine-windows.md`).
 
 use crate::wheel::{BUCKET_COUNT, Wheel};
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, ProtocolTime};
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
 /// A coarse bucket spans all fine buckets.
@@ -25,11 +25,11 @@ impl WindowLength {
 
     /// Returns the start of the window that contains `time`.
     #[inline(always)]
-    pub fn get_start(self, time: Nanos) -> Nanos {
-        time >> self.shift << self.shift
+    pub fn get_start(self, time: ProtocolTime) -> ProtocolTime {
+        ProtocolTime::from_nanos(time.as_nanos() >> self.shift << self.shift)
     }
 
-    pub fn get_end(self, time: Nanos) -> Nanos {
+    pub fn get_end(self, time: ProtocolTime) -> ProtocolTime {
         self.get_start(time).saturating_add(1 << self.shift)
     }
 }
@@ -37,7 +37,7 @@ impl WindowLength {
 /// Orders the events of one node by `time`, then by `order`, which is unique and does not depend on the placement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EventKey {
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub order: u64,
     /// The index of the node in its worker.
     pub node_index: u32,
@@ -49,7 +49,7 @@ impl EventKey {
     /// Returns `(time, order)` as one integer, which compares without branches.
     #[inline(always)]
     fn get_rank(&self) -> i128 {
-        i128::from(self.time) << 64 | i128::from(self.order)
+        i128::from(self.time.as_nanos()) << 64 | i128::from(self.order)
     }
 }
 
@@ -59,7 +59,7 @@ pub struct EventQueue {
     window_lengths: Vec<WindowLength>,
     bucket_shift: u8,
     /// Windows are cut at both ends of this interval.
-    interval: Range<Nanos>,
+    interval: Range<ProtocolTime>,
     /// Keys after `interval` whose windows started in it.
     postponed_keys: Vec<EventKey>,
     /// The keys that remain of the current visit, lowest last.
@@ -79,11 +79,11 @@ pub struct EventQueue {
 }
 
 impl EventQueue {
-    pub fn new(window_lengths: Vec<WindowLength>, interval: Range<Nanos>) -> EventQueue {
+    pub fn new(window_lengths: Vec<WindowLength>, interval: Range<ProtocolTime>) -> EventQueue {
         let bucket_shift = window_lengths.iter().min().expect("a worker has a node").shift;
         EventQueue {
             visits: Visits::new(window_lengths.len()),
-            fine_number: (interval.start >> bucket_shift) - 1,
+            fine_number: (interval.start.as_nanos() >> bucket_shift) - 1,
             window_lengths,
             bucket_shift,
             interval,
@@ -98,14 +98,14 @@ impl EventQueue {
     }
 
     /// Starts the next interval, which lasts until `end_time`. Every key of the current one must have been popped.
-    pub fn start_interval(&mut self, end_time: Nanos) {
+    pub fn start_interval(&mut self, end_time: ProtocolTime) {
         self.interval = self.interval.end..end_time;
-        self.fine_number = (self.interval.start >> self.bucket_shift) - 1;
+        self.fine_number = (self.interval.start.as_nanos() >> self.bucket_shift) - 1;
         std::mem::take(&mut self.postponed_keys).into_iter().for_each(|key| self.push(key));
     }
 
     #[inline(always)]
-    pub fn get_interval_end(&self) -> Nanos {
+    pub fn get_interval_end(&self) -> ProtocolTime {
         self.interval.end
     }
 
@@ -122,7 +122,14 @@ impl EventQueue {
 
     /// Takes the fields, so that the caller's key stays in registers. Copying it from the stack stalls on the stores.
     #[inline(never)]
-    fn push_outside_fine_wheel(&mut self, number: i64, time: Nanos, order: u64, node_index: u32, event_index: u32) {
+    fn push_outside_fine_wheel(
+        &mut self,
+        number: i64,
+        time: ProtocolTime,
+        order: u64,
+        node_index: u32,
+        event_index: u32,
+    ) {
         let key = EventKey { time, order, node_index, event_index };
         if number > self.fine_number {
             self.distant_number = self.distant_number.min(number);
@@ -143,7 +150,7 @@ impl EventQueue {
     /// Starts the next visit whose window starts before `horizon`, which must not exceed the end of the interval. Returns
     /// false if there is none.
     #[inline]
-    pub fn start_visit(&mut self, horizon: Nanos) -> bool {
+    pub fn start_visit(&mut self, horizon: ProtocolTime) -> bool {
         if self.visits.get_remaining_count() == 0 && !self.load_bucket(horizon) {
             return false;
         }
@@ -178,14 +185,15 @@ impl EventQueue {
         &self.visits
     }
 
-    /// Returns the start of the next window with a key, or `Nanos::MAX`. No visit may remain.
-    pub fn get_next_window_start(&self) -> Nanos {
-        self.find_next_bucket().saturating_mul(1 << self.bucket_shift)
+    /// Returns the start of the next window with a key, or `ProtocolTime::MAX`. No visit may remain.
+    pub fn get_next_window_start(&self) -> ProtocolTime {
+        ProtocolTime::from_nanos(self.find_next_bucket().saturating_mul(1 << self.bucket_shift))
     }
 
     #[inline(always)]
     fn get_bucket_number(&self, key: &EventKey) -> i64 {
-        self.window_lengths[key.node_index as usize].get_start(key.time).max(self.interval.start) >> self.bucket_shift
+        self.window_lengths[key.node_index as usize].get_start(key.time).max(self.interval.start).as_nanos()
+            >> self.bucket_shift
     }
 
     fn find_next_bucket(&self) -> i64 {
@@ -194,9 +202,9 @@ impl EventQueue {
 
     /// Moves the next occupied fine bucket to `visits`. Returns false if it does not start before `horizon`.
     #[inline(never)]
-    fn load_bucket(&mut self, horizon: Nanos) -> bool {
+    fn load_bucket(&mut self, horizon: ProtocolTime) -> bool {
         let number = self.find_next_bucket();
-        if number > (horizon - 1) >> self.bucket_shift {
+        if number > (horizon.as_nanos() - 1) >> self.bucket_shift {
             return false;
         }
         self.fine_number = number;
@@ -326,15 +334,18 @@ mod tests {
             let latencies: Vec<Nanos> = (0..NODE_COUNT as u64).map(draw_latency).collect();
             let interval_length = 1_000_000 << (seed % 9);
             let lengths = latencies.iter().map(|&latency| WindowLength::from_latency(latency)).collect();
-            let (mut queue, mut heap) = (EventQueue::new(lengths, 0..interval_length), BinaryHeap::new());
+            let (mut queue, mut heap) = (
+                EventQueue::new(lengths, ProtocolTime::ZERO..ProtocolTime::from_nanos(interval_length)),
+                BinaryHeap::new(),
+            );
             for order in 0..200 {
-                let key = EventKey { time: 0, order, node_index: order as u32 % 7, event_index: 0 };
+                let key = EventKey { time: ProtocolTime::ZERO, order, node_index: order as u32 % 7, event_index: 0 };
                 queue.push(key);
                 heap.push(Reverse(key));
             }
             for end_time in (1..=50).map(|count| count * interval_length) {
                 let (mut keys, mut expected) = (Vec::new(), Vec::new());
-                while queue.get_next_window_start() < end_time {
+                while queue.get_next_window_start() < ProtocolTime::from_nanos(end_time) {
                     let horizon = queue.get_next_window_start() + 1;
                     while queue.start_visit(horizon) {
                         while let Some(key) = queue.pop_key() {
@@ -343,7 +354,9 @@ mod tests {
                         }
                     }
                 }
-                while let Some(&Reverse(key)) = heap.peek().filter(|key| key.0.time < end_time) {
+                while let Some(&Reverse(key)) =
+                    heap.peek().filter(|key| key.0.time < ProtocolTime::from_nanos(end_time))
+                {
                     heap.pop();
                     expected.push(key);
                     heap.push(Reverse(derive_successor(seed, &latencies, key)));
@@ -351,7 +364,7 @@ mod tests {
                 keys.sort_by_key(|key| key.node_index);
                 expected.sort_by_key(|key| key.node_index);
                 assert_eq!(keys, expected, "seed {seed}, until {end_time} ns");
-                queue.start_interval(end_time + interval_length);
+                queue.start_interval(ProtocolTime::from_nanos(end_time + interval_length));
             }
         }
     }

@@ -5,7 +5,7 @@ use crate::{
     slab::EventSlab,
 };
 use slotsim_machine::{EventKind, NO_INPUT, PendingEvent};
-use slotsim_types::{Input, Nanos, prefetch_bytes, prefetch_line_for_write};
+use slotsim_types::{Input, ProtocolTime, prefetch_bytes, prefetch_line_for_write};
 
 /// The processor's own prefetcher follows a longer outbox.
 const MAX_PREFETCHED_EVENT_COUNT: usize = 12;
@@ -21,7 +21,7 @@ pub struct Outbox {
 impl Outbox {
     /// Adds an event, and returns its `input` for the caller to fill.
     #[inline(always)]
-    pub fn push(&mut self, time: Nanos, order: u64, node_index: u32, kind: EventKind) -> &mut Input {
+    pub fn push(&mut self, time: ProtocolTime, order: u64, node_index: u32, kind: EventKind) -> &mut Input {
         self.keys.push(EventKey { time, order, node_index, event_index: self.events.len() as u32 });
         self.prefetch_free_entry(1);
         &mut self.events.push_mut(PendingEvent { input: NO_INPUT, kind }).input
@@ -60,7 +60,7 @@ impl Schedule {
 
     /// Adds an event, and returns its `input` for the caller to fill with [`slotsim_machine::fill_input`].
     #[inline(always)]
-    pub fn push(&mut self, time: Nanos, order: u64, node_index: u32, kind: EventKind) -> &mut Input {
+    pub fn push(&mut self, time: ProtocolTime, order: u64, node_index: u32, kind: EventKind) -> &mut Input {
         let event_index = self.slab.allocate_entry(time);
         self.queue.push(EventKey { time, order, node_index, event_index });
         let event = self.slab.get_entry_mut(event_index);

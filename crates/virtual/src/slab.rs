@@ -4,7 +4,7 @@
 //! when it is read (`journal/decisions/virtual-engine-scale.md`).
 
 use slotsim_machine::{EventKind, NO_INPUT, PendingEvent};
-use slotsim_types::{Nanos, prefetch_pointee};
+use slotsim_types::{ProtocolTime, prefetch_pointee};
 
 /// 32 events of 128 bytes fill 4 KiB.
 const PAGE_LENGTH: u32 = 32;
@@ -36,8 +36,8 @@ impl EventSlab {
 
     /// Returns the index of an unused entry for an event that is due at `time`.
     #[inline(always)]
-    pub fn allocate_entry(&mut self, time: Nanos) -> u32 {
-        let interval_index = (time >> INTERVAL_SHIFT) as usize % INTERVAL_COUNT;
+    pub fn allocate_entry(&mut self, time: ProtocolTime) -> u32 {
+        let interval_index = (time.as_nanos() >> INTERVAL_SHIFT) as usize % INTERVAL_COUNT;
         let mut index = self.next_indices[interval_index];
         if index.is_multiple_of(PAGE_LENGTH) {
             index = self.open_page(interval_index);
@@ -88,7 +88,7 @@ impl EventSlab {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_types::derive_index;
+    use slotsim_types::{Nanos, derive_index};
     use std::collections::BTreeSet;
 
     #[test]
@@ -98,7 +98,7 @@ mod tests {
             let draw = |stream, bound| derive_index(1, stream, &[step], bound);
             if live_indices.len() <= draw("operation", 200) {
                 let time = (step as Nanos / 500 + draw("delay", 4) as Nanos) << INTERVAL_SHIFT;
-                assert!(live_indices.insert(slab.allocate_entry(time)), "step {step}");
+                assert!(live_indices.insert(slab.allocate_entry(ProtocolTime::from_nanos(time))), "step {step}");
             } else {
                 let index = *live_indices.iter().nth(draw("index", live_indices.len())).unwrap();
                 live_indices.remove(&index);

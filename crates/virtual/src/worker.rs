@@ -13,11 +13,11 @@ use crate::{
 use engine::WorkerEngine;
 use slotsim_machine::{Engine, EventKind, Machine, fill_input, iter_retrieval_events};
 use slotsim_results::EventCollector;
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 pub struct HandledEvent {
     pub node_index: u32,
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub is_arrival: bool,
     /// Whether it has sent a message to another node, or started a proof.
     pub has_sent: bool,
@@ -69,18 +69,18 @@ impl<'a> Worker<'a> {
         *self.engine.chain.lock() = chain;
     }
 
-    pub fn find_max_busy_time(&self) -> Nanos {
-        self.machines.iter().map(Machine::get_busy_time).fold(0, Nanos::max)
+    pub fn find_max_busy_time(&self) -> ProtocolTime {
+        self.machines.iter().map(Machine::get_busy_time).fold(ProtocolTime::ZERO, Ord::max)
     }
 
     /// Handles the current slot's events in every window that starts before `horizon`, which is within the slot or its end.
-    pub fn run_until(&mut self, horizon: Nanos) {
+    pub fn run_until(&mut self, horizon: ProtocolTime) {
         self.run_with_callback(horizon, |_| {});
     }
 
     /// Like [`Worker::run_until`], and calls `on_event` after each event.
     #[inline(always)]
-    pub fn run_with_callback(&mut self, horizon: Nanos, mut on_event: impl FnMut(HandledEvent)) {
+    pub fn run_with_callback(&mut self, horizon: ProtocolTime, mut on_event: impl FnMut(HandledEvent)) {
         while self.engine.schedule.queue.start_visit(horizon) {
             self.prefetch_visits();
             while let Some(key) = self.engine.schedule.queue.pop_key() {
@@ -96,11 +96,11 @@ impl<'a> Worker<'a> {
     }
 
     /// Returns the lowest start of a window among the events that this worker holds or has put in its outboxes.
-    pub fn get_next_window_start(&self) -> Nanos {
+    pub fn get_next_window_start(&self) -> ProtocolTime {
         let starts = self.engine.outboxes.iter().zip(self.window_lengths).flat_map(|(outbox, window_lengths)| {
             outbox.keys.iter().map(|key| window_lengths[key.node_index as usize].get_start(key.time))
         });
-        starts.fold(self.engine.schedule.queue.get_next_window_start(), Nanos::min)
+        starts.fold(self.engine.schedule.queue.get_next_window_start(), Ord::min)
     }
 
     pub fn receive_outbox(&mut self, outbox: &mut Outbox) {

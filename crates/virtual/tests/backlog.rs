@@ -3,7 +3,9 @@
 mod common;
 
 use common::{create_scenario, format_fault};
-use slotsim_types::{Context, Event, Input, MILLISECOND, Nanos, Node, NodeId, Output, Slot, Status, Work};
+use slotsim_types::{
+    Context, Event, Input, MILLISECOND, Nanos, Node, NodeId, Output, ProtocolTime, Slot, Status, Work,
+};
 use slotsim_virtual::{RunOptions, run_in_memory};
 use std::sync::Arc;
 
@@ -32,9 +34,9 @@ impl Node for BusyNode {
 fn crash_ends_a_backlog_that_began_many_slots_earlier() {
     let scenario = create_scenario(1, 10, &format_fault("crash", "8-9", "validators = \"0\""));
     let mut last_report_time = 0;
-    let mut observer = |node, time, event: &Event| {
+    let mut observer = |node, time: ProtocolTime, event: &Event| {
         if node == NodeId(0) && matches!(event, Event::Started { is_restart: false, .. }) {
-            last_report_time = time;
+            last_report_time = time.as_nanos();
         }
     };
     let wrap_node = |id, node| if id == NodeId(0) { Box::new(BusyNode(node)) as Box<dyn Node> } else { node };

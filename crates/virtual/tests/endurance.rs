@@ -6,7 +6,7 @@ mod common;
 use common::format_fault;
 use slotsim_results::RunDirectory;
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Event, Nanos, NodeId, SECOND, Slot};
+use slotsim_types::{Event, Nanos, NodeId, ProtocolTime, SECOND, Slot};
 use slotsim_virtual::{ENGINE_NAME, RunOptions, RunProgress, run};
 use std::{
     alloc::{GlobalAlloc, Layout, System},
@@ -68,9 +68,9 @@ fn record_timeline(validator_count: u32, slot_count: usize, faults: &str) -> Tim
     let sample_count = scenario.get_final_slot().0 as usize + 1;
     let (mut samples, mut save_times) = (Vec::with_capacity(sample_count), vec![Nanos::MAX; sample_count]);
     let mut on_progress = |progress: RunProgress| samples.push((HEAP_BYTES.get(), progress.results.saved_slot));
-    let mut observer = |node, time, event: &Event| {
+    let mut observer = |node, time: ProtocolTime, event: &Event| {
         if let (NodeId(0), Event::Saved(record)) = (node, event) {
-            save_times[record.slot.0 as usize] = time;
+            save_times[record.slot.0 as usize] = time.as_nanos();
         }
     };
     let options =

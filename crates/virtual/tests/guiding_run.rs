@@ -1,7 +1,7 @@
 //! The guiding run continues from a saved state as if it had known a later fault command from the start.
 
 use slotsim_scenario::{FaultChange, FaultCommand, Overrides, Scenario};
-use slotsim_types::{NodeId, SECOND, Slot};
+use slotsim_types::{NodeId, ProtocolTime, SECOND, Slot};
 use slotsim_virtual::{GuideState, NodeOrder, run_guide};
 use std::ops::ControlFlow;
 
@@ -34,7 +34,9 @@ fn saved_state_continues_with_a_later_fault_command_on_any_thread_count() {
     let (old_orders, state) = list_orders(&scenario, None, 3);
     for (kind, option) in [("pause", "validators=2"), ("equivocate", "validators=0-2"), ("vanish", "builders=all")] {
         let change = FaultChange::parse_add(kind, &[option.into()]).unwrap();
-        let changed = scenario.with_fault_commands(&[FaultCommand { time: 7 * SECOND, change }]).unwrap();
+        let changed = scenario
+            .with_fault_commands(&[FaultCommand { time: ProtocolTime::from_nanos(7 * SECOND), change }])
+            .unwrap();
         let expected = list_orders(&changed, None, 1).0;
         assert!(expected != old_orders && list_orders(&changed, state.as_ref(), 2).0 == expected, "{kind}");
     }

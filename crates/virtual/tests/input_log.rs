@@ -2,7 +2,7 @@
 
 use slotsim_input_log::{InputEntry, InputLog, LoggedInput};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Context, Input, MILLISECOND, Nanos, Node, Slot, Snapshot, Status, Transfer};
+use slotsim_types::{Context, Input, MILLISECOND, Nanos, Node, ProtocolTime, Slot, Snapshot, Status, Transfer};
 use slotsim_virtual::{NodeWrapper, RunOptions, RunOutcome, apply_input_log, run_in_memory};
 use std::sync::{Arc, Mutex};
 
@@ -63,7 +63,7 @@ fn transfers_change_no_model_column_and_survive_the_loss_of_every_builder() {
             { kind = "crash", validators = "0", slots = "60", disk = "empty" },
         ]"#;
     let create_entry = |slot: u32| InputEntry {
-        time: Nanos::from(slot) * SLOT_DURATION,
+        time: ProtocolTime::from_nanos(Nanos::from(slot) * SLOT_DURATION),
         input: LoggedInput::Transfers((0..500).map(|nonce| create_transfer(slot, nonce)).collect()),
     };
     let (run, saved) = run_with_entries(settings, (1..=80).map(create_entry).collect());
@@ -79,7 +79,7 @@ fn transfer_reaches_the_builders_at_its_true_time() {
     for (clock_offset, lead_time, expected_slot) in [(1, 130, 6), (1, 110, 7), (50, 180, 6), (50, 160, 7)] {
         let fault = format!("kind = 'clock-offset', builders = 'all', slots = '2-10', amount = '{clock_offset}ms'");
         let input = LoggedInput::Transfers([create_transfer(1, 0)].into());
-        let entry = InputEntry { time: 6 * SLOT_DURATION - lead_time * MILLISECOND, input };
+        let entry = InputEntry { time: ProtocolTime::from_nanos(6 * SLOT_DURATION - lead_time * MILLISECOND), input };
         let (_, saved) = run_with_entries(&format!("slots = 10\nfaults = [{{ {fault} }}]"), vec![entry]);
         let slot = saved.state.get_execution_slot(&create_transfer(1, 0).get_id());
         assert_eq!(slot, Some(Slot(expected_slot)), "clock_offset {clock_offset}, lead_time {lead_time}");
@@ -97,7 +97,7 @@ fn transfers_change_no_model_column_if_a_builder_misses_the_payload_after_its_no
             { kind = "partition", slots = "3", every = 4, groups = [{ builders = "0" }] },
         ]"#;
     let create_entry = |slot: u32| InputEntry {
-        time: Nanos::from(slot) * SLOT_DURATION,
+        time: ProtocolTime::from_nanos(Nanos::from(slot) * SLOT_DURATION),
         input: LoggedInput::Transfers([create_transfer(slot, 0)].into()),
     };
     let (run, _) = run_with_entries(settings, (1..=20).map(create_entry).collect());

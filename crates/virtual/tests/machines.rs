@@ -7,7 +7,7 @@ use slotsim_results::PromiseStatus;
 use slotsim_scenario::Scenario;
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Context, Event, Input, MILLISECOND, Nanos, Node, NodeId, Output, Slot, StatementKind, Status, Write,
+    Context, Event, Input, MILLISECOND, Nanos, Node, NodeId, Output, ProtocolTime, Slot, StatementKind, Status, Write,
 };
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
 use std::{ops::Range, sync::Arc};
@@ -17,7 +17,9 @@ const SLOT_DURATION: Nanos = 1200 * MILLISECOND;
 /// Runs `scenario`, requires a full recovery, and returns the reports of validator 0 with their true times.
 fn observe_first_validator(scenario: &Scenario) -> Vec<(Nanos, Event)> {
     let mut reports = Vec::new();
-    let mut observer = |node, time, event: &Event| reports.extend((node == NodeId(0)).then(|| (time, event.clone())));
+    let mut observer = |node, time: ProtocolTime, event: &Event| {
+        reports.extend((node == NodeId(0)).then(|| (time.as_nanos(), event.clone())))
+    };
     let outcome = run_in_memory(scenario, RunOptions { observer: Some(&mut observer), ..Default::default() }).unwrap();
     assert_eq!(outcome.summary.get_exit_status(), 0, "{}", outcome.summary);
     for status in outcome.statuses.last().unwrap() {

@@ -1,7 +1,7 @@
 //! The checker's access to the nodes' disks, which each engine implements.
 
 use rayon::prelude::*;
-use slotsim_types::{Bitmap, ChainSegment, Fragment, Nanos, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
 
 pub(crate) const CHAIN_READ_LIMIT: u32 = 256;
 /// Bounds the payloads that are audited together, and so the memory and the duration of one request to a host.
@@ -13,7 +13,7 @@ const MAX_BATCH_LENGTH: usize = 256;
 pub enum DiskTime {
     Watermark,
     /// The nodes run on during the audit. The value, if known, is a reading of their clock after every earlier read.
-    Ahead(Option<Nanos>),
+    Ahead(Option<ProtocolTime>),
 }
 
 /// Read access to the nodes' disks, whether the nodes are up or down. The disks may be ahead of the watermark.

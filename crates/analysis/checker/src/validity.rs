@@ -7,8 +7,8 @@ use crate::{
 use slotsim_recording::{Action, MilestoneKind, PayloadAudit, SlotBatch, ViewReport};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Block, BlockRef, Config, Digest, Nanos, NodeId, Outcome, Proof, ProofClaim, Record, SigningDomain, Slot,
-    Statement, StatementKind, View,
+    Bitmap, Block, BlockRef, Config, Digest, NodeId, Outcome, Proof, ProofClaim, ProtocolTime, Record, SigningDomain,
+    Slot, Statement, StatementKind, View,
 };
 use std::collections::BTreeMap;
 
@@ -47,7 +47,7 @@ struct SlotViews {
 #[derive(Default, Saveable)]
 struct BlockViews {
     /// The true time at which the builder first sent the proof.
-    proof_release_time: Option<Nanos>,
+    proof_release_time: Option<ProtocolTime>,
     /// Validators that froze any view.
     viewers: Bitmap,
     /// Those whose view was `timely`, that had no Byzantine fault then, and whose arrival times are all within the deadline.

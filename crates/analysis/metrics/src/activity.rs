@@ -8,7 +8,7 @@ use slotsim_recording::{
 };
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Config, Digest, Nanos, NodeId, PrevoteRefusal, Record, Slot, View};
+use slotsim_types::{Bitmap, Config, Digest, Nanos, NodeId, PrevoteRefusal, ProtocolTime, Record, Slot, View};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default, Saveable)]
@@ -30,8 +30,8 @@ pub(crate) struct SlotActivity {
     pub paused_validators: Bitmap,
     /// When a candidate for proposer had evidence of a view of the parent, and a bid for the outcome for which a view
     /// stands. Both are in order of time.
-    pub evidence_times: Vec<(View, Nanos)>,
-    pub bid_times: Vec<(View, Nanos)>,
+    pub evidence_times: Vec<(View, ProtocolTime)>,
+    pub bid_times: Vec<(View, ProtocolTime)>,
     /// The injected clock offsets of the candidates when evidence formed.
     pub candidate_offsets: BTreeMap<NodeId, Nanos>,
     /// Validators whose clock an injected offset had put behind.
@@ -41,7 +41,7 @@ pub(crate) struct SlotActivity {
     pub max_clock_offsets: Vec<(NodeId, Nanos)>,
     pub host_delay: Option<HostDelay>,
     /// When the proposer requested the previous slot's observations, if it did so after their deadline (O5).
-    pub observation_request_time: Option<Nanos>,
+    pub observation_request_time: Option<ProtocolTime>,
     /// The slot during which an honest node first saved this one.
     pub saved_in_slot: Option<Slot>,
     /// More than one only if the proposer equivocated, or a Byzantine node named a block that does not exist.
@@ -184,7 +184,7 @@ impl SlotActivity {
 pub(crate) struct BlockActivity {
     pub id: Digest,
     /// The builder, and the time of the proposal.
-    pub proposal: Option<(NodeId, Nanos)>,
+    pub proposal: Option<(NodeId, ProtocolTime)>,
     /// It replaces the slot's label.
     pub fault_label: Option<String>,
     pub economics: Option<SlotEconomics>,
@@ -211,7 +211,7 @@ pub(crate) struct BlockActivity {
     pub proof_objection_count: usize,
     pub other_objection_count: usize,
     pub refusals: Vec<(PrevoteRefusal, Bitmap)>,
-    pub milestones: Vec<(MilestoneKind, Nanos)>,
+    pub milestones: Vec<(MilestoneKind, ProtocolTime)>,
 }
 
 impl BlockActivity {
@@ -250,7 +250,7 @@ impl BlockActivity {
     }
 
     /// Returns the earliest true time of a milestone.
-    pub fn get_milestone_time(&self, kind: MilestoneKind) -> Option<Nanos> {
+    pub fn get_milestone_time(&self, kind: MilestoneKind) -> Option<ProtocolTime> {
         self.milestones.iter().find(|(known, _)| *known == kind).map(|&(_, time)| time)
     }
 }

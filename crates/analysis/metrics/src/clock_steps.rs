@@ -2,7 +2,7 @@
 
 use slotsim_recording::OffsetChanges;
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot};
+use slotsim_types::{Bitmap, Config, Nanos, NodeId, ProtocolTime, Slot};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The latest steps of a clock that are kept.
@@ -11,7 +11,7 @@ const MAX_STEP_COUNT: usize = 256;
 #[derive(Clone, Copy, Saveable)]
 struct ClockStep {
     /// In true time.
-    time: Nanos,
+    time: ProtocolTime,
     old_offset: Nanos,
     new_offset: Nanos,
 }

@@ -3,7 +3,7 @@
 
 use crate::{attacks::AttackTally, slot_data::SlotData};
 use slotsim_recording::{BinScale, MilestoneKind, SampleKind, get_percentile_rank, to_milliseconds};
-use slotsim_types::{Availability, Bitmap, BlockRef, Nanos};
+use slotsim_types::{Availability, Bitmap, BlockRef, Nanos, NodeTimeBase, ProtocolTime};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The faults under which a block's builder is not an honest holder of its payload, and of its proof.
@@ -104,10 +104,11 @@ impl<'a> Deliveries<'a> {
     pub fn get_evidence_delay_ms(&self) -> Option<f64> {
         let SlotData { run, slot, activity, .. } = self.data;
         let proposer_offset = activity.candidate_offsets.get(&activity.get_proposer(run, slot)).copied().unwrap_or(0);
-        let previous_deadline = run.config.get_observation_deadline(slot - 1).saturating_sub(proposer_offset);
+        let previous_deadline =
+            run.config.get_observation_deadline::<NodeTimeBase>(slot - 1).to_protocol_time(proposer_offset);
         compute_delay_ms(
-            activity.observation_request_time.or(Some(previous_deadline)),
-            activity.evidence_times.first().map(|&(_, time)| time),
+            activity.observation_request_time.or(Some(previous_deadline)).map(ProtocolTime::as_nanos),
+            activity.evidence_times.first().map(|&(_, time)| time.as_nanos()),
             self.data.get_percentile(SampleKind::VoteHostDelay, 0, 99),
         )
     }

@@ -9,7 +9,7 @@ use crate::{
 };
 use slotsim_checker::OutcomeVerdict;
 use slotsim_recording::{BinScale, MilestoneKind, SampleKind};
-use slotsim_types::{Availability, Config, Nanos, PrevoteRefusal, Slot, View};
+use slotsim_types::{Availability, Config, PrevoteRefusal, ProtocolTime, Slot, View};
 
 pub(crate) struct Explanation {
     pub reason: Reason,
@@ -228,7 +228,7 @@ fn explain_missing_prevotes(data: &SlotData) -> Reason {
 
 /// Says why the proposer chose an outcome that too many validators refused.
 fn explain_rejected_outcome(activity: &SlotActivity, block: &BlockActivity) -> LossCause {
-    let proposed_at = block.proposal.map_or(Nanos::MAX, |(_, time)| time);
+    let proposed_at = block.proposal.map_or(ProtocolTime::MAX, |(_, time)| time);
     let is_in_time = |times, view| has_view_by(times, view, proposed_at);
     let views = [View::Timely, View::Late].into_iter();
     let mut supported_views = views.filter(|&view| is_in_time(&activity.evidence_times, view)).peekable();
@@ -243,7 +243,7 @@ fn explain_rejected_outcome(activity: &SlotActivity, block: &BlockActivity) -> L
     }
 }
 
-fn has_view_by(times: &[(View, Nanos)], view: View, deadline: Nanos) -> bool {
+fn has_view_by(times: &[(View, ProtocolTime)], view: View, deadline: ProtocolTime) -> bool {
     times.iter().any(|&(known, time)| known == view && time <= deadline)
 }
 

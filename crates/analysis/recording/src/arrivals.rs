@@ -4,7 +4,7 @@
 use crate::{batch::SampleKind, histogram::Histogram};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, Slot};
+use slotsim_types::{Bitmap, BlockRef, Digest, Nanos, NodeId, NodeTime, ProtocolTime, Slot};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Saveable)]
@@ -28,9 +28,9 @@ pub struct Arrival {
     /// The bin of the true time of the report. `bin` is on the validator's clock.
     pub report_bin: u16,
     /// On the validator's clock.
-    pub received_at: Nanos,
+    pub received_at: NodeTime,
     /// The true time of the report, unless that was a frozen view, which follows the arrival by any time.
-    pub reported_at: Option<Nanos>,
+    pub reported_at: Option<ProtocolTime>,
     /// A frozen view reported it, or it is on time for one, so it cannot be part of a catch-up.
     pub is_for_view: bool,
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, BlockRef, Nanos, NodeId, PrevoteRefusal, Record, Slot, Statement, View};
+use slotsim_types::{Bitmap, BlockRef, Nanos, NodeId, PrevoteRefusal, ProtocolTime, Record, Slot, Statement, View};
 use std::collections::BTreeMap;
 
 /// Everything that happened during one slot of true time. Events in it may concern other slots.
@@ -97,7 +97,7 @@ pub struct SlotConditions {
 pub type FastClocks = BTreeMap<Slot, Bitmap>;
 
 /// The true time from which nodes have an injected clock offset, that offset, and those nodes. It is in order of time.
-pub type OffsetChanges = Vec<(Nanos, Nanos, Bitmap)>;
+pub type OffsetChanges = Vec<(ProtocolTime, Nanos, Bitmap)>;
 
 /// An event without its node and time.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Saveable)]
@@ -196,7 +196,7 @@ pub struct History {
 /// A step of a block's proposer or builder, with its true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct Milestone {
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub block: BlockRef,
     pub kind: MilestoneKind,
 }
@@ -288,7 +288,7 @@ pub struct BatchFailures {
 /// A [`crate::Measurement::UnplannedFailure`] with its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct FailureReport {
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub kind: FailureKind,
     pub host: Option<u32>,
     pub node: Option<NodeId>,

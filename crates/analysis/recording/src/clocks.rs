@@ -7,7 +7,7 @@ use crate::{
 use slotsim_scenario::Scenario;
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Availability, Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
+use slotsim_types::{Availability, Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, NodeTime, ProtocolTime, Slot};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The arrivals of a view lie within this many latest steps of its clock, and concern one of this many latest releases.
@@ -16,7 +16,7 @@ const HISTORY_LENGTH: usize = 32;
 /// From `start` on, a clock was ahead of true time by `error`.
 #[derive(Clone, Copy, Saveable)]
 struct ClockStep {
-    start: Nanos,
+    start: ProtocolTime,
     error: Nanos,
 }
 
@@ -30,7 +30,7 @@ pub struct ClockHistory {
     /// Only of the validators that have had an injected offset.
     steps: BTreeMap<NodeId, VecDeque<ClockStep>>,
     /// When payloads and proofs were first sent, in true time.
-    releases: VecDeque<(BlockRef, MilestoneKind, Nanos)>,
+    releases: VecDeque<(BlockRef, MilestoneKind, ProtocolTime)>,
 }
 
 /// Pairs each validator of `groups` with the offset of its group.
@@ -43,10 +43,10 @@ impl ClockHistory {
         ClockHistory { scenario, skews: Default::default(), steps: BTreeMap::new(), releases: VecDeque::new() }
     }
 
-    pub fn set_offset(&mut self, validator: NodeId, time: Nanos, offset: Nanos) {
+    pub fn set_offset(&mut self, validator: NodeId, time: ProtocolTime, offset: Nanos) {
         let skew = self.scenario.get_clock_skew(validator);
         let steps =
-            self.steps.entry(validator).or_insert_with(|| [ClockStep { start: Nanos::MIN, error: skew }].into());
+            self.steps.entry(validator).or_insert_with(|| [ClockStep { start: ProtocolTime::MIN, error: skew }].into());
         steps.push_back(ClockStep { start: time, error: skew + offset });
         steps.drain(..steps.len().saturating_sub(HISTORY_LENGTH));
     }
@@ -60,7 +60,7 @@ impl ClockHistory {
     }
 
     /// Returns the validators whose clock was behind by more than `clock_skew` at `time` or later.
-    pub fn list_slow_clocks(&self, time: Nanos) -> Bitmap {
+    pub fn list_slow_clocks(&self, time: ProtocolTime) -> Bitmap {
         self.steps.keys().copied().filter(|&validator| self.was_slow_since(validator, time)).collect()
     }
 
@@ -84,7 +84,7 @@ impl ClockHistory {
         clocks
     }
 
-    fn was_slow_since(&self, validator: NodeId, time: Nanos) -> bool {
+    fn was_slow_since(&self, validator: NodeId, time: ProtocolTime) -> bool {
         self.iter_intervals(validator).any(|(step, end)| end > time && step.error < -self.scenario.get_max_clock_skew())
     }
 
@@ -102,7 +102,8 @@ impl ClockHistory {
                 && reading.is_some_and(|reading| {
                     let release =
                         self.releases.iter().find(|release| (release.0, Some(release.1)) == (view.block, kind));
-                    self.find_true_time(validator, reading, release.map_or(Nanos::MIN, |release| release.2)) > limit
+                    self.find_true_time(validator, reading, release.map_or(ProtocolTime::MIN, |release| release.2))
+                        > limit
                 })
         })
     }
@@ -132,12 +133,12 @@ impl ClockHistory {
                 Some((time, self.find_offset(validator, time)?))
             };
             let offset_time = self.steps.get(&validator).and_then(|_| find_offset_time());
-            let (time, offset) = offset_time.unwrap_or((received_at.saturating_sub(skew), 0));
+            let (time, offset) = offset_time.unwrap_or((received_at.to_protocol_time(skew), 0));
             // A validator requests its samples only when the slot has begun on its own clock.
             let request_time = slot_start - offset - skew;
             let wait_time =
                 released_at.filter(|_| is_sampled).map_or(0, |released_at| (request_time - released_at).max(0));
-            time.saturating_sub(wait_time).saturating_sub(slot_start)
+            time.saturating_sub(wait_time).signed_duration_since(slot_start)
         });
         ExtremeArrivals::new(times.collect(), config.validator_count)
     }
@@ -159,7 +160,7 @@ impl ClockHistory {
     }
 
     /// Returns by how much injected offsets have put at least Q clocks ahead at `time`.
-    fn find_quorum_lead(&self, config: &Config, time: Nanos) -> Nanos {
+    fn find_quorum_lead(&self, config: &Config, time: ProtocolTime) -> Nanos {
         let mut offsets = Vec::from_iter(
             self.steps.keys().filter_map(|&validator| Some((self.find_offset(validator, time)?, validator))),
         );
@@ -181,23 +182,23 @@ impl ClockHistory {
     }
 
     /// Returns the injected offset of a clock at `time`, unless it is 0.
-    fn find_offset(&self, validator: NodeId, time: Nanos) -> Option<Nanos> {
+    fn find_offset(&self, validator: NodeId, time: ProtocolTime) -> Option<Nanos> {
         let (step, _) = self.iter_intervals(validator).find(|(step, end)| (step.start..*end).contains(&time))?;
         Some(step.error - self.scenario.get_clock_skew(validator)).filter(|&offset| offset != 0)
     }
 
     /// Returns the first true time from `min_time` on at which the clock showed `reading`, or else `min_time`. A clock
     /// that steps back shows a reading twice.
-    fn find_true_time(&self, validator: NodeId, reading: Nanos, min_time: Nanos) -> Nanos {
+    fn find_true_time(&self, validator: NodeId, reading: NodeTime, min_time: ProtocolTime) -> ProtocolTime {
         let mut times = self.iter_intervals(validator).filter_map(|(step, end)| {
-            Some(reading.saturating_sub(step.error)).filter(|time| (step.start.max(min_time)..end).contains(time))
+            Some(reading.to_protocol_time(step.error)).filter(|time| (step.start.max(min_time)..end).contains(time))
         });
         times.next().unwrap_or(min_time)
     }
 
     /// Yields each step of a clock with the time of the next one.
-    fn iter_intervals(&self, validator: NodeId) -> impl Iterator<Item = (ClockStep, Nanos)> {
+    fn iter_intervals(&self, validator: NodeId) -> impl Iterator<Item = (ClockStep, ProtocolTime)> {
         let steps = self.steps.get(&validator).into_iter().flatten().copied();
-        steps.clone().zip(steps.skip(1).map(|step| step.start).chain([Nanos::MAX]))
+        steps.clone().zip(steps.skip(1).map(|step| step.start).chain([ProtocolTime::MAX]))
     }
 }

@@ -11,7 +11,7 @@ use crate::{
 use slotsim_scenario::TraceFilter;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Availability, BidBasis, BlockRef, Config, Event, FrozenView, Nanos, NodeId, Slot, StatementKind, View,
+    Availability, BidBasis, BlockRef, Config, Event, FrozenView, NodeId, ProtocolTime, Slot, StatementKind, View,
 };
 use std::sync::Arc;
 
@@ -41,13 +41,13 @@ impl EventCollector {
     }
 
     /// Records an event that `node`, a node of the run, reported at the true time `time`.
-    pub fn record_event(&mut self, node: NodeId, time: Nanos, event: &Event) {
+    pub fn record_event(&mut self, node: NodeId, time: ProtocolTime, event: &Event) {
         let batch_index = self.find_node_batch(node, time);
         let (config, scale, batch) = (&*self.config, self.scale, &mut self.batches[batch_index]);
-        let get_bin = |slot: Slot, time: Nanos| scale.get_bin(time.saturating_sub(config.get_slot_start(slot)));
+        let get_bin = |slot, time: ProtocolTime| scale.get_bin(config.get_slot_offset(slot, time));
         let create_arrival = |slot, received_at| Arrival {
             validator: node,
-            bin: get_bin(slot, received_at),
+            bin: scale.get_bin(config.get_slot_offset(slot, received_at)),
             report_bin: get_bin(slot, time),
             received_at,
             reported_at: Some(time),
@@ -178,14 +178,14 @@ impl EventCollector {
     }
 
     /// Records [`Measurement::Traffic`], and attributes it to `node`.
-    pub fn record_traffic(&mut self, node: NodeId, time: Nanos, byte_count: u64, message_count: u64) {
+    pub fn record_traffic(&mut self, node: NodeId, time: ProtocolTime, byte_count: u64, message_count: u64) {
         let batch_index = self.find_batch(self.config.get_slot_at(time));
         self.batches[batch_index].node_traffic.push((node, byte_count, message_count));
         self.record_measurement(time, Measurement::Traffic { byte_count, message_count });
     }
 
     /// Records a measurement made at the true time `time`.
-    pub fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
+    pub fn record_measurement(&mut self, time: ProtocolTime, measurement: Measurement) {
         let batch_index = match measurement {
             Measurement::NodeDown(node)
             | Measurement::DiskLost(node)
@@ -295,7 +295,7 @@ impl EventCollector {
     }
 
     #[inline]
-    fn find_node_batch(&mut self, node: NodeId, time: Nanos) -> usize {
+    fn find_node_batch(&mut self, node: NodeId, time: ProtocolTime) -> usize {
         let latest_slot = &mut self.latest_slots[node.as_usize()];
         if time >= self.config.get_slot_start(*latest_slot + 1) {
             *latest_slot = self.config.get_slot_at(time);

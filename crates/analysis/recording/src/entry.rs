@@ -9,7 +9,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PayloadId, Slot};
+use slotsim_types::{Aggregate, Bitmap, Block, BlockRef, Digest, Nanos, NodeId, PayloadId, ProtocolTime, Slot};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Earlier files stay readable because no struct of an entry changes: new data is a new last variant of an enum.
@@ -93,7 +93,7 @@ pub enum Entry {
 /// An unplanned failure that has cost only wall time.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ReplayedFailure {
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub kind: FailureKind,
     pub host: Option<u32>,
     pub nodes: Bitmap,

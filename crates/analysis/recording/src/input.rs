@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
-use slotsim_types::{Nanos, NodeId, PayloadId, Slot};
+use slotsim_types::{Nanos, NodeId, PayloadId, ProtocolTime, Slot};
 use std::collections::BTreeMap;
 
 /// Something that the engine measured or did. It counts toward the slot that contains its time.
@@ -20,7 +20,7 @@ pub enum Measurement {
     /// The CPU time that a prover used for the block of `slot`.
     ProverCpu { slot: Slot, cpu_time: Nanos },
     /// A client's request to `node` for the proven payload of `slot` ended. No event log holds this variant.
-    Retrieval { node: NodeId, slot: Slot, result: RetrievalResult, requested_at: Nanos },
+    Retrieval { node: NodeId, slot: Slot, result: RetrievalResult, requested_at: ProtocolTime },
     /// The node stopped: it crashed, was killed or failed a write. Its next `Event::Started` ends the outage.
     NodeDown(NodeId),
     /// The node's disk lost durable data (`empty`, `stale` or `corrupt`). It must precede the next `Event::Started`.

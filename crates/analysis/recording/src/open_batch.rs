@@ -9,7 +9,8 @@ use crate::{
 };
 use slotsim_state::Saveable;
 use slotsim_types::{
-    BidBasis, Bitmap, BlockRef, Config, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, Slot,
+    BidBasis, Bitmap, BlockRef, Config, Digest, Event, FrozenView, Nanos, NodeId, Outcome, PayloadId, ProtocolTime,
+    Slot,
 };
 use std::collections::{BTreeMap, HashMap};
 
@@ -34,7 +35,7 @@ pub struct OpenBatch {
     samples: Vec<((Slot, SampleKind), Vec<u16>)>,
     pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
     /// The true time of each vote, by its slot.
-    vote_times: Vec<(Slot, Vec<(Nanos, NodeId)>)>,
+    vote_times: Vec<(Slot, Vec<(ProtocolTime, NodeId)>)>,
     /// A node, with the bytes and the messages that it sent.
     pub node_traffic: Vec<(NodeId, u64, u64)>,
     pub commitments: BTreeMap<BlockRef, Digest>,
@@ -44,35 +45,35 @@ pub struct OpenBatch {
     pub milestones: Vec<Milestone>,
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
     /// The asked node, the payload's slot, and the times of the request and of its failure.
-    pub failed_retrievals: Vec<(NodeId, Slot, Nanos, Nanos)>,
+    pub failed_retrievals: Vec<(NodeId, Slot, ProtocolTime, ProtocolTime)>,
     /// The holders of a shard, by the payload's slot and the time of a failed retrieval.
-    pub holders_at_failure: BTreeMap<(Slot, Nanos), Bitmap>,
+    pub holders_at_failure: BTreeMap<(Slot, ProtocolTime), Bitmap>,
     /// By the payload's slot, the validators that repaired their shard.
     pub repairs: BTreeMap<Slot, Bitmap>,
-    pub last_repair_times: BTreeMap<NodeId, Nanos>,
-    pub disk_loss_times: Vec<Nanos>,
+    pub last_repair_times: BTreeMap<NodeId, ProtocolTime>,
+    pub disk_loss_times: Vec<ProtocolTime>,
     pub timely_views: Vec<(NodeId, FrozenView)>,
     /// By the block's slot, the validators that froze a view without its payload.
     pub viewers_without_payload: BTreeMap<Slot, Bitmap>,
     /// The true time of each such view.
-    pub view_times_without_payload: Vec<((Slot, NodeId), Nanos)>,
+    pub view_times_without_payload: Vec<((Slot, NodeId), ProtocolTime)>,
     pub full_queue_nodes: Bitmap,
     pub failures: Vec<FailureReport>,
     /// When a node first reported the record of each slot.
-    first_save_times: BTreeMap<Slot, Nanos>,
+    first_save_times: BTreeMap<Slot, ProtocolTime>,
     /// See [`crate::ShardWrites::writers`].
     pub shard_writers: BTreeMap<PayloadId, Bitmap>,
     /// By its `saved_slot`, the validators that recorded [`crate::Measurement::CustodyComplete`].
     pub complete_validators: BTreeMap<Slot, Bitmap>,
     pub proof_delays: Vec<Nanos>,
     pub timer_delays: Vec<Nanos>,
-    pub traced: Vec<(Nanos, NodeId, Event)>,
+    pub traced: Vec<(ProtocolTime, NodeId, Event)>,
 }
 
 /// The arrivals and votes that are samples of a sealed batch.
 pub struct UnroundedSamples {
     pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
-    vote_times: Vec<(Slot, Vec<(Nanos, NodeId)>)>,
+    vote_times: Vec<(Slot, Vec<(ProtocolTime, NodeId)>)>,
 }
 
 impl UnroundedSamples {
@@ -118,7 +119,7 @@ impl OpenBatch {
     }
 
     #[inline]
-    pub fn add_vote_time(&mut self, slot: Slot, time: Nanos, validator: NodeId) {
+    pub fn add_vote_time(&mut self, slot: Slot, time: ProtocolTime, validator: NodeId) {
         get_or_insert(&mut self.vote_times, slot).push((time, validator));
     }
 
@@ -128,7 +129,7 @@ impl OpenBatch {
     }
 
     #[inline]
-    pub fn add_save_time(&mut self, slot: Slot, time: Nanos) {
+    pub fn add_save_time(&mut self, slot: Slot, time: ProtocolTime) {
         self.first_save_times.entry(slot).and_modify(|first_time| *first_time = time.min(*first_time)).or_insert(time);
     }
 
@@ -140,7 +141,7 @@ impl OpenBatch {
     }
 
     /// Returns the highest slot that a node reported as saved during this batch and before `time`.
-    pub fn find_saved_slot(&self, time: Nanos) -> Slot {
+    pub fn find_saved_slot(&self, time: ProtocolTime) -> Slot {
         self.first_save_times.iter().rfind(|&(_, &saved_at)| saved_at < time).map_or(Slot::GENESIS, |(&slot, _)| slot)
     }
 

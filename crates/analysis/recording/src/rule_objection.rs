@@ -50,7 +50,7 @@ mod tests {
         views::Arrivals,
         voting::{Ballot, VotingRule},
     };
-    use slotsim_types::{MILLISECOND, Nanos, View};
+    use slotsim_types::{MILLISECOND, Nanos, NodeTime, View};
 
     /// It needs the block within 200 ms, the payload within 400 ms and the proof within 600 ms.
     struct ThreeDeadlines;
@@ -62,7 +62,9 @@ mod tests {
 
         fn is_timely(&self, _: &Config, arrivals: Arrivals) -> bool {
             let times = [(Some(arrivals.block), 200), (arrivals.payload, 400), (arrivals.proof, 600)];
-            times.iter().all(|(time, deadline_ms)| time.is_some_and(|time| time <= deadline_ms * MILLISECOND))
+            times.iter().all(|(time, deadline_ms)| {
+                time.is_some_and(|time| time <= NodeTime::from_nanos(deadline_ms * MILLISECOND))
+            })
         }
     }
 
@@ -77,7 +79,8 @@ mod tests {
             ([100, 300, 1000], None),
             ([100, 500, 1000], Some((true, false))),
         ] {
-            let [block_received_at, payload_time, proof_time] = times_ms.map(|time: Nanos| time * MILLISECOND);
+            let [block_received_at, payload_time, proof_time] =
+                times_ms.map(|time: Nanos| NodeTime::from_nanos(time * MILLISECOND));
             let view = FrozenView {
                 block: BlockRef::default(),
                 view: View::Late,

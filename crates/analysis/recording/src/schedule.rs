@@ -7,7 +7,7 @@ use crate::{
 use slotsim_link::{NetworkEffect, NetworkRule};
 use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario, SharedFaultSchedule};
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, Slot};
+use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, ProtocolTime, Slot};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -29,14 +29,14 @@ pub fn is_disrupted(schedule: &FaultSchedule, slot: Slot) -> bool {
 /// Upper bounds on the pending fsyncs of one disk under `slow-disk`.
 #[derive(Default, Saveable)]
 struct SlowFsyncs {
-    end_time: Nanos,
+    end_time: ProtocolTime,
     max_delay: Nanos,
 }
 
 impl SlowFsyncs {
     /// Adds the flushes that are requested during `times`, each of which `slow-disk` extends by `delay`. A flush keeps that
     /// delay while it waits for the running fsync, and at most one waits (`FlushTimer`).
-    fn add_requests(&mut self, times: Range<Nanos>, delay: Nanos) {
+    fn add_requests(&mut self, times: Range<ProtocolTime>, delay: Nanos) {
         if self.end_time < times.start {
             self.max_delay = 0;
         }
@@ -60,8 +60,8 @@ pub struct ScheduleReader {
     pub clocks: ClockHistory,
     /// [`Self::describe_faults`] appends to it, and the caller empties it.
     pub offset_changes: OffsetChanges,
-    /// When the latest pause of each node ended; `Nanos::MAX` during a pause.
-    pause_ends: BTreeMap<NodeId, Nanos>,
+    /// When the latest pause of each node ended; `ProtocolTime::MAX` during a pause.
+    pause_ends: BTreeMap<NodeId, ProtocolTime>,
     crashed_nodes: BTreeSet<NodeId>,
     full_disk_nodes: BTreeSet<NodeId>,
     slow_fsyncs: BTreeMap<NodeId, SlowFsyncs>,
@@ -119,7 +119,7 @@ impl ScheduleReader {
                         faults.clock_offset.insert(timed.node);
                     }
                 }
-                NodeAction::Pause => _ = self.pause_ends.insert(timed.node, Nanos::MAX),
+                NodeAction::Pause => _ = self.pause_ends.insert(timed.node, ProtocolTime::MAX),
                 NodeAction::Resume | NodeAction::Crash => {
                     self.pause_ends.entry(timed.node).and_modify(|end| *end = timed.time.min(*end));
                     self.crashed_nodes.extend((timed.action == NodeAction::Crash).then_some(timed.node));
@@ -200,7 +200,7 @@ impl ScheduleReader {
         let [start, end] = [slot, slot + 1].map(|slot| config.get_slot_start(slot));
         let times = Vec::from_iter(schedule.iter_change_times(start..end).chain([end]));
         for node in (0..config.get_node_count() as u32).map(NodeId) {
-            let mut end_time = 0;
+            let mut end_time = ProtocolTime::ZERO;
             for range in times.windows(2) {
                 let delay = schedule.get_local_faults(node, range[0]).disk_delay;
                 if delay > 0 {
@@ -216,13 +216,13 @@ impl ScheduleReader {
         end_slots
     }
 
-    fn was_paused_since(&self, node: NodeId, time: Nanos) -> bool {
+    fn was_paused_since(&self, node: NodeId, time: ProtocolTime) -> bool {
         self.pause_ends.get(&node).is_some_and(|&end| end > time)
     }
 
     /// Returns, for each validator, the lowest probability during `times` that the injected faults let it answer a
     /// request of `node`. An answer that they delay by more than half a slot counts as none.
-    pub fn list_answer_probabilities(&self, node: NodeId, times: Range<Nanos>) -> Vec<f64> {
+    pub fn list_answer_probabilities(&self, node: NodeId, times: Range<ProtocolTime>) -> Vec<f64> {
         let schedule = self.faults.load();
         let rule_sets: Vec<_> =
             schedule.iter_change_times(times.clone()).map(|time| schedule.list_network_rules(time..time + 1)).collect();

@@ -102,9 +102,10 @@ impl NodeTable {
             let Some(kind_index) = ARRIVAL_KINDS.iter().position(|&kind| kind == key.kind) else { continue };
             for arrival in arrivals {
                 // `OpenBatch::correct_late_arrivals` changes only the bin.
-                let get_offset = |time: Nanos| time.saturating_sub(self.options.config.get_slot_start(key.slot));
-                let is_corrected = arrival.bin != scale.get_bin(get_offset(arrival.received_at));
-                let time = get_offset(arrival.reported_at.filter(|_| is_corrected).unwrap_or(arrival.received_at));
+                let config = &self.options.config;
+                let offset = config.get_slot_offset(key.slot, arrival.received_at);
+                let reported_at = arrival.reported_at.filter(|_| arrival.bin != scale.get_bin(offset));
+                let time = reported_at.map_or(offset, |time| config.get_slot_offset(key.slot, time));
                 let sum = &mut self.arrival_times[arrival.validator.as_usize()][kind_index];
                 *sum = TimeSum { total: sum.total + i128::from(time), count: sum.count + 1 };
             }

@@ -21,7 +21,7 @@ use slotsim_metrics::{Analysis, Findings, Progress, SlotRow, Summary};
 use slotsim_recording::{EngineReport, Entry, EventCollector, ScheduleReader};
 use slotsim_scenario::ScenarioWorkload;
 use slotsim_state::ChunkedVec;
-use slotsim_types::{Nanos, Slot};
+use slotsim_types::{ProtocolTime, Slot};
 use std::time::{Duration, Instant};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
@@ -129,10 +129,10 @@ impl Recorder {
         self.pending = EventCollector::new(self.options.config.clone(), None, self.pending.get_first_open_slot());
     }
 
-    /// Returns the time before which every input has been checked; `Nanos::MIN` until slot 0 has been.
-    pub fn get_watermark(&self) -> Nanos {
+    /// Returns the time before which every input has been checked; `ProtocolTime::MIN` until slot 0 has been.
+    pub fn get_watermark(&self) -> ProtocolTime {
         match self.pending.get_first_open_slot() {
-            Slot::GENESIS => Nanos::MIN,
+            Slot::GENESIS => ProtocolTime::MIN,
             slot => self.options.config.get_slot_start(slot),
         }
     }
@@ -165,7 +165,7 @@ impl Recorder {
     pub fn advance<'a>(
         &mut self,
         collectors: impl IntoIterator<Item = &'a mut EventCollector>,
-        watermark: Nanos,
+        watermark: ProtocolTime,
         audit: &mut dyn Audit,
     ) -> Result<()> {
         self.open_files()?;

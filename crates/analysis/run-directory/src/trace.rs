@@ -4,8 +4,8 @@ use crate::arrival_trace::{ARRIVALS_CSV_FILE, ArrivalWriter};
 use crate::error::{Result, WithPath};
 use serde_json::{Value, json};
 use slotsim_files::RetryingWriter;
-use slotsim_recording::to_milliseconds;
-use slotsim_types::{BlockRef, Event, MessageSummary, Nanos, NodeId, Statement, StatementKind};
+use slotsim_types::Time;
+use slotsim_types::{BlockRef, Event, MessageSummary, NodeId, ProtocolTime, Statement, StatementKind};
 use std::{
     fs::File,
     io::{BufRead, BufReader, BufWriter, Write},
@@ -32,7 +32,7 @@ impl TraceWriter {
     }
 
     /// Removes an incomplete line, and the events from `watermark` on, which a resumed run supplies again.
-    pub fn truncate_events(&mut self, watermark: Nanos) -> Result<()> {
+    pub fn truncate_events(&mut self, watermark: ProtocolTime) -> Result<()> {
         #[derive(serde::Deserialize)]
         struct Line {
             /// `None` in the `truncated` line.
@@ -52,7 +52,7 @@ impl TraceWriter {
     }
 
     /// Writes the events of one slot in order of time, then node.
-    pub fn write_events(&mut self, mut events: Vec<(Nanos, NodeId, Event)>) -> Result<()> {
+    pub fn write_events(&mut self, mut events: Vec<(ProtocolTime, NodeId, Event)>) -> Result<()> {
         events.sort_by_key(|&(time, node, _)| (time, node));
         for (time, node, event) in events {
             if self.remaining_bytes == 0 {
@@ -71,6 +71,10 @@ impl TraceWriter {
         }
         self.file.flush().with_path(&self.path)
     }
+}
+
+fn to_milliseconds<B>(time: Time<B>) -> f64 {
+    slotsim_recording::to_milliseconds(time.as_nanos())
 }
 
 fn describe_block(block: BlockRef) -> Value {
@@ -176,7 +180,9 @@ mod tests {
         let path = directory.path().join("trace.jsonl");
         let mut writer = TraceWriter { remaining_bytes: 100, ..TraceWriter::open(&path).unwrap() };
         for _ in 0..2 {
-            writer.write_events(vec![(0, NodeId(0), Event::Recovered { first_slot: Slot(1) }); 50]).unwrap();
+            writer
+                .write_events(vec![(ProtocolTime::ZERO, NodeId(0), Event::Recovered { first_slot: Slot(1) }); 50])
+                .unwrap();
         }
         let text = std::fs::read_to_string(path).unwrap();
         assert_eq!(text.lines().map(|line| line.contains("truncated")).collect::<Vec<_>>(), [false, false, true]);

@@ -1,7 +1,7 @@
 //! The real-world time that the model charges for [`Work`] and for the disk.
 
 use slotsim_state::Saveable;
-use slotsim_types::{BackgroundJob, Config, MICROSECOND, Nanos, Work};
+use slotsim_types::{BackgroundJob, Config, MICROSECOND, Nanos, ProtocolTime, Work};
 
 /// A typical fsync of a small append on an SSD.
 pub const FSYNC_DURATION: Nanos = 2000 * MICROSECOND;
@@ -16,20 +16,20 @@ pub fn scale_duration(duration: Nanos, factor: f64) -> Nanos {
 /// The modelled fsyncs of one disk: one runs at a time, and one call serves all flushes that wait when it starts.
 #[derive(Clone, Copy, Debug, Saveable)]
 pub struct FlushTimer {
-    start: Nanos,
-    finish: Nanos,
+    start: ProtocolTime,
+    finish: ProtocolTime,
 }
 
 impl Default for FlushTimer {
     fn default() -> FlushTimer {
-        FlushTimer { start: Nanos::MIN, finish: Nanos::MIN }
+        FlushTimer { start: ProtocolTime::MIN, finish: ProtocolTime::MIN }
     }
 }
 
 impl FlushTimer {
     /// Returns when a flush that is requested at `now` completes.
     #[inline]
-    pub fn start_flush(&mut self, now: Nanos, fsync_duration: Nanos) -> Nanos {
+    pub fn start_flush(&mut self, now: ProtocolTime, fsync_duration: Nanos) -> ProtocolTime {
         if now > self.start {
             self.start = now.max(self.finish);
             self.finish = self.start + fsync_duration;

@@ -14,7 +14,7 @@ use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_node::Genesis;
 use slotsim_rebuild::{HostFiles, Rebuilder, check_shard_counts, mark_unrebuilt};
 use slotsim_store::{ArchiveFiles, Reader};
-use slotsim_types::{NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 fn read_cpu_time() -> Result<Duration> {
     Ok(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?.into())
@@ -49,7 +49,7 @@ fn main() -> Result<()> {
     let rebuilder = Rebuilder::start(files, backend.clone())?;
     let lost_nodes = Vec::from_iter(iter_nodes(&config).step_by(node_step));
     measure_step("read the catalog", || rebuilder.restart_from_stores(hosts.clone(), &lost_nodes))?;
-    let catalog = measure_step("save the catalog", || Ok(rebuilder.save_catalog(0)?))?;
+    let catalog = measure_step("save the catalog", || Ok(rebuilder.save_catalog(ProtocolTime::ZERO)?))?;
     let slots = catalog.list_held_slots(&config, &lost_nodes.iter().copied().collect())?;
 
     has_moved.store(true, Ordering::SeqCst);

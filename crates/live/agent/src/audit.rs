@@ -18,7 +18,7 @@ use slotsim_control::layout::{Durability, Layout, iter_nodes, read_number, write
 use slotsim_rebuild::{RebuildClient, is_unrebuilt};
 use slotsim_results::{Audit, DiskTime, find_chain_end};
 use slotsim_store::{Reader, StoreError};
-use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
 
 use self::node_failure::NodeFailureDetector;
 
@@ -306,7 +306,7 @@ pub struct StoreAudit {
     config: Arc<Config>,
     pub stores: Arc<dyn Stores>,
     /// The reading of the run's clock when the check of the open slot began; `None` if the clock is not running.
-    pub clock_time: Option<Nanos>,
+    pub clock_time: Option<ProtocolTime>,
     /// Increases with each read and each checked slot, which tells a slow check from one that hangs.
     pub step_count: Arc<AtomicU64>,
     /// The payload of the latest call of `get_shard_holders`, its holders, and the shards that were read ahead.
@@ -456,7 +456,7 @@ mod tests {
             wall_time_lost: 0,
         };
         let mut log = EventLogWriter::open(&arguments.event_log).unwrap();
-        log.append_entry(&LogEntry { time: 0, item: LogItem::Measurement(failure) });
+        log.append_entry(&LogEntry { time: ProtocolTime::ZERO, item: LogItem::Measurement(failure) });
         log.write_frames().unwrap();
 
         let mut audit = StoreAudit::new(&config, Arc::new(LocalStores::open(&config, |_| &layout)));

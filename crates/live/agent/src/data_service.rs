@@ -17,7 +17,7 @@ use slotsim_control::plan::Plan;
 use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
 use slotsim_supervisor::{GenerationId, Input, ProcessId};
-use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
+use slotsim_types::{Config, MILLISECOND, Nanos, ProtocolTime, SECOND};
 
 use crate::audit::{LocalStores, Stores};
 use crate::host_part::HostPart;
@@ -186,7 +186,12 @@ impl DataService {
         Ok(Ok((self.cluster.list_joined_hosts(), self.plan.lock().membership.lost_hosts.keys().copied().collect())))
     }
 
-    fn serve_events(&self, coordinator_id: ProcessId, from: EventCursor, checker_limit: Nanos) -> Result<EventBatch> {
+    fn serve_events(
+        &self,
+        coordinator_id: ProcessId,
+        from: EventCursor,
+        checker_limit: ProtocolTime,
+    ) -> Result<EventBatch> {
         if self.plan.lock().accepts_coordinator(coordinator_id) {
             *self.events_requested_at.lock() = Instant::now();
             if self.is_admitted() {
@@ -248,7 +253,7 @@ impl DataService {
     }
 
     /// Lets the protocol clock run to `checker_limit`, and waits for the end of the slot that contains `time`.
-    fn wait_for_slot_end(&self, time: Nanos, checker_limit: Nanos) {
+    fn wait_for_slot_end(&self, time: ProtocolTime, checker_limit: ProtocolTime) {
         let Some(table) = self.plan.lock().clock_table.clone() else { return };
         let (slot_end, started_at) = (self.config.get_slot_start(self.config.get_slot_at(time) + 1), Instant::now());
         table.set_checker_limit(checker_limit);
@@ -282,7 +287,7 @@ impl DataService {
         let report = Json(self.report.lock().clone());
         let mut tail = LogTail::open(&self.layout, &self.config, new_nodes, cursor.time, plan.get_replay_start())?;
         let time = plan.get_time();
-        let now = time.map_or(Nanos::MIN, |time| match &plan.clock_table {
+        let now = time.map_or(ProtocolTime::MIN, |time| match &plan.clock_table {
             // The clock has stopped with the nodes, whose logs are complete.
             Some(_) if report.0.state.phase == HostPhase::Stopped && plan.has_ended(&self.config, &self.scenario) => {
                 cursor.time.max(time) + SECOND
@@ -290,7 +295,7 @@ impl DataService {
             Some(table) => table.get_durable_watermark(),
             None => time - LOG_WRITE_DELAY,
         });
-        let end_time = now.min(cursor.time.max(0).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
+        let end_time = now.min(cursor.time.max(ProtocolTime::ZERO).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
         let mut entries = Vec::new();
         reader.iter_mut().map(|reader| &mut reader.tail).chain([&mut tail]).try_for_each(|tail| {
             tail.replayable_after = plan.get_earliest_replay_time().filter(|_| generation == plan.generation);

@@ -10,7 +10,7 @@ use slotsim_node::NodePart;
 use slotsim_rebuild::SavedCatalog;
 use slotsim_state::{Environment, Saveable};
 use slotsim_store::discard_undo_data;
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Config, NodeId, ProtocolTime};
 use slotsim_virtual::GuideState;
 
 /// Saving it stores the values that are equal in several nodes once.
@@ -35,7 +35,7 @@ impl HostPart {
 pub fn remove_checkpoints(layout: &Layout, config: &Config, host_index: usize, nodes: &[NodeId]) {
     _ = std::fs::remove_dir_all(layout.get_host_directory(host_index).join(CHECKPOINT_DIRECTORY));
     _ = std::fs::remove_dir_all(layout.get_moved_nodes_directory());
-    nodes
-        .par_iter()
-        .for_each(|&node| _ = discard_undo_data(&layout.get_node_arguments(config, node).data_directory, Nanos::MAX));
+    nodes.par_iter().for_each(|&node| {
+        _ = discard_undo_data(&layout.get_node_arguments(config, node).data_directory, ProtocolTime::MAX)
+    });
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use slotsim_channel::Mesh;
 use slotsim_clock::get_boot_time;
 use slotsim_control::plan::Plan;
-use slotsim_types::{Config, Nanos, SECOND};
+use slotsim_types::{BootTime, Config, Nanos, SECOND};
 
 /// Below the 3 s after which the mesh reports a silent peer. It is independent of `failover_timeout`, because a `resume`
 /// can change that while a host is cut off.
@@ -52,18 +52,18 @@ fn combine_silences(
 
 /// Adds the stops of this process to the silences of the coordinator and the peers, because a failover does not wait for them.
 struct SilenceTracker {
-    polled_at: Nanos,
+    polled_at: BootTime,
     /// A message that was received before this `CLOCK_BOOTTIME` may have any age.
-    drained_at: Nanos,
-    last_received_at: [Nanos; 2],
+    drained_at: BootTime,
+    last_received_at: [BootTime; 2],
 }
 
 impl SilenceTracker {
-    fn new(now: Nanos) -> SilenceTracker {
-        SilenceTracker { polled_at: now, drained_at: Nanos::MIN, last_received_at: [now; 2] }
+    fn new(now: BootTime) -> SilenceTracker {
+        SilenceTracker { polled_at: now, drained_at: BootTime::MIN, last_received_at: [now; 2] }
     }
 
-    fn correct_silences(&mut self, now: Nanos, silences: [Duration; 2]) -> [Duration; 2] {
+    fn correct_silences(&mut self, now: BootTime, silences: [Duration; 2]) -> [Duration; 2] {
         if now - std::mem::replace(&mut self.polled_at, now) > MAX_RENEWAL_GAP {
             self.drained_at = now + BUFFER_DRAIN_TIME;
         }
@@ -121,11 +121,13 @@ mod tests {
     #[test]
     fn continued_host_renews_its_lease_only_with_messages_that_follow_the_stop() {
         for (stop_seconds, expected) in [(60, [0, 0, 2500]), (2, [500, 0, 2500])] {
-            let mut tracker = SilenceTracker::new(0);
+            let mut tracker = SilenceTracker::new(BootTime::ZERO);
             // Buffered messages arrive when the process continues, and new ones 2 s later.
             let lease_milliseconds = [(0, 0), (1, 1), (2, 0)].map(|(second, silent_seconds)| {
-                let [coordinator_silence, peer_silence] = tracker
-                    .correct_silences((stop_seconds + second) * SECOND, [Duration::from_secs(silent_seconds); 2]);
+                let [coordinator_silence, peer_silence] = tracker.correct_silences(
+                    BootTime::from_nanos((stop_seconds + second) * SECOND),
+                    [Duration::from_secs(silent_seconds); 2],
+                );
                 compute_lease(coordinator_silence, peer_silence).as_millis()
             });
             assert_eq!(lease_milliseconds, expected);

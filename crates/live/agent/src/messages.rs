@@ -15,7 +15,7 @@ use slotsim_node::LogEntry;
 use slotsim_preflight::DiskRequirement;
 use slotsim_rebuild::HostRequest;
 use slotsim_supervisor::{JoinedHost, ProcessId};
-use slotsim_types::{Bitmap, Digest, Nanos, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, Digest, MonotonicTime, NodeId, PayloadId, ProtocolTime, Slot};
 
 use crate::audit::ShardSearch;
 
@@ -32,7 +32,7 @@ pub enum Request {
     Events {
         coordinator_id: ProcessId,
         from: EventCursor,
-        checker_limit: Nanos,
+        checker_limit: ProtocolTime,
     },
     /// Returns an `Option<ChainSegment>`.
     Chain {
@@ -123,8 +123,8 @@ pub struct HostStatus {
     pub was_run_complete: bool,
     pub host_addresses: Vec<SocketAddr>,
     /// The start of slot 0 and the time of this response, both on the host's clock.
-    pub genesis_monotonic_time: Option<Nanos>,
-    pub monotonic_time: Nanos,
+    pub genesis_monotonic_time: Option<MonotonicTime>,
+    pub monotonic_time: MonotonicTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -133,7 +133,7 @@ pub struct EventCursor {
     pub reader_id: [u8; 8],
     pub batch_index: u64,
     /// The reader has the entries before this time.
-    pub time: Nanos,
+    pub time: ProtocolTime,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -141,10 +141,10 @@ pub struct EventBatch {
     pub report: Json<HostReport>,
     pub entries: Vec<(NodeId, LogEntry)>,
     /// The time of the next request's cursor.
-    pub end_time: Nanos,
+    pub end_time: ProtocolTime,
     pub has_later_entries: bool,
     /// The reading of the host's clock.
-    pub time: Option<Nanos>,
+    pub time: Option<ProtocolTime>,
 }
 
 /// What a host last reported.
@@ -184,7 +184,7 @@ pub struct UnstampedStore {
     pub node: NodeId,
     pub lock_slot: Slot,
     pub saved_slot: Slot,
-    pub voted_at: Nanos,
+    pub voted_at: ProtocolTime,
     pub has_recorded_loss: bool,
     /// The slot and the id of its last block up to [`slotsim_control::plan::Plan::last_row_slot`].
     pub block: Option<(Slot, Digest)>,
@@ -195,5 +195,5 @@ pub struct UnstampedStore {
 pub struct UnstampedData {
     pub stores: Vec<UnstampedStore>,
     /// The last time at which the host can have run.
-    pub end_time: Nanos,
+    pub end_time: ProtocolTime,
 }

@@ -9,7 +9,7 @@ use slotsim_channel::Client;
 use slotsim_checkpoint::{EncodedPart, Hash, Identity, Owner, PartId, PartSource, PartStore, PartTarget, copy_part};
 use slotsim_results::get_build_id;
 use slotsim_supervisor::{CheckpointId, GenerationId, Input, Party};
-use slotsim_types::{Config, Digest};
+use slotsim_types::{Config, Digest, ProtocolTime};
 
 use crate::messages::{PartRequest, Request};
 
@@ -23,11 +23,15 @@ pub fn create_part_id(checkpoint: CheckpointId, owner: Party) -> PartId {
         Party::Host(index) => Owner::Host(index),
         Party::Coordinator => Owner::Coordinator,
     };
-    PartId { generation: (checkpoint.generation.number, checkpoint.generation.id), time: checkpoint.time, owner }
+    PartId {
+        generation: (checkpoint.generation.number, checkpoint.generation.id),
+        time: checkpoint.time.as_nanos(),
+        owner,
+    }
 }
 
 pub fn get_checkpoint_id(PartId { generation: (number, id), time, .. }: PartId) -> CheckpointId {
-    CheckpointId { generation: GenerationId { number, id }, time }
+    CheckpointId { generation: GenerationId { number, id }, time: ProtocolTime::from_nanos(time) }
 }
 
 /// Returns once `part` is durable on the host of `client`.

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use slotsim_control::layout::Layout;
 use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::Measurement;
-use slotsim_types::{Config, Event, Nanos, NodeId, Slot};
+use slotsim_types::{Config, Event, NodeId, ProtocolTime, Slot};
 
 use crate::audit::{MIN_TASK_NODE_COUNT, READ_RETRIES, check_directory};
 use crate::event_sink::EventSink;
@@ -20,7 +20,7 @@ struct NodeLog {
     reader: EventLogReader,
     pending: VecDeque<LogEntry>,
     /// The time of the last entry that was read.
-    end_time: Nanos,
+    end_time: ProtocolTime,
     /// The entries that were read end with an outage of the node, so it writes none before its next start.
     is_down: bool,
 }
@@ -30,7 +30,7 @@ impl NodeLog {
     ///
     /// If the node has restarted at a time that the checker had passed, the checker has not seen that start. If the log was
     /// erased or cut short while no coordinator read it, the checker has not been told that later entries are missing.
-    fn skip_until(&mut self, watermark: Nanos, config: &Config) -> Result<()> {
+    fn skip_until(&mut self, watermark: ProtocolTime, config: &Config) -> Result<()> {
         // Every node logs its first start before slot 1.
         let (mut start_time, mut is_unobserved) = (None, watermark >= config.get_slot_start(Slot(1)));
         let result = self.consume_until(watermark, |entry| match entry.item {
@@ -56,7 +56,7 @@ impl NodeLog {
     /// Passes each unread entry to `consume_entry`, up to the first whose time is `watermark` or later.
     fn consume_until(
         &mut self,
-        watermark: Nanos,
+        watermark: ProtocolTime,
         mut consume_entry: impl FnMut(LogEntry),
     ) -> Result<(), EventLogError> {
         loop {
@@ -109,20 +109,20 @@ pub fn is_log_damaged(error: &anyhow::Error) -> bool {
 /// Where the checker gets the nodes' events.
 pub trait EventSource {
     /// Returns whether the entries before `time`, which has passed, can be fed without waiting for a host.
-    fn has_entries_until(&mut self, time: Nanos) -> bool;
+    fn has_entries_until(&mut self, time: ProtocolTime) -> bool;
 
     /// Records every entry before `watermark`. Returns whether any log holds a later entry.
-    fn feed_until(&mut self, watermark: Nanos, sink: &mut EventSink) -> Result<bool>;
+    fn feed_until(&mut self, watermark: ProtocolTime, sink: &mut EventSink) -> Result<bool>;
 
     /// Discards what was read ahead, and continues at `start_time`. A replay has replaced the ends of the logs.
-    fn reopen_logs(&mut self, start_time: Nanos) -> Result<()>;
+    fn reopen_logs(&mut self, start_time: ProtocolTime) -> Result<()>;
 }
 
 /// A read position in the event logs of some nodes.
 pub struct LogTail {
     logs: Vec<NodeLog>,
     /// A gap after an entry that is later than this is an error and no recorded loss, because a replay can fill it.
-    pub replayable_after: Option<Nanos>,
+    pub replayable_after: Option<ProtocolTime>,
 }
 
 impl LogTail {
@@ -132,8 +132,8 @@ impl LogTail {
         layout: &Layout,
         config: &Config,
         nodes: impl Iterator<Item = NodeId>,
-        watermark: Nanos,
-        replay_start: Option<Nanos>,
+        watermark: ProtocolTime,
+        replay_start: Option<ProtocolTime>,
     ) -> Result<LogTail> {
         check_directory(layout.get_root())?;
         let open_log = |node| -> Result<NodeLog> {
@@ -141,7 +141,8 @@ impl LogTail {
             let is_complete = replay_start.is_some_and(|time| time <= watermark);
             let reader =
                 if is_complete { EventLogReader::open_near(path, watermark) } else { EventLogReader::new(path) };
-            let mut log = NodeLog { node, reader, pending: VecDeque::new(), end_time: 0, is_down: false };
+            let mut log =
+                NodeLog { node, reader, pending: VecDeque::new(), end_time: ProtocolTime::ZERO, is_down: false };
             if is_complete {
                 log.consume_until(watermark, drop)?;
             } else {
@@ -163,13 +164,17 @@ impl LogTail {
 
     /// Passes every entry before `watermark` to `consume_entry`, or none if it fails. Returns whether any log holds a
     /// later entry.
-    pub fn consume_until(&mut self, watermark: Nanos, consume_entry: impl FnMut(NodeId, LogEntry)) -> Result<bool> {
+    pub fn consume_until(
+        &mut self,
+        watermark: ProtocolTime,
+        consume_entry: impl FnMut(NodeId, LogEntry),
+    ) -> Result<bool> {
         self.read_until(watermark)?;
         Ok(self.take_entries(watermark, consume_entry))
     }
 
     /// Reads the entries before `watermark` into memory.
-    pub fn read_until(&mut self, watermark: Nanos) -> Result<()> {
+    pub fn read_until(&mut self, watermark: ProtocolTime) -> Result<()> {
         self.logs.par_iter_mut().with_min_len(4 * MIN_TASK_NODE_COUNT).try_for_each(|log| {
             while log.pending.back().is_none_or(|entry| entry.time < watermark)
                 && log.read_entries(self.replayable_after.is_some_and(|time| log.end_time > time))?
@@ -179,7 +184,7 @@ impl LogTail {
     }
 
     /// Does what [`LogTail::consume_until`] does, with the entries in memory.
-    pub fn take_entries(&mut self, watermark: Nanos, mut consume_entry: impl FnMut(NodeId, LogEntry)) -> bool {
+    pub fn take_entries(&mut self, watermark: ProtocolTime, mut consume_entry: impl FnMut(NodeId, LogEntry)) -> bool {
         for log in &mut self.logs {
             while let Some(entry) = log.pending.pop_front_if(|entry| entry.time < watermark) {
                 consume_entry(log.node, entry)
@@ -196,13 +201,13 @@ mod tests {
     use super::*;
 
     const NODE: NodeId = NodeId(0);
-    const WATERMARK: Nanos = 100 * slotsim_types::SECOND;
+    const WATERMARK: ProtocolTime = ProtocolTime::from_nanos(100 * slotsim_types::SECOND);
 
-    fn create_start(time: Nanos) -> LogEntry {
+    fn create_start(time: ProtocolTime) -> LogEntry {
         LogEntry { time, item: LogItem::Event(Event::Started { saved_slot: Slot(0), is_restart: true }) }
     }
 
-    fn create_entry(time: Nanos, create_measurement: fn(NodeId) -> Measurement) -> LogEntry {
+    fn create_entry(time: ProtocolTime, create_measurement: fn(NodeId) -> Measurement) -> LogEntry {
         LogEntry { time, item: LogItem::Measurement(create_measurement(NODE)) }
     }
 
@@ -216,22 +221,29 @@ mod tests {
         log.write_frames().unwrap();
         let (mut tail, mut consumed) =
             (LogTail::open(&layout, &config, [NODE].into_iter(), WATERMARK, None).unwrap(), Vec::new());
-        tail.consume_until(Nanos::MAX, |_, entry| consumed.push(entry)).unwrap();
+        tail.consume_until(ProtocolTime::MAX, |_, entry| consumed.push(entry)).unwrap();
         consumed
     }
 
     #[test]
     fn last_start_before_the_watermark_is_not_skipped_silently() {
-        let expected = [create_entry(20, Measurement::SkippedStart), create_start(WATERMARK)];
-        assert_eq!(read_tail(&[10, 20, WATERMARK].map(create_start)), expected);
+        let expected = [create_entry(ProtocolTime::from_nanos(20), Measurement::SkippedStart), create_start(WATERMARK)];
+        assert_eq!(
+            read_tail(&[10, 20, WATERMARK.as_nanos()].map(ProtocolTime::from_nanos).map(create_start)),
+            expected
+        );
     }
 
     #[test]
     fn node_whose_log_was_erased_or_cut_short_is_unobserved_from_the_watermark() {
-        let (loss, restart) = (create_entry(WATERMARK, Measurement::NodeUnobserved), create_start(2 * WATERMARK));
+        let (loss, restart) =
+            (create_entry(WATERMARK, Measurement::NodeUnobserved), create_start(WATERMARK + WATERMARK.as_nanos()));
         assert_eq!(read_tail(std::slice::from_ref(&restart)), [loss.clone(), restart]);
-        let entries = [create_start(10), create_entry(20, Measurement::NodeUnobserved)];
-        assert_eq!(read_tail(&entries), [create_entry(10, Measurement::SkippedStart), loss]);
+        let entries = [
+            create_start(ProtocolTime::from_nanos(10)),
+            create_entry(ProtocolTime::from_nanos(20), Measurement::NodeUnobserved),
+        ];
+        assert_eq!(read_tail(&entries), [create_entry(ProtocolTime::from_nanos(10), Measurement::SkippedStart), loss]);
     }
 
     #[test]
@@ -248,21 +260,31 @@ mod tests {
                 log.append_entry(&entry);
                 log.write_frames().unwrap();
             };
-            append_entry(create_start(10));
-            append_entry(if is_down { create_entry(20, Measurement::NodeDown) } else { create_start(20) });
-            let mut tail = LogTail::open(&layout, &config, [NODE].into_iter(), 0, None).unwrap();
-            tail.consume_until(30, |_, _| {}).unwrap();
+            append_entry(create_start(ProtocolTime::from_nanos(10)));
+            append_entry(if is_down {
+                create_entry(ProtocolTime::from_nanos(20), Measurement::NodeDown)
+            } else {
+                create_start(ProtocolTime::from_nanos(20))
+            });
+            let mut tail = LogTail::open(&layout, &config, [NODE].into_iter(), ProtocolTime::ZERO, None).unwrap();
+            tail.consume_until(ProtocolTime::from_nanos(30), |_, _| {}).unwrap();
             std::fs::remove_file(&path).unwrap();
-            assert_eq!(tail.consume_until(40, |_, _| {}).is_ok(), is_down);
-            append_entry(create_start(40));
+            assert_eq!(tail.consume_until(ProtocolTime::from_nanos(40), |_, _| {}).is_ok(), is_down);
+            append_entry(create_start(ProtocolTime::from_nanos(40)));
             let mut entries = Vec::new();
-            tail.replayable_after = replayable_after;
-            let result = tail.consume_until(50, |_, entry| entries.push(entry));
+            tail.replayable_after = replayable_after.map(ProtocolTime::from_nanos);
+            let result = tail.consume_until(ProtocolTime::from_nanos(50), |_, entry| entries.push(entry));
             if replayable_after == Some(19) {
                 assert!(is_log_damaged(&result.unwrap_err()));
                 continue;
             }
-            assert_eq!(entries, [create_entry(20, Measurement::NodeUnobserved), create_start(40)]);
+            assert_eq!(
+                entries,
+                [
+                    create_entry(ProtocolTime::from_nanos(20), Measurement::NodeUnobserved),
+                    create_start(ProtocolTime::from_nanos(40))
+                ]
+            );
         }
     }
 }

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use slotsim_backend::PublicKeys;
 use slotsim_journal::{HostJournal, Ticket};
 use slotsim_store::{Reader, StoreError};
-use slotsim_types::{Backend, Bitmap, Config, Nanos, NodeId, Payload, PayloadId, Slot, Snapshot, Status, Transfer};
+use slotsim_types::{
+    Backend, Bitmap, Config, Nanos, NodeId, Payload, PayloadId, ProtocolTime, Slot, Snapshot, Status, Transfer,
+};
 use std::{
     convert::Infallible,
     net::SocketAddr,
@@ -32,7 +34,7 @@ pub struct GenerationStart {
     pub number: u64,
     pub id: u64,
     /// `None` if the generation continues its predecessor, whose nodes may have saved further slots meanwhile.
-    pub time: Option<Nanos>,
+    pub time: Option<ProtocolTime>,
 }
 
 /// The timeout of a download is this many slots or [`MIN_PAYLOAD_TIMEOUT`], whichever is longer.
@@ -62,15 +64,15 @@ pub struct ApiOptions {
     /// Called for the first `/v1/genesis` request, so that a node need not keep the encoded keys in memory.
     pub get_public_keys: Box<dyn Fn() -> PublicKeys + Send + Sync>,
     /// Returns the reading of the run's clock. It is called only after the node has published a status.
-    pub get_time: Box<dyn Fn() -> Nanos + Send + Sync>,
+    pub get_time: Box<dyn Fn() -> ProtocolTime + Send + Sync>,
     /// Returns how far the node's clock is ahead of the run's clock at the given reading of the latter.
-    pub get_clock_offset: Box<dyn Fn(Nanos) -> Nanos + Send + Sync>,
+    pub get_clock_offset: Box<dyn Fn(ProtocolTime) -> Nanos + Send + Sync>,
     /// Returns false if the run may have gone on without this node's host.
     pub is_time_current: Box<dyn Fn() -> bool + Send + Sync>,
     /// Returns true while the node's host rebuilds damage of the store, which the node itself does not see.
     pub has_pending_damage: Box<dyn Fn() -> bool + Send + Sync>,
     /// Returns the validators that the faults leave up and reachable at the given reading of the run's clock.
-    pub list_shard_sources: Box<dyn Fn(Nanos) -> Bitmap + Send + Sync>,
+    pub list_shard_sources: Box<dyn Fn(ProtocolTime) -> Bitmap + Send + Sync>,
     /// Returns the current address of each node's API, by node id.
     pub list_api_addresses: Box<dyn Fn() -> Arc<[SocketAddr]> + Send + Sync>,
     /// Blocks until the transfers are in the input log. If it returns false, they may or may not get there.
@@ -199,9 +201,9 @@ impl Shared {
     }
 
     /// Returns the run's time and the slot of the node's clock at that time. Both are 0 until the node has started.
-    pub fn read_clock(&self) -> (Nanos, Slot) {
+    pub fn read_clock(&self) -> (ProtocolTime, Slot) {
         if !self.get_progress().is_started {
-            return (0, Slot::GENESIS);
+            return (ProtocolTime::ZERO, Slot::GENESIS);
         }
         let time = (self.options.get_time)();
         (time, self.options.config.get_slot_at(time + (self.options.get_clock_offset)(time)))

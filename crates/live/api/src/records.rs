@@ -150,7 +150,7 @@ pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<Status
         ready: shared.is_ready(&progress.status),
         slot: current_slot.0,
         run_time_ms: (time >= shared.options.config.get_slot_start(Slot(1)) && (shared.options.is_time_current)())
-            .then_some((time / MILLISECOND) as u64),
+            .then_some((time.as_nanos() / MILLISECOND) as u64),
         saved_slot: progress.status.saved_slot.0,
         missing_shard_count: progress.status.missing_shard_count,
         generation: shared.generations.lock().last().map(|start| GenerationBody::new(&shared, start)),
@@ -232,7 +232,7 @@ mod tests {
     use super::*;
     use crate::{ApiOptions, test_chain::*};
     use futures_util::StreamExt;
-    use slotsim_types::{Config, NodeId};
+    use slotsim_types::{Config, NodeId, ProtocolTime};
 
     /// Returns the state of a node that has saved `saved_slot`, and whose store has the records up to slot 199.
     fn create_state(saved_slot: Slot) -> (Arc<Shared>, tempfile::TempDir) {
@@ -255,7 +255,7 @@ mod tests {
             on_read_failure: |error| panic!("{error}"),
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(|| unreachable!()),
-            get_time: Box::new(|| 0),
+            get_time: Box::new(|| ProtocolTime::ZERO),
             get_clock_offset: Box::new(|_| 0),
             is_time_current: Box::new(|| true),
             has_pending_damage: Box::new(|| false),

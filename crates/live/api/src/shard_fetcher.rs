@@ -9,7 +9,7 @@ use crate::{
 };
 use slotsim_core::{RequestPolicy, ShardResponse, ShardScheduler};
 use slotsim_spec::draws::iter_shard_holders;
-use slotsim_types::{Bitmap, MILLISECOND, Nanos, NodeId, PayloadId, SECOND};
+use slotsim_types::{Bitmap, MILLISECOND, Nanos, NodeId, PayloadId, ProtocolTime, SECOND};
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
@@ -38,7 +38,7 @@ const POLICY: RequestPolicy = RequestPolicy {
 struct RunningJob {
     job: ShardJob,
     /// Since when the faults have left fewer than W sources, on the wall clock and on the run's clock.
-    blocked_since: Option<(Instant, Nanos)>,
+    blocked_since: Option<(Instant, ProtocolTime)>,
 }
 
 struct ShardFetcher {

@@ -1,6 +1,6 @@
 //! Timeouts on the run's clock, which need not keep pace with the wall clock.
 
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +18,7 @@ const MIN_PAUSED_SLEEP: Duration = Duration::from_secs(2);
 pub(crate) async fn wait_while_progressing<T>(
     future: impl Future<Output = T>,
     timeout: Duration,
-    get_time: impl Fn() -> Nanos,
+    get_time: impl Fn() -> ProtocolTime,
     get_progress: impl Fn() -> u64,
 ) -> Option<T> {
     let expiry = async {
@@ -52,14 +52,14 @@ pub(crate) async fn wait_while_progressing<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_types::SECOND;
+    use slotsim_types::{Nanos, SECOND};
 
     /// Waits with a timeout of 10 s for a future that takes 1,000 s. Both functions take wall seconds. Returns the wall
     /// seconds until the timeout, if any.
     async fn measure_timeout(get_run_seconds: fn(u64) -> u64, get_progress: fn(u64) -> u64) -> Option<u64> {
         let start = Instant::now();
         let get_seconds = || start.elapsed().as_secs();
-        let get_time = || get_run_seconds(get_seconds()) as Nanos * SECOND;
+        let get_time = || ProtocolTime::from_nanos(get_run_seconds(get_seconds()) as Nanos * SECOND);
         let (future, timeout) = (sleep(Duration::from_secs(1000)), Duration::from_secs(10));
         wait_while_progressing(future, timeout, get_time, || get_progress(get_seconds()))
             .await
@@ -81,7 +81,7 @@ mod tests {
         // The process is paused from 2 s to 402 s of wall time.
         for (clock_divisor, expected_seconds) in [(1, 409), (20, 580)] {
             let start = Instant::now();
-            let get_time = || start.elapsed().as_nanos() as Nanos / clock_divisor;
+            let get_time = || ProtocolTime::from_nanos(start.elapsed().as_nanos() as Nanos / clock_divisor);
             let expiry = wait_while_progressing(std::future::pending::<()>(), Duration::from_secs(10), get_time, || 0);
             tokio::join!(expiry, async {
                 sleep(Duration::from_millis(2100)).await;

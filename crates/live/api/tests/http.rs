@@ -11,7 +11,7 @@ use slotsim_api::{ApiHandle, ApiOptions, MAX_PENDING_TRANSFERS, start_server};
 use slotsim_backend::{GENESIS_BALANCE, KeySet, RealBackend};
 use slotsim_journal::HostJournal;
 use slotsim_store::Store;
-use slotsim_types::{Write, *};
+use slotsim_types::{ProtocolTime, Write, *};
 use std::{
     io::{BufRead, BufReader, Read as _, Write as _},
     net::{SocketAddr, TcpListener, TcpStream},
@@ -85,7 +85,7 @@ impl TestNode {
             on_read_failure: |error| panic!("{error}"),
             spill_directory: directory.path().into(),
             get_public_keys: Box::new(move || public_keys.clone()),
-            get_time: Box::new(|| 7_500_000_000),
+            get_time: Box::new(|| ProtocolTime::from_nanos(7_500_000_000)),
             get_clock_offset: Box::new(|_| -SECOND),
             is_time_current: Box::new(|| true),
             has_pending_damage: Box::new(|| false),
@@ -271,7 +271,7 @@ fn node_is_not_ready_while_its_store_has_pending_damage() {
 fn run_time_is_null_before_slot_1_of_the_run_whatever_the_clock_of_the_node() {
     for (time, clock_offset, expected) in [(7 * SECOND, -7 * SECOND, json!(7000)), (SECOND, 5 * SECOND, Value::Null)] {
         let node = TestNode::start_with(NodeId(0), |options| {
-            options.get_time = Box::new(move || time);
+            options.get_time = Box::new(move || ProtocolTime::from_nanos(time));
             options.get_clock_offset = Box::new(move |_| clock_offset);
         });
         assert_eq!(node.get_json("/v1/status").1["run_time_ms"], Value::Null);
@@ -286,8 +286,9 @@ fn slot_follows_the_clock_of_the_node_without_a_new_status() {
     let time = Arc::new(AtomicI64::new(3 * SECOND));
     let node = TestNode::start_with(NodeId(0), |options| {
         let time = time.clone();
-        options.get_time = Box::new(move || time.load(Ordering::SeqCst));
-        options.get_clock_offset = Box::new(|time| if time < 12 * SECOND { 0 } else { 60 * SECOND });
+        options.get_time = Box::new(move || ProtocolTime::from_nanos(time.load(Ordering::SeqCst)));
+        options.get_clock_offset =
+            Box::new(|time| if time < ProtocolTime::from_nanos(12 * SECOND) { 0 } else { 60 * SECOND });
     });
     assert_eq!(node.get_json("/v1/status").1["slot"], 0);
     node.publish_status(true, 1);
@@ -521,7 +522,7 @@ fn payload_timeout_follows_the_run_clock_and_excludes_a_queue_that_advances() {
     let time = Arc::new(AtomicI64::new(0));
     let node = TestNode::start_with(NodeId(0), |options| {
         let time = time.clone();
-        options.get_time = Box::new(move || time.load(Ordering::Relaxed));
+        options.get_time = Box::new(move || ProtocolTime::from_nanos(time.load(Ordering::Relaxed)));
     });
     node.publish_status(true, 70);
     let (clients, first_client) = (node.start_blocked_retrievals(31), node.start_retrieval(&node.large_payloads[0]));
@@ -618,8 +619,10 @@ fn download_times_out_while_faults_leave_too_few_validators() {
     let time = Arc::new(AtomicI64::new(0));
     let node = TestNode::start_with(BUILDER, |options| {
         let time = time.clone();
-        options.get_time = Box::new(move || time.load(Ordering::Relaxed));
-        options.list_shard_sources = Box::new(|time| (0..if time < 20 * SECOND { 1 } else { 2 }).map(NodeId).collect());
+        options.get_time = Box::new(move || ProtocolTime::from_nanos(time.load(Ordering::Relaxed)));
+        options.list_shard_sources = Box::new(|time| {
+            (0..if time < ProtocolTime::from_nanos(20 * SECOND) { 1 } else { 2 }).map(NodeId).collect()
+        });
     });
     node.publish_status(true, 10);
     node.release_shards(&node.payload);
@@ -866,7 +869,7 @@ fn queued_request_gets_overloaded_at_its_timeout_although_the_queue_advances() {
     let time = Arc::new(AtomicI64::new(0));
     let node = TestNode::start_with(NodeId(0), |options| {
         let time = time.clone();
-        options.get_time = Box::new(move || time.load(Ordering::Relaxed));
+        options.get_time = Box::new(move || ProtocolTime::from_nanos(time.load(Ordering::Relaxed)));
     });
     node.publish_status(true, 70);
     let [first, second, third] = node.large_payloads.first_chunk().unwrap();

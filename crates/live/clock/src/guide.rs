@@ -1,7 +1,7 @@
 //! The guided schedule: what a virtual run has predicted for one node, and how far that lets the node run.
 
 use crate::inbox::Inbox;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 use std::collections::VecDeque;
 use std::fmt;
 
@@ -9,7 +9,7 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mismatch {
     pub node: NodeId,
-    pub arrival: Nanos,
+    pub arrival: ProtocolTime,
     /// Whether the predicted message is absent. Otherwise the message was not predicted.
     pub is_missing: bool,
 }
@@ -25,22 +25,22 @@ impl fmt::Display for Mismatch {
 /// Both lists are sorted, and hold only the times that the node has not passed.
 #[derive(Default)]
 pub(crate) struct NodeGuide {
-    arrivals: VecDeque<Nanos>,
+    arrivals: VecDeque<ProtocolTime>,
     /// This many of `arrivals` equal those of the first messages in the inbox.
     matched_count: usize,
     /// The times of the inputs for whose results other nodes wait.
-    send_times: VecDeque<Nanos>,
+    send_times: VecDeque<ProtocolTime>,
 }
 
 impl NodeGuide {
     /// Appends the times from `min_time` on.
-    pub fn append_times(&mut self, min_time: Nanos, arrivals: &[Nanos], send_times: &[Nanos]) {
+    pub fn append_times(&mut self, min_time: ProtocolTime, arrivals: &[ProtocolTime], send_times: &[ProtocolTime]) {
         for (target, times) in [(&mut self.arrivals, arrivals), (&mut self.send_times, send_times)] {
             target.extend(&times[times.partition_point(|&time| time < min_time)..]);
         }
     }
 
-    pub fn remove_times_from(&mut self, time: Nanos) {
+    pub fn remove_times_from(&mut self, time: ProtocolTime) {
         for times in [&mut self.arrivals, &mut self.send_times] {
             times.truncate(times.partition_point(|&other| other < time));
         }
@@ -48,28 +48,28 @@ impl NodeGuide {
     }
 
     /// Must accompany the same removal from the inbox.
-    pub fn remove_arrivals_before(&mut self, time: Nanos) {
+    pub fn remove_arrivals_before(&mut self, time: ProtocolTime) {
         let count = self.arrivals.partition_point(|&arrival| arrival < time);
         self.arrivals.drain(..count);
         self.matched_count = self.matched_count.saturating_sub(count);
     }
 
-    pub fn remove_send_times_before(&mut self, time: Nanos) {
+    pub fn remove_send_times_before(&mut self, time: ProtocolTime) {
         while self.send_times.pop_front_if(|send_time| *send_time < time).is_some() {}
     }
 
-    pub fn find_send_time(&self) -> Option<Nanos> {
+    pub fn find_send_time(&self) -> Option<ProtocolTime> {
         self.send_times.front().copied()
     }
 
     /// Returns the first predicted arrival that the inbox lacks.
-    pub fn find_missing_arrival(&self) -> Option<Nanos> {
+    pub fn find_missing_arrival(&self) -> Option<ProtocolTime> {
         self.arrivals.get(self.matched_count).copied()
     }
 
     /// Must follow each addition to `inbox` or to the prediction, which covers the arrivals before `end_time`. Returns the
     /// arrival of a message that was not predicted.
-    pub fn match_messages<M>(&mut self, inbox: &Inbox<M>, end_time: Nanos) -> Option<Nanos> {
+    pub fn match_messages<M>(&mut self, inbox: &Inbox<M>, end_time: ProtocolTime) -> Option<ProtocolTime> {
         loop {
             let (arrival, expected) = (inbox.get_arrival(self.matched_count), self.find_missing_arrival());
             if expected != Some(arrival) {

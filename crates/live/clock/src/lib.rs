@@ -23,7 +23,7 @@ pub use window::{Minima, Window};
 
 use nix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, SECOND};
+use slotsim_types::{BootTime, MonotonicTime, SECOND};
 
 /// How protocol time relates to the wall clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -56,13 +56,13 @@ pub enum Schedule {
 }
 
 /// Returns `CLOCK_MONOTONIC`, which the processes of a host have in common and which no step of the system clock affects.
-pub fn get_monotonic_time() -> Nanos {
+pub fn get_monotonic_time() -> MonotonicTime {
     let time = clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has a monotonic clock");
-    time.tv_sec() * SECOND + time.tv_nsec()
+    MonotonicTime::from_nanos(time.tv_sec() * SECOND + time.tv_nsec())
 }
 
 /// Returns `CLOCK_BOOTTIME`, which is like [`get_monotonic_time`] but also counts a suspension of the machine.
-pub fn get_boot_time() -> Nanos {
+pub fn get_boot_time() -> BootTime {
     let time = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has CLOCK_BOOTTIME");
-    time.tv_sec() * SECOND + time.tv_nsec()
+    BootTime::from_nanos(time.tv_sec() * SECOND + time.tv_nsec())
 }

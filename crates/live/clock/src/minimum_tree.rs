@@ -1,20 +1,21 @@
 //! The minima of every node's times, updated in logarithmic time.
 
 use crate::window::{Minima, Position};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Keys {
     pub minima: Minima,
     /// An idle node can run once the clock reads `due_time`, and the horizon has reached `horizon`.
-    pub due_time: Nanos,
-    pub horizon: Nanos,
+    pub due_time: ProtocolTime,
+    pub horizon: ProtocolTime,
     /// The due node with the least rank runs first.
-    pub rank: Nanos,
+    pub rank: ProtocolTime,
 }
 
 impl Keys {
-    pub const NONE: Keys = Keys { minima: Minima::NONE, due_time: Nanos::MAX, horizon: Nanos::MAX, rank: Nanos::MAX };
+    pub const NONE: Keys =
+        Keys { minima: Minima::NONE, due_time: ProtocolTime::MAX, horizon: ProtocolTime::MAX, rank: ProtocolTime::MAX };
 
     fn merge(self, other: Keys) -> Keys {
         Keys {

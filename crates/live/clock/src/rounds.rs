@@ -6,7 +6,7 @@
 
 use crate::Minima;
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 use std::collections::BTreeMap;
 
 /// The reports of some hosts, combined.
@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 pub struct RoundResult {
     pub minima: Minima,
     /// The clock must not pass this time.
-    pub limit: Nanos,
+    pub limit: ProtocolTime,
     /// The number of batches that were sent to each member.
     batch_counts: Vec<u32>,
 }
@@ -91,7 +91,7 @@ impl Rounds {
         *self.received_batch_counts.entry(round).or_default() += 1;
     }
 
-    pub fn report_minima(&mut self, minima: Minima, limit: Nanos) {
+    pub fn report_minima(&mut self, minima: Minima, limit: ProtocolTime) {
         assert!(!std::mem::replace(&mut self.has_reported, true), "round {} has a report already", self.round);
         let minima = minima.merge(std::mem::replace(&mut self.sent_minima, Minima::NONE));
         let batch_counts = std::mem::replace(&mut self.sent_batch_counts, vec![0; self.members.len()]);

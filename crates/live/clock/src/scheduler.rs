@@ -7,7 +7,7 @@ use crate::minimum_tree::MinimumTree;
 use crate::window::{Minima, Position, Window};
 use borsh::{BorshDeserialize, BorshSerialize};
 use guidance::Guidance;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -15,9 +15,9 @@ use std::sync::Arc;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
     /// The node may handle inputs up to this time, because it has every message that arrives by then.
-    pub horizon: Nanos,
+    pub horizon: ProtocolTime,
     /// When the node's current process starts.
-    pub start_time: Nanos,
+    pub start_time: ProtocolTime,
 }
 
 /// `M` is a message, which the scheduler keeps until its arrival is due.
@@ -28,10 +28,10 @@ pub struct Scheduler<M> {
     position: Position,
     guidance: Guidance,
     /// The latest input with which a grant has begun.
-    front_time: Nanos,
+    front_time: ProtocolTime,
     /// Another host's clock may read up to this time without hearing from this host again.
-    promised_time: Nanos,
-    start_time: Nanos,
+    promised_time: ProtocolTime,
+    start_time: ProtocolTime,
     woken_nodes: VecDeque<NodeId>,
     running_count: usize,
     blocked_count: usize,
@@ -46,11 +46,11 @@ impl<M> Scheduler<M> {
             entries: (0..window.get_node_count()).map(|_| Entry::new()).collect(),
             tree: MinimumTree::new(window.get_node_count()),
             window,
-            position: Position::new_before(0),
+            position: Position::new_before(ProtocolTime::ZERO),
             guidance: Guidance::new(0),
-            front_time: -1,
-            promised_time: -1,
-            start_time: 0,
+            front_time: ProtocolTime::from_nanos(-1),
+            promised_time: ProtocolTime::from_nanos(-1),
+            start_time: ProtocolTime::ZERO,
             woken_nodes: VecDeque::new(),
             running_count: 0,
             blocked_count: 0,
@@ -59,21 +59,21 @@ impl<M> Scheduler<M> {
         }
     }
 
-    pub fn get_time(&self) -> Nanos {
+    pub fn get_time(&self) -> ProtocolTime {
         self.position.time
     }
 
-    pub fn get_watermark(&self) -> Nanos {
+    pub fn get_watermark(&self) -> ProtocolTime {
         self.position.watermark
     }
 
     /// Returns the clock's reading, or a later time at which a node has had an input.
-    pub fn get_front_time(&self) -> Nanos {
+    pub fn get_front_time(&self) -> ProtocolTime {
         self.position.time.max(self.front_time)
     }
 
     /// Returns the time up to which nodes may run. It exceeds the clock's reading only on the guided schedule.
-    pub fn get_permitted_time(&self) -> Nanos {
+    pub fn get_permitted_time(&self) -> ProtocolTime {
         self.position.time.max(self.guidance.time)
     }
 
@@ -86,18 +86,18 @@ impl<M> Scheduler<M> {
     }
 
     /// Returns the earliest timestamp that a new input can get. No node of any host has reached it.
-    pub fn get_input_time(&self) -> Nanos {
+    pub fn get_input_time(&self) -> ProtocolTime {
         (self.get_permitted_time().max(self.promised_time) + 1).max(self.start_time)
     }
 
     /// Sets the input time after all hosts have agreed that no clock has reached `start_time`.
-    pub fn set_start_time(&mut self, start_time: Nanos) {
+    pub fn set_start_time(&mut self, start_time: ProtocolTime) {
         (self.start_time, self.promised_time) = (start_time, self.position.time);
     }
 
     /// Moves the clock to just before `start_time`. Every node is down afterwards, and has no grant and no messages. The
     /// schedule is conservative.
-    pub fn rewind_clock(&mut self, start_time: Nanos) {
+    pub fn rewind_clock(&mut self, start_time: ProtocolTime) {
         self.position = Position::new_before(start_time);
         (self.guidance, self.front_time) = (Guidance::new(self.guidance.id + 1), start_time - 1);
         self.set_start_time(start_time);
@@ -112,31 +112,31 @@ impl<M> Scheduler<M> {
     }
 
     /// Returns the permitted time after [`Scheduler::advance_clock`].
-    pub fn predict_time(&self, minima: Minima, limit: Nanos) -> Nanos {
+    pub fn predict_time(&self, minima: Minima, limit: ProtocolTime) -> ProtocolTime {
         let position = self.position.max(self.window.compute_position(minima, limit));
         position.time.max(self.guidance.compute_time(position, limit))
     }
 
     /// Records that the other hosts are told this host's minima and `limit`.
-    pub fn promise_minima(&mut self, limit: Nanos) {
+    pub fn promise_minima(&mut self, limit: ProtocolTime) {
         self.promised_time = self.predict_time(self.get_minima(), limit);
     }
 
     /// Moves the clock as far as the `minima` of all hosts allow, but not beyond `limit`.
-    pub fn advance_clock(&mut self, minima: Minima, limit: Nanos) {
+    pub fn advance_clock(&mut self, minima: Minima, limit: ProtocolTime) {
         self.position = self.position.max(self.window.compute_position(minima, limit));
         self.promised_time = self.position.time;
         self.advance_guided_time(limit);
     }
 
     /// Makes the clock wait for the next process of `node`, and returns the time at which that starts.
-    pub fn hold_node(&mut self, node: NodeId) -> Nanos {
+    pub fn hold_node(&mut self, node: NodeId) -> ProtocolTime {
         let time = self.get_input_time();
         self.set_activity(node, Activity::Idle);
         self.update_entry(node, |entry| {
             if entry.attachment != Attachment::Starting {
                 (entry.attachment, entry.start_time) = (Attachment::Starting, time);
-                (entry.next_time, entry.report_time) = (time, Nanos::MAX);
+                (entry.next_time, entry.report_time) = (time, ProtocolTime::MAX);
                 entry.take_messages_before(time);
                 entry.guide.remove_send_times_before(time);
             }
@@ -155,7 +155,7 @@ impl<M> Scheduler<M> {
         self.update_entry(node, |entry| entry.attachment = Attachment::Down);
     }
 
-    pub fn queue_message(&mut self, recipient: NodeId, arrival: Nanos, message: M) {
+    pub fn queue_message(&mut self, recipient: NodeId, arrival: ProtocolTime, message: M) {
         let (watermark, guide_end_time) = (self.position.watermark, self.guidance.end_time);
         let unpredicted_arrival = self.update_entry(recipient, |entry| {
             if entry.attachment == Attachment::Down {
@@ -255,7 +255,8 @@ impl<M> Scheduler<M> {
         let input_time = self.get_input_time();
         self.front_time = self.front_time.max(next_time.min(horizon));
         Some(self.update_entry(node, |entry| {
-            (entry.next_time, entry.report_time, entry.horizon) = (next_time.min(input_time), Nanos::MAX, horizon);
+            (entry.next_time, entry.report_time, entry.horizon) =
+                (next_time.min(input_time), ProtocolTime::MAX, horizon);
             (node, Grant { horizon, start_time: entry.start_time }, entry.take_messages_before(horizon + 1))
         }))
     }
@@ -270,7 +271,7 @@ impl<M> Scheduler<M> {
     }
 
     /// Records the answer to a grant. The messages that the node sent must be queued first.
-    pub fn finish_grant(&mut self, node: NodeId, next_time: Nanos) {
+    pub fn finish_grant(&mut self, node: NodeId, next_time: ProtocolTime) {
         if self.has_open_grant(node) {
             self.set_activity(node, Activity::Idle);
             self.update_entry(node, |entry| {

@@ -2,33 +2,35 @@
 
 use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
-use slotsim_types::{Nanos, Slot};
+use slotsim_types::{
+    AtomicBootTime, AtomicMonotonicTime, AtomicProtocolTime, BootTime, MonotonicTime, ProtocolTime, Slot,
+};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// The table keeps the wall time at which each of this many recent slots began.
 const SLOT_HISTORY_LENGTH: usize = 256;
 
 #[repr(C)]
 struct Fields {
-    time: AtomicI64,
-    watermark: AtomicI64,
-    durable_watermark: AtomicI64,
+    time: AtomicProtocolTime,
+    watermark: AtomicProtocolTime,
+    durable_watermark: AtomicProtocolTime,
     /// The time of the next fault that the host agent must apply.
-    barrier: AtomicI64,
-    checker_limit: AtomicI64,
-    durable_bound: AtomicI64,
-    awaited_bound: AtomicI64,
-    reached_time: AtomicI64,
+    barrier: AtomicProtocolTime,
+    checker_limit: AtomicProtocolTime,
+    durable_bound: AtomicProtocolTime,
+    awaited_bound: AtomicProtocolTime,
+    reached_time: AtomicProtocolTime,
     saved_slot: AtomicU64,
     published_slot: AtomicU64,
     /// The `CLOCK_BOOTTIME` from which the run may have gone on without this host; 0 if it never can.
-    lease_end: AtomicI64,
+    lease_end: AtomicBootTime,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
-    slot_starts: [(AtomicU64, AtomicI64); SLOT_HISTORY_LENGTH],
+    slot_starts: [(AtomicU64, AtomicMonotonicTime); SLOT_HISTORY_LENGTH],
 }
 
 /// A mapping of a host's clock. It lives in memory only, for as long as any process has it open.
@@ -73,84 +75,84 @@ impl ClockTable {
     }
 
     /// Returns the clock's reading. Only the guided schedule lets a node handle a later input.
-    pub fn get_time(&self) -> Nanos {
+    pub fn get_time(&self) -> ProtocolTime {
         self.get_fields().time.load(SeqCst)
     }
 
-    pub fn raise_time(&self, time: Nanos) {
+    pub fn raise_time(&self, time: ProtocolTime) {
         self.get_fields().time.fetch_max(time, SeqCst);
     }
 
     /// Returns the highest reading to which the hosts have advanced together. Unlike [`ClockTable::get_time`] it does not
     /// jump at the start of a replay, which each host begins at another moment.
-    pub fn get_reached_time(&self) -> Nanos {
+    pub fn get_reached_time(&self) -> ProtocolTime {
         self.get_fields().reached_time.load(SeqCst)
     }
 
-    pub fn raise_reached_time(&self, time: Nanos) {
+    pub fn raise_reached_time(&self, time: ProtocolTime) {
         self.raise_time(time);
         self.get_fields().reached_time.fetch_max(time, SeqCst);
     }
 
     /// Returns the time before which every node has finished its inputs, and has written their events to its log.
-    pub fn get_watermark(&self) -> Nanos {
+    pub fn get_watermark(&self) -> ProtocolTime {
         self.get_fields().watermark.load(SeqCst)
     }
 
-    pub fn raise_watermark(&self, time: Nanos) {
+    pub fn raise_watermark(&self, time: ProtocolTime) {
         self.get_fields().watermark.fetch_max(time, SeqCst);
     }
 
     /// Returns a watermark before which every flush is durable too, so that the events may leave the host.
-    pub fn get_durable_watermark(&self) -> Nanos {
+    pub fn get_durable_watermark(&self) -> ProtocolTime {
         self.get_fields().durable_watermark.load(SeqCst)
     }
 
-    pub fn raise_durable_watermark(&self, time: Nanos) {
+    pub fn raise_durable_watermark(&self, time: ProtocolTime) {
         self.get_fields().durable_watermark.fetch_max(time, SeqCst);
     }
 
     /// Returns the latest reading that the barrier, the checker and the durable bound allow.
-    pub fn get_limit(&self) -> Nanos {
+    pub fn get_limit(&self) -> ProtocolTime {
         let fields = self.get_fields();
         // The agent lowers the barrier for a fault command before the bound can pass that command.
         let limit = fields.checker_limit.load(SeqCst).min(fields.durable_bound.load(SeqCst));
         limit.min(self.get_barrier() - 1)
     }
 
-    pub fn get_barrier(&self) -> Nanos {
+    pub fn get_barrier(&self) -> ProtocolTime {
         self.get_fields().barrier.load(SeqCst)
     }
 
     /// Lets the clock run until just before `time`.
-    pub fn set_barrier(&self, time: Nanos) {
+    pub fn set_barrier(&self, time: ProtocolTime) {
         self.get_fields().barrier.store(time, SeqCst);
     }
 
-    pub fn get_checker_limit(&self) -> Nanos {
+    pub fn get_checker_limit(&self) -> ProtocolTime {
         self.get_fields().checker_limit.load(SeqCst)
     }
 
-    pub fn set_checker_limit(&self, time: Nanos) {
+    pub fn set_checker_limit(&self, time: ProtocolTime) {
         self.get_fields().checker_limit.store(time, SeqCst);
     }
 
     /// Lets the clock run until `time`, after which the host would continue if it lost power.
-    pub fn set_durable_bound(&self, time: Nanos) {
+    pub fn set_durable_bound(&self, time: ProtocolTime) {
         self.get_fields().durable_bound.store(time, SeqCst);
     }
 
     /// The nodes have been sent every fault command up to this time.
-    pub fn get_durable_bound(&self) -> Nanos {
+    pub fn get_durable_bound(&self) -> ProtocolTime {
         self.get_fields().durable_bound.load(SeqCst)
     }
 
     /// Asks the agent for a durable bound of at least `time`, which the work of a node has reached.
-    pub fn raise_awaited_bound(&self, time: Nanos) {
+    pub fn raise_awaited_bound(&self, time: ProtocolTime) {
         self.get_fields().awaited_bound.fetch_max(time, SeqCst);
     }
 
-    pub fn get_awaited_bound(&self) -> Nanos {
+    pub fn get_awaited_bound(&self) -> ProtocolTime {
         self.get_fields().awaited_bound.load(SeqCst)
     }
 
@@ -178,25 +180,25 @@ impl ClockTable {
     }
 
     /// Sets the positive `CLOCK_BOOTTIME` from which the run may have gone on without this host.
-    pub fn set_lease_end(&self, time: Nanos) {
+    pub fn set_lease_end(&self, time: BootTime) {
         self.get_fields().lease_end.store(time, SeqCst);
     }
 
     /// Returns whether the reading is still that of the run at the `CLOCK_BOOTTIME` `now`.
-    pub fn has_lease(&self, now: Nanos) -> bool {
+    pub fn has_lease(&self, now: BootTime) -> bool {
         let lease_end = self.get_fields().lease_end.load(SeqCst);
-        lease_end == 0 || now < lease_end
+        lease_end == BootTime::ZERO || now < lease_end
     }
 
     /// Records that the clock reached `slot` at the monotonic time `now`.
-    pub fn record_slot_start(&self, slot: Slot, now: Nanos) {
+    pub fn record_slot_start(&self, slot: Slot, now: MonotonicTime) {
         let (known_slot, time) = &self.get_fields().slot_starts[slot.0 as usize % SLOT_HISTORY_LENGTH];
         time.store(now, SeqCst);
         known_slot.store(slot.0, SeqCst);
     }
 
     /// Returns the monotonic time at which the clock reached `slot`, if that was recent.
-    pub fn find_slot_start(&self, slot: Slot) -> Option<Nanos> {
+    pub fn find_slot_start(&self, slot: Slot) -> Option<MonotonicTime> {
         let (known_slot, time) = &self.get_fields().slot_starts[slot.0 as usize % SLOT_HISTORY_LENGTH];
         (known_slot.load(SeqCst) == slot.0).then(|| time.load(SeqCst))
     }

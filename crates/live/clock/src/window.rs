@@ -1,20 +1,20 @@
 //! The conservative schedule: how far nodes may run, given the earliest unfinished inputs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 
 /// The earliest times among a set of unfinished inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Minima {
     /// The earliest timestamp.
-    pub next_time: Nanos,
+    pub next_time: ProtocolTime,
     /// The least sum of a timestamp and the lookahead of its node. No further message arrives before this time plus the
     /// lookahead of its recipient.
-    pub send_time: Nanos,
+    pub send_time: ProtocolTime,
 }
 
 impl Minima {
-    pub const NONE: Minima = Minima { next_time: Nanos::MAX, send_time: Nanos::MAX };
+    pub const NONE: Minima = Minima { next_time: ProtocolTime::MAX, send_time: ProtocolTime::MAX };
 
     pub fn merge(self, other: Minima) -> Minima {
         Minima { next_time: self.next_time.min(other.next_time), send_time: self.send_time.min(other.send_time) }
@@ -53,19 +53,19 @@ impl Window {
     }
 
     /// Returns the minima of one input that `node` must handle at `time`.
-    pub fn get_input_minima(&self, node: NodeId, time: Nanos) -> Minima {
+    pub fn get_input_minima(&self, node: NodeId, time: ProtocolTime) -> Minima {
         Minima { next_time: time, send_time: time.saturating_add(self.get_lookahead(node)) }
     }
 
     /// Returns minima that keep the horizon of `node` before `time`.
-    pub fn get_blocking_minima(&self, node: NodeId, time: Nanos) -> Minima {
+    pub fn get_blocking_minima(&self, node: NodeId, time: ProtocolTime) -> Minima {
         Minima { next_time: time, send_time: time - self.get_lookahead(node) }
     }
 
     /// Returns the position that `minima` allow, if no node may pass `limit`.
-    pub(crate) fn compute_position(&self, minima: Minima, limit: Nanos) -> Position {
+    pub(crate) fn compute_position(&self, minima: Minima, limit: ProtocolTime) -> Position {
         let horizon = minima.send_time - 1;
-        let horizon = (horizon - horizon.rem_euclid(self.step)).min(limit);
+        let horizon = horizon.round_down(self.step).min(limit);
         let time = horizon.saturating_add(self.max_lookahead).min(limit);
         Position { time, horizon, watermark: minima.next_time.min(time.saturating_add(1)) }
     }
@@ -75,17 +75,17 @@ impl Window {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Position {
     /// The clock's reading. No node has handled a later input.
-    pub time: Nanos,
+    pub time: ProtocolTime,
     /// A node may handle inputs up to this time plus its lookahead, and up to `time`. Every message that arrives by then
     /// is at the scheduler.
-    pub horizon: Nanos,
+    pub horizon: ProtocolTime,
     /// Every input before this time has been handled, and its events are in the log.
-    pub watermark: Nanos,
+    pub watermark: ProtocolTime,
 }
 
 impl Position {
     /// Returns the position at which every input before `time` has been handled, and no other.
-    pub fn new_before(time: Nanos) -> Position {
+    pub fn new_before(time: ProtocolTime) -> Position {
         Position { time: time - 1, horizon: time - 1, watermark: time }
     }
 

@@ -1,7 +1,7 @@
 //! The guided schedule on one host, with nodes that forward each message and answer in a seeded order.
 
 use slotsim_clock::{Scheduler, Window};
-use slotsim_types::{Nanos, NodeId, derive_index};
+use slotsim_types::{Nanos, NodeId, ProtocolTime, derive_index};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -54,7 +54,9 @@ impl Host {
             scheduler.hold_node(node);
             scheduler.attach_node(node);
         }
-        list_first_messages().into_iter().for_each(|message| scheduler.queue_message(message.1, message.0, message));
+        list_first_messages()
+            .into_iter()
+            .for_each(|message| scheduler.queue_message(message.1, ProtocolTime::from_nanos(message.0), message));
         let (grants, early_messages, handled_messages) = Default::default();
         Host { seed, scheduler, guide_id, grants, grant_count: 0, early_messages, handled_messages }
     }
@@ -62,16 +64,21 @@ impl Host {
     fn extend_guide(&mut self, messages: &[Message]) {
         let list_times = |node| Vec::from_iter(messages.iter().filter(|it| it.1 == node).map(|it| it.0));
         let times = Vec::from_iter(iter_nodes().map(list_times));
+        let times =
+            Vec::from_iter(times.iter().map(|it| Vec::from_iter(it.iter().copied().map(ProtocolTime::from_nanos))));
         let nodes = iter_nodes().zip(&times).map(|(node, times)| (node, &times[..], &times[..]));
-        self.scheduler.extend_guide(self.guide_id, END_TIME, nodes);
+        self.scheduler.extend_guide(self.guide_id, ProtocolTime::from_nanos(END_TIME), nodes);
     }
 
     /// Returns once no node can run before `end_time`.
     fn run_until(&mut self, end_time: Nanos) {
         loop {
-            self.scheduler.advance_clock(self.scheduler.get_minima(), end_time - 1);
+            self.scheduler.advance_clock(self.scheduler.get_minima(), ProtocolTime::from_nanos(end_time - 1));
             while let Some((node, grant, messages)) = self.scheduler.take_grant() {
-                assert!(grant.horizon < end_time.min(self.scheduler.get_watermark() + 2 * SLOT_DURATION));
+                assert!(
+                    grant.horizon
+                        < ProtocolTime::from_nanos(end_time).min(self.scheduler.get_watermark() + 2 * SLOT_DURATION)
+                );
                 self.grants.push((node, messages));
             }
             if self.grants.is_empty() {
@@ -84,9 +91,9 @@ impl Host {
             for next in messages.into_iter().map(|message| forward_message(self.seed, message)) {
                 let later_messages = self.handled_messages.iter().filter(|it| it.1 == next.1 && it.0 >= next.0);
                 self.early_messages.extend(later_messages);
-                self.scheduler.queue_message(next.1, next.0, next);
+                self.scheduler.queue_message(next.1, ProtocolTime::from_nanos(next.0), next);
             }
-            self.scheduler.finish_grant(node, Nanos::MAX);
+            self.scheduler.finish_grant(node, ProtocolTime::MAX);
         }
     }
 
@@ -94,7 +101,7 @@ impl Host {
     fn assert_complete(&mut self) {
         self.run_until(END_TIME);
         self.handled_messages.sort();
-        assert_eq!((self.scheduler.get_mismatch(), self.scheduler.get_watermark()), (None, END_TIME));
+        assert_eq!((self.scheduler.get_mismatch(), self.scheduler.get_watermark().as_nanos()), (None, END_TIME));
         assert!(self.early_messages.is_empty() && self.handled_messages == predict_messages(self.seed));
     }
 }
@@ -106,7 +113,10 @@ fn right_prediction_keeps_the_order_with_fewer_grants_and_stops_at_any_barrier()
         guided.extend_guide(&predict_messages(seed));
         let barrier = 1 + derive_index(seed, "barrier", &[], END_TIME as usize) as Nanos;
         guided.run_until(barrier);
-        assert_eq!((guided.scheduler.get_watermark(), guided.scheduler.get_input_time()), (barrier, barrier));
+        assert_eq!(
+            (guided.scheduler.get_watermark(), guided.scheduler.get_input_time()),
+            (ProtocolTime::from_nanos(barrier), ProtocolTime::from_nanos(barrier))
+        );
         guided.assert_complete();
         unguided.assert_complete();
         assert!(guided.grant_count < unguided.grant_count, "seed {seed}");
@@ -121,8 +131,8 @@ fn prediction_can_start_late_and_be_replaced_beyond_the_clock() {
         host.run_until(700);
         host.extend_guide(&old_messages);
         host.run_until(1300);
-        host.guide_id = host.scheduler.truncate_guide(1300);
-        host.scheduler.extend_guide(old_id, END_TIME, std::iter::empty());
+        host.guide_id = host.scheduler.truncate_guide(ProtocolTime::from_nanos(1300));
+        host.scheduler.extend_guide(old_id, ProtocolTime::from_nanos(END_TIME), std::iter::empty());
         host.extend_guide(&messages);
         assert!(host.scheduler.is_guided());
         host.assert_complete();
@@ -143,9 +153,13 @@ fn wrong_prediction_is_reported_before_the_watermark_passes_a_wrong_order() {
         host.extend_guide(&messages);
         host.run_until(END_TIME);
         let mismatch = host.scheduler.get_mismatch().unwrap_or_else(|| panic!("seed {seed} has no mismatch"));
-        assert_eq!((mismatch.node, mismatch.arrival, mismatch.is_missing), (node, arrival, is_missing), "seed {seed}");
+        assert_eq!(
+            (mismatch.node, mismatch.arrival.as_nanos(), mismatch.is_missing),
+            (node, arrival, is_missing),
+            "seed {seed}"
+        );
         let first_wrong_time = host.early_messages.first().map_or(END_TIME, |message| message.0);
-        assert!(host.scheduler.get_watermark() <= first_wrong_time, "seed {seed}");
+        assert!(host.scheduler.get_watermark() <= ProtocolTime::from_nanos(first_wrong_time), "seed {seed}");
         wrong_order_count += u32::from(first_wrong_time < END_TIME);
     }
     assert!(wrong_order_count > 0);

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use slotsim_results::FailureKind;
 use slotsim_supervisor::{GenerationId, ProcessId};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 
 use crate::layout::{Layout, read_json};
 use crate::resources::CpuTime;
@@ -24,7 +24,7 @@ pub enum HostPhase {
 /// An unplanned failure on the wall clock that ended no process. The host keeps it, because no coordinator may be running.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Disturbance {
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub kind: FailureKind,
 }
 
@@ -60,9 +60,9 @@ pub struct HostState {
     pub generation: Option<GenerationId>,
     pub phase: HostPhase,
     /// The latest time on the slot clock at which the host ran.
-    pub time: Nanos,
+    pub time: ProtocolTime,
     /// On the wall clock, which runs on during a stop: the time by which the nodes of a stopped host had exited.
-    pub exit_time: Nanos,
+    pub exit_time: ProtocolTime,
     /// The time from the host's admission until all of its nodes listened.
     pub startup_seconds: f64,
     /// The wall time that the preflight expects the host's own work to take, divided by the protocol time.
@@ -83,13 +83,13 @@ pub struct HostState {
     /// Increases while a node waits for its prover, and with each flush.
     pub blocked_answer_count: u64,
     /// How far the replay of `generation` has come; `None` once it has ended, or without one.
-    pub replay_time: Option<Nanos>,
+    pub replay_time: Option<ProtocolTime>,
     /// Increases while stores are being rebuilt.
     pub rebuild_step_count: u64,
     /// Increases with each start of a generation or a node, and with each phase of a replay.
     pub recovery_step_count: u64,
     /// The time and the node of each finding of real damage.
-    pub damaged_stores: Vec<(Nanos, NodeId)>,
+    pub damaged_stores: Vec<(ProtocolTime, NodeId)>,
     /// Why the run must stop.
     pub stop_cause: Option<String>,
     /// The hosts from which this one hears nothing.

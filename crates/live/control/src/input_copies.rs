@@ -83,6 +83,7 @@ fn restore_file(memory: &MemoryCopy, directory: &Path) -> Result<InputLogWriter>
 mod tests {
     use super::*;
     use slotsim_input_log::{InputLog, InputLogReader, LoggedInput};
+    use slotsim_types::ProtocolTime;
 
     #[test]
     fn damage_to_the_file_reaches_no_builder_and_is_repaired() {
@@ -91,7 +92,8 @@ mod tests {
             |path| fs::write(path, &fs::read(path).unwrap()[..20]).unwrap(),
             |path| fs::write(path, vec![7; fs::read(path).unwrap().len()]).unwrap(),
         ];
-        let entries = [1, 2, 3].map(|time| InputEntry { time, input: LoggedInput::Transfers([].into()) });
+        let entries = [1, 2, 3]
+            .map(|time| InputEntry { time: ProtocolTime::from_nanos(time), input: LoggedInput::Transfers([].into()) });
         for damage_file in damage_functions {
             let (directory, memory) = (tempfile::tempdir().unwrap(), MemoryCopy::create().unwrap());
             let mut copies = InputCopies::create(memory.clone(), directory.path(), &entries[..1]).unwrap();

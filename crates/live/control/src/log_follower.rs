@@ -10,6 +10,7 @@ use slotsim_supervisor::{Lineage, Output, Start};
 use crate::input_copies::{InputCopies, MemoryCopy};
 use crate::layout::Layout;
 use crate::plan::{AppliedLog, Plan};
+use slotsim_types::ProtocolTime;
 
 pub struct LogFollower {
     /// The directory whose input log this process writes. On one machine that is the job of the agent alone.
@@ -40,7 +41,8 @@ fn decode_input(entry: &slotsim_supervisor::InputEntry, schedule: &SharedFaultSc
 fn list_failures(lineage: &Lineage) -> Vec<InputEntry> {
     let create_entry = |Start { time, restarted_hosts, losses, .. }: &Start| {
         let input = LoggedInput::Failure { lost_nodes: losses.keys().copied().collect() };
-        (*time > 0 && !(restarted_hosts.is_empty() && losses.is_empty())).then_some(InputEntry { time: *time, input })
+        (*time > ProtocolTime::ZERO && !(restarted_hosts.is_empty() && losses.is_empty()))
+            .then_some(InputEntry { time: *time, input })
     };
     let restarts = lineage.generations.iter().filter(|(_, start)| start.get_replay().is_none());
     restarts.filter_map(|(_, start)| create_entry(start)).collect()

@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use serde::{Deserialize, Serialize};
 use slotsim_node::NodeAddress;
 use slotsim_supervisor::NodeMove;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 
 /// The first port of Linux's default range for outgoing connections.
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
@@ -14,7 +14,7 @@ const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Membership {
     /// The hosts that have left the run for good, each with the time at which its nodes started elsewhere.
-    pub lost_hosts: BTreeMap<usize, Option<Nanos>>,
+    pub lost_hosts: BTreeMap<usize, Option<ProtocolTime>>,
     /// Every move since the start of the run, in order.
     pub moves: Vec<NodeMove>,
     /// The hosts that have joined the run, and have been members of a generation.
@@ -40,7 +40,7 @@ impl Membership {
     }
 
     /// Iterates over the nodes whose move has not started before `time`, so that no host may have reported them as unrepaired.
-    pub fn iter_moving_nodes(&self, time: Nanos) -> impl Iterator<Item = NodeId> {
+    pub fn iter_moving_nodes(&self, time: ProtocolTime) -> impl Iterator<Item = NodeId> {
         let is_recent = move |it: &&NodeMove| {
             self.lost_hosts.get(&it.from_host).is_some_and(|moved_at| moved_at.is_none_or(|it| it >= time))
         };

@@ -12,7 +12,7 @@ use slotsim_clock::{ClockMode, ClockTable, Schedule, get_monotonic_time};
 use slotsim_node::Genesis;
 use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
 use slotsim_supervisor::{GenerationId, HostIndex, JoinedHost, Lineage, ProcessId, Replay, Settings};
-use slotsim_types::{Config, Nanos, NodeId, Slot};
+use slotsim_types::{Config, MonotonicTime, NodeId, ProtocolTime, Slot};
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, write_checked_json};
 use crate::membership::{Membership, list_initial_hosts};
@@ -76,10 +76,10 @@ pub struct Plan {
     pub is_complete: bool,
     /// The checker had the events before this time when the coordinator started.
     #[serde(default)]
-    pub checked_time: Nanos,
+    pub checked_time: ProtocolTime,
     /// The start of the last slot that those events show as saved.
     #[serde(skip)]
-    pub saved_time: Option<Nanos>,
+    pub saved_time: Option<ProtocolTime>,
     /// The slot at which the stores of a run that predates the replicated log are compared with its rows.
     #[serde(default)]
     pub last_row_slot: Slot,
@@ -101,14 +101,14 @@ pub struct Plan {
     /// What `slotsim fault` has added to the scenario's faults, or ended.
     pub fault_commands: Vec<FaultCommand>,
     /// The time after which the latest `resume` has started every node again.
-    pub interrupted_at: Option<Nanos>,
+    pub interrupted_at: Option<ProtocolTime>,
 
     /// `None` until a generation with this process has started.
     #[serde(skip)]
     pub log: Option<Arc<AppliedLog>>,
     /// The start of slot 0 on this machine. It is chosen once every node listens, and only the wall clock uses its value.
     #[serde(skip)]
-    pub genesis_monotonic_time: Option<Nanos>,
+    pub genesis_monotonic_time: Option<MonotonicTime>,
     /// The protocol clock, in the processes of a host. The coordinator of several hosts has a mirror of their clocks.
     #[serde(skip)]
     pub clock_table: Option<Arc<ClockTable>>,
@@ -139,7 +139,7 @@ pub struct PlanUpdate {
     /// `None` if the host has the current revision.
     pub plan: Option<Plan>,
     /// On the host's clock.
-    pub genesis_monotonic_time: Option<Nanos>,
+    pub genesis_monotonic_time: Option<MonotonicTime>,
 }
 
 /// Returns the clock of a run of version 0.2.0 or earlier.
@@ -214,7 +214,7 @@ impl Plan {
             let is_resumed = previous_coordinator.replace(generation.coordinator) != Some(generation.coordinator);
             let has_restarted_all =
                 restart.get_replay().is_none() && restart.restarted_hosts.len() == generation.members.len();
-            if is_resumed && restart.time > 0 && has_restarted_all {
+            if is_resumed && restart.time > ProtocolTime::ZERO && has_restarted_all {
                 self.interrupted_at = Some(restart.time - 1);
             }
         }
@@ -232,7 +232,7 @@ impl Plan {
     }
 
     /// Returns the time at which the nodes last started from their disks; `None` if no replay is possible.
-    pub fn get_earliest_replay_time(&self) -> Option<Nanos> {
+    pub fn get_earliest_replay_time(&self) -> Option<ProtocolTime> {
         let mut starts = self.log.as_ref()?.lineage.generations.iter().map(|(_, start)| start);
         starts.rfind(|start| start.get_replay().is_none()).map(|start| start.time).filter(|_| self.can_replay())
     }
@@ -243,7 +243,7 @@ impl Plan {
     }
 
     /// Returns the time of the checkpoint of that replay.
-    pub fn get_replay_start(&self) -> Option<Nanos> {
+    pub fn get_replay_start(&self) -> Option<ProtocolTime> {
         Some(self.get_replay()?.checkpoint.id.time)
     }
 
@@ -357,7 +357,7 @@ impl Plan {
     }
 
     /// Returns the time at which a host stops without being asked to.
-    pub fn get_end_time(&self, config: &Config, scenario: &Scenario) -> Nanos {
+    pub fn get_end_time(&self, config: &Config, scenario: &Scenario) -> ProtocolTime {
         let final_slot = self.get_final_slot(config, scenario);
         // On the protocol clock the run also waits for a restarted node that gains on the chain.
         let sync_slot_count = if self.clock == ClockMode::Wall { 0 } else { final_slot.0 };
@@ -370,11 +370,11 @@ impl Plan {
     }
 
     /// Returns the time on the slot clock; `None` until the start time is chosen and the protocol clock is open.
-    pub fn get_time(&self) -> Option<Nanos> {
+    pub fn get_time(&self) -> Option<ProtocolTime> {
         self.genesis_monotonic_time.and_then(|genesis| match &self.clock_table {
             // The watermark is the greater only at the agent's barrier.
             Some(table) => Some(table.get_time().max(table.get_watermark())),
-            None => (self.clock == ClockMode::Wall).then(|| get_monotonic_time() - genesis),
+            None => (self.clock == ClockMode::Wall).then(|| get_monotonic_time().to_protocol_time(genesis)),
         })
     }
 }
@@ -398,7 +398,10 @@ mod tests {
             )
         };
         let node_move = NodeMove { node: NodeId(1), from_host: 1, to_host: 0 };
-        let generations = vec![create_generation(1, 0, &[]), create_generation(2, 50, &[node_move])];
+        let generations = vec![
+            create_generation(1, ProtocolTime::ZERO, &[]),
+            create_generation(2, ProtocolTime::from_nanos(50), &[node_move]),
+        ];
         Arc::new(AppliedLog { lineage: Lineage { generations, node_hosts: vec![0, 0] }, fault_commands: Vec::new() })
     }
 
@@ -408,7 +411,11 @@ mod tests {
             let mut plan = Plan::default();
             is_admitted.then(|| plan.apply_log(create_log()));
             let source = Plan { coordinator_id, is_stop_requested: true, ..Plan::default() };
-            plan.apply_update(PlanUpdate { coordinator_id, plan: Some(source), genesis_monotonic_time: Some(5) });
+            plan.apply_update(PlanUpdate {
+                coordinator_id,
+                plan: Some(source),
+                genesis_monotonic_time: Some(MonotonicTime::from_nanos(5)),
+            });
             assert_eq!([plan.is_stop_requested, plan.genesis_monotonic_time.is_some()], [expected; 2]);
             assert_eq!(plan.generation.number, if is_admitted { 2 } else { 0 });
         }
@@ -417,19 +424,27 @@ mod tests {
     #[test]
     fn moves_of_the_log_follow_those_of_its_origin_once() {
         let earlier_move = NodeMove { node: NodeId(2), from_host: 2, to_host: 0 };
-        let membership =
-            Membership { lost_hosts: [(2, Some(9))].into(), moves: vec![earlier_move], ..Membership::default() };
+        let membership = Membership {
+            lost_hosts: [(2, Some(ProtocolTime::from_nanos(9)))].into(),
+            moves: vec![earlier_move],
+            ..Membership::default()
+        };
         let mut plan = Plan { membership, ..Plan::default() };
         (0..2).for_each(|_| plan.apply_log(create_log()));
         assert_eq!(Vec::from_iter(plan.membership.moves.iter().map(|it| it.node.0)), [2, 1]);
-        assert_eq!(plan.membership.lost_hosts, [(1, Some(50)), (2, Some(9))].into());
+        assert_eq!(
+            plan.membership.lost_hosts,
+            [(1, Some(ProtocolTime::from_nanos(50))), (2, Some(ProtocolTime::from_nanos(9)))].into()
+        );
     }
 
     #[test]
     fn plan_with_a_changed_digit_is_not_accepted() {
         let directory = tempfile::tempdir().unwrap();
-        let (layout, plan) =
-            (Layout::new(directory.path()).unwrap(), Plan { interrupted_at: Some(1999), ..Plan::default() });
+        let (layout, plan) = (
+            Layout::new(directory.path()).unwrap(),
+            Plan { interrupted_at: Some(ProtocolTime::from_nanos(1999)), ..Plan::default() },
+        );
         plan.write(&layout).unwrap();
         assert_eq!(Plan::read(&layout).unwrap(), plan);
         let text = std::fs::read_to_string(layout.get_plan_path()).unwrap();

@@ -1,7 +1,7 @@
 //! The coordinator's thread that checks each slot after its end.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::thread::sleep;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use slotsim_clock::ClockMode;
 use slotsim_control::plan::{MAX_SETTLING_SLOTS, MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
-use slotsim_types::{Config, MILLISECOND, Nanos, SECOND};
+use slotsim_types::{AtomicProtocolTime, Config, MILLISECOND, Nanos, ProtocolTime, SECOND};
 
 use crate::checking::StreamingCheck;
 use crate::clock_hold::read_held_slot;
@@ -34,16 +34,16 @@ pub struct CheckLoop<'a> {
     /// An earlier coordinator was lost during the final check, so only the replay remains.
     pub is_last_slot_checked: bool,
     pub interrupt: &'a AtomicBool,
-    /// The time at which every host had stopped; `Nanos::MAX` while any runs.
-    pub stop_time: &'a AtomicI64,
+    /// The time at which every host had stopped; `ProtocolTime::MAX` while any runs.
+    pub stop_time: &'a AtomicProtocolTime,
     /// What the supervisor has measured, each with its time.
-    pub measurements: Receiver<(Nanos, Measurement)>,
+    pub measurements: Receiver<(ProtocolTime, Measurement)>,
     pub notifications: Sender<Notification>,
 }
 
 /// On the wall clock, if the check that was due at `due_time` still waits for a host at `now`: the time by which the nodes
 /// of a host that returns now have logged their start. The check catches up at once, and must not end the run before that.
-fn find_restart_deadline(config: &Config, due_time: Nanos, now: Nanos) -> Option<Nanos> {
+fn find_restart_deadline(config: &Config, due_time: ProtocolTime, now: ProtocolTime) -> Option<ProtocolTime> {
     (now > due_time + config.timing.slot_duration.max(SECOND)).then_some(now + RESTART_DURATION)
 }
 
@@ -54,7 +54,7 @@ impl CheckLoop<'_> {
         let (final_slot, end_time) = (plan.get_final_slot(config, scenario), plan.get_end_time(config, scenario));
         // Just after the observation deadline the check competes with neither proofs nor votes.
         let wall_lag = (config.timing.observation_deadline + config.timing.slot_duration / 20).max(MIN_CHECK_LAG);
-        let mut min_end_time = Nanos::MIN;
+        let mut min_end_time = ProtocolTime::MIN;
         while !self.interrupt.load(Ordering::Relaxed)
             && !cluster_client.as_ref().is_some_and(|cluster_client| cluster_client.is_unreachable())
         {
@@ -78,7 +78,8 @@ impl CheckLoop<'_> {
             // The checker needs every fault command of the slot.
             let lacks_inputs = plan.clock_table.is_some() && self.recovery.get_status().bound < slot_end - 1;
             let has_entries = has_entries && !lacks_inputs && !is_replaying;
-            let is_clock_stopped = stop_time < Nanos::MAX && cluster_client.is_none() && plan.clock != ClockMode::Wall;
+            let is_clock_stopped =
+                stop_time < ProtocolTime::MAX && cluster_client.is_none() && plan.clock != ClockMode::Wall;
             if stop_time < slot_end || (is_clock_stopped && !has_entries) {
                 break;
             }
@@ -94,7 +95,7 @@ impl CheckLoop<'_> {
                 continue;
             }
             let (results, findings) = (check.get_progress(), Box::new(check.get_findings()));
-            let are_restarts_checked = slot_end >= min_end_time || stop_time < Nanos::MAX;
+            let are_restarts_checked = slot_end >= min_end_time || stop_time < ProtocolTime::MAX;
             let is_settled = (results.is_settled && are_restarts_checked)
                 || (slot >= final_slot + MAX_SETTLING_SLOTS && !results.has_advancing_sync);
             let is_exact = check.find_exact_end(plan.clock).is_some();
@@ -118,7 +119,8 @@ mod tests {
     #[test]
     fn only_a_wait_for_a_host_defers_the_end_beyond_the_clock() {
         let config = Config::new_uniform(4, 1);
-        assert_eq!(find_restart_deadline(&config, 10 * SECOND, 11 * SECOND), None);
-        assert!(find_restart_deadline(&config, 10 * SECOND, 22 * SECOND) > Some(22 * SECOND));
+        let [due_time, early_time, late_time] = [10, 11, 22].map(|seconds| ProtocolTime::from_nanos(seconds * SECOND));
+        assert_eq!(find_restart_deadline(&config, due_time, early_time), None);
+        assert!(find_restart_deadline(&config, due_time, late_time) > Some(late_time));
     }
 }

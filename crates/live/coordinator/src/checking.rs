@@ -15,7 +15,7 @@ use slotsim_results::{
     RecorderOptions, RunDirectory, Summary, is_disrupted,
 };
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Config, Nanos, Slot};
+use slotsim_types::{Backend, Config, ProtocolTime, Slot};
 
 use crate::event_feed::EventFeed;
 use crate::probe::RetrievalProbe;
@@ -98,8 +98,9 @@ impl StreamingCheck {
     /// Call once the generation of `plan` has started. A run directory that is older than the checkpoint of its replay gets
     /// the results from the hosts of `cluster`, because the event logs of a lost host begin there.
     pub fn start_checkpoints(&mut self, plan: &Plan, cluster: Option<&ClusterSettings>) -> Result<()> {
-        let replay =
-            plan.get_replay().filter(|replay| replay.checkpoint.id.time > self.recorder.get_watermark().max(0));
+        let replay = plan
+            .get_replay()
+            .filter(|replay| replay.checkpoint.id.time > self.recorder.get_watermark().max(ProtocolTime::ZERO));
         if let Some((cluster, replay)) = cluster.zip(replay)
             // The hosts may have the results of another coordinator, which lack that violation.
             && !self.get_progress().has_violation
@@ -147,7 +148,7 @@ impl StreamingCheck {
         self.probe = None;
     }
 
-    pub fn has_entries_until(&mut self, time: Nanos) -> bool {
+    pub fn has_entries_until(&mut self, time: ProtocolTime) -> bool {
         self.events.has_entries_until(time)
     }
 
@@ -184,7 +185,7 @@ impl StreamingCheck {
 
     /// Returns the time at which the run ends, as a virtual run does, unless a restarted node still gains on the chain.
     /// Returns `None` if the run is no function of its inputs, and so continues until its nodes have settled.
-    pub fn find_exact_end(&self, clock: ClockMode) -> Option<Nanos> {
+    pub fn find_exact_end(&self, clock: ClockMode) -> Option<ProtocolTime> {
         let is_exact = clock != ClockMode::Wall && !self.get_progress().is_disturbed;
         is_exact.then(|| self.config.get_slot_start(self.options.scenario.get_final_slot() + 1))
     }
@@ -204,7 +205,7 @@ impl StreamingCheck {
 
     /// Records what the coordinator has measured at `time`, or in the open slot if that is later. A failure that
     /// disturbs the run keeps its time, which `disturbed_from_slot` needs.
-    pub fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
+    pub fn record_measurement(&mut self, time: ProtocolTime, measurement: Measurement) {
         let is_disturbance = matches!(measurement, Measurement::UnplannedFailure { kind, .. } if kind.is_disturbing());
         let time = if is_disturbance { time } else { time.max(self.recorder.get_watermark()) };
         self.collector.record_measurement(time, measurement);
@@ -280,7 +281,7 @@ mod tests {
                 create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
             let recorder = Recorder::create(&directory, options).unwrap();
             let mut check = StreamingCheck::open(&directory, recorder, &plan, Some(&client), Arc::default()).unwrap();
-            check.record_measurement(0, Measurement::NodeDown(NodeId(0)));
+            check.record_measurement(ProtocolTime::ZERO, Measurement::NodeDown(NodeId(0)));
             assert!(check.audit.stores.read_chain(NodeId(0), Slot::GENESIS, 1).is_none());
 
             finish_check(check, EngineReport { is_complete: true, ..EngineReport::default() }).unwrap();

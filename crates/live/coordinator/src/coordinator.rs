@@ -3,7 +3,7 @@
 mod startup;
 
 use std::collections::{BTreeSet, HashSet};
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -23,7 +23,7 @@ use slotsim_preflight::raise_soft_limits;
 use slotsim_results::{EngineReport, Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::HostIndex;
-use slotsim_types::{Nanos, SECOND};
+use slotsim_types::{AtomicProtocolTime, ProtocolTime, SECOND};
 
 use crate::check_loop::CheckLoop;
 use crate::checking::StreamingCheck;
@@ -108,7 +108,7 @@ impl OpenRun<'_> {
         let OpenRun { directory, scenario, genesis, mut plan, mut recorder, cluster, launcher, started_at, .. } = self;
         raise_soft_limits()?;
         plan.coordinator_id = u64::from_le_bytes(generate_random_bytes()?).max(1);
-        (plan.checked_time, plan.origin) = (recorder.get_watermark().max(0), Some(plan.get_origin()));
+        (plan.checked_time, plan.origin) = (recorder.get_watermark().max(ProtocolTime::ZERO), Some(plan.get_origin()));
         let saved_slot = recorder.get_progress().saved_slot;
         plan.saved_time = (saved_slot.0 > 0).then(|| genesis.config.get_slot_start(saved_slot));
         if plan.clock == ClockMode::Wall {
@@ -200,11 +200,14 @@ impl Coordinator<'_> {
         let result = (if is_abandoned { Ok(false) } else { result }).and_then(|has_ended| {
             // Several hosts may have run for longer than any coordinator.
             let get_duration = |state: &HostState| {
-                if plan.clock == ClockMode::Wall { state.time } else { state.measured_wall_duration }
+                if plan.clock == ClockMode::Wall { state.time.as_nanos() } else { state.measured_wall_duration }
             };
             let clock_seconds = hosts.states.iter().map(get_duration).max().unwrap_or(0) as f64 / SECOND as f64;
-            let previous_duration =
-                if plan.clock == ClockMode::Wall { shared_plan.get_copy().interrupted_at } else { measured_duration };
+            let previous_duration = if plan.clock == ClockMode::Wall {
+                shared_plan.get_copy().interrupted_at.map(ProtocolTime::as_nanos)
+            } else {
+                measured_duration
+            };
             let wall_seconds =
                 self.started_at.elapsed().as_secs_f64() + previous_duration.unwrap_or(0) as f64 / SECOND as f64;
             let mut report = create_engine_report(&self.genesis.config, plan.clock, &hosts.states);
@@ -308,7 +311,7 @@ impl Coordinator<'_> {
             self.check.start_following(self.genesis.clone(), shared_plan.clone());
         }
         let ((measurement_sender, measurements), (notifications, progress)) = (mpsc::channel(), mpsc::channel());
-        let (stop_time, cluster_client) = (&AtomicI64::new(Nanos::MAX), self.cluster_client.clone());
+        let (stop_time, cluster_client) = (&AtomicProtocolTime::new(ProtocolTime::MAX), self.cluster_client.clone());
         let (check, scenario) = (&mut self.check, &self.scenario);
         let notify = &mut |notification| {
             // A terminal or a pipe may block for any time.
@@ -335,7 +338,7 @@ impl Coordinator<'_> {
             notifications,
         };
         let stop_check_loop = || {
-            stop_time.store(Nanos::MIN, Ordering::Relaxed);
+            stop_time.store(ProtocolTime::MIN, Ordering::Relaxed);
             gate.abandon_waits();
         };
         thread::scope(|scope| {
@@ -358,8 +361,10 @@ impl Coordinator<'_> {
                         .for_each(|failure| notify(Notification::Warning(failure)));
                     // Hosts that have stopped for the final check start their nodes again for a replay.
                     if have_stopped && (self.cluster_client.is_none() || gate.get_open_generation().is_some()) {
-                        stop_time
-                            .store(hosts.states.iter().map(|state| state.time).fold(0, Nanos::max), Ordering::Relaxed);
+                        stop_time.store(
+                            hosts.states.iter().map(|state| state.time).fold(ProtocolTime::ZERO, Ord::max),
+                            Ordering::Relaxed,
+                        );
                     }
                     let (notifications, is_checking_shards) = {
                         let mut status = recovery.get_status();

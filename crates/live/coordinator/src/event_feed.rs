@@ -11,7 +11,7 @@ use slotsim_control::layout::iter_nodes;
 use slotsim_control::plan::Plan;
 use slotsim_results::{EventCollector, FailureKind, Measurement, Recorder};
 use slotsim_supervisor::GenerationId;
-use slotsim_types::{Config, Nanos, Slot};
+use slotsim_types::{Config, Nanos, ProtocolTime, Slot};
 
 use crate::remote::{ClusterClient, RemoteEvents};
 use crate::replay::{ReplayGate, list_replayed_failures};
@@ -21,16 +21,16 @@ use crate::shared_plan::SharedPlan;
 struct LocalEvents {
     plan: Arc<SharedPlan>,
     config: Arc<Config>,
-    start_time: Nanos,
+    start_time: ProtocolTime,
     tail: Option<LogTail>,
 }
 
 impl EventSource for LocalEvents {
-    fn has_entries_until(&mut self, _time: Nanos) -> bool {
+    fn has_entries_until(&mut self, _time: ProtocolTime) -> bool {
         true
     }
 
-    fn feed_until(&mut self, end_time: Nanos, sink: &mut EventSink) -> Result<bool> {
+    fn feed_until(&mut self, end_time: ProtocolTime, sink: &mut EventSink) -> Result<bool> {
         let LocalEvents { plan, config, start_time, tail } = self;
         let tail = match tail {
             Some(tail) => tail,
@@ -43,7 +43,7 @@ impl EventSource for LocalEvents {
         tail.consume_until(end_time, |node, entry| sink.add_entry(node, entry))
     }
 
-    fn reopen_logs(&mut self, start_time: Nanos) -> Result<()> {
+    fn reopen_logs(&mut self, start_time: ProtocolTime) -> Result<()> {
         (self.start_time, self.tail) = (start_time, None);
         Ok(())
     }
@@ -57,9 +57,9 @@ pub struct EventFeed {
     /// The result of [`ReplayGate::get_open_generation`] under which `source` was opened.
     generation: GenerationId,
     /// The latest reading of the clock outside a replay, and when it was first seen.
-    clock_reading: (Nanos, Instant),
+    clock_reading: (ProtocolTime, Instant),
     /// The end of the latest read that has caused a replay.
-    damage_time: Option<Nanos>,
+    damage_time: Option<ProtocolTime>,
 }
 
 impl EventFeed {
@@ -87,7 +87,7 @@ impl EventFeed {
         self.sink.get_collector()
     }
 
-    pub fn has_entries_until(&mut self, time: Nanos) -> bool {
+    pub fn has_entries_until(&mut self, time: ProtocolTime) -> bool {
         self.source.has_entries_until(time)
     }
 
@@ -98,7 +98,7 @@ impl EventFeed {
 
     /// Collects the entries before `end_time`. Returns whether a log has later ones, or `None` if a replay has begun, after
     /// which [`EventFeed::follow_replays`] discards the collected entries.
-    pub fn collect_until(&mut self, end_time: Nanos) -> Result<Option<bool>> {
+    pub fn collect_until(&mut self, end_time: ProtocolTime) -> Result<Option<bool>> {
         let result = self.source.feed_until(end_time, &mut self.sink);
         // A replay writes the unchecked part of every log again.
         if result.as_ref().is_err_and(is_log_damaged)
@@ -155,7 +155,7 @@ impl EventFeed {
     }
 
     /// Reads the logs again from `replay_start` to the watermark, and returns the first slot whose events have changed.
-    fn find_mismatch(&mut self, recorder: &Recorder, replay_start: Option<Nanos>) -> Result<Option<Slot>> {
+    fn find_mismatch(&mut self, recorder: &Recorder, replay_start: Option<ProtocolTime>) -> Result<Option<Slot>> {
         let (config, mut mismatch) = (&recorder.get_options().config, None);
         let open_slot = config.get_slot_at(recorder.get_watermark());
         let first_slot = replay_start.map_or(open_slot, |time| open_slot.min(config.get_slot_at(time) + 1));

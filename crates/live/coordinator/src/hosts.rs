@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use slotsim_control::host_state::HostState;
 use slotsim_control::plan::{Plan, PlanUpdate};
 use slotsim_control::process::create_child_command;
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 use crate::shared_plan::SharedPlan;
 
@@ -49,7 +49,7 @@ pub struct LocalHost {
     plan: Arc<SharedPlan>,
     child: Child,
     /// The clock's watermark at each restart.
-    restart_times: Vec<Nanos>,
+    restart_times: Vec<ProtocolTime>,
 }
 
 /// Writes each change of the plan to `input`, until the agent or the run has ended.
@@ -80,7 +80,7 @@ impl LocalHost {
     }
 
     /// Returns the watermark at which an agent that a signal has ended starts again. On the wall clock it does not.
-    fn find_restart_time(&mut self) -> Result<Option<Nanos>> {
+    fn find_restart_time(&mut self) -> Result<Option<ProtocolTime>> {
         let is_killed = self.child.try_wait()?.is_some_and(|status| status.code().is_none());
         let time = self.plan.get_copy().clock_table.as_ref().filter(|_| is_killed).map(|table| table.get_watermark());
         Ok(time.filter(|time| self.restart_times.iter().filter(|&earlier| earlier == time).count() < MAX_RESTART_COUNT))

@@ -13,7 +13,7 @@ use slotsim_control::layout::Layout;
 use slotsim_control::plan::Plan;
 use slotsim_input_log::LoggedInput;
 use slotsim_scenario::{FaultChange, FaultCommand, FaultSchedule, SharedFaultSchedule};
-use slotsim_types::{Bitmap, Config, MILLISECOND, Nanos};
+use slotsim_types::{Bitmap, Config, MILLISECOND, Nanos, ProtocolTime, Slot};
 
 use crate::fault_model::{check_faulty_count, list_scheduled_faulty_validators};
 use crate::fault_socket::{RequestServer, Response, send_request, serve_requests};
@@ -35,7 +35,7 @@ fn check_moved_validators(
     (plan, config): (&Plan, &Config),
     [current, changed]: [&Arc<FaultSchedule>; 2],
 ) -> Result<()> {
-    let (mut unrepaired, mut report_time) = (Bitmap::default(), Nanos::MAX);
+    let (mut unrepaired, mut report_time) = (Bitmap::default(), ProtocolTime::MAX);
     for index in plan.iter_remaining_hosts() {
         let state = &cluster_client.get_contact(index).report.state;
         unrepaired.union_with(&state.unrepaired_nodes.iter().copied().collect());
@@ -65,7 +65,7 @@ pub fn serve_fault_changes(
     (shared_plan, faults): (Arc<SharedPlan>, SharedFaultSchedule),
     config: Arc<Config>,
     cluster_client: Option<Arc<ClusterClient>>,
-    commit_input: impl Fn(Nanos, LoggedInput) -> Result<Nanos> + Send + 'static,
+    commit_input: impl Fn(ProtocolTime, LoggedInput) -> Result<ProtocolTime> + Send + 'static,
 ) -> Result<RequestServer> {
     let offered_plan = shared_plan.clone();
     let get_command_index = move || offered_plan.get_copy().fault_commands.len();
@@ -74,13 +74,13 @@ pub fn serve_fault_changes(
         let now = plan.get_time().filter(|_| !plan.is_stop_requested).context("the cluster is starting or stopping")?;
         let delivery_time = if plan.hosts.is_empty() { DELIVERY_TIME } else { REMOTE_DELIVERY_TIME };
         let delay = schedule.get_command_lookahead(&change);
-        let min_time = (now + delivery_time).max(config.timing.slot_duration - delay);
+        let min_time = (now + delivery_time).max(config.get_slot_start(Slot(1)) - delay);
         // While the clock waits, earlier commands have times after the bound, and the log gives this one no earlier time.
         let get_entry_time = |FaultCommand { time, change }: &FaultCommand| {
-            time - schedule.get_command_lookahead(change) - schedule.get_clock_lead(change, min_time)
+            *time - schedule.get_command_lookahead(change) - schedule.get_clock_lead(change, min_time)
         };
         let is_same_kind = |command: &&FaultCommand| matches!((&command.change, &change), (FaultChange::Add(settings), FaultChange::End(kind)) if settings.kind == *kind);
-        let min_time = plan.fault_commands.iter().filter(is_same_kind).map(get_entry_time).fold(min_time, Nanos::max);
+        let min_time = plan.fault_commands.iter().filter(is_same_kind).map(get_entry_time).fold(min_time, Ord::max);
         let clock_lead = schedule.get_clock_lead(&change, min_time);
         let mut command = FaultCommand { time: min_time + delay + clock_lead, change: change.clone() };
         let changed_schedule = Arc::new(schedule.apply_new_command(&command).map_err(|error| match clock_lead {

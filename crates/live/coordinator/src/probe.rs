@@ -11,7 +11,7 @@ use slotsim_control::plan::Plan;
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, Measurement, RetrievalResult};
 use slotsim_supervisor::GenerationId;
-use slotsim_types::{Backend, MILLISECOND, Nanos, NodeId, PayloadId, Slot, derive_index};
+use slotsim_types::{Backend, MILLISECOND, Nanos, NodeId, PayloadId, ProtocolTime, Slot, derive_index};
 
 use crate::replay::ReplayGate;
 use crate::shared_plan::SharedPlan;
@@ -53,7 +53,7 @@ struct Attempt {
     /// The result of [`ReplayGate::get_open_generation`] before the request.
     generation: GenerationId,
     /// The retrieval, followed by the shards at its failure. All have the time of its end.
-    measurements: Vec<(Nanos, Measurement)>,
+    measurements: Vec<(ProtocolTime, Measurement)>,
 }
 
 impl RetrievalProbe {
@@ -98,7 +98,7 @@ impl RetrievalProbe {
     }
 
     /// Returns the time on the run's clock.
-    pub fn get_time(&self) -> Option<Nanos> {
+    pub fn get_time(&self) -> Option<ProtocolTime> {
         self.plan.get_copy().get_time()
     }
 
@@ -110,7 +110,7 @@ impl RetrievalProbe {
 
     /// Returns the measurements of the retrievals that ended before `time`, each with that end. One that has
     /// failed around an unplanned failure is requested again instead, because the replay has undone that failure.
-    pub fn take_results(&mut self, time: Nanos, saved_slot: Slot) -> Vec<(Nanos, Measurement)> {
+    pub fn take_results(&mut self, time: ProtocolTime, saved_slot: Slot) -> Vec<(ProtocolTime, Measurement)> {
         self.attempts.extend(self.receiver.try_iter());
         let (mut results, current_generation) = (Vec::new(), self.gate.get_open_generation());
         let attempts = Vec::from_iter(self.attempts.extract_if(.., |attempt| attempt.measurements[0].0 < time));
@@ -159,7 +159,7 @@ struct Client {
 
 impl Client {
     /// Returns `None` if the node that `counters` draw is down, or has no proven block near the drawn slot.
-    fn retrieve_payload(&mut self, saved_slot: Slot, counters: [u64; 2]) -> Option<Vec<(Nanos, Measurement)>> {
+    fn retrieve_payload(&mut self, saved_slot: Slot, counters: [u64; 2]) -> Option<Vec<(ProtocolTime, Measurement)>> {
         let config = self.genesis.config.clone();
         let draw_index = |purpose, count: u64| derive_index(config.seed, purpose, &counters, count as usize) as u64;
         let node = NodeId(draw_index("probe-node", config.get_node_count() as u64) as u32);
@@ -181,7 +181,7 @@ impl Client {
         node: NodeId,
         address: SocketAddr,
         payload: PayloadId,
-    ) -> Option<Vec<(Nanos, Measurement)>> {
+    ) -> Option<Vec<(ProtocolTime, Measurement)>> {
         let config = self.genesis.config.clone();
         let size_limit = u64::from(config.max_payload_bytes).max(MAX_ERROR_BYTES) + 1;
         let had_queue = has_queued_retrievals(&self.agent, address);
@@ -214,7 +214,7 @@ impl Client {
 
     /// Returns the run's time at the node with the API at `address`. On several hosts the coordinator's copy of the
     /// protocol clock advances only once a slot, which is too coarse to compare a retrieval with the faults.
-    fn read_node_time(&self, plan: &Plan, address: SocketAddr) -> Option<Nanos> {
+    fn read_node_time(&self, plan: &Plan, address: SocketAddr) -> Option<ProtocolTime> {
         let is_remote = !plan.hosts.is_empty() && plan.clock_table.is_some();
         is_remote.then(|| fetch_run_time(&self.agent, address)).flatten().max(plan.get_time())
     }
@@ -240,7 +240,7 @@ fn fetch_payload(
     slot: Slot,
     size_limit: u64,
     timeout: Duration,
-    get_time: impl Fn() -> Option<Nanos>,
+    get_time: impl Fn() -> Option<ProtocolTime>,
 ) -> Result<(bool, Vec<u8>), ureq::Error> {
     let path = format!("/v1/slots/{slot}/payload");
     let head_request = format!("HEAD {path} HTTP/1.1\r\nHost: {address}\r\n\r\n");
@@ -267,7 +267,7 @@ fn fetch_url(
     url: &str,
     size_limit: u64,
     timeout: Duration,
-    get_time: impl Fn() -> Option<Nanos>,
+    get_time: impl Fn() -> Option<ProtocolTime>,
 ) -> Result<(bool, Vec<u8>), ureq::Error> {
     repeat_request(timeout, get_time, |wall_timeout| {
         let (started_at, mut progress_time) = (Instant::now(), None);
@@ -286,7 +286,7 @@ fn fetch_url(
 /// after the request its body last advanced.
 fn repeat_request<T>(
     timeout: Duration,
-    get_time: impl Fn() -> Option<Nanos>,
+    get_time: impl Fn() -> Option<ProtocolTime>,
     mut send_request: impl FnMut(Duration) -> (Result<T, ureq::Error>, Option<Duration>),
 ) -> Result<T, ureq::Error> {
     let deadline = get_time().map(|time| time + timeout.as_nanos() as Nanos);
@@ -306,8 +306,8 @@ fn repeat_request<T>(
 }
 
 /// Returns the `run_time_ms` of the node with the API at `address`, as the last nanosecond of that millisecond.
-fn fetch_run_time(agent: &ureq::Agent, address: SocketAddr) -> Option<Nanos> {
-    Some((fetch_status(agent, address)?["run_time_ms"].as_i64()? + 1) * MILLISECOND - 1)
+fn fetch_run_time(agent: &ureq::Agent, address: SocketAddr) -> Option<ProtocolTime> {
+    Some(ProtocolTime::from_nanos((fetch_status(agent, address)?["run_time_ms"].as_i64()? + 1) * MILLISECOND - 1))
 }
 
 fn fetch_status(agent: &ureq::Agent, address: SocketAddr) -> Option<serde_json::Value> {
@@ -361,6 +361,7 @@ mod tests {
     use slotsim_agent::audit::LocalStores;
     use slotsim_control::layout::Layout;
     use slotsim_control::setup::{create_genesis, parse_scenario};
+    use slotsim_types::MonotonicTime;
 
     /// Fetches with a timeout of 200 ms from a server that sends `first_response` and stalls, and answers later requests
     /// in full. The run's clock advances by `clock_step` between two readings.
@@ -376,7 +377,8 @@ mod tests {
                 stream
             });
         });
-        let (agent, time) = (ureq::Agent::config_builder().proxy(None).build().new_agent(), Cell::new(0));
+        let (agent, time) =
+            (ureq::Agent::config_builder().proxy(None).build().new_agent(), Cell::new(ProtocolTime::ZERO));
         let get_time = || Some(time.replace(time.get() + clock_step));
         fetch_url(&agent, &url, 10, Duration::from_millis(200), get_time).map(|(_, body)| body)
     }
@@ -405,7 +407,7 @@ mod tests {
         let get_time = || {
             let result = head_receiver.recv_timeout(Duration::from_secs(300));
             assert_eq!(result, Err(RecvTimeoutError::Disconnected), "no HEAD request joined the retrieval");
-            Some(0)
+            Some(ProtocolTime::ZERO)
         };
         assert!(fetch_payload(&agent, address, Slot(7), 10, Duration::from_secs(1), get_time).is_err());
         server.join().unwrap();
@@ -416,7 +418,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         std::thread::spawn(move || {
-            fetch_payload(&create_agent(), address, Slot(7), 10, Duration::from_secs(8), || Some(0))
+            fetch_payload(&create_agent(), address, Slot(7), 10, Duration::from_secs(8), || Some(ProtocolTime::ZERO))
         });
         let streams = [(); 2].map(|()| listener.accept().unwrap().0);
         for (mut stream, method) in streams.iter().zip(["GET", "HEAD"]) {
@@ -472,7 +474,7 @@ mod tests {
     fn download_that_advances_outlasts_the_timeout_on_both_clocks() {
         // The download takes 1,000 s, unless it stalls earlier.
         for (stall_seconds, expected_timeouts) in [(1000, &[2, 16, 128, 1024][..]), (5, &[2, 16]), (1, &[2])] {
-            let (time, mut timeouts) = (Cell::new(0), Vec::new());
+            let (time, mut timeouts) = (Cell::new(ProtocolTime::ZERO), Vec::new());
             let get_time = || Some(time.replace(time.get() + 10_000 * MILLISECOND));
             let response = repeat_request(Duration::from_secs(2), get_time, |timeout| {
                 timeouts.push(timeout.as_secs());
@@ -517,7 +519,7 @@ mod tests {
 
     /// Requests the payload of slot 1 from node 0, which is on another host and answers with the error `code`. The node's time
     /// is 12,030 ms before the request and 12,700 ms after it. The coordinator's copy of the clock stays at 12,000 ms.
-    fn request_from_remote_node(code: &'static str) -> Option<Vec<(Nanos, Measurement)>> {
+    fn request_from_remote_node(code: &'static str) -> Option<Vec<(ProtocolTime, Measurement)>> {
         let mut time_ms = 12_030;
         let address = serve_responses(move |path| match path {
             "/v1/slots/1/payload" => {
@@ -539,9 +541,14 @@ mod tests {
             genesis,
         };
         let table = Arc::new(ClockTable::create().unwrap());
-        table.raise_time(12_000 * MILLISECOND);
+        table.raise_time(ProtocolTime::from_nanos(12_000 * MILLISECOND));
         let hosts = vec!["127.0.0.1".into(); 2];
-        let plan = Plan { genesis_monotonic_time: Some(0), clock_table: Some(table), hosts, ..Plan::default() };
+        let plan = Plan {
+            genesis_monotonic_time: Some(MonotonicTime::ZERO),
+            clock_table: Some(table),
+            hosts,
+            ..Plan::default()
+        };
         let payload = PayloadId { slot: Slot(1), commitment: Default::default(), length: 1 };
         client.request_payload(&plan, NodeId(0), address, payload)
     }
@@ -551,9 +558,10 @@ mod tests {
         for (code, result) in
             [("payload_unavailable", RetrievalResult::Failed), ("payload_timeout", RetrievalResult::TimedOut)]
         {
-            let (measurements, requested_at) = (request_from_remote_node(code).unwrap(), 12_031 * MILLISECOND - 1);
+            let (measurements, requested_at) =
+                (request_from_remote_node(code).unwrap(), ProtocolTime::from_nanos(12_031 * MILLISECOND - 1));
             let expected = Measurement::Retrieval { node: NodeId(0), slot: Slot(1), result, requested_at };
-            assert_eq!(measurements[0], (12_701 * MILLISECOND - 1, expected));
+            assert_eq!(measurements[0], (ProtocolTime::from_nanos(12_701 * MILLISECOND - 1), expected));
             assert!(matches!(measurements[1].1, Measurement::ShardAtFailure { .. }));
         }
     }
@@ -561,7 +569,7 @@ mod tests {
     #[test]
     fn time_of_a_node_is_not_before_its_reading() {
         let (agent, address) = serve_body(r#"{"run_time_ms": 1240}"#);
-        assert_eq!(fetch_run_time(&agent, address), Some(1241 * MILLISECOND - 1));
+        assert_eq!(fetch_run_time(&agent, address), Some(ProtocolTime::from_nanos(1241 * MILLISECOND - 1)));
     }
 
     #[test]

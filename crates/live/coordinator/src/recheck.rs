@@ -13,6 +13,7 @@ use slotsim_node::Genesis;
 use slotsim_results::{Audit, CheckSources, RunDirectory, Summary};
 
 use crate::checking::create_backend;
+use slotsim_types::ProtocolTime;
 
 /// Checks the five promises again from the recording, and rebuilds and executes every proven payload from the
 /// nodes' stores. Those of several hosts are read only if they are all in the run directory.
@@ -65,7 +66,7 @@ fn has_continued_elsewhere(layout: &Layout, host_layout: &Layout, index: usize) 
     let Ok(Some(endpoints)) = read_json::<Vec<Endpoint>>(&layout.get_endpoints_path()) else { return false };
     let read_time = |layout| HostState::read(layout, index).unwrap_or_default().time;
     !endpoints.iter().any(|endpoint| endpoint.data_directory.starts_with(host_layout.get_root()))
-        && (1..read_time(layout)).contains(&read_time(host_layout))
+        && (ProtocolTime::from_nanos(1)..read_time(layout)).contains(&read_time(host_layout))
 }
 
 #[cfg(test)]
@@ -82,7 +83,7 @@ mod tests {
         {
             for (layout, time) in [(&layout, 9), (&host_layout, host_time)] {
                 std::fs::create_dir_all(layout.get_host_directory(0)).unwrap();
-                let state = HostState { time, ..HostState::default() };
+                let state = HostState { time: ProtocolTime::from_nanos(time), ..HostState::default() };
                 write_json(&layout.get_host_state_path(0), &state, Durability::Unsynced).unwrap();
             }
             let data_directory = recorded_layout.get_nodes_directory();

@@ -24,7 +24,7 @@ use slotsim_supervisor::{
     Cause, CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, GenerationId, HostIndex, Input,
     Lineage, Output, ReplaySettings,
 };
-use slotsim_types::{Config, Nanos};
+use slotsim_types::{Config, Nanos, ProtocolTime};
 
 use crate::fault_model::list_scheduled_faulty_validators;
 use crate::fault_socket::UnknownOutcome;
@@ -42,7 +42,7 @@ const MAX_UNAPPLIED_SLOT_COUNT: Nanos = 2;
 #[derive(Default)]
 pub struct RecoveryStatus {
     /// The coordinator has every input up to this time.
-    pub bound: Nanos,
+    pub bound: ProtocolTime,
     wait_cause: Option<Cause>,
     /// Whether lost stores are being validated, which assumes that no further fault damages a disk.
     pub has_pending_losses: bool,
@@ -91,7 +91,7 @@ pub fn create_coordinator_settings(plan: &Plan, config: &Config) -> Result<Coord
         lease_duration: LEASE_EXPIRY_DELAY,
         declared_lost_hosts: BTreeSet::new(),
         surplus_hosts: plan.surplus_hosts.clone(),
-        reached_time: (plan.checked_time > 0).then(|| plan.checked_time - 1),
+        reached_time: (plan.checked_time > ProtocolTime::ZERO).then(|| plan.checked_time - 1),
         replay: (plan.clock != ClockMode::Wall).then_some(replay),
         is_standby: false,
     })
@@ -154,7 +154,7 @@ impl Recovery {
     }
 
     /// Returns the time of `input` once it is committed. It waits for as long as the run does.
-    pub fn commit_input(&self, min_time: Nanos, input: &LoggedInput) -> Result<Nanos> {
+    pub fn commit_input(&self, min_time: ProtocolTime, input: &LoggedInput) -> Result<ProtocolTime> {
         // A coordinator that is replaced or cut off fails here, so it knows that `input` has no effect.
         let barrier = LoggedInput::ReadBarrier { sequence_number: 0 }.encode();
         ensure!(

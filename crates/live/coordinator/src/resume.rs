@@ -19,7 +19,7 @@ use slotsim_preflight::{Preflight, check_coordinator_disk, estimate_coordinator_
 use slotsim_results::{Recorder, RunDirectory, Summary};
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::HostIndex;
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, ProtocolTime};
 
 use crate::checking::create_recorder_options;
 use crate::coordinator::OpenRun;
@@ -295,7 +295,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         }
         let recorder = resume_recorder(self.directory, options)?;
         if !self.plan.hosts.is_empty() {
-            let first_slot = self.genesis.config.get_slot_at(recorder.get_watermark().max(0));
+            let first_slot = self.genesis.config.get_slot_at(recorder.get_watermark().max(ProtocolTime::ZERO));
             wait_for_disk_space("resume", || {
                 Ok([estimate_coordinator_disk(&self.scenario, first_slot, self.layout.get_root())?])
             });

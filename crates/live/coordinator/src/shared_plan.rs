@@ -6,7 +6,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::Plan;
-use slotsim_types::Nanos;
+use slotsim_types::MonotonicTime;
 
 pub struct SharedPlan {
     pub layout: Layout,
@@ -37,7 +37,7 @@ impl SharedPlan {
     }
 
     /// Starts the slot clock, unless it runs.
-    pub fn start_clock(&self, genesis_monotonic_time: Nanos) {
+    pub fn start_clock(&self, genesis_monotonic_time: MonotonicTime) {
         let _guard = self.write_lock.lock();
         Arc::make_mut(&mut self.plan.lock()).genesis_monotonic_time.get_or_insert(genesis_monotonic_time);
     }

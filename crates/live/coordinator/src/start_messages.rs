@@ -6,13 +6,14 @@ use slotsim_control::plan::Plan;
 use slotsim_supervisor::{Lineage, LossCause, RestartCause, StartMode};
 
 use crate::options::Notification::{self, Notice, Warning};
+use slotsim_types::ProtocolTime;
 
 /// Describes the last generation of `lineage`.
 pub fn describe_start(plan: &Plan, lineage: &Lineage) -> Vec<Notification> {
     let Some(((generation, start), earlier)) = lineage.generations.split_last() else { return Vec::new() };
     let (previous, mut messages) = (earlier.last().map(|(generation, _)| generation), Vec::new());
     if let StartMode::Restart(cause) = &start.mode
-        && start.time > 0
+        && start.time > ProtocolTime::ZERO
         && *cause != RestartCause::NoReplay
     {
         messages.push(Warning(format!("every node restarts from its disk, which disturbs the run, because {cause}")));

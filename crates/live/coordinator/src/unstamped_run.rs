@@ -9,7 +9,7 @@ use slotsim_clock::ClockMode;
 use slotsim_control::plan::Plan;
 use slotsim_results::{Progress, RowOutcome, RunDirectory};
 use slotsim_supervisor::HostIndex;
-use slotsim_types::{Config, Digest, Nanos, SECOND, Slot};
+use slotsim_types::{Config, Digest, Nanos, ProtocolTime, SECOND, Slot};
 
 /// On the wall clock, a host reports its time up to this long before it has stored it.
 const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
@@ -21,7 +21,7 @@ pub struct RecordedRun {
     /// The block of each saved row, from slot 1 on. Empty after a violation, because the run itself may have forked.
     block_ids: Vec<Option<Digest>>,
     /// The time in the last report of each host.
-    pub host_times: Vec<Nanos>,
+    pub host_times: Vec<ProtocolTime>,
 }
 
 impl RecordedRun {
@@ -49,8 +49,11 @@ impl RecordedRun {
     ) -> Result<()> {
         let iter_stores = || hosts.values().flat_map(|host| &host.stores);
         let (run_time, tolerance) = match plan.clock {
-            ClockMode::Wall => (0, MAX_UNSTORED_DURATION),
-            _ => (iter_stores().map(|store| store.voted_at).fold(0, Nanos::max), config.timing.slot_duration / 10),
+            ClockMode::Wall => (ProtocolTime::ZERO, MAX_UNSTORED_DURATION),
+            _ => (
+                iter_stores().map(|store| store.voted_at).fold(ProtocolTime::ZERO, Ord::max),
+                config.timing.slot_duration / 10,
+            ),
         };
         for (index, host) in hosts.iter().filter(|(index, host)| !host.stores.is_empty() && !lost_hosts.contains(index))
         {
@@ -106,15 +109,15 @@ mod tests {
                 node,
                 lock_slot: Slot(21),
                 saved_slot: Slot(20),
-                voted_at: time,
+                voted_at: ProtocolTime::from_nanos(time),
                 has_recorded_loss: false,
                 block,
             };
-            (index, UnstampedData { stores: vec![store], end_time: time })
+            (index, UnstampedData { stores: vec![store], end_time: ProtocolTime::from_nanos(time) })
         };
         let mut hosts = BTreeMap::from_iter((0..7).map(create_host));
         hosts.values_mut().take(changed_count).for_each(change);
-        let host_times = vec![if clock == ClockMode::Wall { time } else { 0 }; 7];
+        let host_times = vec![ProtocolTime::from_nanos(if clock == ClockMode::Wall { time } else { 0 }); 7];
         let run = RecordedRun { saved_slot: Slot(20), block_ids: vec![Some(id); 20], host_times };
         let result =
             run.check_hosts((&Config::new_uniform(7, 1), &Plan { clock, ..Plan::default() }), &hosts, &[].into());
@@ -125,7 +128,10 @@ mod tests {
     fn host_that_ends_before_its_report_or_the_votes_of_others_is_refused() {
         for clock in [ClockMode::Paced, ClockMode::Wall] {
             assert_eq!(find_refusal(clock, 0, |_| ()), "");
-            assert!(find_refusal(clock, 1, |host| host.end_time = 22 * SECOND).contains("is an old copy"));
+            assert!(
+                find_refusal(clock, 1, |host| host.end_time = ProtocolTime::from_nanos(22 * SECOND))
+                    .contains("is an old copy")
+            );
         }
     }
 

@@ -1,16 +1,17 @@
 //! True time, measured from genesis. A node's own clock adds its modelled error to it.
 
 use slotsim_clock::{ClockTable, get_boot_time, get_monotonic_time};
-use slotsim_types::{Config, Nanos, Slot};
+use slotsim_types::{AtomicMonotonicTime, AtomicProtocolTime, Config, MonotonicTime, Nanos, ProtocolTime, Slot};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 
 /// The start of slot 0 on the host's monotonic clock. It is shared, so that a correction reaches every thread.
 /// Until the start it is in the far future, so that no earlier reading raises [`MAX_WALL_TIME`].
-static GENESIS_MONOTONIC_TIME: AtomicI64 = AtomicI64::new(Nanos::MAX / 2);
+static GENESIS_MONOTONIC_TIME: AtomicMonotonicTime =
+    AtomicMonotonicTime::new(MonotonicTime::from_nanos(Nanos::MAX / 2));
 
 /// The highest reading of the wall clock, which a correction must not take back.
-static MAX_WALL_TIME: AtomicI64 = AtomicI64::new(Nanos::MIN);
+static MAX_WALL_TIME: AtomicProtocolTime = AtomicProtocolTime::new(ProtocolTime::MIN);
 
 /// The source of true time.
 #[derive(Clone, Debug)]
@@ -22,7 +23,7 @@ pub enum Clock {
 }
 
 impl Clock {
-    pub fn get_time(&self) -> Nanos {
+    pub fn get_time(&self) -> ProtocolTime {
         match self {
             Clock::Wall => {
                 let time = convert_from_monotonic(get_monotonic_time());
@@ -33,7 +34,7 @@ impl Clock {
     }
 
     /// Like [`Clock::get_time`], but during a replay it does not read the end of that replay yet.
-    pub fn get_reached_time(&self) -> Nanos {
+    pub fn get_reached_time(&self) -> ProtocolTime {
         match self {
             Clock::Wall => self.get_time(),
             Clock::Protocol(table) => table.get_reached_time(),
@@ -66,23 +67,23 @@ impl Clock {
 }
 
 /// Starts or corrects the wall clock.
-pub fn set_genesis(genesis_monotonic_time: Nanos) {
+pub fn set_genesis(genesis_monotonic_time: MonotonicTime) {
     GENESIS_MONOTONIC_TIME.store(genesis_monotonic_time, Ordering::Relaxed);
 }
 
-pub fn convert_from_monotonic(monotonic_time: Nanos) -> Nanos {
-    monotonic_time - GENESIS_MONOTONIC_TIME.load(Ordering::Relaxed)
+pub fn convert_from_monotonic(monotonic_time: MonotonicTime) -> ProtocolTime {
+    monotonic_time.to_protocol_time(GENESIS_MONOTONIC_TIME.load(Ordering::Relaxed))
 }
 
-pub fn convert_to_monotonic(time: Nanos) -> Nanos {
-    time.saturating_add(GENESIS_MONOTONIC_TIME.load(Ordering::Relaxed))
+pub fn convert_to_monotonic(time: ProtocolTime) -> MonotonicTime {
+    time.to_monotonic_time(GENESIS_MONOTONIC_TIME.load(Ordering::Relaxed))
 }
 
 #[cfg(test)]
 mod tests {
     use std::process::Command;
 
-    use slotsim_types::SECOND;
+    use slotsim_types::{BootTime, SECOND};
 
     use super::*;
 
@@ -94,7 +95,7 @@ mod tests {
         let started_at = get_monotonic_time();
         set_genesis(started_at - HOUR);
         let time = Clock::Wall.get_time();
-        assert!((HOUR..=HOUR + get_monotonic_time() - started_at).contains(&time), "{time}");
+        assert!((HOUR..=HOUR + (get_monotonic_time() - started_at)).contains(&time.as_nanos()), "{time}");
         set_genesis(started_at);
         assert_eq!(Clock::Wall.get_time(), time);
     }
@@ -113,7 +114,9 @@ mod tests {
             return;
         }
         let table = Arc::new(ClockTable::create().unwrap());
-        for (lease_end, expected) in [(get_monotonic_time() + HOUR, false), (get_boot_time() + HOUR, true)] {
+        for (lease_end, expected) in
+            [(BootTime::from_nanos(get_monotonic_time().as_nanos()) + HOUR, false), (get_boot_time() + HOUR, true)]
+        {
             table.set_lease_end(lease_end);
             assert_eq!(Clock::Protocol(table.clone()).is_current(), expected);
         }

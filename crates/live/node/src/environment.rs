@@ -9,20 +9,20 @@ use slotsim_input_log::add_transfer_feed;
 use slotsim_link::{NetworkConditions, Topology};
 use slotsim_machine::Model;
 use slotsim_scenario::{FaultCommand, FaultSchedule, IntervalCache, LocalFaults, SharedFaultSchedule};
-use slotsim_types::{Backend, Nanos, Node, NodeConstructor, NodeId};
+use slotsim_types::{AtomicProtocolTime, Backend, Nanos, Node, NodeConstructor, NodeId, ProtocolTime};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 
 /// Every method takes a true time.
 pub struct Environment {
     /// Multiplies CPU and disk time in the model.
     pub work_time_factor: f64,
     /// No fault command takes effect after this time.
-    pub max_command_time: Nanos,
+    pub max_command_time: ProtocolTime,
     node: NodeId,
     node_constructor: NodeConstructor,
-    max_input_time: Arc<AtomicI64>,
+    max_input_time: Arc<AtomicProtocolTime>,
     protocol: Arc<Protocol>,
     model: Arc<Model>,
     clock_skew: Nanos,
@@ -42,7 +42,7 @@ impl Environment {
         input_log_path: Option<PathBuf>,
     ) -> Environment {
         let (config, schedule) = (protocol.config.clone(), scenario.get_fault_schedule().clone());
-        let max_input_time = Arc::new(AtomicI64::new(Nanos::MAX));
+        let max_input_time = Arc::new(AtomicProtocolTime::new(ProtocolTime::MAX));
         let node_constructor = Arc::new({
             let (protocol, schedule, max_input_time) =
                 (protocol.clone(), shared_schedule.clone(), max_input_time.clone());
@@ -89,7 +89,7 @@ impl Environment {
 
     /// Withholds the logged inputs after `time`, that of the current event. A busy core starts a handler later, perhaps after
     /// the bound, where the input log is not final. A replay would then find more transfers than the original run.
-    pub fn set_event_time(&self, time: Nanos) {
+    pub fn set_event_time(&self, time: ProtocolTime) {
         self.max_input_time.store(time, Ordering::Relaxed);
     }
 
@@ -120,48 +120,48 @@ impl Environment {
         Ok(())
     }
 
-    pub fn get_network_conditions(&mut self, time: Nanos) -> &NetworkConditions {
+    pub fn get_network_conditions(&mut self, time: ProtocolTime) -> &NetworkConditions {
         self.network_conditions.get_value(&self.schedule, time, FaultSchedule::get_network_conditions)
     }
 
     /// Returns how far the node's clock is ahead of true time.
-    pub fn get_clock_offset(&mut self, time: Nanos) -> Nanos {
+    pub fn get_clock_offset(&mut self, time: ProtocolTime) -> Nanos {
         self.clock_skew + self.get_local_faults(time).clock_offset
     }
 
     /// Returns [`Self::get_clock_offset`] as a function for other threads. It has no cache, and sees later fault commands.
-    pub fn create_clock_offset_reader(&self) -> impl Fn(Nanos) -> Nanos + Send + Sync + use<> {
+    pub fn create_clock_offset_reader(&self) -> impl Fn(ProtocolTime) -> Nanos + Send + Sync + use<> {
         let (schedule, node, clock_skew) = (self.shared_schedule.clone(), self.node, self.clock_skew);
         move |time| clock_skew + schedule.load().get_local_faults(node, time).clock_offset
     }
 
     /// Returns [`FaultSchedule::list_shard_sources`] as a function for other threads. It sees later fault commands.
-    pub fn create_shard_source_reader(&self) -> impl Fn(Nanos) -> slotsim_types::Bitmap + Send + Sync + use<> {
+    pub fn create_shard_source_reader(&self) -> impl Fn(ProtocolTime) -> slotsim_types::Bitmap + Send + Sync + use<> {
         let (schedule, node) = (self.shared_schedule.clone(), self.node);
         move |time| schedule.load().list_shard_sources(node, time)
     }
 
     /// Returns the first time within two slots after `time` at which the node's clock steps.
-    pub fn find_clock_step(&self, time: Nanos) -> Option<Nanos> {
+    pub fn find_clock_step(&self, time: ProtocolTime) -> Option<ProtocolTime> {
         let get_offset = |time| self.schedule.get_local_faults(self.node, time).clock_offset;
         let (offset, end_time) = (get_offset(time), time + 2 * self.protocol.config.timing.slot_duration);
         self.schedule.iter_change_times(time..end_time).find(|&change_time| get_offset(change_time) != offset)
     }
 
-    pub fn is_disk_full(&mut self, time: Nanos) -> bool {
+    pub fn is_disk_full(&mut self, time: ProtocolTime) -> bool {
         self.get_local_faults(time).is_disk_full
     }
 
     /// Returns the modelled duration of an fsync that starts at `time`.
-    pub fn get_fsync_duration(&mut self, time: Nanos) -> Nanos {
+    pub fn get_fsync_duration(&mut self, time: ProtocolTime) -> Nanos {
         scale_duration(FSYNC_DURATION, self.work_time_factor) + self.get_flush_delay(time)
     }
 
-    pub fn get_flush_delay(&mut self, time: Nanos) -> Nanos {
+    pub fn get_flush_delay(&mut self, time: ProtocolTime) -> Nanos {
         self.get_local_faults(time).disk_delay
     }
 
-    fn get_local_faults(&mut self, time: Nanos) -> LocalFaults {
+    fn get_local_faults(&mut self, time: ProtocolTime) -> LocalFaults {
         *self.local_faults.get_value(&self.schedule, time, |schedule, time| schedule.get_local_faults(self.node, time))
     }
 }

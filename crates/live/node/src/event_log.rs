@@ -23,7 +23,7 @@ use slotsim_journal::HostJournal;
 use slotsim_results::Measurement;
 use slotsim_state::Saveable;
 use slotsim_store::{SectorReader, read_range, write_range};
-use slotsim_types::{Event, Nanos};
+use slotsim_types::{Event, ProtocolTime};
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
@@ -53,7 +53,7 @@ const PATH_CHECK_INTERVAL_WRITES: u64 = 32;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
 pub struct LogEntry {
     /// The host's time since genesis, without the node's modelled clock error.
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub item: LogItem,
 }
 
@@ -285,7 +285,7 @@ impl EventLogWriter {
     /// Opens or creates the log at `path`, and truncates an incomplete last frame. The frames after a corrupt one stay,
     /// because a reader that has passed it can still decode them.
     pub fn open(path: &Path) -> Result<EventLogWriter, EventLogError> {
-        let mut reader = EventLogReader::open_near(path, Nanos::MAX);
+        let mut reader = EventLogReader::open_near(path, ProtocolTime::MAX);
         let is_corrupt = loop {
             match reader.read_entries(1024) {
                 Ok(entries) if entries.is_empty() => break false,

@@ -16,7 +16,7 @@ use slotsim_rebuild::RebuildClient;
 use slotsim_scenario::FaultCommand;
 use slotsim_state::LoadError;
 use slotsim_store::{BackupLink, ExternalPaths, RunGeneration, StoreError};
-use slotsim_types::{NodeId, Slot};
+use slotsim_types::{MonotonicTime, NodeId, Slot};
 use std::{ffi::OsString, io, net::SocketAddr, path::PathBuf, sync::Arc};
 
 pub const READY_PREFIX: &str = "ready ";
@@ -139,9 +139,9 @@ impl NodeArguments {
 pub enum Command {
     /// Starts the protocol. `is_restart` is false only for the first start of a run, which precedes slot 1. A node
     /// on the protocol clock does not use `genesis_monotonic_time`.
-    Start { genesis_monotonic_time: i64, is_restart: bool },
+    Start { genesis_monotonic_time: MonotonicTime, is_restart: bool },
     /// Moves the start of slot 0, after the host's clock has drifted from the other hosts' clocks.
-    CorrectClock { genesis_monotonic_time: i64 },
+    CorrectClock { genesis_monotonic_time: MonotonicTime },
     /// Lists every change to the scenario's fault schedule so far, so each list extends the previous one. A restarted
     /// node needs it again, before `Start`.
     SetFaults { commands: Vec<FaultCommand> },

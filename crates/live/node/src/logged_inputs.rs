@@ -2,17 +2,17 @@
 
 use crate::launch::DISK_FAILURE_EXIT_STATUS;
 use slotsim_input_log::{InputEntry, InputLogReader, LoggedInput};
-use slotsim_types::{Nanos, Transfer};
+use slotsim_types::{AtomicProtocolTime, ProtocolTime, Transfer};
 use std::collections::VecDeque;
 use std::path::Path;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 /// Yields the committed entries from the first on, and `None` whenever it has reached the current end or `max_time`. An
 /// unreadable log ends the process, because a builder without it would build other payloads.
 pub fn follow_input_log_until(
     path: Option<&Path>,
-    max_time: Arc<AtomicI64>,
+    max_time: Arc<AtomicProtocolTime>,
 ) -> impl Iterator<Item = InputEntry> + use<> {
     let (mut reader, mut entries) = (path.map(InputLogReader::follow), VecDeque::<InputEntry>::new());
     std::iter::from_fn(move || {
@@ -28,7 +28,7 @@ pub fn follow_input_log_until(
 
 /// Returns [`slotsim_api::ApiOptions::read_logged_transfers`].
 pub fn create_transfer_reader(path: Option<&Path>) -> impl Fn() -> Option<Arc<[Transfer]>> + use<> {
-    let entries = Mutex::new(follow_input_log_until(path, Arc::new(Nanos::MAX.into())));
+    let entries = Mutex::new(follow_input_log_until(path, Arc::new(AtomicProtocolTime::new(ProtocolTime::MAX))));
     move || {
         entries.lock().expect("no reader panics").find_map(|entry| match entry.input {
             LoggedInput::Transfers(transfers) => Some(transfers),

@@ -4,7 +4,7 @@ use crate::process::Process;
 use crate::{NodeError, sys};
 use slotsim_results::Measurement;
 use slotsim_store::{Damage, Store};
-use slotsim_types::{Nanos, Node, PayloadId};
+use slotsim_types::{Node, PayloadId, ProtocolTime};
 
 /// A rebuild needs several times a validator's usual memory, so validators take turns to release what they have freed.
 /// Otherwise a run's memory grows until every validator has rebuilt a payload (`journal/decisions/multi-host.md`). Repair
@@ -13,7 +13,7 @@ const TRIM_INTERVAL_SLOTS: u64 = 64;
 
 impl Process {
     /// Releases memory, and returns the payloads whose shards the store has found damaged.
-    pub fn run_maintenance(&mut self, time: Nanos, store: &mut Store) -> Result<Vec<PayloadId>, NodeError> {
+    pub fn run_maintenance(&mut self, time: ProtocolTime, store: &mut Store) -> Result<Vec<PayloadId>, NodeError> {
         let is_trim_due = (self.config.get_slot_at(time).0 + u64::from(self.id.0)).is_multiple_of(TRIM_INTERVAL_SLOTS);
         self.has_rebuilt |= self.api.take_rebuild_flag();
         if self.config.is_validator(self.id) && (std::mem::take(&mut self.has_rebuilt) || is_trim_due) {
@@ -31,7 +31,7 @@ impl Process {
     }
 
     /// A checker that is far behind cannot find the shards on the disk, because they have expired by then.
-    pub fn log_complete_custody(&mut self, time: Nanos, node: &dyn Node, store: &Store) {
+    pub fn log_complete_custody(&mut self, time: ProtocolTime, node: &dyn Node, store: &Store) {
         let config = &self.config;
         if config.custody_retention_slots.is_some() && config.is_validator(self.id) && store.is_custody_verified() {
             let status = node.get_status();

@@ -13,7 +13,7 @@ use slotsim_api::{ApiHandle, ApiOptions};
 use slotsim_journal::HostJournal;
 use slotsim_state::Saveable;
 use slotsim_store::Reader;
-use slotsim_types::{Backend, Config, MILLISECOND, Nanos, Node, NodeId, Slot, Status};
+use slotsim_types::{Backend, Config, MILLISECOND, Nanos, Node, NodeId, ProtocolTime, Slot, Status};
 use std::net::TcpListener;
 use std::sync::Arc;
 
@@ -37,7 +37,7 @@ pub struct Incarnation {
 }
 
 impl Incarnation {
-    pub fn new(config: &Config, start_time: Nanos) -> Incarnation {
+    pub fn new(config: &Config, start_time: ProtocolTime) -> Incarnation {
         Incarnation { start_slot: config.get_slot_at(start_time), is_caught_up: false }
     }
 }
@@ -63,10 +63,10 @@ pub struct Process {
     /// During a replay it takes the entries instead of `log`.
     pub replayed_log: Option<ReplayedLog>,
     /// The end of the latest replay. Clients see no new state until the clock has reached it.
-    pub replay_end_time: Nanos,
+    pub replay_end_time: ProtocolTime,
     pub incarnation: Incarnation,
     /// The time of the latest state that clients were shown.
-    pub published_time: Nanos,
+    pub published_time: ProtocolTime,
     /// What clients were last told.
     pub published_status: Status,
     /// The buffers of a rebuild may have been freed since the last release of memory.
@@ -135,9 +135,9 @@ impl Process {
             clock: clock.clone(),
             arguments: arguments.clone(),
             replayed_log: None,
-            replay_end_time: Nanos::MIN,
+            replay_end_time: ProtocolTime::MIN,
             incarnation: Incarnation::default(),
-            published_time: Nanos::MIN,
+            published_time: ProtocolTime::MIN,
             published_status: Status::default(),
             has_rebuilt: false,
             log: EventLogWriter::open(&arguments.event_log)?,

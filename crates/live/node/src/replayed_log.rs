@@ -3,13 +3,13 @@
 use crate::event_log::LogSuffix;
 use crate::{EventLogWriter, LogEntry, LogItem, NodeError};
 use slotsim_results::Measurement;
-use slotsim_types::{Nanos, Slot};
+use slotsim_types::{Nanos, ProtocolTime, Slot};
 use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 
 pub struct ReplayedLog {
     path: PathBuf,
-    start_time: Nanos,
+    start_time: ProtocolTime,
     entries: Vec<LogEntry>,
     /// The events of the file that the replay has not repeated yet. Measurements depend on the host, so none is compared.
     expected_events: VecDeque<LogEntry>,
@@ -20,7 +20,7 @@ pub struct ReplayedLog {
 
 impl ReplayedLog {
     /// The file at `path` is ignored unless it `is_compared`.
-    pub fn open(path: &Path, start_time: Nanos, is_compared: bool) -> Result<ReplayedLog, NodeError> {
+    pub fn open(path: &Path, start_time: ProtocolTime, is_compared: bool) -> Result<ReplayedLog, NodeError> {
         let (mut expected_events, mut wall_times_to_save) = (VecDeque::new(), BTreeMap::new());
         for entry in if is_compared { LogSuffix::read_file(path, start_time)?.entries } else { Vec::new() } {
             match entry.item {
@@ -78,7 +78,10 @@ mod tests {
     const START_TIME: Nanos = 7;
 
     fn create_entry(time: Nanos) -> LogEntry {
-        LogEntry { time, item: LogItem::Event(Event::Started { saved_slot: Slot(time as u64), is_restart: true }) }
+        LogEntry {
+            time: ProtocolTime::from_nanos(time),
+            item: LogItem::Event(Event::Started { saved_slot: Slot(time as u64), is_restart: true }),
+        }
     }
 
     /// Writes the entries 0 to 11, with two in a frame and four in a segment.
@@ -95,7 +98,7 @@ mod tests {
     }
 
     fn replay_times(path: &Path, times: impl IntoIterator<Item = Nanos>, is_compared: bool) -> ReplayedLog {
-        let mut log = ReplayedLog::open(path, START_TIME, is_compared).unwrap();
+        let mut log = ReplayedLog::open(path, ProtocolTime::from_nanos(START_TIME), is_compared).unwrap();
         times.into_iter().for_each(|time| log.append_entry(create_entry(time)));
         log
     }
@@ -140,7 +143,8 @@ mod tests {
         let path = directory.path().join("events");
         write_original_log(&path);
         for (time, first_time) in [(0, 0), (4, 0), (5, 4), (8, 4), (99, 8)] {
-            let entries = EventLogReader::open_near(&path, time).read_entries(usize::MAX).unwrap();
+            let entries =
+                EventLogReader::open_near(&path, ProtocolTime::from_nanos(time)).read_entries(usize::MAX).unwrap();
             assert_eq!(entries, Vec::from_iter((first_time..12).map(create_entry)), "time {time}");
         }
     }

@@ -5,7 +5,7 @@ use crate::{LogEntry, LogItem, NodeError};
 use anyhow::Context;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{Event, Nanos, Node, Outcome};
+use slotsim_types::{Event, Node, Outcome, ProtocolTime};
 
 impl Process {
     fn log_entry(&mut self, entry: LogEntry) {
@@ -15,11 +15,11 @@ impl Process {
         }
     }
 
-    pub fn log_measurement(&mut self, time: Nanos, measurement: Measurement) {
+    pub fn log_measurement(&mut self, time: ProtocolTime, measurement: Measurement) {
         self.log_entry(LogEntry { time, item: LogItem::Measurement(measurement) });
     }
 
-    pub fn log_event(&mut self, time: Nanos, event: Event) {
+    pub fn log_event(&mut self, time: ProtocolTime, event: Event) {
         if let Event::ViewFrozen(view) = &event
             && self.is_log_synced
             && !self.is_replaying()
@@ -40,7 +40,7 @@ impl Process {
     /// Writes the events of a batch of inputs to the log, and then shows clients the state of `changed_node`.
     pub fn finish_batch(
         &mut self,
-        time: Nanos,
+        time: ProtocolTime,
         changed_node: Option<&dyn Node>,
         store: &Store,
     ) -> Result<(), NodeError> {
@@ -55,7 +55,7 @@ impl Process {
     }
 
     /// Like [`Process::finish_batch`], but shows clients nothing.
-    pub fn write_log(&mut self, time: Nanos, changed_node: Option<&dyn Node>) -> Result<(), NodeError> {
+    pub fn write_log(&mut self, time: ProtocolTime, changed_node: Option<&dyn Node>) -> Result<(), NodeError> {
         if !self.incarnation.is_caught_up
             && let Some(status) = changed_node.map(Node::get_status).filter(|status| status.is_caught_up)
         {

@@ -4,11 +4,11 @@ use crate::process::{Incarnation, Process};
 use anyhow::Result;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 impl Process {
     /// The event log has each finding durably before the file that holds it is changed, so no interruption erases it.
-    pub fn record_start(&mut self, time: Nanos, store: &mut Store) -> Result<()> {
+    pub fn record_start(&mut self, time: ProtocolTime, store: &mut Store) -> Result<()> {
         self.incarnation = Incarnation::new(&self.config, time);
         let has_loss = store.get_loss_description().is_some();
         let kept_shard_slot = if has_loss { store.find_kept_shard_slot(self.incarnation.start_slot)? } else { None };

@@ -11,19 +11,19 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 use slotsim_clock::get_monotonic_time;
-use slotsim_types::{MILLISECOND, Nanos, SECOND};
+use slotsim_types::{AtomicMonotonicTime, MILLISECOND, MonotonicTime, Nanos, SECOND};
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 /// The most datagrams that one call receives.
 pub const RECEIVE_BATCH_SIZE: usize = 16;
 
 /// Converts a kernel timestamp, which is on `CLOCK_REALTIME`, by its age. The result is never in the future.
-fn convert_to_monotonic(timestamp: TimeSpec) -> Nanos {
+fn convert_to_monotonic(timestamp: TimeSpec) -> MonotonicTime {
     let now = get_monotonic_time();
     let age = (SystemTime::UNIX_EPOCH + timestamp.into()).elapsed().unwrap_or_default();
     now - age.as_nanos() as Nanos
@@ -77,7 +77,7 @@ pub fn use_idle_scheduling() {
     unsafe { libc::syscall(libc::SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, DEFAULT_BEST_EFFORT_PRIORITY) };
 }
 
-static RESUME_TIME: AtomicI64 = AtomicI64::new(0);
+static RESUME_TIME: AtomicMonotonicTime = AtomicMonotonicTime::new(MonotonicTime::ZERO);
 
 extern "C" fn record_resume_time(_signal: libc::c_int) {
     RESUME_TIME.store(get_monotonic_time(), Ordering::Relaxed);
@@ -90,7 +90,7 @@ pub fn watch_resumption() {
 }
 
 /// Returns the monotonic time at which the process last continued after `SIGSTOP`, or 0.
-pub fn get_resume_time() -> Nanos {
+pub fn get_resume_time() -> MonotonicTime {
     RESUME_TIME.load(Ordering::Relaxed)
 }
 
@@ -112,8 +112,9 @@ impl WakeTimer {
     }
 
     /// Makes the descriptor unreadable until `monotonic_time`, and readable from then on.
-    pub fn set_expiry(&self, monotonic_time: Nanos) -> io::Result<()> {
-        let it_value = Timespec { tv_sec: monotonic_time / SECOND, tv_nsec: monotonic_time % SECOND };
+    pub fn set_expiry(&self, monotonic_time: MonotonicTime) -> io::Result<()> {
+        let it_value =
+            Timespec { tv_sec: monotonic_time.as_nanos() / SECOND, tv_nsec: monotonic_time.as_nanos() % SECOND };
         timerfd_settime(
             &self.0,
             TimerfdTimerFlags::ABSTIME,
@@ -160,7 +161,7 @@ pub fn enable_receive_timestamps(socket: &impl AsFd) -> io::Result<()> {
 }
 
 /// Returns the timestamp that the kernel attached to `message`, or else the current time.
-fn get_receipt_time(message: &RecvMsg<()>) -> Nanos {
+fn get_receipt_time(message: &RecvMsg<()>) -> MonotonicTime {
     match message.cmsgs().ok().and_then(|mut controls| controls.next()) {
         Some(ControlMessageOwned::ScmTimestampns(time)) => convert_to_monotonic(time),
         _ => get_monotonic_time(),
@@ -172,7 +173,7 @@ fn get_receipt_time(message: &RecvMsg<()>) -> Nanos {
 pub fn receive_datagrams(
     socket: &impl AsRawFd,
     buffer: &mut [u8],
-    mut on_datagram: impl FnMut(&[u8], Nanos),
+    mut on_datagram: impl FnMut(&[u8], MonotonicTime),
 ) -> io::Result<usize> {
     let mut parts: Vec<_> =
         buffer.chunks_exact_mut(buffer.len() / RECEIVE_BATCH_SIZE).map(|part| [IoSliceMut::new(part)]).collect();
@@ -199,14 +200,14 @@ pub fn send_datagrams<'a>(
 }
 
 /// Reads from a stream into `buffers`, in order. Returns the number of bytes, and the receipt time of the last.
-pub fn receive_stream(socket: &impl AsRawFd, buffers: [&mut [u8]; 2]) -> io::Result<(usize, Nanos)> {
+pub fn receive_stream(socket: &impl AsRawFd, buffers: [&mut [u8]; 2]) -> io::Result<(usize, MonotonicTime)> {
     let (mut slices, mut control) = (buffers.map(IoSliceMut::new), cmsg_space!(TimeSpec));
     let message = recvmsg(socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
     Ok((message.bytes, get_receipt_time(&message)))
 }
 
 /// Returns when a TCP socket last received data in order, as a monotonic time that is exact to one kernel tick.
-pub fn get_in_order_receipt_time(socket: &impl AsRawFd) -> io::Result<Nanos> {
+pub fn get_in_order_receipt_time(socket: &impl AsRawFd) -> io::Result<MonotonicTime> {
     // SAFETY: `tcp_info` consists of integers, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (pointer, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
@@ -238,7 +239,7 @@ mod tests {
             socket.send_to(&[1], socket.local_addr().unwrap()).unwrap();
             sender.write_all(&[1]).unwrap();
             let read_time = get_monotonic_time();
-            let mut receipt_times = [Nanos::MAX, receive_stream(&receiver, [&mut [], &mut [0]]).unwrap().1];
+            let mut receipt_times = [MonotonicTime::MAX, receive_stream(&receiver, [&mut [], &mut [0]]).unwrap().1];
             let _ = receive_datagrams(&socket, &mut [0; RECEIVE_BATCH_SIZE], |_, time| receipt_times[0] = time);
             if receipt_times.iter().all(|time| (read_time - SECOND..read_time).contains(time)) {
                 return;

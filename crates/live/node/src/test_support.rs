@@ -105,9 +105,9 @@ pub fn create_view_event(slot: Slot) -> Event {
     Event::ViewFrozen(FrozenView {
         block: BlockRef { slot, ..BlockRef::default() },
         view: View::Timely,
-        block_received_at: 0,
-        payload_received_at: Some(0),
-        proof_received_at: Some(0),
+        block_received_at: NodeTime::ZERO,
+        payload_received_at: Some(NodeTime::ZERO),
+        proof_received_at: Some(NodeTime::ZERO),
         has_invalid_proof: false,
     })
 }

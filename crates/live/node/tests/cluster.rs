@@ -5,7 +5,9 @@ use slotsim_backend::{KeySet, ModelledBackend};
 use slotsim_node::*;
 use slotsim_results::{Audit, EngineReport, FailureKind, Measurement, Recorder, RecorderOptions, Summary};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Bitmap, ChainSegment, Digest, Event, Fragment, Nanos, NodeId, PayloadId, Record, Slot};
+use slotsim_types::{
+    Bitmap, ChainSegment, Digest, Event, Fragment, MonotonicTime, NodeId, PayloadId, ProtocolTime, Record, Slot,
+};
 use std::io::{BufRead, BufReader, Read};
 use std::net::{Ipv4Addr, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
@@ -46,7 +48,7 @@ fn run_node_process() {
 struct Cluster {
     children: Vec<Child>,
     directory: tempfile::TempDir,
-    genesis_monotonic_time: i64,
+    genesis_monotonic_time: MonotonicTime,
     _ports: PortReservation,
 }
 
@@ -65,7 +67,8 @@ impl Cluster {
             addresses: ports.get_addresses().into(),
         };
         let directory = tempfile::tempdir().unwrap();
-        let cluster = Cluster { children: Vec::new(), directory, genesis_monotonic_time: 0, _ports: ports };
+        let cluster =
+            Cluster { children: Vec::new(), directory, genesis_monotonic_time: MonotonicTime::ZERO, _ports: ports };
         genesis.write_file(&cluster.get_arguments(0).genesis).unwrap();
         let transport_key = TransportKey::generate().unwrap();
         for (signing_keys, id) in secret_keys.into_iter().zip(0..) {
@@ -220,7 +223,11 @@ impl Audit for EmptyDisks {
 }
 
 /// Returns the summary of a run that ends with the slot of `time`, and whose only input is `measurement`.
-fn check_measurement(Genesis { config, scenario, .. }: Genesis, time: Nanos, measurement: Measurement) -> Summary {
+fn check_measurement(
+    Genesis { config, scenario, .. }: Genesis,
+    time: ProtocolTime,
+    measurement: Measurement,
+) -> Summary {
     let scenario = Scenario::parse("test", &scenario, &Overrides::default(), &["view-merge"]).unwrap();
     let recorder = Recorder::new_in_memory(RecorderOptions {
         backend: Arc::new(ModelledBackend::new(config.clone())),

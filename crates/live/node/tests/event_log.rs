@@ -1,12 +1,18 @@
 //! The event log against torn tails, corruption and restarts.
 
 use slotsim_node::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem};
-use slotsim_types::{Aggregate, BlockRef, Digest, Event, NodeId, Slot, Statement, StatementKind, View, derive_index};
+use slotsim_types::{
+    Aggregate, BlockRef, Digest, Event, NodeId, NodeTime, ProtocolTime, Slot, Statement, StatementKind, View,
+    derive_index,
+};
 use std::{fs, path::Path};
 
 fn create_entry(index: u64) -> LogEntry {
     let block = BlockRef { slot: Slot(index / 3), id: Digest::compute("block", &(index / 3)) };
-    LogEntry { time: index as i64, item: LogItem::Event(Event::Attested(Statement::new_vote(block))) }
+    LogEntry {
+        time: ProtocolTime::from_nanos(index as i64),
+        item: LogItem::Event(Event::Attested(Statement::new_vote(block))),
+    }
 }
 
 /// Appends a frame for each of `entries`.
@@ -132,10 +138,13 @@ fn entries_of_any_kind_length_and_time_survive() {
             0 => Event::Attested(Statement::new_vote(block)),
             1 => Event::Attested(Statement { kind: StatementKind::Observation(View::Late), slot: Slot(index), block }),
             2 => Event::CertificateFormed(Aggregate { signers, ..Aggregate::new_genesis_certificate(block) }.into()),
-            3 => Event::LateProofReceived { block, received_at: draw("arrival", 1 << 40) as i64 },
+            3 => Event::LateProofReceived { block, received_at: NodeTime::from_nanos(draw("arrival", 1 << 40) as i64) },
             _ => Event::DeletionOverdue,
         };
-        LogEntry { time: [i64::MIN, -1, index as i64, i64::MAX][draw("time", 4)], item: LogItem::Event(event) }
+        LogEntry {
+            time: ProtocolTime::from_nanos([i64::MIN, -1, index as i64, i64::MAX][draw("time", 4)]),
+            item: LogItem::Event(event),
+        }
     };
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("events");
@@ -151,7 +160,7 @@ fn digest_that_entries_of_several_kinds_repeat_is_stored_once() {
     let create_entries = |slot: u64| {
         let block = BlockRef { slot: Slot(slot), id: Digest::compute("block", &slot) };
         [Event::Attested(Statement::new_vote(block)), Event::PayloadPublished(block), Event::ProofOverdue(block)]
-            .map(|event| LogEntry { time: slot as i64, item: LogItem::Event(event) })
+            .map(|event| LogEntry { time: ProtocolTime::from_nanos(slot as i64), item: LogItem::Event(event) })
     };
     append_frames(&path, &(0..100).flat_map(create_entries).collect::<Vec<_>>());
     let length = fs::metadata(&path).unwrap().len();

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use slotsim_backend::RealBackend;
 use slotsim_files::SocketDirectory;
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 use std::os::unix::net::{UnixDatagram, UnixListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -115,14 +115,14 @@ impl Rebuilder {
     }
 
     /// The clock must hold at the checkpoint's `time`.
-    pub fn save_catalog(&self, time: Nanos) -> io::Result<SavedCatalog> {
+    pub fn save_catalog(&self, time: ProtocolTime) -> io::Result<SavedCatalog> {
         let State { catalog, retention, .. } = &mut *self.shared.lock_state();
         retention.add_checkpoint(time, &self.shared.files.config, &catalog.index);
         catalog.save_state()
     }
 
     /// Lets retention delete the shards that only a replay from before `oldest_time` would need.
-    pub fn discard_checkpoints(&self, oldest_time: Nanos) {
+    pub fn discard_checkpoints(&self, oldest_time: ProtocolTime) {
         self.shared.lock_state().retention.discard_checkpoints(oldest_time);
     }
 
@@ -167,7 +167,7 @@ impl Rebuilder {
         }
         // Any checkpoint that completes from now on replaces this one.
         let State { catalog, retention, checkpoint_tips, .. } = &mut *state;
-        retention.add_checkpoint(0, &self.shared.files.config, &catalog.index);
+        retention.add_checkpoint(ProtocolTime::ZERO, &self.shared.files.config, &catalog.index);
         *checkpoint_tips = nodes.iter().map(|&node| (node, catalog.index.get_tip_slot(node))).collect();
         ensure!(
             parts.is_empty() || node_count == nodes.len(),

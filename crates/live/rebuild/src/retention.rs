@@ -1,7 +1,7 @@
 //! Keeps the expired shards that a lagging validator still holds, because a rebuild of its store would need them.
 
 use crate::catalog::CatalogIndex;
-use slotsim_types::{Config, Nanos, Slot};
+use slotsim_types::{Config, ProtocolTime, Slot};
 use std::collections::BTreeSet;
 
 /// A validator also has the shards of the blocks that it has not committed yet.
@@ -20,17 +20,17 @@ fn list_windows(config: &Config, index: &CatalogIndex) -> CustodyWindows {
 #[derive(Default)]
 pub struct Retention {
     /// Those of this host, at the time of each checkpoint from which a replay may start.
-    checkpoint_windows: Vec<(Nanos, CustodyWindows)>,
+    checkpoint_windows: Vec<(ProtocolTime, CustodyWindows)>,
     /// Those of every host; `None` until all have answered once.
     run_windows: Option<CustodyWindows>,
 }
 
 impl Retention {
-    pub fn add_checkpoint(&mut self, time: Nanos, config: &Config, index: &CatalogIndex) {
+    pub fn add_checkpoint(&mut self, time: ProtocolTime, config: &Config, index: &CatalogIndex) {
         self.checkpoint_windows.push((time, list_windows(config, index)));
     }
 
-    pub fn discard_checkpoints(&mut self, oldest_time: Nanos) {
+    pub fn discard_checkpoints(&mut self, oldest_time: ProtocolTime) {
         self.checkpoint_windows.retain(|(time, _)| *time >= oldest_time);
     }
 

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use slotsim_supervisor::{
     CoordinatorSettings, HostIndex, Input, LossCause, Output, ProcessId, Settings, StoreReport, StoredState, Supervisor,
 };
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 
 pub use crate::archive::ARCHIVE_FILE_NAME;
 pub use crate::log_file::LOG_FILE_NAME;
@@ -101,16 +101,22 @@ impl SupervisorHandle {
     }
 
     /// Returns the protocol time of the input once it is committed. After a timeout it may still be committed later.
-    pub fn commit_input(&self, min_time: Nanos, data: Vec<u8>, timeout: Duration) -> Result<Nanos> {
+    pub fn commit_input(&self, min_time: ProtocolTime, data: Vec<u8>, timeout: Duration) -> Result<ProtocolTime> {
         self.submit_input(min_time, data, false, timeout)
     }
 
     /// Like [`commit_input`](Self::commit_input), for an input that only this process needs. A compaction drops it.
     pub fn commit_transient_input(&self, data: Vec<u8>, timeout: Duration) -> Result<()> {
-        self.submit_input(0, data, true, timeout).map(drop)
+        self.submit_input(ProtocolTime::ZERO, data, true, timeout).map(drop)
     }
 
-    fn submit_input(&self, min_time: Nanos, data: Vec<u8>, is_transient: bool, timeout: Duration) -> Result<Nanos> {
+    fn submit_input(
+        &self,
+        min_time: ProtocolTime,
+        data: Vec<u8>,
+        is_transient: bool,
+        timeout: Duration,
+    ) -> Result<ProtocolTime> {
         let (sender, receiver) = mpsc::channel();
         let mut submissions = self.shared.submissions.lock();
         ensure!(!self.shared.is_stop_requested.load(Ordering::Acquire), "the run has ended");

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use slotsim_supervisor::{Address, HostIndex, Input, LogWrite, Message, Output, ProcessId, Supervisor, TICK_INTERVAL};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 use crate::archive::ARCHIVE_FILE_NAME;
 use crate::log_file::LogFile;
@@ -48,7 +48,7 @@ impl Shared {
 pub(crate) struct Submissions {
     pub count: u64,
     /// The size of each uncommitted input and the channel for its time, by request id.
-    pub pending: HashMap<u64, (usize, Sender<Nanos>)>,
+    pub pending: HashMap<u64, (usize, Sender<ProtocolTime>)>,
 }
 
 pub(crate) struct Worker {

@@ -16,7 +16,7 @@ use slotsim_replication::{ARCHIVE_FILE_NAME, LOG_FILE_NAME, MAX_PENDING_INPUT_BY
 use slotsim_supervisor::{
     Cause, CoordinatorSettings, Input, Inventory, LossCause, Output, RestartCause, Settings, StoreReport, StoreVersion,
 };
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, ProtocolTime};
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -119,7 +119,7 @@ impl Cluster {
                 Output::ListFaultyValidators { generation, .. } => {
                     coordinator.send_input(Input::FaultyValidators { generation, validators: [].into() });
                 }
-                Output::Start(lineage) => return Ok((lineage.generations.last().unwrap().1.time, inputs)),
+                Output::Start(lineage) => return Ok((lineage.generations.last().unwrap().1.time.as_nanos(), inputs)),
                 Output::Wait(Cause::SilentHosts(_)) => {}
                 Output::Wait(cause) | Output::Stop(cause) => return Err(cause),
                 _ => {}
@@ -133,8 +133,11 @@ impl Cluster {
         cluster.start_processes(0);
         assert_eq!(cluster.wait_for_start(), Ok((0, vec![])));
         let (host, version) = (cluster.get_host(0), StoreVersion { position: (0, 7), ..Default::default() });
-        host.send_input(Input::RequestBound(99));
-        assert_eq!(host.commit_input(150, b"input".to_vec(), TIMEOUT).unwrap(), 150);
+        host.send_input(Input::RequestBound(ProtocolTime::from_nanos(99)));
+        assert_eq!(
+            host.commit_input(ProtocolTime::from_nanos(150), b"input".to_vec(), TIMEOUT).unwrap(),
+            ProtocolTime::from_nanos(150)
+        );
         host.send_input(Input::StoreVersions([(NodeId(0), version)].into()));
         cluster
     }
@@ -159,8 +162,12 @@ impl Drop for Cluster {
 fn agent_of_one_machine_commits_the_inputs_of_its_coordinator() {
     let cluster = Cluster::start_run(1);
     let (coordinator, _) = cluster.coordinator.as_ref().unwrap();
-    assert_eq!(coordinator.commit_input(0, vec![0; MAX_PENDING_INPUT_BYTES], TIMEOUT).unwrap(), 150);
-    let error = coordinator.commit_input(0, vec![0; MAX_PENDING_INPUT_BYTES + 1], TIMEOUT).unwrap_err();
+    assert_eq!(
+        coordinator.commit_input(ProtocolTime::ZERO, vec![0; MAX_PENDING_INPUT_BYTES], TIMEOUT).unwrap(),
+        ProtocolTime::from_nanos(150)
+    );
+    let error =
+        coordinator.commit_input(ProtocolTime::ZERO, vec![0; MAX_PENDING_INPUT_BYTES + 1], TIMEOUT).unwrap_err();
     assert!(error.to_string().contains("the limit is 4194304"), "{error}");
 }
 
@@ -253,7 +260,7 @@ fn create_compacted_run() -> (Cluster, Vec<Vec<u8>>) {
         for index in 0..8 {
             let data = vec![8 * round + index; 200_000];
             cluster.get_host(1).commit_transient_input(data.clone(), TIMEOUT).unwrap();
-            cluster.get_host(1).commit_input(0, data.clone(), TIMEOUT).unwrap();
+            cluster.get_host(1).commit_input(ProtocolTime::ZERO, data.clone(), TIMEOUT).unwrap();
             inputs.push(data);
         }
         let get_length = |path: PathBuf| fs::metadata(path).map_or(0, |metadata| metadata.len());

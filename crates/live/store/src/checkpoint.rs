@@ -13,14 +13,14 @@ use crate::{
     undo::{create_marker, find_undo_directory, list_checkpoint_times},
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Blob, ChainSegment, Config, Nanos, NodeId, Slot, SnapshotCustody};
+use slotsim_types::{Blob, ChainSegment, Config, NodeId, ProtocolTime, Slot, SnapshotCustody};
 use std::{path::Path, sync::Arc};
 
 /// Everything that a store held at one time, except the entries of its `chain` and `shards` files. The tip's id covers
 /// the chain, and the chain's commitments cover the shards.
 #[derive(Clone, Debug, Default, PartialEq, Saveable)]
 pub struct StoreCheckpoint {
-    pub(crate) time: Nanos,
+    pub(crate) time: ProtocolTime,
     pub(crate) state: State,
     pub(crate) staged_commits: Vec<ChainSegment>,
     pub(crate) snapshot: Option<(Slot, Blob)>,
@@ -44,7 +44,7 @@ pub fn save_closed_checkpoint(
     config: &Arc<Config>,
     node: NodeId,
     external_paths: ExternalPaths,
-    time: Nanos,
+    time: ProtocolTime,
 ) -> Result<StoreCheckpoint> {
     let layout = Layout::new_audited(directory, config.clone(), node, external_paths);
     let _lock = layout.acquire_lock()?;

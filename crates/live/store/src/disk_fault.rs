@@ -17,7 +17,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_files::{Durability, replace_file, sync_directory_files};
 use slotsim_machine::DiskDamage;
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Config, NodeId, ProtocolTime};
 use std::{path::Path, sync::Arc};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +39,7 @@ pub struct DamagePlanFile<'a> {
     /// Outside the store's directory.
     pub path: &'a Path,
     /// Tells the faults of one node apart.
-    pub fault_time: Nanos,
+    pub fault_time: ProtocolTime,
 }
 
 /// Applies `fault` durably to the store of `node` in `directory`. It fails if a process has that store open.
@@ -69,7 +69,7 @@ fn read_or_create_plan<T: BorshSerialize + BorshDeserialize>(
     create_plan: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     let Some(DamagePlanFile { path, fault_time }) = plan_file else { return create_plan() };
-    let seed = layout.seed ^ fault_time as u64;
+    let seed = layout.seed ^ fault_time.as_nanos() as u64;
     if let Some(plan) = read_file(path)?.and_then(|bytes| decode_checked(seed, &bytes)) {
         return Ok(plan);
     }

@@ -10,7 +10,7 @@ use crate::{
     table_kind::{TableKind, get_base_path},
 };
 use slotsim_files::retry_while_full;
-use slotsim_types::{Nanos, Slot};
+use slotsim_types::{ProtocolTime, Slot};
 use std::{
     fs::{self, File},
     io::{self, Write},
@@ -19,26 +19,26 @@ use std::{
 
 const UNDO_DIRECTORY_PREFIX: &str = "undo-";
 
-fn parse_marker(path: &Path) -> Option<(Nanos, Slot)> {
+fn parse_marker(path: &Path) -> Option<(ProtocolTime, Slot)> {
     let (time, slot) = path.file_name()?.to_str()?.strip_prefix(MARKER_FILE_PREFIX)?.rsplit_once('-')?;
-    Some((time.parse().ok()?, Slot(slot.parse().ok()?)))
+    Some((ProtocolTime::from_nanos(time.parse().ok()?), Slot(slot.parse().ok()?)))
 }
 
 /// It also accepts an incomplete undo directory, which has an extension.
-fn parse_undo_time(path: &Path) -> Option<Nanos> {
-    path.file_stem()?.to_str()?.strip_prefix(UNDO_DIRECTORY_PREFIX)?.parse().ok()
+fn parse_undo_time(path: &Path) -> Option<ProtocolTime> {
+    path.file_stem()?.to_str()?.strip_prefix(UNDO_DIRECTORY_PREFIX)?.parse().ok().map(ProtocolTime::from_nanos)
 }
 
-fn iter_markers(directory: &Path) -> Result<impl Iterator<Item = (Nanos, Slot)> + use<>> {
+fn iter_markers(directory: &Path) -> Result<impl Iterator<Item = (ProtocolTime, Slot)> + use<>> {
     Ok(list_directory(directory)?.into_iter().filter_map(|path| parse_marker(&path)))
 }
 
-pub(crate) fn create_marker(directory: &Path, time: Nanos, custody_start: Slot) -> Result<()> {
+pub(crate) fn create_marker(directory: &Path, time: ProtocolTime, custody_start: Slot) -> Result<()> {
     open_writable(&directory.join(format!("{MARKER_FILE_PREFIX}{time}-{}", custody_start.0))).map(drop)
 }
 
 /// Returns the times of the checkpoints for which the store in `directory` keeps its undo data.
-pub fn list_checkpoint_times(directory: &Path) -> Result<Vec<Nanos>> {
+pub fn list_checkpoint_times(directory: &Path) -> Result<Vec<ProtocolTime>> {
     Ok(iter_markers(directory)?.map(|(time, _)| time).collect())
 }
 
@@ -48,7 +48,7 @@ pub(crate) fn find_first_retained_slot(directory: &Path) -> Result<Slot> {
 }
 
 /// Deletes what the store in `directory` keeps for the checkpoints before `time`. Its node may be running.
-pub fn discard_undo_data(directory: &Path, time: Nanos) -> Result<()> {
+pub fn discard_undo_data(directory: &Path, time: ProtocolTime) -> Result<()> {
     let paths = list_directory(directory)?;
     for path in paths.iter().filter(|path| parse_marker(path).is_some_and(|marker| marker.0 < time)) {
         delete_file(path)?;
@@ -62,7 +62,7 @@ pub fn discard_undo_data(directory: &Path, time: Nanos) -> Result<()> {
 }
 
 /// Returns the undo directory of the first disk fault at or after `time`.
-pub(crate) fn find_undo_directory(directory: &Path, time: Nanos) -> Result<Option<PathBuf>> {
+pub(crate) fn find_undo_directory(directory: &Path, time: ProtocolTime) -> Result<Option<PathBuf>> {
     let paths = list_directory(directory)?.into_iter().filter(|path| path.extension().is_none());
     Ok(paths.filter(|path| parse_undo_time(path) >= Some(time)).min_by_key(|path| parse_undo_time(path)))
 }
@@ -73,7 +73,7 @@ pub(crate) fn get_index_path(path: &Path) -> PathBuf {
 }
 
 /// Preserves the synced archive before the disk fault at `fault_time`, unless that is done or no checkpoint needs it.
-pub(crate) fn preserve_archive(layout: &Layout, fault_time: Nanos) -> Result<()> {
+pub(crate) fn preserve_archive(layout: &Layout, fault_time: ProtocolTime) -> Result<()> {
     let path = layout.directory.join(format!("{UNDO_DIRECTORY_PREFIX}{fault_time}"));
     if path.exists() || iter_markers(&layout.directory)?.next().is_none() {
         return Ok(());

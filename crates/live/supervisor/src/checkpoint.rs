@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 use crate::generation::GenerationId;
 use crate::settings::HostIndex;
@@ -16,12 +16,13 @@ const HOLDER_COUNT: usize = 3;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CheckpointId {
     pub generation: GenerationId,
-    pub time: Nanos,
+    pub time: ProtocolTime,
 }
 
 impl CheckpointId {
     /// The start of the run, which has no parts.
-    pub const GENESIS: CheckpointId = CheckpointId { generation: GenerationId { number: 0, id: 0 }, time: 0 };
+    pub const GENESIS: CheckpointId =
+        CheckpointId { generation: GenerationId { number: 0, id: 0 }, time: ProtocolTime::ZERO };
 }
 
 /// The owner of a part, or the holder of a copy.

@@ -8,6 +8,7 @@ use crate::entry::Entry;
 use crate::message::HostStatus;
 use crate::replica::Replica;
 use crate::settings::{HostIndex, ReplaySettings, convert_to_ticks};
+use slotsim_types::ProtocolTime;
 
 /// A checkpoint that is still incomplete after this many ticks is replaced. Each such timeout doubles the next,
 /// because a large run on few cores may need longer for every checkpoint.
@@ -59,7 +60,7 @@ impl Checkpointer {
         }
         let previous = state.last_begun_checkpoint;
         // After a recovery there is no checkpoint, or the next failure would repeat the same replay.
-        let has_recovered = previous.generation != generation.id && start.time > 0;
+        let has_recovered = previous.generation != generation.id && start.time > ProtocolTime::ZERO;
         let has_interval_passed = elapsed_ticks >= convert_to_ticks(settings.checkpoint_interval);
         let is_due = (has_interval_passed || self.is_urgent) && state.bound >= previous.time;
         let is_far = settings.checkpoint_spacing.is_some_and(|it| state.bound >= previous.time + it.due_duration);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::checkpoint::{Checkpoint, CheckpointId, PartHolders};
 use crate::failure::Failure;
@@ -15,7 +15,7 @@ use crate::settings::{HostIndex, JoinedHost, ProcessId};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Start {
     /// No node has reached it. A wall clock that still runs on some member ignores it.
-    pub time: Nanos,
+    pub time: ProtocolTime,
     /// The members whose nodes did not run.
     pub restarted_hosts: BTreeSet<HostIndex>,
     /// The nodes whose stores a replay rebuilds, or that restart with an empty disk.
@@ -113,7 +113,7 @@ pub struct InputEntry {
     pub process: ProcessId,
     pub request_id: u64,
     /// In the log this is the submitted `min_time`, and in [`Output::ApplyInput`](crate::Output::ApplyInput) the final time.
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub data: Arc<[u8]>,
     /// Only its submitter needs it, so a compaction drops it.
     pub is_transient: bool,
@@ -124,7 +124,7 @@ pub(crate) enum Entry {
     Generation(Arc<Generation>),
     /// Directly follows its `Generation`, and proves that every member has stored that.
     Start(Arc<Start>),
-    Bound(Nanos),
+    Bound(ProtocolTime),
     Input(InputEntry),
     /// Has no effect unless `previous` is the last checkpoint that has begun.
     BeginCheckpoint {

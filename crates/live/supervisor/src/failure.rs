@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 
 /// A crash that repeats at the same bound is deterministic.
 const MAX_CRASH_COUNT: u32 = 2;
@@ -36,11 +36,11 @@ pub(crate) struct FailureRecord {
     pub failures: BTreeSet<Failure>,
     /// The number of generations that each has ended since the bound became `bound`.
     counts: BTreeMap<Failure, u32>,
-    bound: Nanos,
+    bound: ProtocolTime,
 }
 
 impl FailureRecord {
-    pub fn record_failure(&mut self, failure: Failure, bound: Nanos) {
+    pub fn record_failure(&mut self, failure: Failure, bound: ProtocolTime) {
         if std::mem::replace(&mut self.bound, bound) != bound {
             self.counts.clear();
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::checkpoint::{CheckpointId, PartDigest, Party};
 use crate::failure::Failure;
@@ -23,7 +23,7 @@ pub enum Input {
     /// counts the inputs of the process from 1. The driver limits how many are pending.
     SubmitInput {
         request_id: u64,
-        min_time: Nanos,
+        min_time: ProtocolTime,
         data: Arc<[u8]>,
         /// See [`InputEntry::is_transient`](crate::InputEntry::is_transient).
         is_transient: bool,
@@ -31,7 +31,7 @@ pub enum Input {
     /// Appends the host to the log exactly once, which gives it an index. Only a run that can replay admits it.
     Join(JoinedHost),
     /// Asks for a bound of at least this time.
-    RequestBound(Nanos),
+    RequestBound(ProtocolTime),
     /// Asks for a new generation, because a store or a part is not as it was validated.
     RequestRecovery,
     /// Asks for a new generation, unless one has started after `generation`.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 use crate::checkpoint::CheckpointId;
 use crate::entry::Start;
@@ -24,7 +24,7 @@ pub struct Lineage {
 impl Lineage {
     /// Returns each generation with the time from which its records may differ from those of another timeline. A wall clock
     /// that keeps running on some host passes the start time before the generation starts, and begins no other timeline.
-    pub fn list_branch_times(&self, is_wall_clock: bool) -> Vec<(GenerationId, Option<Nanos>)> {
+    pub fn list_branch_times(&self, is_wall_clock: bool) -> Vec<(GenerationId, Option<ProtocolTime>)> {
         let mut processes = BTreeSet::new();
         Vec::from_iter(self.generations.iter().map(|(generation, start)| {
             let is_continued = is_wall_clock && generation.members.values().any(|process| processes.contains(process));
@@ -41,7 +41,7 @@ impl Lineage {
 
     /// Returns whether a virtual run can guide the nodes: none has restarted from its disk, and no prediction was wrong.
     pub fn is_predictable(&self) -> bool {
-        let is_exact = |start: &Start| start.time == 0 || start.get_replay().is_some();
+        let is_exact = |start: &Start| start.time == ProtocolTime::ZERO || start.get_replay().is_some();
         self.generations.iter().all(|(_, start)| is_exact(start)) && self.iter_mismatches().next().is_none()
     }
 

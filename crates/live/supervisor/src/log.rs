@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use omnipaxos::ballot_leader_election::Ballot;
 use serde::{Deserialize, Serialize};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 use crate::entry::{Entry, InputEntry};
 use crate::generation::{Generation, GenerationId};
@@ -179,7 +179,7 @@ impl Log {
     }
 
     /// Returns the generations, the inputs and the bound of a log that was just read, as if all its entries were committed.
-    pub fn read_contents(&self, settings: &Settings) -> (Lineage, Vec<InputEntry>, Nanos) {
+    pub fn read_contents(&self, settings: &Settings) -> (Lineage, Vec<InputEntry>, ProtocolTime) {
         let mut state = LogState::new(settings);
         let inputs = self.advance_state(&mut state, self.get_length());
         (state.lineage, inputs, state.bound)

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::cause::Cause;
 use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan, PartHolders};
@@ -28,7 +28,7 @@ pub enum Output {
     /// Their times never decrease. It may miss the transient inputs of other processes.
     ApplyInput(InputEntry),
     /// The nodes may run up to and including this time.
-    RaiseBound(Nanos),
+    RaiseBound(ProtocolTime),
     /// On the protocol clock, the nodes may show clients the records up to and including this slot.
     RaisePublishedSlot(Slot),
     /// A generation with this process has started. A host empties the stores in `losses`, and starts each of its nodes that
@@ -53,7 +53,7 @@ pub enum Output {
 
     /// Coordinator: answer with the validators that are Byzantine, or whose disks a fault damages at `time` or later. The
     /// answer must include the effect of `pending_inputs`, which have not been in an `ApplyInput` yet.
-    ListFaultyValidators { generation: GenerationId, time: Nanos, pending_inputs: Vec<InputEntry> },
+    ListFaultyValidators { generation: GenerationId, time: ProtocolTime, pending_inputs: Vec<InputEntry> },
     /// Coordinator: answer whether `holders` have enough shards of every unexpired payload. No timeout runs meanwhile, so
     /// the check needs its own.
     CheckShards { generation: GenerationId, holders: BTreeSet<NodeId>, node_hosts: Vec<HostIndex> },

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Config, Nanos, NodeId, Stakes};
+use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, Stakes};
 
 /// The interval between two [`Input::Tick`](crate::Input::Tick).
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -71,7 +71,7 @@ pub struct Settings {
     pub node_hosts: Vec<HostIndex>,
     pub is_wall_clock: bool,
     /// The start of the last slot that the run's recorded events show as saved. Only the coordinator has it.
-    pub saved_time: Option<Nanos>,
+    pub saved_time: Option<ProtocolTime>,
 }
 
 #[derive(Clone, Debug)]
@@ -89,7 +89,7 @@ pub struct CoordinatorSettings {
     /// These hosts hand over their nodes without having asked for that.
     pub surplus_hosts: BTreeSet<HostIndex>,
     /// A protocol time that the run's recorded events have reached.
-    pub reached_time: Option<Nanos>,
+    pub reached_time: Option<ProtocolTime>,
     /// `None` on the wall clock.
     pub replay: Option<ReplaySettings>,
     /// `--standby`: it only polls, until the hosts have heard no coordinator for `failover_timeout`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{Nanos, NodeId, ProtocolTime, Slot};
 
 use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan};
 use crate::entry::{Entry, InputEntry, Start};
@@ -13,7 +13,7 @@ use crate::lineage::Lineage;
 use crate::settings::{JoinedHost, ProcessId, Settings};
 
 /// The bound of a run whose clock has never been allowed to start.
-pub(crate) const INITIAL_BOUND: Nanos = -1;
+pub(crate) const INITIAL_BOUND: ProtocolTime = ProtocolTime::from_nanos(-1);
 /// A checkpoint is this long after the bound. Inputs and the crashes of a slot's start directly follow the bound, and a
 /// checkpoint cannot share their time.
 const CHECKPOINT_OFFSET: Nanos = 2;
@@ -23,7 +23,7 @@ pub(crate) struct LogState {
     pub applied_length: usize,
     /// Transient inputs do not count.
     pub input_count: usize,
-    pub bound: Nanos,
+    pub bound: ProtocolTime,
     /// No client has read the record of a later slot. It stays 0 on the wall clock.
     pub saved_slot: Slot,
     /// `saved_slot` at the last `Start`.
@@ -40,7 +40,7 @@ pub(crate) struct LogState {
     pub incomplete_nodes: BTreeSet<NodeId>,
     /// The last generation, until its `Start`.
     unstarted_generation: Option<Arc<Generation>>,
-    pub last_input_time: Nanos,
+    pub last_input_time: ProtocolTime,
     request_ids: BTreeMap<ProcessId, RequestIds>,
 }
 
@@ -80,7 +80,7 @@ impl LogState {
             last_begun_checkpoint: CheckpointId::GENESIS,
             incomplete_nodes: BTreeSet::new(),
             unstarted_generation: None,
-            last_input_time: 0,
+            last_input_time: ProtocolTime::ZERO,
             request_ids: BTreeMap::new(),
         }
     }
@@ -127,7 +127,7 @@ impl LogState {
         self.saved_slot_at_start = self.saved_slot;
         self.loss_generations.extend(start.losses.keys().map(|&node| (node, generation.id)));
         match start.get_replay() {
-            _ if start.time == 0 => {}
+            _ if start.time == ProtocolTime::ZERO => {}
             Some(replay) => self.incomplete_nodes.extend(start.losses.keys().chain(&replay.outdated_nodes)),
             None => (self.checkpoint, self.incomplete_nodes) = (None, BTreeSet::new()),
         }
@@ -152,7 +152,7 @@ impl LogState {
 
     /// Returns whether the store of `node`, whose last checkpoint is at `checkpoint_time`, may lack what it had flushed before
     /// a replay. Its own checkpoint counts too, because a restored log may end before the entry that completes it.
-    pub fn is_store_incomplete(&self, node: NodeId, checkpoint_time: Option<Nanos>) -> bool {
+    pub fn is_store_incomplete(&self, node: NodeId, checkpoint_time: Option<ProtocolTime>) -> bool {
         let has_lacked_data = |start: &Start| {
             start.losses.contains_key(&node) || start.get_replay().is_some_and(|it| it.outdated_nodes.contains(&node))
         };

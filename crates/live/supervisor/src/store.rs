@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::generation::GenerationId;
 
@@ -30,9 +30,9 @@ pub struct StoreReport {
     /// A replay has replaced the store, and some of its earlier archives are still missing.
     pub is_rebuilding: bool,
     /// The time of the last checkpoint that the store has saved. No node saves one during a replay.
-    pub checkpoint_time: Option<Nanos>,
+    pub checkpoint_time: Option<ProtocolTime>,
     /// A protocol time that the node is known to have reached.
-    pub reached_time: Option<Nanos>,
+    pub reached_time: Option<ProtocolTime>,
     /// The slots of the last committed block and of the lock. They matter only if no host has a running node.
     pub tip_slot: Slot,
     pub lock_slot: Slot,
@@ -46,7 +46,7 @@ pub struct Inventory {
     /// The nodes that have not been `ready` since their host was last in `restarted_hosts`. Only the wall clock needs them.
     pub unready_nodes: BTreeSet<NodeId>,
     /// If the host's protocol clock ran until the fence: a time that no node of any host has reached.
-    pub clock_time: Option<Nanos>,
+    pub clock_time: Option<ProtocolTime>,
     /// See [`ReplaySettings::build`](crate::ReplaySettings::build). `None` stands for that of the coordinator.
     pub build: Option<String>,
 }

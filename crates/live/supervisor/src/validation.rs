@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::cause::{Cause, HostLosses};
 use crate::checkpoint::{Checkpoint, PartHolders, Party, Verification, select_holders};
@@ -39,7 +39,7 @@ pub(crate) fn validate_store(
 /// The result of validating every store of a run.
 #[derive(Default)]
 pub(crate) struct Assessment {
-    pub start_time: Nanos,
+    pub start_time: ProtocolTime,
     pub node_hosts: Vec<HostIndex>,
     pub losses: HostLosses,
     moves: Vec<NodeMove>,
@@ -157,8 +157,8 @@ impl Assessment {
         if !hosts_past_bound.is_empty() || is_past_bound(evidence_time) || is_saved_slot_absent {
             return Err(Cause::OutdatedLog(hosts_past_bound));
         }
-        assessment.start_time = reached_time.max(evidence_time).map_or(0, |time| time + 1);
-        if assessment.start_time == 0 {
+        assessment.start_time = reached_time.max(evidence_time).map_or(ProtocolTime::ZERO, |time| time + 1);
+        if assessment.start_time == ProtocolTime::ZERO {
             // No clock has run yet, so the hosts may still be creating the stores.
             assessment.remove_losses(|_, cause| cause == LossCause::Absent);
         }
@@ -168,7 +168,7 @@ impl Assessment {
         if let Some(clock_time) = hosts.values().filter_map(|host| host.inventory.clock_time).min()
             && replay.is_none()
         {
-            assessment.start_time = clock_time.max(previous_start_time.unwrap_or(0));
+            assessment.start_time = clock_time.max(previous_start_time.unwrap_or(ProtocolTime::ZERO));
         }
         Ok(assessment)
     }
@@ -230,7 +230,7 @@ impl Assessment {
         settings: &CoordinatorSettings,
     ) -> Result<Checkpoint, RestartCause> {
         match state.get_generation() {
-            None if self.start_time == 0 => return Err(RestartCause::FirstStart),
+            None if self.start_time == ProtocolTime::ZERO => return Err(RestartCause::FirstStart),
             _ if settings.replay.is_none() => return Err(RestartCause::NoReplay),
             Some(previous) if self.build.is_some() && previous.build == self.build => {}
             _ => return Err(RestartCause::OtherBuild),

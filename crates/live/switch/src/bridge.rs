@@ -7,7 +7,7 @@ use crate::packet::Packet;
 use crate::switch::{BridgeEvent, Generation, State, Switch};
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_clock::{Minima, RoundMessage, Rounds};
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, ProtocolTime};
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -126,7 +126,7 @@ impl HostBridge {
             generation: generation.clone(),
             rounds: Rounds::new(members, host_index, leader_count),
             started_member_count: 1,
-            minima: Minima { next_time: Nanos::MIN, send_time: Nanos::MIN },
+            minima: Minima { next_time: ProtocolTime::MIN, send_time: ProtocolTime::MIN },
             round_started_at: Instant::now(),
         });
         // The sender of a frame of a generation that this host has skipped may have failed since.
@@ -188,7 +188,9 @@ impl HostBridge {
             (current.minima, current.round_started_at) = (result.minima, Instant::now());
             switch.advance_clock(&mut state, result.minima.merge(waiting_minima), result.limit);
             state.figures.round_count += 1;
-            if state.scheduler.get_watermark() / slot_duration > previous_watermark / slot_duration {
+            if state.scheduler.get_watermark().as_nanos() / slot_duration
+                > previous_watermark.as_nanos() / slot_duration
+            {
                 self.cache.remove_old_data(previous_watermark);
             }
         }
@@ -254,7 +256,7 @@ impl HostBridge {
 impl CurrentGeneration {
     /// Returns this host's limit if it should report `minima` now. The host that holds the clock withholds its report,
     /// so that no round is wasted.
-    fn find_report_limit(&self, switch: &Switch, state: &State, minima: Minima) -> Option<Nanos> {
+    fn find_report_limit(&self, switch: &Switch, state: &State, minima: Minima) -> Option<ProtocolTime> {
         if self.rounds.has_reported() || self.started_member_count < self.generation.members.len() {
             return None;
         }
@@ -302,7 +304,7 @@ mod tests {
                 Arc::new(Generation { number, members, node_hosts: [0, 1, 1].into() })
             };
             bridge.begin_generation(create_generation(1, &[0, 1, 2]));
-            let route = Route { from: NodeId(2), to: NodeId(0), arrival: 100, order: 0 };
+            let route = Route { from: NodeId(2), to: NodeId(0), arrival: ProtocolTime::from_nanos(100), order: 0 };
             let mut body = Body::new(vec![0], Bytes::new(), Sharing::OnDemand);
             body.reference = Some(Digest([1; 32]));
             bridge.handle_frame(2, ((2, Vec::new()), vec![Packet { route, body: Arc::new(body) }]));

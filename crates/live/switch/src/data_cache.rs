@@ -8,7 +8,7 @@
 use crate::packet::{Body, Packet, Sharing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use slotsim_types::{Blob, Digest, Nanos, NodeId};
+use slotsim_types::{Blob, Digest, Nanos, NodeId, ProtocolTime};
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ pub enum DataMessage {
     Broadcast {
         digest: Digest,
         data: Blob,
-        expiry: Nanos,
+        expiry: ProtocolTime,
         should_forward: bool,
     },
 }
@@ -28,9 +28,9 @@ pub enum DataMessage {
 struct Entry {
     data: Bytes,
     /// The entry stays until the watermark has passed this time.
-    expiry: Nanos,
+    expiry: ProtocolTime,
     /// Until this time every host of the current generation has the data, or is about to get it.
-    broadcast_expiry: Option<Nanos>,
+    broadcast_expiry: Option<ProtocolTime>,
     /// The node of this host that sent the data before any other, and the hosts that have it from there.
     origin: Option<(NodeId, Vec<usize>)>,
 }
@@ -142,10 +142,15 @@ impl DataCache {
         }
     }
 
-    fn insert_data(&mut self, digest: Digest, data: Bytes, broadcast_expiry: Option<Nanos>) {
-        let entry = self.entries.entry(digest).or_insert(Entry { data, expiry: 0, broadcast_expiry, origin: None });
+    fn insert_data(&mut self, digest: Digest, data: Bytes, broadcast_expiry: Option<ProtocolTime>) {
+        let entry = self.entries.entry(digest).or_insert(Entry {
+            data,
+            expiry: ProtocolTime::ZERO,
+            broadcast_expiry,
+            origin: None,
+        });
         entry.broadcast_expiry = entry.broadcast_expiry.max(broadcast_expiry);
-        entry.expiry = entry.expiry.max(broadcast_expiry.unwrap_or(0));
+        entry.expiry = entry.expiry.max(broadcast_expiry.unwrap_or(ProtocolTime::ZERO));
         for (host_index, packet) in self.waiting_packets.remove(&digest).unwrap_or_default() {
             self.receive_packet(host_index, packet, true);
         }
@@ -156,7 +161,7 @@ impl DataCache {
     }
 
     /// A packet that waits for its data holds the clock at its arrival, so no host needs what has expired.
-    pub fn remove_old_data(&mut self, watermark: Nanos) {
+    pub fn remove_old_data(&mut self, watermark: ProtocolTime) {
         self.entries.retain(|_, entry| entry.expiry >= watermark);
     }
 }
@@ -171,7 +176,7 @@ mod tests {
         let data = Bytes::from_static(b"chunk");
         let digest = Digest(blake3::hash(&data).into());
         let create_packet = |from, data| {
-            let route = Route { from: NodeId(from), to: NodeId(2), arrival: 100, order: 0 };
+            let route = Route { from: NodeId(from), to: NodeId(2), arrival: ProtocolTime::from_nanos(100), order: 0 };
             let mut body = Body::new(vec![0], data, Sharing::OnDemand);
             body.reference = Some(digest);
             Packet { route, body: Arc::new(body) }

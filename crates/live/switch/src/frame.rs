@@ -198,7 +198,7 @@ mod tests {
     use crate::packet::{Route, Sharing};
     use rustix::net::sockopt::set_socket_send_buffer_size;
     use slotsim_mapping::{MappingReader, SharedMapping};
-    use slotsim_types::NodeId;
+    use slotsim_types::{NodeId, ProtocolTime};
     use std::os::unix::net::UnixStream;
 
     /// Returns what arrives through a socket that is often full.
@@ -224,7 +224,7 @@ mod tests {
 
     #[test]
     fn equal_shared_data_is_mapped_once_and_the_rest_passes_the_socket() {
-        let route = Route { from: NodeId(0), to: NodeId(1), arrival: 0, order: 0 };
+        let route = Route { from: NodeId(0), to: NodeId(1), arrival: ProtocolTime::ZERO, order: 0 };
         let create_packet = |data, sharing| Packet { route, body: Arc::new(Body::new(Vec::new(), data, sharing)) };
         let shared = Sharing::Broadcast;
         let packets = [(241, shared), (251, Sharing::None), (241, shared), (239, shared)].map(|(period, sharing)| {

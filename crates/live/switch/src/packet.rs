@@ -5,7 +5,7 @@ use bytes::Bytes;
 use slotsim_clock::{Grant, Scheduler};
 use slotsim_mapping::MappedData;
 use slotsim_state::Saveable;
-use slotsim_types::{Digest, Nanos, NodeId, Slot};
+use slotsim_types::{Digest, NodeId, ProtocolTime, Slot};
 use std::sync::{Arc, OnceLock};
 
 const MIN_SHARED_VALUE_BYTES: usize = 32 << 10;
@@ -15,7 +15,7 @@ pub struct Route {
     pub from: NodeId,
     pub to: NodeId,
     /// The modelled arrival at the recipient's downlink.
-    pub arrival: Nanos,
+    pub arrival: ProtocolTime,
     /// Orders the simultaneous inputs of the recipient.
     pub order: u64,
 }
@@ -79,7 +79,7 @@ pub struct Packet {
 impl Packet {
     /// Returns packets whose only purpose is to carry `values` in the frame of a request or a response.
     pub fn wrap_values(values: Vec<Bytes>) -> Vec<Packet> {
-        let route = Route { from: NodeId(0), to: NodeId(0), arrival: 0, order: 0 };
+        let route = Route { from: NodeId(0), to: NodeId(0), arrival: ProtocolTime::ZERO, order: 0 };
         let wrap_value = |value: Bytes| {
             // The parts of a checkpoint hold the same chunks and states.
             let sharing = if value.len() >= MIN_SHARED_VALUE_BYTES { Sharing::OnDemand } else { Sharing::None };
@@ -127,9 +127,9 @@ pub enum FromNode {
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct NodeReport {
     /// The earliest input that the node has not handled.
-    pub next_time: Nanos,
+    pub next_time: ProtocolTime,
     /// The latest input that it has handled.
-    pub last_time: Nanos,
+    pub last_time: ProtocolTime,
     /// That of the state which it has given its API.
     pub saved_slot: Slot,
     /// A `disk-full` fault has stopped the node, which has logged that and exits.

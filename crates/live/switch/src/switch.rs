@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use slotsim_clock::{ClockTable, Minima, Scheduler, Window, get_monotonic_time};
 use slotsim_mapping::SharedMapping;
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{Nanos, NodeId, ProtocolTime, Slot};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -67,7 +67,7 @@ pub(crate) struct State {
     /// The latest report of each node's current process.
     pub reports: Vec<Option<NodeReport>>,
     /// The slots that nodes have saved, each with a time by which one had. Clients see none before the watermark passes that.
-    pub unverified_saves: BTreeMap<Slot, Nanos>,
+    pub unverified_saves: BTreeMap<Slot, ProtocolTime>,
     pub pace: Option<Pace>,
     pub figures: SwitchFigures,
     pub rewind_count: u64,
@@ -76,8 +76,8 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn get_pace_limit(&self) -> Nanos {
-        self.pace.map_or(Nanos::MAX, |pace| pace.get_limit(self.scheduler.is_guided()))
+    pub fn get_pace_limit(&self) -> ProtocolTime {
+        self.pace.map_or(ProtocolTime::MAX, |pace| pace.get_limit(self.scheduler.is_guided()))
     }
 
     /// Queues a packet from a node of this host, whose index is `host_index`.
@@ -150,7 +150,7 @@ impl Switch {
 
     /// Returns every message to `node` that was sent before `time` and arrives from then on. It waits for their data from
     /// other hosts. Returns `None` unless the clock of a running generation is at a barrier at `time`.
-    pub fn list_packets_in_flight(&self, node: NodeId, time: Nanos) -> Option<Vec<Packet>> {
+    pub fn list_packets_in_flight(&self, node: NodeId, time: ProtocolTime) -> Option<Vec<Packet>> {
         loop {
             let state = self.state.lock();
             let scheduler = &state.scheduler;
@@ -201,14 +201,14 @@ impl Switch {
     }
 
     /// Stops the clock, and returns a time that no node of any host has reached or can reach in the current generation.
-    pub fn end_generation(&self) -> Nanos {
+    pub fn end_generation(&self) -> ProtocolTime {
         let mut state = self.state.lock();
         state.generation = None;
         self.get_unreached_time(&state)
     }
 
     /// During a replay the table is ahead of the scheduler.
-    fn get_unreached_time(&self, state: &State) -> Nanos {
+    fn get_unreached_time(&self, state: &State) -> ProtocolTime {
         state.scheduler.get_input_time().max(self.settings.table.get_time())
     }
 
@@ -216,7 +216,7 @@ impl Switch {
     /// node, and drops every grant, report and message of the earlier generations, also those that arrive later.
     ///
     /// The table never goes back. It reads `end_time - 1` during the replay, which is therefore not paced.
-    pub fn rewind_clock(&self, start_time: Nanos, end_time: Nanos) {
+    pub fn rewind_clock(&self, start_time: ProtocolTime, end_time: ProtocolTime) {
         let mut state = self.state.lock();
         assert!(state.generation.is_none(), "`end_generation` must precede `rewind_clock`");
         self.ports.iter().for_each(|port| _ = port.epoch.fetch_add(1, Ordering::SeqCst));
@@ -269,8 +269,8 @@ impl Switch {
     /// Records when the first node or the clock reaches a slot.
     pub(crate) fn record_slot_start(&self, state: &State) {
         let SwitchSettings { table, slot_duration, .. } = &self.settings;
-        let [first, last] =
-            [Scheduler::get_time, Scheduler::get_front_time].map(|get| get(&state.scheduler) / slot_duration);
+        let [first, last] = [Scheduler::get_time, Scheduler::get_front_time]
+            .map(|get| get(&state.scheduler).as_nanos() / slot_duration);
         let slots = (first as u64..=last as u64).map(Slot).filter(|&slot| table.find_slot_start(slot).is_none());
         slots.for_each(|slot| table.record_slot_start(slot, get_monotonic_time()));
     }
@@ -290,7 +290,7 @@ impl Switch {
     }
 
     /// Moves the clock, and publishes it in the table.
-    pub(crate) fn advance_clock(&self, state: &mut State, minima: Minima, limit: Nanos) {
+    pub(crate) fn advance_clock(&self, state: &mut State, minima: Minima, limit: ProtocolTime) {
         let (scheduler, SwitchSettings { table, on_barrier, .. }) = (&mut state.scheduler, &self.settings);
         let (previous_time, previous_watermark) = (scheduler.get_time(), scheduler.get_watermark());
         scheduler.advance_clock(minima, limit.max(previous_time));

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use slotsim_clock::{ClockTable, Window};
 use slotsim_switch::*;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, mpsc};
 use std::{thread, time::Duration};
@@ -20,16 +20,16 @@ impl RemoteHosts for LostHost {
 
 fn send_report(socket: &UnixStream, packets: &[Packet]) {
     let mut writer = FrameWriter::default();
-    writer.queue_frame(&FromNode::Report(NodeReport { next_time: Nanos::MAX, ..Default::default() }), packets);
+    writer.queue_frame(&FromNode::Report(NodeReport { next_time: ProtocolTime::MAX, ..Default::default() }), packets);
     writer.write_frames(socket).unwrap();
 }
 
 #[test]
 fn message_that_is_sent_between_two_generations_reaches_a_node_that_moves_to_the_same_host() {
     let (table, (barrier_sender, barriers)) = (Arc::new(ClockTable::create().unwrap()), mpsc::channel());
-    table.set_checker_limit(END_TIME);
-    table.set_durable_bound(END_TIME);
-    table.set_barrier(END_TIME);
+    table.set_checker_limit(ProtocolTime::from_nanos(END_TIME));
+    table.set_durable_bound(ProtocolTime::from_nanos(END_TIME));
+    table.set_barrier(ProtocolTime::from_nanos(END_TIME));
     let settings = SwitchSettings {
         window: Arc::new(Window::new(vec![ARRIVAL / 2; 2])),
         slot_duration: END_TIME,
@@ -49,7 +49,7 @@ fn message_that_is_sent_between_two_generations_reaches_a_node_that_moves_to_the
     assert!(matches!(FrameReader::default().read_frame(&sender_socket), Ok((ToNode::Grant(_), _))));
 
     switch.end_generation();
-    let route = Route { from: NODES[0], to: NODES[1], arrival: ARRIVAL, order: 0 };
+    let route = Route { from: NODES[0], to: NODES[1], arrival: ProtocolTime::from_nanos(ARRIVAL), order: 0 };
     send_report(&sender_socket, &[Packet { route, body: Arc::new(Body::new(vec![0], Bytes::new(), Sharing::None)) }]);
     while switch.list_reports()[0].is_none() {
         thread::sleep(Duration::from_millis(1));

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use slotsim_clock::{ClockTable, Window};
 use slotsim_switch::*;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -53,7 +53,7 @@ fn run_node(id: NodeId, socket: UnixStream, sharing: Sharing, network: &Network)
     while let Ok((ToNode::Grant(grant), packets)) = reader.read_frame(&socket) {
         for Packet { route, body } in packets {
             assert!(route.to == id && route.arrival <= grant.horizon && body.data == vec![body.data[0]; DATA_BYTES]);
-            received.push((route.from.0, body.data[0], route.arrival));
+            received.push((route.from.0, body.data[0], route.arrival.as_nanos()));
         }
         let mut packets = Vec::new();
         if (id.0 == 0 || !received.is_empty()) && !std::mem::replace(&mut has_sent, true) {
@@ -63,10 +63,16 @@ fn run_node(id: NodeId, socket: UnixStream, sharing: Sharing, network: &Network)
             }
             let body = Arc::new(Body::new(vec![0], vec![u8::from(id == ALTERING_NODE); DATA_BYTES].into(), sharing));
             let arrival = received.first().map_or(0, |&(.., time)| time) + LATENCY;
-            let create_packet = |to| Packet { route: Route { from: id, to, arrival, order: 0 }, body: body.clone() };
+            let create_packet = |to| Packet {
+                route: Route { from: id, to, arrival: ProtocolTime::from_nanos(arrival), order: 0 },
+                body: body.clone(),
+            };
             packets.extend((0..NODE_COUNT).map(NodeId).filter(|&to| to != id).map(create_packet));
         }
-        writer.queue_frame(&FromNode::Report(NodeReport { next_time: Nanos::MAX, ..Default::default() }), &packets);
+        writer.queue_frame(
+            &FromNode::Report(NodeReport { next_time: ProtocolTime::MAX, ..Default::default() }),
+            &packets,
+        );
         writer.write_frames(&socket).unwrap();
     }
     received.sort();
@@ -82,9 +88,9 @@ fn assert_copies_arrive(sharing: Sharing) {
     let (network, (barrier_sender, barriers)) = (Arc::<Network>::default(), mpsc::channel());
     let start_switch = |host_index| {
         let (table, sender) = (Arc::new(ClockTable::create().unwrap()), barrier_sender.clone());
-        table.set_checker_limit(END_TIME);
-        table.set_durable_bound(END_TIME);
-        table.set_barrier(END_TIME);
+        table.set_checker_limit(ProtocolTime::from_nanos(END_TIME));
+        table.set_durable_bound(ProtocolTime::from_nanos(END_TIME));
+        table.set_barrier(ProtocolTime::from_nanos(END_TIME));
         let window = Arc::new(Window::new(vec![LATENCY / 2; NODE_COUNT as usize]));
         let on_barrier = Box::new(move || sender.send(()).unwrap());
         let settings = SwitchSettings {

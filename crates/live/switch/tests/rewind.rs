@@ -4,7 +4,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use slotsim_clock::{ClockTable, Grant, Window};
 use slotsim_switch::*;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, OnceLock};
 use std::{thread, time::Duration};
@@ -50,11 +50,11 @@ fn send_report(socket: &UnixStream, next_time: Nanos, values: &[u8]) {
     let create_packets = |&value| {
         let body = Arc::new(Body::new(Vec::new(), vec![value].into(), Sharing::Broadcast));
         [1, 2].map(|to| Packet {
-            route: Route { from: NodeId(0), to: NodeId(to), arrival: ARRIVAL, order: 0 },
+            route: Route { from: NodeId(0), to: NodeId(to), arrival: ProtocolTime::from_nanos(ARRIVAL), order: 0 },
             body: body.clone(),
         })
     };
-    let report = NodeReport { next_time, ..Default::default() };
+    let report = NodeReport { next_time: ProtocolTime::from_nanos(next_time), ..Default::default() };
     send_frame(socket, FromNode::Report(report), &Vec::from_iter(values.iter().flat_map(create_packets)));
 }
 
@@ -73,8 +73,8 @@ fn replay_gets_the_messages_of_the_checkpoint_and_none_that_the_old_generation_s
     let (network, tables) = (Arc::<Network>::default(), [0, 1].map(|_| Arc::new(ClockTable::create().unwrap())));
     let start_switch = |host_index: usize| {
         let (window, table) = (Arc::new(Window::new(vec![LOOKAHEAD; 3])), tables[host_index].clone());
-        table.set_checker_limit(END_TIME);
-        table.set_durable_bound(END_TIME);
+        table.set_checker_limit(ProtocolTime::from_nanos(END_TIME));
+        table.set_durable_bound(ProtocolTime::from_nanos(END_TIME));
         let settings = SwitchSettings {
             window,
             slot_duration: END_TIME,
@@ -106,31 +106,37 @@ fn replay_gets_the_messages_of_the_checkpoint_and_none_that_the_old_generation_s
     let mut reader = FrameReader::<ToNode>::default();
     let mut read_header = || reader.read_frame(&sender).unwrap().0;
 
-    set_barrier(CHECKPOINT_TIME);
+    set_barrier(ProtocolTime::from_nanos(CHECKPOINT_TIME));
     begin_generation(1);
     read_header();
-    assert!(switches[0].list_packets_in_flight(NodeId(1), CHECKPOINT_TIME).is_none());
+    assert!(switches[0].list_packets_in_flight(NodeId(1), ProtocolTime::from_nanos(CHECKPOINT_TIME)).is_none());
     send_report(&sender, CHECKPOINT_TIME, &[1]);
     wait_for_barrier();
-    let saved_packets = nodes.map(|(id, switch)| (switch, switch.list_packets_in_flight(id, CHECKPOINT_TIME).unwrap()));
+    let saved_packets = nodes.map(|(id, switch)| {
+        (switch, switch.list_packets_in_flight(id, ProtocolTime::from_nanos(CHECKPOINT_TIME)).unwrap())
+    });
 
-    set_barrier(END_TIME);
+    set_barrier(ProtocolTime::from_nanos(END_TIME));
     read_header();
     send_report(&sender, CHECKPOINT_TIME + 1, &[2]);
     read_header();
     wait_until(|| switches[1].read_scheduler(|scheduler| scheduler.iter_messages(NodeId(2)).count() == 2));
     for switch in switches {
         switch.end_generation();
-        switch.rewind_clock(CHECKPOINT_TIME, END_TIME);
+        switch.rewind_clock(ProtocolTime::from_nanos(CHECKPOINT_TIME), ProtocolTime::from_nanos(END_TIME));
     }
     // Clients would see the time decrease between a host that has begun the replay and one that has not.
-    assert!(tables.iter().all(|table| table.get_time() == END_TIME - 1 && table.get_reached_time() < ARRIVAL));
+    assert!(tables.iter().all(|table| table.get_time() == ProtocolTime::from_nanos(END_TIME - 1)
+        && table.get_reached_time() < ProtocolTime::from_nanos(ARRIVAL)));
     let old_frames = network.frames.lock().clone();
     saved_packets.into_iter().for_each(|(switch, packets)| switch.restore_packets(packets));
     let response = switches[0].send_request(NodeId(0), Vec::new());
     begin_generation(2);
     assert!(matches!(read_header(), ToNode::Request));
-    assert!(matches!(read_header(), ToNode::Grant(Grant { start_time: CHECKPOINT_TIME, .. })));
+    assert!(matches!(
+        read_header(),
+        ToNode::Grant(Grant { start_time, .. }) if start_time.as_nanos() == CHECKPOINT_TIME
+    ));
     old_frames.into_iter().for_each(|frame| switches[1].handle_frame(0, frame));
     // This report answers the last grant of generation 1.
     send_report(&sender, Nanos::MAX, &[3]);

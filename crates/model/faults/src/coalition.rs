@@ -6,7 +6,7 @@ use crate::delay::DelayedOutputs;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Config, Context, Message, Nanos, NodeId, Output, Slot};
+use slotsim_types::{Config, Context, Message, NodeId, NodeTime, Output, Slot};
 use slotsim_values::selection::NodeSet;
 
 /// The slots, among those of its fault, in which a coalition attacks.
@@ -64,7 +64,7 @@ impl Coalition {
         &self,
         context: &mut Context,
         delayed_outputs: &mut DelayedOutputs,
-        (recipients, release_at): (&NodeSet, Option<Nanos>),
+        (recipients, release_at): (&NodeSet, Option<NodeTime>),
         output: Output,
     ) {
         // An honest recipient would relay the message to its whole group.

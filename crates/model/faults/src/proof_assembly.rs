@@ -1,7 +1,7 @@
 //! Joins the two parts in which a `split-view` builder sends a large proof, as the recipient's TCP stack would.
 
 use slotsim_state::Saveable;
-use slotsim_types::{Announcement, BlockRef, Input, Message, Nanos, NodeId, Proof};
+use slotsim_types::{Announcement, BlockRef, Input, Message, NodeId, NodeTime, Proof};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The most parts that wait for their counterpart. The oldest is dropped first.
@@ -11,7 +11,7 @@ const MAX_PENDING_PART_COUNT: usize = 16;
 struct ProofPart {
     from: NodeId,
     block: BlockRef,
-    received_at: Nanos,
+    received_at: NodeTime,
     /// `None` for a suffix.
     proof: Option<Arc<Proof>>,
 }

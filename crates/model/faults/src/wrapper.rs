@@ -6,7 +6,7 @@ use crate::schedule::SharedFaultSchedule;
 use crate::{FaultKind, builder::BuilderWrapper, definition::LayerType, delay::DelayedOutputs};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver, Section};
 use slotsim_types::{
-    BlockRef, Context, Input, Nanos, Node, NodeConstructor, NodeId, Payload, PayloadId, SavedNode, Snapshot, Status,
+    BlockRef, Context, Input, Node, NodeConstructor, NodeId, NodeTime, Payload, PayloadId, SavedNode, Snapshot, Status,
     Timer, Workload,
 };
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
@@ -37,14 +37,14 @@ impl NodeFactory {
         }
         let (slot_faults, state) = Default::default();
         let details = Box::new(WrapperDetails { factory: self.clone(), is_twin, slot_faults, state });
-        Box::new(NodeWrapper { honest_node, honest_times: 0..0, details })
+        Box::new(NodeWrapper { honest_node, honest_times: NodeTime::ZERO..NodeTime::ZERO, details })
     }
 }
 
 struct NodeWrapper {
     honest_node: Box<dyn Node>,
     /// A slot in which no layer needs the inputs. Each of them then costs one comparison.
-    honest_times: Range<Nanos>,
+    honest_times: Range<NodeTime>,
     /// Boxed, so that the fields above share a cache line.
     details: Box<WrapperDetails>,
 }
@@ -60,7 +60,7 @@ struct WrapperDetails {
 /// What the schedule says about the node during `times`.
 #[derive(Default)]
 struct SlotFaults {
-    times: Range<Nanos>,
+    times: Range<NodeTime>,
     /// Set only if `layer_kinds` is not empty.
     plan: SlotPlan,
     layer_kinds: Vec<FaultKind>,
@@ -117,7 +117,11 @@ impl NodeWrapper {
             for &kind in &slot_faults.layer_kinds {
                 layers.0.entry(kind).or_insert_with(get_layer_type(kind).create_layer);
             }
-            self.honest_times = if slot_faults.layer_kinds.is_empty() { slot_faults.times.clone() } else { 0..0 };
+            self.honest_times = if slot_faults.layer_kinds.is_empty() {
+                slot_faults.times.clone()
+            } else {
+                NodeTime::ZERO..NodeTime::ZERO
+            };
         }
         let active_layers = layers.0.iter_mut().filter(|(kind, _)| slot_faults.layer_kinds.contains(kind));
         let layers = &mut Vec::from_iter(active_layers.map(|(_, layer)| &mut **layer as &mut dyn Layer));

@@ -2,14 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_scenario::{FaultChange, FaultCommand};
-use slotsim_types::{Bitmap, Nanos, NodeId, Transfer};
+use slotsim_types::{Bitmap, Nanos, NodeId, ProtocolTime, Transfer};
 use std::{io, sync::Arc};
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct InputEntry {
     /// The true time from which the nodes have the input. It never decreases from one entry to the next, except at
     /// a failure, which can precede inputs that were committed before it.
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub input: LoggedInput,
 }
 
@@ -27,7 +27,7 @@ pub enum LoggedInput {
     /// A failure that could not be replayed. The nodes of a host or more restart from their disks, and `lost_nodes` from empty ones.
     Failure { lost_nodes: Bitmap },
     /// The process of `node` has ended without a fault, or was killed because it did not answer.
-    NodeExit { node: NodeId, exit_time: Nanos },
+    NodeExit { node: NodeId, exit_time: ProtocolTime },
     /// It has no effect, and only the replicated log keeps it. A process that has applied it has every earlier input.
     ReadBarrier { sequence_number: u64 },
 }
@@ -58,6 +58,6 @@ impl InputEntry {
 
     pub fn to_fault_command(&self) -> Option<FaultCommand> {
         let LoggedInput::Fault { change, delay } = &self.input else { return None };
-        Some(FaultCommand { time: self.time + delay, change: change.clone() })
+        Some(FaultCommand { time: self.time + *delay, change: change.clone() })
     }
 }

@@ -5,7 +5,7 @@ use crate::error::InputLogError;
 use crate::reader::InputLogReader;
 use crate::writer::InputLogWriter;
 use slotsim_scenario::{FaultCommand, Scenario, ScenarioError};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 use std::path::Path;
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -42,12 +42,12 @@ impl InputLog {
     }
 
     /// Returns the time of the first recorded failure. No engine can reproduce the run from then on.
-    pub fn find_failure_time(&self) -> Option<Nanos> {
+    pub fn find_failure_time(&self) -> Option<ProtocolTime> {
         self.entries.iter().filter(|entry| entry.is_failure()).map(|entry| entry.time).min()
     }
 
     /// Removes the entries from `time` on.
-    pub fn truncate_at(&mut self, time: Nanos) {
+    pub fn truncate_at(&mut self, time: ProtocolTime) {
         self.entries.retain(|entry| entry.time < time);
     }
 }

@@ -6,7 +6,9 @@
 
 use crate::entry::{InputEntry, LoggedInput};
 use slotsim_state::{LoadResult, Loader, Saver};
-use slotsim_types::{Context, Input, Nanos, Node, Payload, PayloadId, SavedNode, Snapshot, Status, Timer};
+use slotsim_types::{
+    Context, Input, Nanos, Node, Payload, PayloadId, ProtocolTime, SavedNode, Snapshot, Status, Timer,
+};
 
 /// A builder whose state is further behind its records gets no transfers, because it would keep all that executed since.
 const MAX_STATE_LAG_SLOTS: u64 = 128;
@@ -34,7 +36,7 @@ fn has_recent_state(builder: &dyn Node) -> bool {
 }
 
 impl<I: Iterator<Item = InputEntry>> TransferFeed<I> {
-    fn take_due_entry(&mut self, true_time: Nanos) -> Option<InputEntry> {
+    fn take_due_entry(&mut self, true_time: ProtocolTime) -> Option<InputEntry> {
         self.next_entry = self.next_entry.take().or_else(|| self.entries.find(|entry| !entry.is_failure()));
         self.next_entry.take_if(|entry| entry.time <= true_time && has_recent_state(&*self.builder))
     }
@@ -43,7 +45,7 @@ impl<I: Iterator<Item = InputEntry>> TransferFeed<I> {
 impl<I: Iterator<Item = InputEntry> + Send> Node for TransferFeed<I> {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
         while !matches!(input, Input::Start(_))
-            && let Some(entry) = self.take_due_entry(context.now - self.clock_offset)
+            && let Some(entry) = self.take_due_entry(context.now.to_protocol_time(self.clock_offset))
         {
             if let LoggedInput::Transfers(transfers) = entry.input {
                 self.builder.handle_input(context, Input::TransfersLogged(transfers));

@@ -2,7 +2,7 @@
 
 use slotsim_input_log::{FILE_NAME, InputEntry, InputLog, InputLogReader, InputLogWriter, LoggedInput};
 use slotsim_scenario::{FaultChange, FaultKind, Overrides, Scenario};
-use slotsim_types::{NodeId, SECOND, Slot, Transfer};
+use slotsim_types::{NodeId, ProtocolTime, SECOND, Slot, Transfer};
 use std::{fs, path::Path};
 
 const MARKER_BYTES: usize = 8;
@@ -14,7 +14,11 @@ fn create_entries() -> Vec<InputEntry> {
         LoggedInput::Fault { change, delay: 4 * SECOND },
         LoggedInput::Failure { lost_nodes: [NodeId(2)].into_iter().collect() },
     ];
-    inputs.into_iter().zip(1..).map(|(input, seconds)| InputEntry { time: seconds * SECOND, input }).collect()
+    inputs
+        .into_iter()
+        .zip(1..)
+        .map(|(input, seconds)| InputEntry { time: ProtocolTime::from_nanos(seconds * SECOND), input })
+        .collect()
 }
 
 /// Appends each entry by itself. Returns the file, and its length before the first append and after each.
@@ -88,7 +92,7 @@ fn fault_command_applies_after_its_delay() {
     };
     // Slot 5 starts at 6 s.
     assert_eq!([4, 5].map(|slot| list_faults(&log, slot)), [vec![], vec![FaultKind::Crash]]);
-    assert_eq!(log.find_failure_time(), Some(3 * SECOND));
-    log.truncate_at(2 * SECOND);
+    assert_eq!(log.find_failure_time(), Some(ProtocolTime::from_nanos(3 * SECOND)));
+    log.truncate_at(ProtocolTime::from_nanos(2 * SECOND));
     assert_eq!((list_faults(&log, 5), log.find_failure_time()), (vec![], None));
 }

@@ -3,7 +3,7 @@
 //! `cargo run --release -p slotsim-link --example link_benchmark`
 
 use slotsim_link::{Downlink, NetworkConditions, Profile, Topology, TopologyOptions, Uplink};
-use slotsim_types::{CongestionControl, NodeId, Priority, SECOND, TransportModel, derive_index};
+use slotsim_types::{CongestionControl, NodeId, Priority, ProtocolTime, SECOND, TransportModel, derive_index};
 use std::{hint::black_box, time::Instant};
 
 const PAIR_COUNT: u64 = 100_000;
@@ -35,7 +35,14 @@ fn main() {
         for &(from, to) in (0..ROUND_COUNT).flat_map(|_| &pairs) {
             now += 30_000;
             let (size, priority) = black_box((65_536, Priority::Bulk));
-            let arrival = links[from].0.send_message(&topology, &conditions, now, NodeId(to as u32), size, priority);
+            let arrival = links[from].0.send_message(
+                &topology,
+                &conditions,
+                ProtocolTime::from_nanos(now),
+                NodeId(to as u32),
+                size,
+                priority,
+            );
             black_box(arrival.ok().and_then(|arrival| links[to].1.receive_message(&topology, arrival, size, priority)));
         }
         let nanos_per_message = start.elapsed().as_nanos() as f64 / (PAIR_COUNT * ROUND_COUNT) as f64;

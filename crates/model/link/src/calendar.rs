@@ -1,7 +1,7 @@
 //! The times at which an uplink is reserved.
 
 use slotsim_state::Saveable;
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, ProtocolTime};
 use std::cell::Cell;
 
 /// Up to `MAX_SCANNED_COUNT` intervals are searched in two scans: of the last one in each block, and of one block.
@@ -19,20 +19,20 @@ pub(crate) struct Calendar {
 
 #[derive(Clone, Copy, Debug, Saveable)]
 struct Interval {
-    start: Nanos,
-    end: Nanos,
+    start: ProtocolTime,
+    end: ProtocolTime,
 }
 
 impl Calendar {
     /// Returns whether any time after `now` is reserved.
     #[inline]
-    pub fn is_active(&self, now: Nanos) -> bool {
+    pub fn is_active(&self, now: ProtocolTime) -> bool {
         self.intervals.last().is_some_and(|interval| interval.end > now)
     }
 
     /// Forgets the intervals that end by `now`.
     #[inline]
-    pub fn remove_expired(&mut self, now: Nanos) {
+    pub fn remove_expired(&mut self, now: ProtocolTime) {
         if self.intervals.first().is_some_and(|interval| interval.end <= now) {
             self.intervals.drain(..self.find_index(now));
         }
@@ -45,7 +45,7 @@ impl Calendar {
 
     /// Returns the first free time at or after `ready_at`.
     #[inline]
-    pub fn find_start(&self, ready_at: Nanos) -> Nanos {
+    pub fn find_start(&self, ready_at: ProtocolTime) -> ProtocolTime {
         self.found_index.set(self.find_index(ready_at));
         let interval = self.intervals.get(self.found_index.get());
         interval.filter(|interval| interval.start <= ready_at).map_or(ready_at, |interval| interval.end)
@@ -53,7 +53,7 @@ impl Calendar {
 
     /// Reserves the first `duration` of free time from `ready_at`, in as many gaps as that takes, and returns its end.
     #[inline]
-    pub fn reserve_time(&mut self, ready_at: Nanos, duration: Nanos) -> Nanos {
+    pub fn reserve_time(&mut self, ready_at: ProtocolTime, duration: Nanos) -> ProtocolTime {
         let first_index = match self.intervals.split_at_checked(self.found_index.get()) {
             Some(([.., previous], [next, ..])) if previous.end < ready_at && ready_at <= next.end => {
                 self.found_index.get()
@@ -84,7 +84,7 @@ impl Calendar {
 
     /// Returns the index of the first interval that ends after `time`.
     #[inline]
-    fn find_index(&self, time: Nanos) -> usize {
+    fn find_index(&self, time: ProtocolTime) -> usize {
         let is_earlier = |interval: &&Interval| interval.end <= time;
         match self.intervals[..] {
             // A sender with a backlog asks for the first interval, and one without for the end.
@@ -110,8 +110,13 @@ mod tests {
     fn finds_each_interval_of_short_and_long_calendars() {
         let mut calendar = Calendar::default();
         for count in 1..=MAX_SCANNED_COUNT as Nanos + 2 {
-            calendar.reserve_time(2 * count - 2, 1);
-            assert!((0..2 * count).all(|time| calendar.find_start(time) == time | 1), "{count} intervals");
+            calendar.reserve_time(ProtocolTime::from_nanos(2 * count - 2), 1);
+            assert!(
+                (0..2 * count)
+                    .all(|time| calendar.find_start(ProtocolTime::from_nanos(time))
+                        == ProtocolTime::from_nanos(time | 1)),
+                "{count} intervals"
+            );
         }
     }
 
@@ -125,9 +130,13 @@ mod tests {
                 let free_times: Vec<usize> =
                     (ready_at..512).filter(|&time| !is_reserved[time]).take(duration).collect();
                 free_times.iter().for_each(|&time| is_reserved[time] = true);
-                assert_eq!(calendar.find_start(ready_at as Nanos), free_times[0] as Nanos, "seed {seed}");
-                let finish = calendar.reserve_time(ready_at as Nanos, duration as Nanos);
-                assert_eq!(finish, free_times[duration - 1] as Nanos + 1, "seed {seed}");
+                assert_eq!(
+                    calendar.find_start(ProtocolTime::from_nanos(ready_at as Nanos)),
+                    ProtocolTime::from_nanos(free_times[0] as Nanos),
+                    "seed {seed}"
+                );
+                let finish = calendar.reserve_time(ProtocolTime::from_nanos(ready_at as Nanos), duration as Nanos);
+                assert_eq!(finish, ProtocolTime::from_nanos(free_times[duration - 1] as Nanos + 1), "seed {seed}");
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::topology::Topology;
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Nanos, NodeId, mix_bits};
+use slotsim_types::{Bitmap, Nanos, NodeId, ProtocolTime, mix_bits};
 use std::sync::Arc;
 
 /// Why a message does not leave an uplink, or does not arrive.
@@ -57,7 +57,7 @@ pub(crate) struct Impairment {
 impl Impairment {
     /// Returns the result of a message that would reach its recipient at `arrival` without faults.
     #[inline]
-    pub fn apply_to(&self, arrival: Nanos) -> Result<Nanos, DropCause> {
+    pub fn apply_to(&self, arrival: ProtocolTime) -> Result<ProtocolTime, DropCause> {
         (!self.is_lost).then_some(arrival + self.delay).ok_or(DropCause::Fault)
     }
 }

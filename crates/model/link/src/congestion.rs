@@ -1,7 +1,7 @@
 //! How Reno, CUBIC and BBR resize a congestion window at the end of a round trip. The constants are Linux's.
 
 use slotsim_state::Saveable;
-use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, SEGMENT_BYTES};
+use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, ProtocolTime, SEGMENT_BYTES};
 
 /// The largest send buffer that Linux allots by default (`tcp_wmem`).
 pub(crate) const MAX_WINDOW_BYTES: u32 = 4 << 20;
@@ -52,7 +52,7 @@ pub(crate) struct Round {
     /// The worst loss of the round.
     pub loss: Loss,
     pub round_trip_time: Nanos,
-    pub start: Nanos,
+    pub start: ProtocolTime,
     /// The time from the round's first byte to its last, and to the first byte of the next round.
     pub send_duration: Nanos,
     pub duration: Nanos,
@@ -94,7 +94,7 @@ pub(crate) struct Cubic {
     /// The shortest wait for the uplink in the current round.
     queueing_delay: Option<Nanos>,
     /// These two are from the latest [`FlightReport`].
-    finish: Nanos,
+    finish: ProtocolTime,
     is_application_limited: bool,
     /// The time over which the previous round's acknowledgements arrive, and the window that they release.
     acknowledgement_clock: (Nanos, u32),
@@ -172,7 +172,7 @@ pub(crate) struct Bbr {
     /// What a router has dropped of the current round.
     dropped_bytes: u32,
     /// These two are from the latest [`FlightReport`].
-    finish: Nanos,
+    finish: ProtocolTime,
     is_application_limited: bool,
     /// The socket was empty at the start of the current round or during it, so its sample may be far below the path's rate.
     is_round_application_limited: bool,
@@ -246,7 +246,7 @@ impl Algorithm {
         Algorithm::Cubic(Cubic {
             second,
             queueing_delay: None,
-            finish: 0,
+            finish: ProtocolTime::ZERO,
             is_application_limited: false,
             acknowledgement_clock: (0, 1),
             max_window: 0.0,
@@ -259,7 +259,7 @@ impl Algorithm {
             bandwidth: INITIAL_WINDOW_BYTES,
             samples: std::array::from_fn(|age| if age == 0 { INITIAL_WINDOW_BYTES } else { 0 }),
             dropped_bytes: 0,
-            finish: 0,
+            finish: ProtocolTime::ZERO,
             plateau_bandwidth: 0,
             plateau_round_count: 0,
             is_application_limited: false,
@@ -298,7 +298,7 @@ pub(crate) struct FlightReport {
     pub round_trip_time: Nanos,
     /// How long the flight waited for the uplink, and when it has left.
     pub queueing_delay: Nanos,
-    pub finish: Nanos,
+    pub finish: ProtocolTime,
     /// The flight emptied the socket.
     pub is_application_limited: bool,
     /// The uplink's queue is in a router, which does not slow the sender and may have dropped the flight.
@@ -339,7 +339,7 @@ mod tests {
                 byte_count: bytes,
                 round_trip_time: ROUND_TRIP_TIME,
                 queueing_delay: 0,
-                finish: 0,
+                finish: ProtocolTime::ZERO,
                 is_application_limited,
                 has_router: true,
                 is_dropped,
@@ -350,7 +350,7 @@ mod tests {
                 is_window_limited: false,
                 loss: Loss::None,
                 round_trip_time: ROUND_TRIP_TIME,
-                start: 0,
+                start: ProtocolTime::ZERO,
                 send_duration: 0,
                 duration: ROUND_TRIP_TIME,
             };

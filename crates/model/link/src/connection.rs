@@ -5,7 +5,7 @@
 use crate::congestion::{Controller, Loss, Reno, Round, Window};
 use crate::{Topology, transmission::Transmission};
 use slotsim_state::Saveable;
-use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, SEGMENT_BYTES, mix_bits};
+use slotsim_types::{INITIAL_WINDOW_BYTES, Nanos, ProtocolTime, SEGMENT_BYTES, mix_bits};
 
 /// A segment that is lost this often in a row is delivered by its next retransmission.
 const MAX_BACKOFF_COUNT: u32 = 6;
@@ -14,12 +14,12 @@ const MAX_BACKOFF_COUNT: u32 = 6;
 pub(crate) struct Connection<C = Reno> {
     pub round_trip_time: Nanos,
     /// When the last byte written so far leaves the uplink, or a retransmission timeout ends.
-    pub sent_until: Nanos,
+    pub sent_until: ProtocolTime,
     /// When that byte reaches the recipient. Later bytes do not overtake it.
-    pub last_arrival: Nanos,
+    pub last_arrival: ProtocolTime,
     /// When more than half of the window was last in use.
-    validated_at: Nanos,
-    round_start: Nanos,
+    validated_at: ProtocolTime,
+    round_start: ProtocolTime,
     round_bytes: u32,
     window: Window,
     was_window_full: bool,
@@ -30,7 +30,7 @@ pub(crate) struct Connection<C = Reno> {
 
 /// The part of a message that leaves at once.
 pub(crate) struct Flight {
-    start: Nanos,
+    start: ProtocolTime,
     pub byte_count: u32,
     /// Includes retransmissions.
     pub upload_time: Nanos,
@@ -46,7 +46,7 @@ struct Recovery {
 }
 
 impl<C: Controller> Connection<C> {
-    pub fn new(round_trip_time: Nanos, now: Nanos, window_bytes: u32, controller: C) -> Connection<C> {
+    pub fn new(round_trip_time: Nanos, now: ProtocolTime, window_bytes: u32, controller: C) -> Connection<C> {
         Connection {
             round_trip_time,
             sent_until: now,
@@ -62,19 +62,19 @@ impl<C: Controller> Connection<C> {
     }
 
     /// Returns whether every byte has been delivered and acknowledged by `now`.
-    pub fn is_idle(&self, now: Nanos) -> bool {
+    pub fn is_idle(&self, now: ProtocolTime) -> bool {
         now >= self.last_arrival.max(self.sent_until + self.round_trip_time)
     }
 
     /// Returns whether a new connection would behave like this one, which has been advanced to `now`.
-    pub fn is_like_new(&self, now: Nanos) -> bool {
+    pub fn is_like_new(&self, now: ProtocolTime) -> bool {
         self.is_idle(now) && self.window == Window::INITIAL
     }
 
     /// Applies the acknowledgements that have arrived by `now`. Under `tcp`, it then halves the window for each
     /// retransmission timeout in which the window was mostly unused, down to the initial window.
     #[inline]
-    pub fn advance_to(&mut self, topology: &Topology, now: Nanos) {
+    pub fn advance_to(&mut self, topology: &Topology, now: ProtocolTime) {
         if now < self.sent_until {
             return;
         }
@@ -92,7 +92,7 @@ impl<C: Controller> Connection<C> {
 
     /// Returns when the window allows a byte that is written at `now` to leave.
     #[inline]
-    pub fn get_ready_time(&self, now: Nanos) -> Nanos {
+    pub fn get_ready_time(&self, now: ProtocolTime) -> ProtocolTime {
         let is_window_full = self.round_bytes >= self.window.bytes;
         now.max(self.sent_until).max(if is_window_full { self.round_start + self.round_trip_time } else { now })
     }
@@ -103,7 +103,7 @@ impl<C: Controller> Connection<C> {
     pub fn start_flight(
         &mut self,
         topology: &Topology,
-        queueing: std::ops::Range<Nanos>,
+        queueing: std::ops::Range<ProtocolTime>,
         message: &mut Transmission,
         max_bytes: u32,
     ) -> Flight {
@@ -134,7 +134,13 @@ impl<C: Controller> Connection<C> {
 
     /// Records that the last byte of `flight` leaves the uplink at `finish`, and sets `last_arrival` to its arrival.
     #[inline]
-    pub fn finish_flight(&mut self, topology: &Topology, message: &Transmission, flight: &Flight, finish: Nanos) {
+    pub fn finish_flight(
+        &mut self,
+        topology: &Topology,
+        message: &Transmission,
+        flight: &Flight,
+        finish: ProtocolTime,
+    ) {
         self.sent_until = finish + if self.loss == Loss::Timeout { flight.recovery_delay } else { 0 };
         if 2 * self.round_bytes > self.window.bytes {
             self.validated_at = self.sent_until;
@@ -183,7 +189,7 @@ impl<C: Controller> Connection<C> {
 
     /// Resizes the window if the current round has been acknowledged by `time`.
     #[inline]
-    fn finish_round(&mut self, time: Nanos) {
+    fn finish_round(&mut self, time: ProtocolTime) {
         if self.round_bytes == 0 || time < self.round_start + self.round_trip_time {
             return;
         }

@@ -75,7 +75,7 @@ impl ConnectionTable {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_types::derive_index;
+    use slotsim_types::{ProtocolTime, derive_index};
     use std::collections::BTreeMap;
 
     #[test]
@@ -84,7 +84,8 @@ mod tests {
         for step in 0..5000 {
             let draw = |stream, bound| derive_index(1, stream, &[step], bound) as u32;
             let key = (NodeId(if draw("order", 4) == 0 { draw("peer", 9) } else { step as u32 % 9 }), draw("level", 2));
-            let connection = table.get_or_insert(key, || Connection::new(step as i64, 0, 1, crate::congestion::Reno));
+            let connection = table
+                .get_or_insert(key, || Connection::new(step as i64, ProtocolTime::ZERO, 1, crate::congestion::Reno));
             assert_eq!(connection.round_trip_time, *expected.entry(key).or_insert(step as i64), "step {step}");
             if draw("sweep", 50) == 0 {
                 table.retain(|(peer, _), _| peer.0 % 3 != draw("remainder", 3));

@@ -5,16 +5,16 @@
 
 use crate::Topology;
 use slotsim_state::Saveable;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use std::collections::VecDeque;
 
 /// Replaces [`Downlink`](crate::Downlink) if [`Topology::has_fair_downlinks`]. `T` stands for a message.
 #[derive(Saveable)]
 pub struct FairQueue<T> {
     /// When the message that was popped last is delivered.
-    busy_until: Nanos,
+    busy_until: ProtocolTime,
     /// The highest `now` so far. On the wall clock, a host may hand over an arrival after a later one.
-    latest_time: Nanos,
+    latest_time: ProtocolTime,
     /// The connections with a waiting message, in the order of their turns.
     connections: VecDeque<ConnectionQueue<T>>,
 }
@@ -30,7 +30,11 @@ struct ConnectionQueue<T> {
 
 impl<T> Default for FairQueue<T> {
     fn default() -> FairQueue<T> {
-        FairQueue { busy_until: Nanos::MIN / 2, latest_time: Nanos::MIN, connections: VecDeque::new() }
+        FairQueue {
+            busy_until: ProtocolTime::from_nanos(Nanos::MIN / 2),
+            latest_time: ProtocolTime::MIN,
+            connections: VecDeque::new(),
+        }
     }
 }
 
@@ -61,7 +65,7 @@ impl<T> FairQueue<T> {
 
     /// Returns the next message and its delivery time, at least `now`, unless the downlink is busy. Call it after each
     /// push, and at each delivery time that it has returned.
-    pub fn pop_message(&mut self, now: Nanos) -> Option<(Nanos, T)> {
+    pub fn pop_message(&mut self, now: ProtocolTime) -> Option<(ProtocolTime, T)> {
         self.latest_time = self.latest_time.max(now);
         let mut connection = self.connections.pop_front_if(|_| self.busy_until <= self.latest_time)?;
         let (download_time, message) = connection.messages.pop_front()?;

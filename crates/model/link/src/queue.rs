@@ -8,7 +8,7 @@ use crate::{
     transmission::{LEVEL_COUNT, Transmission},
 };
 use slotsim_state::Saveable;
-use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority};
+use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority, ProtocolTime};
 
 /// The sending side of a node's link.
 #[derive(Clone, Debug, Saveable)]
@@ -19,7 +19,7 @@ pub struct Uplink {
     pub(crate) backlog: Backlog,
     counters: MessageCounters,
     /// When the last byte in `tcp` leaves the uplink. After that, a control message does not touch `tcp`.
-    tcp_finish: Nanos,
+    tcp_finish: ProtocolTime,
     tcp: Box<TcpSender>,
 }
 
@@ -32,15 +32,21 @@ pub struct Downlink {
 
 /// For each priority, the time at which the link has transmitted all accepted bytes of that or a higher priority.
 #[derive(Clone, Debug, Saveable)]
-pub(crate) struct Backlog([Nanos; LEVEL_COUNT]);
+pub(crate) struct Backlog([ProtocolTime; LEVEL_COUNT]);
 
 impl Backlog {
-    const EMPTY: Backlog = Backlog([Nanos::MIN / 2; LEVEL_COUNT]);
+    const EMPTY: Backlog = Backlog([ProtocolTime::from_nanos(Nanos::MIN / 2); LEVEL_COUNT]);
 
     /// Accepts a transmission that could start at `ready_at` on an idle link, and returns its start. Returns `None`
     /// if it would wait longer than the topology's `max_queue_delay`.
     #[inline]
-    fn enqueue(&mut self, topology: &Topology, priority: Priority, ready_at: Nanos, duration: Nanos) -> Option<Nanos> {
+    fn enqueue(
+        &mut self,
+        topology: &Topology,
+        priority: Priority,
+        ready_at: ProtocolTime,
+        duration: Nanos,
+    ) -> Option<ProtocolTime> {
         let level = get_level(topology, priority);
         let start = self.find_start(level, ready_at);
         if start - ready_at > topology.max_queue_delay {
@@ -51,12 +57,12 @@ impl Backlog {
     }
 
     #[inline]
-    pub fn find_start(&self, level: usize, ready_at: Nanos) -> Nanos {
+    pub fn find_start(&self, level: usize, ready_at: ProtocolTime) -> ProtocolTime {
         self.0[level].max(ready_at)
     }
 
     #[inline]
-    pub fn reserve_time(&mut self, level: usize, ready_at: Nanos, duration: Nanos) {
+    pub fn reserve_time(&mut self, level: usize, ready_at: ProtocolTime, duration: Nanos) {
         for finish in &mut self.0[level..] {
             *finish = (*finish).max(ready_at) + duration;
         }
@@ -101,11 +107,11 @@ fn is_sparse(wire_size: usize, priority: Priority) -> bool {
 impl Uplink {
     pub fn new(node: NodeId) -> Uplink {
         let counters = MessageCounters::new();
-        Uplink { node, backlog: Backlog::EMPTY, counters, tcp_finish: Nanos::MIN, tcp: Box::default() }
+        Uplink { node, backlog: Backlog::EMPTY, counters, tcp_finish: ProtocolTime::MIN, tcp: Box::default() }
     }
 
     /// Forgets the transmissions and the connections that no message from `now` on depends on.
-    pub fn expire_history(&mut self, topology: &Topology, now: Nanos) {
+    pub fn expire_history(&mut self, topology: &Topology, now: ProtocolTime) {
         self.tcp_finish = self.tcp_finish.max(now);
         self.tcp.expire_history(topology, now);
     }
@@ -122,11 +128,11 @@ impl Uplink {
         &mut self,
         topology: &Topology,
         conditions: &NetworkConditions,
-        now: Nanos,
+        now: ProtocolTime,
         to: NodeId,
         wire_size: usize,
         priority: Priority,
-    ) -> Result<Nanos, DropCause> {
+    ) -> Result<ProtocolTime, DropCause> {
         let (message, impairment) = self.draw_transmission(topology, conditions, now, to, wire_size, priority)?;
         let arrival = if topology.is_host_network() {
             now
@@ -153,7 +159,7 @@ impl Uplink {
         &mut self,
         topology: &Topology,
         conditions: &NetworkConditions,
-        now: Nanos,
+        now: ProtocolTime,
         to: NodeId,
         wire_size: usize,
         priority: Priority,
@@ -189,10 +195,10 @@ impl Downlink {
     pub fn receive_message(
         &mut self,
         topology: &Topology,
-        arrival: Nanos,
+        arrival: ProtocolTime,
         wire_size: usize,
         priority: Priority,
-    ) -> Option<Nanos> {
+    ) -> Option<ProtocolTime> {
         let download_time = topology.get_download_time(self.node, wire_size);
         Some(self.backlog.enqueue(topology, priority, arrival - download_time, download_time)? + download_time)
     }

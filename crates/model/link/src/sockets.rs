@@ -16,7 +16,7 @@ use crate::{
 };
 use rustc_hash::FxHashMap;
 use slotsim_state::Saveable;
-use slotsim_types::{CongestionControl, Nanos, NodeId, Priority};
+use slotsim_types::{CongestionControl, Nanos, NodeId, Priority, ProtocolTime};
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
@@ -31,11 +31,11 @@ const IDLE_TIMEOUT_SECONDS: Nanos = 60;
 pub struct SocketQueues<T> {
     sockets: FxHashMap<ConnectionKey, Socket<T>>,
     /// When each socket that has a message can send its next flight.
-    ready_times: BinaryHeap<Reverse<(Nanos, u64, ConnectionKey)>>,
+    ready_times: BinaryHeap<Reverse<(ProtocolTime, u64, ConnectionKey)>>,
     /// Orders equal ready times.
     turn_count: u64,
     /// The earliest pending result of [`SocketQueues::take_wake_time`].
-    wake_time: Option<Nanos>,
+    wake_time: Option<ProtocolTime>,
     /// The number of sockets that causes the next sweep.
     sweep_count: usize,
 }
@@ -53,7 +53,7 @@ struct QueuedMessage<T> {
     transmission: Transmission,
     impairment: Impairment,
     /// The message is dropped unless its first flight starts by then.
-    expiry: Nanos,
+    expiry: ProtocolTime,
     value: T,
 }
 
@@ -70,7 +70,7 @@ impl<T> SocketQueues<T> {
         &mut self,
         (topology, conditions): (&Topology, &NetworkConditions),
         uplink: &mut Uplink,
-        now: Nanos,
+        now: ProtocolTime,
         (to, wire_size, priority): (NodeId, usize, Priority),
         value: T,
     ) -> Result<(), DropCause> {
@@ -108,8 +108,8 @@ impl<T> SocketQueues<T> {
         &mut self,
         topology: &Topology,
         uplink: &mut Uplink,
-        now: Nanos,
-    ) -> Option<(NodeId, T, Result<Nanos, DropCause>)> {
+        now: ProtocolTime,
+    ) -> Option<(NodeId, T, Result<ProtocolTime, DropCause>)> {
         self.wake_time.take_if(|time| *time <= now);
         while let Some(&Reverse((ready_time, _, key))) = self.ready_times.peek().filter(|next| next.0.0 <= now) {
             self.ready_times.pop();
@@ -128,14 +128,14 @@ impl<T> SocketQueues<T> {
     }
 
     /// Returns a time at which to call [`SocketQueues::pop_message`] again, unless an earlier result is still pending.
-    pub fn take_wake_time(&mut self) -> Option<Nanos> {
+    pub fn take_wake_time(&mut self) -> Option<ProtocolTime> {
         let Reverse((ready_time, ..)) = *self.ready_times.peek()?;
         self.wake_time.is_none_or(|time| ready_time < time).then(|| *self.wake_time.insert(ready_time))
     }
 
     /// Closes the idle sockets beyond the latest [`MAX_IDLE_CONNECTION_COUNT`].
     #[cold]
-    fn close_idle_sockets(&mut self, now: Nanos) {
+    fn close_idle_sockets(&mut self, now: ProtocolTime) {
         let idle_sockets = self.sockets.iter().filter(|(_, it)| it.messages.is_empty() && it.connection.is_idle(now));
         let mut ranks: Vec<_> =
             idle_sockets.map(|(&key, socket)| (Reverse(socket.connection.sent_until), key)).collect();
@@ -155,7 +155,7 @@ fn get_max_flight_bytes(topology: &Topology, node: NodeId) -> u32 {
 }
 
 impl<T> Socket<T> {
-    fn new(topology: &Topology, from: NodeId, to: NodeId, now: Nanos) -> Socket<T> {
+    fn new(topology: &Topology, from: NodeId, to: NodeId, now: ProtocolTime) -> Socket<T> {
         let algorithm = match topology.congestion_control {
             CongestionControl::Bbr => Algorithm::new_bbr(),
             _ => Algorithm::new_cubic(topology.get_second()),
@@ -170,12 +170,12 @@ impl<T> Socket<T> {
         &mut self,
         topology: &Topology,
         uplink: &mut Uplink,
-        ready_time: Nanos,
-    ) -> Option<Result<Nanos, DropCause>> {
+        ready_time: ProtocolTime,
+    ) -> Option<Result<ProtocolTime, DropCause>> {
         let (connection, is_only_message) = (&mut self.connection, self.messages.len() == 1);
         let QueuedMessage { transmission, impairment, expiry, .. } = self.messages.front_mut()?;
         let start = uplink.backlog.find_start(transmission.level, ready_time);
-        if start > std::mem::replace(expiry, Nanos::MAX) {
+        if start > std::mem::replace(expiry, ProtocolTime::MAX) {
             return Some(Err(DropCause::QueueFull));
         }
         let (has_router, round_trip_time) = (topology.uplink_buffer.is_some(), connection.round_trip_time);

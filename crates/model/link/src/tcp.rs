@@ -13,7 +13,7 @@ use crate::{
     transmission::{LEVEL_COUNT, Transmission},
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Nanos, SEGMENT_BYTES};
+use slotsim_types::{Nanos, ProtocolTime, SEGMENT_BYTES};
 
 /// The idle connections whose windows a node remembers. It closes those that it has used least recently.
 pub const MAX_IDLE_CONNECTION_COUNT: usize = 256;
@@ -33,7 +33,7 @@ pub(crate) struct TcpSender {
     /// The size of `connections` that causes the next sweep.
     sweep_count: usize,
     /// When the last message that overtook the sockets of other connections leaves the uplink.
-    overtaking_finish: Nanos,
+    overtaking_finish: ProtocolTime,
 }
 
 impl TcpSender {
@@ -47,10 +47,10 @@ impl TcpSender {
     pub fn send_message(
         &mut self,
         topology: &Topology,
-        now: Nanos,
-        control_finish: Nanos,
+        now: ProtocolTime,
+        control_finish: ProtocolTime,
         mut message: Transmission,
-    ) -> Option<(Nanos, Nanos)> {
+    ) -> Option<(ProtocolTime, ProtocolTime)> {
         let Transmission { from, to, level, .. } = message;
         self.update_calendar(level, now, control_finish);
         if self.connections.len() >= self.sweep_count {
@@ -63,7 +63,7 @@ impl TcpSender {
         let (calendar, lower_calendars) = self.calendars[level..].split_first_mut()?;
         let latest_start = match message.is_sparse {
             true => self.overtaking_finish.max(now + topology.get_upload_time(from, UPLINK_QUEUE_BYTES)),
-            false => Nanos::MAX,
+            false => ProtocolTime::MAX,
         };
         let find_start = |calendar: &Calendar, connection: &Connection| {
             let ready_at = connection.get_ready_time(now);
@@ -92,13 +92,18 @@ impl TcpSender {
 
     /// Charges the uplink with a message that has no connection, and returns its finish if it had to wait for one that
     /// has. It could start at `ready_at` otherwise.
-    pub fn reserve_control_time(&mut self, now: Nanos, ready_at: Nanos, duration: Nanos) -> Option<Nanos> {
+    pub fn reserve_control_time(
+        &mut self,
+        now: ProtocolTime,
+        ready_at: ProtocolTime,
+        duration: Nanos,
+    ) -> Option<ProtocolTime> {
         let [calendar, lower_calendars @ ..] = &mut self.calendars;
         reserve_if_active(lower_calendars, now, ready_at, duration);
         calendar.is_active(now).then(|| calendar.reserve_time(ready_at, duration))
     }
 
-    pub fn expire_history(&mut self, topology: &Topology, now: Nanos) {
+    pub fn expire_history(&mut self, topology: &Topology, now: ProtocolTime) {
         self.calendars.iter_mut().for_each(|calendar| calendar.remove_expired(now));
         self.remove_idle_connections(topology, now);
         self.connections.sort_entries();
@@ -107,7 +112,7 @@ impl TcpSender {
 
     /// Makes the calendar of `level` valid from `now`.
     #[inline]
-    fn update_calendar(&mut self, level: usize, now: Nanos, control_finish: Nanos) {
+    fn update_calendar(&mut self, level: usize, now: ProtocolTime, control_finish: ProtocolTime) {
         let (higher_calendars, calendars) = self.calendars.split_at_mut(level);
         let calendar = &mut calendars[0];
         calendar.remove_expired(now);
@@ -123,7 +128,7 @@ impl TcpSender {
 
     /// Removes the connections that a new one would equal, and the idle ones beyond [`MAX_IDLE_CONNECTION_COUNT`].
     #[cold]
-    fn remove_idle_connections(&mut self, topology: &Topology, now: Nanos) {
+    fn remove_idle_connections(&mut self, topology: &Topology, now: ProtocolTime) {
         self.connections.retain(|_, connection| {
             connection.advance_to(topology, now);
             !connection.is_like_new(now)
@@ -142,7 +147,7 @@ impl TcpSender {
 }
 
 #[inline]
-fn reserve_if_active(calendars: &mut [Calendar], now: Nanos, ready_at: Nanos, duration: Nanos) {
+fn reserve_if_active(calendars: &mut [Calendar], now: ProtocolTime, ready_at: ProtocolTime, duration: Nanos) {
     for calendar in calendars.iter_mut().filter(|calendar| calendar.is_active(now)) {
         calendar.reserve_time(ready_at, duration);
     }

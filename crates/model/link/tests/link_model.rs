@@ -1,5 +1,5 @@
 use slotsim_link::*;
-use slotsim_types::{CongestionControl, MILLISECOND, Nanos, NodeId, Priority, SECOND, TransportModel};
+use slotsim_types::{CongestionControl, MILLISECOND, Nanos, NodeId, Priority, ProtocolTime, SECOND, TransportModel};
 
 const LATENCY: Nanos = 50 * MILLISECOND;
 
@@ -39,17 +39,24 @@ fn create_global_topology(seed: u64) -> Topology {
 /// Sends one chunk per priority from node 0 at time 0, and returns the arrival times in ms, less the latency.
 fn send_chunks(topology: &Topology, priorities: &[Priority]) -> Vec<Option<Nanos>> {
     let (mut uplink, conditions) = (Uplink::new(NodeId(0)), NetworkConditions::default());
-    let arrivals = priorities
-        .iter()
-        .map(|priority| uplink.send_message(topology, &conditions, 0, NodeId(1), CHUNK_BYTES, *priority));
+    let arrivals = priorities.iter().map(|priority| {
+        uplink.send_message(topology, &conditions, ProtocolTime::ZERO, NodeId(1), CHUNK_BYTES, *priority)
+    });
     let arrivals = arrivals.map(|arrival| arrival.inspect_err(|&cause| assert_eq!(cause, DropCause::QueueFull)).ok());
-    arrivals.map(|arrival| arrival.map(|time| (time - LATENCY) / MILLISECOND)).collect()
+    arrivals.map(|arrival| arrival.map(|time| (time.as_nanos() - LATENCY) / MILLISECOND)).collect()
 }
 
 fn send_empty_message(conditions: &NetworkConditions, from: u32, to: u32) -> Option<Nanos> {
     let topology = create_uniform_topology(EXACT_OPTIONS);
-    let arrival = Uplink::new(NodeId(from)).send_message(&topology, conditions, 0, NodeId(to), 0, Priority::Control);
-    arrival.inspect_err(|&cause| assert_eq!(cause, DropCause::Fault)).ok()
+    let arrival = Uplink::new(NodeId(from)).send_message(
+        &topology,
+        conditions,
+        ProtocolTime::ZERO,
+        NodeId(to),
+        0,
+        Priority::Control,
+    );
+    arrival.inspect_err(|&cause| assert_eq!(cause, DropCause::Fault)).ok().map(ProtocolTime::as_nanos)
 }
 
 fn create_conditions(effect: NetworkEffect, one_way: bool) -> NetworkConditions {
@@ -65,9 +72,9 @@ fn slower_end_limits_an_uncongested_transfer() {
     for (from, to, transfer_time) in [(0, 1, 10 * MILLISECOND), (4, 1, 5 * MILLISECOND), (0, 4, 10 * MILLISECOND)] {
         let conditions = NetworkConditions::default();
         let arrival = Uplink::new(NodeId(from))
-            .send_message(&topology, &conditions, 0, NodeId(to), CHUNK_BYTES, Priority::Bulk)
+            .send_message(&topology, &conditions, ProtocolTime::ZERO, NodeId(to), CHUNK_BYTES, Priority::Bulk)
             .ok();
-        assert_eq!(arrival, Some(LATENCY + transfer_time));
+        assert_eq!(arrival, Some(ProtocolTime::from_nanos(LATENCY + transfer_time)));
         assert_eq!(
             Downlink::new(NodeId(to)).receive_message(&topology, arrival.unwrap(), CHUNK_BYTES, Priority::Bulk),
             arrival
@@ -98,7 +105,11 @@ fn full_uplink_drops_bulk_but_not_control() {
 fn downlink_serializes_simultaneous_arrivals_and_recovers_after_overload() {
     let topology = create_uniform_topology(TopologyOptions { max_queue_delay: 10 * MILLISECOND, ..EXACT_OPTIONS });
     let mut downlink = Downlink::new(NodeId(1));
-    let mut receive_chunk = |arrival| downlink.receive_message(&topology, arrival, CHUNK_BYTES, Priority::Bulk);
+    let mut receive_chunk = |arrival| {
+        downlink
+            .receive_message(&topology, ProtocolTime::from_nanos(arrival), CHUNK_BYTES, Priority::Bulk)
+            .map(ProtocolTime::as_nanos)
+    };
     assert_eq!([0; 4].map(&mut receive_chunk), [Some(0), Some(5 * MILLISECOND), Some(10 * MILLISECOND), None]);
     assert_eq!(receive_chunk(15 * MILLISECOND), Some(15 * MILLISECOND));
 }
@@ -129,7 +140,8 @@ fn loss_drops_its_share_of_messages() {
     let topology = create_uniform_topology(EXACT_OPTIONS);
     let conditions = create_conditions(NetworkEffect::Loss { parts_per_billion: 250_000_000 }, false);
     let mut uplink = Uplink::new(NodeId(0));
-    let arrivals = (0..10_000).map(|_| uplink.send_message(&topology, &conditions, 0, NodeId(2), 0, Priority::Control));
+    let arrivals = (0..10_000)
+        .map(|_| uplink.send_message(&topology, &conditions, ProtocolTime::ZERO, NodeId(2), 0, Priority::Control));
     let lost_count = arrivals.filter(|&arrival| arrival == Err(DropCause::Fault)).count();
     assert!((2350..2650).contains(&lost_count), "{lost_count}");
 }
@@ -145,9 +157,13 @@ fn no_message_is_faster_than_the_stated_bounds() {
         for to in (0..1040).map(NodeId) {
             let latency = topology.get_latency(from, to);
             let region_bound = topology.get_min_region_latency(get_region(from), get_region(to)).unwrap();
-            let arrival = uplink.send_message(&topology, &conditions, 0, to, 0, Priority::Control).unwrap();
-            assert!(min_latency <= region_bound && region_bound <= latency && latency <= arrival);
-            assert!(arrival <= latency * 11 / 10 && arrival < 23 * MILLISECOND);
+            let arrival =
+                uplink.send_message(&topology, &conditions, ProtocolTime::ZERO, to, 0, Priority::Control).unwrap();
+            assert!(min_latency <= region_bound && region_bound <= latency && latency <= arrival.as_nanos());
+            assert!(
+                arrival <= ProtocolTime::from_nanos(latency * 11 / 10)
+                    && arrival < ProtocolTime::from_nanos(23 * MILLISECOND)
+            );
             assert_eq!(latency, topology.get_latency(to, from));
         }
     }
@@ -171,7 +187,7 @@ fn global_profile_has_exact_shares_and_a_symmetric_matrix() {
 fn cloned_uplink_repeats_the_jitter_of_its_seed() {
     let send_messages = |uplink: &mut Uplink, seed| {
         let (topology, conditions) = (create_global_topology(seed), NetworkConditions::default());
-        [0; 8].map(|_| uplink.send_message(&topology, &conditions, 0, NodeId(1), 0, Priority::Control))
+        [0; 8].map(|_| uplink.send_message(&topology, &conditions, ProtocolTime::ZERO, NodeId(1), 0, Priority::Control))
     };
     let mut uplink = Uplink::new(NodeId(0));
     let first_arrivals = send_messages(&mut uplink, 1);
@@ -194,7 +210,16 @@ fn losses_depend_on_the_slot_and_not_on_other_messages() {
     let list_losses = |time, other_messages: &[(Nanos, u32, usize)]| {
         let mut uplink = Uplink::new(NodeId(0));
         let is_lost = |&(now, to, wire_size): &(Nanos, u32, usize)| {
-            uplink.send_message(&topology, &conditions, now, NodeId(to), wire_size, Priority::Control).is_err()
+            uplink
+                .send_message(
+                    &topology,
+                    &conditions,
+                    ProtocolTime::from_nanos(now),
+                    NodeId(to),
+                    wire_size,
+                    Priority::Control,
+                )
+                .is_err()
         };
         Vec::from_iter(other_messages.iter().chain(&[(time, 1, 100); 1000]).map(is_lost))
             .split_off(other_messages.len())

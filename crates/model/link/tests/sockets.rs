@@ -2,7 +2,7 @@
 
 use slotsim_link::*;
 use slotsim_types::CongestionControl::{self, Bbr, Cubic};
-use slotsim_types::{MILLISECOND, Nanos, NodeId, Priority, SECOND, TransportModel};
+use slotsim_types::{MILLISECOND, Nanos, NodeId, Priority, ProtocolTime, SECOND, TransportModel};
 
 const ROUND_TRIP_TIME: Nanos = 100 * MILLISECOND;
 
@@ -54,14 +54,16 @@ impl Sender {
                     arrival.iter().all(|&time| time >= now + ROUND_TRIP_TIME / 2),
                     "message {index} has no latency"
                 );
-                results.push((index, arrival.map(|time| time - start - ROUND_TRIP_TIME / 2)));
+                results.push((index, arrival.map(|time| time.as_nanos() - start - ROUND_TRIP_TIME / 2)));
             }
         };
         for (index, &(to, size)) in messages.iter().enumerate() {
             let (network, route) =
                 ((&self.topology, &NetworkConditions::default()), (NodeId(to), size, Priority::Bulk));
-            self.sockets.push_message(network, &mut self.uplink, start, route, index).unwrap();
-            pop_messages(self, start);
+            self.sockets
+                .push_message(network, &mut self.uplink, ProtocolTime::from_nanos(start), route, index)
+                .unwrap();
+            pop_messages(self, ProtocolTime::from_nanos(start));
         }
         while let Some(now) = self.sockets.take_wake_time() {
             pop_messages(self, now);

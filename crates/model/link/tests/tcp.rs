@@ -1,6 +1,6 @@
 use slotsim_link::*;
 use slotsim_types::{
-    CongestionControl, INITIAL_WINDOW_BYTES, MILLISECOND, Nanos, NodeId, Priority, SECOND, SEGMENT_BYTES,
+    CongestionControl, INITIAL_WINDOW_BYTES, MILLISECOND, Nanos, NodeId, Priority, ProtocolTime, SECOND, SEGMENT_BYTES,
     TransportModel,
 };
 
@@ -46,8 +46,15 @@ impl Sender {
 
     /// Returns the time from `now` to the arrival, less the latency.
     fn measure_delay(&mut self, now: Nanos, to: u32, byte_count: usize, priority: Priority) -> Nanos {
-        let arrival = self.uplink.send_message(&self.topology, &self.conditions, now, NodeId(to), byte_count, priority);
-        arrival.unwrap() - now - self.topology.get_latency(NodeId(0), NodeId(to))
+        let arrival = self.uplink.send_message(
+            &self.topology,
+            &self.conditions,
+            ProtocolTime::from_nanos(now),
+            NodeId(to),
+            byte_count,
+            priority,
+        );
+        arrival.unwrap().as_nanos() - now - self.topology.get_latency(NodeId(0), NodeId(to))
     }
 
     /// Returns the round trips for which a bulk message to node 1 waits.
@@ -157,7 +164,8 @@ fn message_that_would_wait_too_long_for_its_window_is_dropped() {
     let mut sender = Sender::new_fast(TopologyOptions { max_queue_delay: 3 * ROUND_TRIP_TIME, ..TCP_OPTIONS });
     sender.count_rounds(0, 300_000);
     let Sender { topology, conditions, uplink } = &mut sender;
-    let mut send_message = |to| uplink.send_message(topology, conditions, 0, NodeId(to), 1000, Priority::Bulk);
+    let mut send_message =
+        |to| uplink.send_message(topology, conditions, ProtocolTime::ZERO, NodeId(to), 1000, Priority::Bulk);
     assert_eq!(send_message(1), Err(DropCause::QueueFull));
     assert!(send_message(2).is_ok());
 }
@@ -213,7 +221,14 @@ fn lost_packet_of_a_small_message_costs_a_timeout_but_the_loss_fault_drops_the_m
         rules: vec![NetworkRule { effect, node_groups: None, one_way: false }],
         ..Default::default()
     };
-    let result = sender.uplink.send_message(&sender.topology, &conditions, 0, NodeId(2), 300_000, Priority::Bulk);
+    let result = sender.uplink.send_message(
+        &sender.topology,
+        &conditions,
+        ProtocolTime::ZERO,
+        NodeId(2),
+        300_000,
+        Priority::Bulk,
+    );
     assert_eq!(result, Err(DropCause::Fault));
 }
 
@@ -258,10 +273,10 @@ fn connections_take_turns_on_a_fair_downlink_and_overflow_alone() {
     let results = [1, 1, 1, 1, 2, 2].map(|from| queue.push_message(&topology, (NodeId(from), NodeId(0)), WINDOW, from));
     assert_eq!(results, [Ok(()), Ok(()), Ok(()), Err(1), Ok(()), Ok(())]);
     let (mut now, mut deliveries) = (0, Vec::new());
-    while let Some((time, from)) = queue.pop_message(now) {
-        assert!(time == now || queue.pop_message(time - 1).is_none());
-        deliveries.push((from, (time + 1000) / 100_000));
-        now = time;
+    while let Some((time, from)) = queue.pop_message(ProtocolTime::from_nanos(now)) {
+        assert!(time == ProtocolTime::from_nanos(now) || queue.pop_message(time - 1).is_none());
+        deliveries.push((from, (time.as_nanos() + 1000) / 100_000));
+        now = time.as_nanos();
     }
     assert_eq!(deliveries, [(1, 0), (2, 24), (1, 48), (2, 72), (1, 96)]);
 }

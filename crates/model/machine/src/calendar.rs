@@ -3,7 +3,7 @@
 use crate::event::{EventClass, EventKind, ScheduledEvent};
 use slotsim_link::{NetworkConditions, Topology};
 use slotsim_scenario::{FaultKind, FaultSchedule, IntervalCache, NodeAction, NodeActionCursor, TimedNodeAction};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ pub struct FaultCalendar {
     schedule: Arc<FaultSchedule>,
     cursor: NodeActionCursor,
     /// Every action up to this time has been loaded.
-    horizon: Nanos,
+    horizon: ProtocolTime,
     /// The loaded actions that have not happened, earliest first. No queue is empty.
     pending_actions: BTreeMap<NodeId, VecDeque<TimedNodeAction>>,
     network_conditions: IntervalCache<NetworkConditions>,
@@ -23,7 +23,7 @@ pub struct FaultCalendar {
 
 impl FaultCalendar {
     /// Returns a calendar for machines that have applied every action up to and including `applied_time`.
-    pub fn new(schedule: Arc<FaultSchedule>, applied_time: Nanos) -> FaultCalendar {
+    pub fn new(schedule: Arc<FaultSchedule>, applied_time: ProtocolTime) -> FaultCalendar {
         let mut cursor = NodeActionCursor::new(schedule.clone());
         cursor.take_actions(applied_time).for_each(drop);
         let (pending_actions, network_conditions) = Default::default();
@@ -32,7 +32,7 @@ impl FaultCalendar {
     }
 
     /// Continues with `schedule`, which equals the previous one up to and including `time`. Later actions must be loaded again.
-    pub fn replace_schedule(&mut self, schedule: Arc<FaultSchedule>, time: Nanos) {
+    pub fn replace_schedule(&mut self, schedule: Arc<FaultSchedule>, time: ProtocolTime) {
         let mut pending_actions = std::mem::take(&mut self.pending_actions);
         pending_actions.values_mut().for_each(|actions| actions.retain(|action| action.time <= time));
         pending_actions.retain(|_, actions| !actions.is_empty());
@@ -44,12 +44,12 @@ impl FaultCalendar {
     }
 
     /// Returns the time up to which the actions have been loaded. No machine may handle a later event.
-    pub fn get_horizon(&self) -> Nanos {
+    pub fn get_horizon(&self) -> ProtocolTime {
         self.horizon
     }
 
     /// Loads the actions up to `time` of the nodes that `is_local` selects, and returns the events to queue for them.
-    pub fn load_actions(&mut self, time: Nanos, is_local: impl Fn(NodeId) -> bool) -> Vec<ScheduledEvent> {
+    pub fn load_actions(&mut self, time: ProtocolTime, is_local: impl Fn(NodeId) -> bool) -> Vec<ScheduledEvent> {
         self.horizon = self.horizon.max(time);
         let actions = self.cursor.take_actions(self.horizon).filter(|action| is_local(action.node));
         let create_event = |action @ TimedNodeAction { node, time, .. }| {
@@ -60,13 +60,13 @@ impl FaultCalendar {
     }
 
     /// Returns the time of the next crash of `node` among the loaded actions.
-    pub fn find_crash_time(&self, node: NodeId) -> Option<Nanos> {
+    pub fn find_crash_time(&self, node: NodeId) -> Option<ProtocolTime> {
         let crash = self.pending_actions.get(&node)?.iter().find(|action| action.action == NodeAction::Crash);
         crash.map(|action| action.time)
     }
 
     /// Removes the next action of `node` if it is due by `time`.
-    pub(crate) fn pop_action(&mut self, node: NodeId, time: Nanos) -> Option<NodeAction> {
+    pub(crate) fn pop_action(&mut self, node: NodeId, time: ProtocolTime) -> Option<NodeAction> {
         let actions = self.pending_actions.get_mut(&node)?;
         let action = actions.pop_front_if(|action| action.time <= time)?;
         if actions.is_empty() {
@@ -77,12 +77,12 @@ impl FaultCalendar {
 
     /// Returns the links at `time`, if a `bandwidth` fault makes them differ from the run's.
     #[inline(always)]
-    pub(crate) fn find_limited_topology(&mut self, time: Nanos) -> Option<Arc<Topology>> {
+    pub(crate) fn find_limited_topology(&mut self, time: ProtocolTime) -> Option<Arc<Topology>> {
         if self.has_rate_limits { self.get_network_conditions(time).limited_topology.clone() } else { None }
     }
 
     #[inline]
-    pub(crate) fn get_network_conditions(&mut self, time: Nanos) -> &NetworkConditions {
+    pub(crate) fn get_network_conditions(&mut self, time: ProtocolTime) -> &NetworkConditions {
         self.network_conditions.get_value(&self.schedule, time, FaultSchedule::get_network_conditions)
     }
 }

@@ -1,7 +1,7 @@
 //! What the disk mode of a `crash` fault destroys. Each engine removes these items from its own kind of storage.
 
 use slotsim_scenario::{DiskMode, count_stale_slots, derive_disk_seed};
-use slotsim_types::{Config, Nanos, NodeId, SafetyState, Slot, WorkingSet, derive_index};
+use slotsim_types::{Config, NodeId, ProtocolTime, SafetyState, Slot, WorkingSet, derive_index};
 
 /// The custody shards that a `corrupt` fault destroys, at most.
 const CORRUPTED_SHARD_COUNT: u64 = 4;
@@ -20,7 +20,7 @@ pub enum DiskDamage {
 
 impl DiskDamage {
     /// Returns the damage to the durable data of `node`, which restarts at `time`.
-    pub fn draw(config: &Config, node: NodeId, time: Nanos, disk_mode: DiskMode) -> Option<DiskDamage> {
+    pub fn draw(config: &Config, node: NodeId, time: ProtocolTime, disk_mode: DiskMode) -> Option<DiskDamage> {
         let seed = derive_disk_seed(config, node, time);
         match disk_mode {
             DiskMode::Keep | DiskMode::DropUnsynced => None,

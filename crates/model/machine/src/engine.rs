@@ -5,7 +5,8 @@ use crate::damage::DiskDamage;
 use crate::event::{EventKind, PendingEvent};
 use slotsim_results::Measurement;
 use slotsim_types::{
-    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Snapshot, StoredState, Write,
+    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, ProtocolTime, Read, ReadResult, Snapshot,
+    StoredState, Write,
 };
 
 /// The durable data of the machines' disks. A write reaches it when the model completes its flush.
@@ -61,13 +62,13 @@ pub trait Engine: Storage {
     fn take_input(&mut self) -> Input;
 
     /// Queues the current event again at `time`, with the same order.
-    fn postpone_event(&mut self, time: Nanos);
+    fn postpone_event(&mut self, time: ProtocolTime);
 
     /// Queues an event of the current machine, and returns its input, which is [`crate::NO_INPUT`], for the caller to fill.
-    fn schedule_event(&mut self, time: Nanos, order: u64, kind: EventKind) -> &mut Input;
+    fn schedule_event(&mut self, time: ProtocolTime, order: u64, kind: EventKind) -> &mut Input;
 
     /// Like [`Engine::schedule_event`], for a message to the other node `to`.
-    fn schedule_message(&mut self, to: NodeId, time: Nanos, order: u64, kind: EventKind) -> &mut Input;
+    fn schedule_message(&mut self, to: NodeId, time: ProtocolTime, order: u64, kind: EventKind) -> &mut Input;
 
     /// Starts loading into the cache what [`Engine::schedule_message`] reads. `to` need not be a node of the run.
     fn prefetch_route(&self, _to: NodeId) {}
@@ -78,12 +79,12 @@ pub trait Engine: Storage {
     fn get_calendar(&mut self) -> &mut FaultCalendar;
 
     /// Calls [`FaultCalendar::load_actions`] for at least `time`, and queues the resulting events.
-    fn load_fault_actions(&mut self, time: Nanos);
+    fn load_fault_actions(&mut self, time: ProtocolTime);
 
     /// Waits until no further fault command can take effect by `time`, which a busy core reaches ahead of the clock. Returns
     /// whether the calendar has changed.
     #[inline(always)]
-    fn wait_for_fault_commands(&mut self, _time: Nanos) -> Result<bool, Self::Error> {
+    fn wait_for_fault_commands(&mut self, _time: ProtocolTime) -> Result<bool, Self::Error> {
         Ok(false)
     }
 
@@ -101,12 +102,12 @@ pub trait Engine: Storage {
     }
 
     /// The times that one process of a node passes to the `record` methods never decrease.
-    fn record_event(&mut self, node: NodeId, time: Nanos, event: &Event);
+    fn record_event(&mut self, node: NodeId, time: ProtocolTime, event: &Event);
 
-    fn record_measurement(&mut self, time: Nanos, measurement: Measurement);
+    fn record_measurement(&mut self, time: ProtocolTime, measurement: Measurement);
 
     /// Counts a message toward the slot of `time`.
-    fn record_sent_message(&mut self, node: NodeId, time: Nanos, wire_size: usize);
+    fn record_sent_message(&mut self, node: NodeId, time: ProtocolTime, wire_size: usize);
 
     /// Counts a message that a fault or a full queue has dropped.
     fn record_dropped_message(&mut self) {}

@@ -1,7 +1,7 @@
 //! What can happen to a machine, and the order of simultaneous events.
 
 use slotsim_state::Saveable;
-use slotsim_types::{Input, Nanos, NodeId, Priority};
+use slotsim_types::{Input, NodeId, Priority, ProtocolTime};
 
 /// Something that will happen to one node. It is laid out as the handler takes it, in two cache lines, because
 /// repacking a message on the way costs more than most handlers.
@@ -43,7 +43,7 @@ pub enum EventKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScheduledEvent {
     pub node: NodeId,
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub order: u64,
     pub kind: EventKind,
 }

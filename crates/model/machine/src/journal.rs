@@ -2,7 +2,7 @@
 
 use slotsim_backend::FlushTimer;
 use slotsim_state::Saveable;
-use slotsim_types::{ChainSegment, INITIAL_BUFFER_CAPACITY, Nanos, Slot, Write, prefetch_queue};
+use slotsim_types::{ChainSegment, INITIAL_BUFFER_CAPACITY, Nanos, ProtocolTime, Slot, Write, prefetch_queue};
 use std::collections::VecDeque;
 
 #[derive(Saveable)]
@@ -40,7 +40,7 @@ impl Journal {
     /// Returns when a flush requested at `now` completes. The disk runs one fsync at a time, and the flushes
     /// that wait for the next one share it.
     #[inline]
-    pub(crate) fn start_flush(&mut self, now: Nanos, fsync_duration: Nanos) -> Nanos {
+    pub(crate) fn start_flush(&mut self, now: ProtocolTime, fsync_duration: Nanos) -> ProtocolTime {
         self.flush_targets.push_back(self.synced_count + self.unsynced_writes.len() as u64);
         self.flush_timer.start_flush(now, fsync_duration)
     }

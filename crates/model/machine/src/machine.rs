@@ -7,7 +7,7 @@ use slotsim_scenario::FaultSchedule;
 use slotsim_state::Saveable;
 use slotsim_types::{
     BlockRef, Config, Input, MAX_HELD_BYTES, MAX_HELD_INPUT_COUNT, Message, Nanos, Node, NodeId, PayloadId,
-    derive_random, mix_bits,
+    ProtocolTime, derive_random, mix_bits,
 };
 
 /// An odd multiplier, 2^64 divided by the golden ratio, which spreads the counters of nearby start times.
@@ -21,10 +21,10 @@ pub struct Machine<C> {
     /// `None` while the node is down.
     pub process: Option<Box<dyn Node>>,
     /// When the node's core has finished all work so far.
-    pub(crate) busy_until: Nanos,
+    pub(crate) busy_until: ProtocolTime,
     /// A cached lower bound on the time of the next crash.
     #[saveable(cache)]
-    pub(crate) min_crash_time: Nanos,
+    pub(crate) min_crash_time: ProtocolTime,
     /// The node's clock minus the true time.
     pub(crate) clock_offset: Nanos,
     pub disk: Box<Disk<C>>,
@@ -60,14 +60,14 @@ pub(crate) struct ColdState {
     pub sockets: SocketQueues<Message>,
     pub prover_jobs: Vec<ProverJob>,
     /// When the latest background job finishes.
-    pub background_finish_time: Nanos,
+    pub background_finish_time: ProtocolTime,
     /// The inputs that wait for the end of a pause.
     pub held_inputs: Vec<Input>,
     /// The number and the wire size of their messages.
     pub held_message_count: usize,
     pub held_bytes: usize,
     /// The seeded retrievals that the node has not answered, each with its start, oldest first.
-    pub retrievals: Vec<(PayloadId, Nanos)>,
+    pub retrievals: Vec<(PayloadId, ProtocolTime)>,
 }
 
 impl ColdState {
@@ -80,7 +80,7 @@ impl ColdState {
 pub(crate) struct ProverJob {
     pub block: BlockRef,
     pub cpu_time: Nanos,
-    pub finish_time: Nanos,
+    pub finish_time: ProtocolTime,
 }
 
 impl<C> Machine<C> {
@@ -89,8 +89,8 @@ impl<C> Machine<C> {
         Machine {
             process: None,
             disk: Box::new(Disk { journal: Journal::new(), contents }),
-            busy_until: 0,
-            min_crash_time: 0,
+            busy_until: ProtocolTime::ZERO,
+            min_crash_time: ProtocolTime::ZERO,
             event_counter: 0,
             id,
             incarnation: 0,
@@ -113,7 +113,7 @@ impl<C> Machine<C> {
         model: &Model,
         faults: &FaultSchedule,
         process: Box<dyn Node>,
-        time: Nanos,
+        time: ProtocolTime,
         is_restart: bool,
     ) -> ScheduledEvent {
         self.reset(model, faults, process, time);
@@ -125,7 +125,7 @@ impl<C> Machine<C> {
         }
     }
 
-    pub(crate) fn reset(&mut self, model: &Model, faults: &FaultSchedule, process: Box<dyn Node>, time: Nanos) {
+    pub(crate) fn reset(&mut self, model: &Model, faults: &FaultSchedule, process: Box<dyn Node>, time: ProtocolTime) {
         let id = self.id;
         self.process = Some(process);
         (self.busy_until, self.min_crash_time) = (time, time);
@@ -135,14 +135,14 @@ impl<C> Machine<C> {
     }
 
     /// Earlier events may be pending, so each `time` counts from another value.
-    fn restart_event_counter(&mut self, config: &Config, time: Nanos) {
+    fn restart_event_counter(&mut self, config: &Config, time: ProtocolTime) {
         self.event_counter = derive_random(config.seed, "event-order", &[self.id.0.into()])
             .wrapping_add(config.get_time_counter(time).wrapping_mul(EVENT_COUNTER_STRIDE));
     }
 
     /// The machine's part of a [`slotsim_types::Expiry`] at `time`.
     #[cold]
-    pub(crate) fn expire_history(&mut self, model: &Model, time: Nanos) {
+    pub(crate) fn expire_history(&mut self, model: &Model, time: ProtocolTime) {
         self.restart_event_counter(&model.config, time);
         self.uplink.expire_history(&model.topology, time);
         self.disk.journal.restart_counts();
@@ -150,12 +150,12 @@ impl<C> Machine<C> {
     }
 
     /// Replaces [`Machine::boot`] for a node that a crash or a failed write holds down at `time`. The end of that fault starts it.
-    pub fn hold_down(&mut self, model: &Model, faults: &FaultSchedule, time: Nanos, has_failed_write: bool) {
+    pub fn hold_down(&mut self, model: &Model, faults: &FaultSchedule, time: ProtocolTime, has_failed_write: bool) {
         (self.is_crashed, self.has_failed_write) = (faults.find_crash_mode(self.id, time).is_some(), has_failed_write);
         self.apply_local_faults(model, faults, time);
     }
 
-    fn apply_local_faults(&mut self, model: &Model, faults: &FaultSchedule, time: Nanos) {
+    fn apply_local_faults(&mut self, model: &Model, faults: &FaultSchedule, time: ProtocolTime) {
         let local_faults = faults.get_local_faults(self.id, time);
         self.clock_offset = self.cold.clock_skew + local_faults.clock_offset;
         (self.is_paused, self.is_disk_full) = (faults.has_pause(self.id, time), local_faults.is_disk_full);
@@ -182,17 +182,17 @@ impl<C> Machine<C> {
     }
 
     /// Returns when the node's core has finished all work so far.
-    pub fn get_busy_time(&self) -> Nanos {
+    pub fn get_busy_time(&self) -> ProtocolTime {
         self.busy_until
     }
 
     /// Must follow each replacement of the engine's [`crate::FaultCalendar`].
     pub fn forget_crash_time(&mut self) {
-        self.min_crash_time = Nanos::MIN;
+        self.min_crash_time = ProtocolTime::MIN;
     }
 
     /// Returns the start of the oldest seeded retrieval that has neither an answer nor a timeout.
-    pub fn find_unanswered_retrieval_time(&self) -> Option<Nanos> {
+    pub fn find_unanswered_retrieval_time(&self) -> Option<ProtocolTime> {
         self.cold.retrievals.first().map(|&(_, time)| time)
     }
 
@@ -228,7 +228,7 @@ impl<C> Machine<C> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_types::{Blob, Context, Fragment, Slot, Status};
+    use slotsim_types::{Blob, Context, Fragment, NodeTime, Slot, Status};
 
     struct IdleNode;
 
@@ -248,7 +248,7 @@ mod tests {
             let message = Message::Shard(Fragment { payload, index: 0, data: Blob::default() });
             let mut machine = Machine::new(NodeId(0), 0, ());
             machine.process = Some(Box::new(IdleNode));
-            for received_at in 0..2 * MAX_HELD_INPUT_COUNT as Nanos {
+            for received_at in (0..2 * MAX_HELD_INPUT_COUNT as Nanos).map(NodeTime::from_nanos) {
                 machine.hold_input(Input::Message { from: NodeId(1), received_at, message: message.clone() }, &config);
                 machine.hold_input(Input::Flushed, &config);
             }
@@ -257,7 +257,7 @@ mod tests {
                 false => MAX_HELD_INPUT_COUNT,
             };
             let times = machine.cold.held_inputs.iter().filter_map(|input| match input {
-                Input::Message { received_at, .. } => Some(*received_at),
+                Input::Message { received_at, .. } => Some(received_at.as_nanos()),
                 _ => None,
             });
             assert!(times.eq(0..expected_count as Nanos), "length {length}");

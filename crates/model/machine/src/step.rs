@@ -11,14 +11,14 @@ use crate::event::{EventClass, EventKind, fill_input};
 use crate::machine::{Machine, ProverJob};
 use crate::model::Model;
 use slotsim_results::Measurement;
-use slotsim_types::{BackgroundResult, BlockRef, Context, Expiry, Input, Nanos, Timer};
+use slotsim_types::{BackgroundResult, BlockRef, Context, Expiry, Input, ProtocolTime, Timer};
 
 struct Step<'a, E: Engine> {
     machine: &'a mut Machine<E::Contents>,
     model: &'a Model,
     engine: &'a mut E,
     /// The time of the event. Its handler starts later if the core is busy.
-    now: Nanos,
+    now: ProtocolTime,
 }
 
 impl<C> Machine<C> {
@@ -28,7 +28,7 @@ impl<C> Machine<C> {
         &mut self,
         model: &Model,
         engine: &mut E,
-        time: Nanos,
+        time: ProtocolTime,
         order: u64,
     ) -> Result<(), E::Error> {
         Step { machine: self, model, engine, now: time }.handle_event(order)
@@ -39,7 +39,7 @@ impl<C> Machine<C> {
         &mut self,
         model: &Model,
         engine: &mut E,
-        time: Nanos,
+        time: ProtocolTime,
         input: Input,
     ) -> Result<(), E::Error> {
         Step { machine: self, model, engine, now: time }.deliver_input(|_| input)
@@ -51,7 +51,7 @@ impl<E: Engine> Step<'_, E> {
     fn handle_event(&mut self, order: u64) -> Result<(), E::Error> {
         let (machine, topology, event) = (&mut *self.machine, &*self.model.topology, self.engine.get_event());
         if let Input::Message { received_at, .. } = &mut event.input {
-            *received_at = self.now + machine.clock_offset;
+            *received_at = self.now.to_node_time(machine.clock_offset);
         }
         let is_delivered = match event.kind {
             EventKind::Arrival { .. } if machine.process.is_none() => false,
@@ -126,7 +126,7 @@ impl<E: Engine> Step<'_, E> {
     }
 
     /// Returns the timestamp of a measurement. It follows those of the outputs that the core has still to reach.
-    fn get_record_time(&mut self) -> Nanos {
+    fn get_record_time(&mut self) -> ProtocolTime {
         let time = self.now.max(self.machine.busy_until);
         if self.has_crash_by(time) { self.machine.min_crash_time - 1 } else { time }
     }
@@ -152,7 +152,7 @@ impl<E: Engine> Step<'_, E> {
         machine.busy_until = machine.busy_until.max(self.now);
         let input = take_input(self.engine);
         let mut context = Context {
-            now: machine.busy_until + machine.clock_offset,
+            now: machine.busy_until.to_node_time(machine.clock_offset),
             node: machine.id,
             config: &self.model.config,
             backend: &*self.model.backend,
@@ -163,7 +163,7 @@ impl<E: Engine> Step<'_, E> {
     }
 
     #[inline(always)]
-    fn schedule_completion(&mut self, time: Nanos, input: Input) {
+    fn schedule_completion(&mut self, time: ProtocolTime, input: Input) {
         let kind = EventKind::Completion { incarnation: self.machine.incarnation };
         fill_input(self.engine.schedule_event(time, self.machine.draw_order(EventClass::Completion), kind), input);
     }

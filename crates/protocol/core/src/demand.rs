@@ -7,7 +7,7 @@ use crate::chain::Chain;
 use crate::periodic_timer::set_periodic_timer;
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Context, Expiry, Message, Nanos, Slot, Timer};
+use slotsim_types::{Context, Expiry, Message, NodeTime, Slot, Timer};
 
 /// The previous, the current and the next slot, as far as their observations have been requested.
 #[derive(Default, Saveable)]
@@ -30,7 +30,7 @@ impl RequestedSlots {
 }
 
 /// The next proposer is earlier than the others, so that its request spares them their demands if a proof is late for all.
-fn get_demand_time(context: &Context, slot: Slot) -> Nanos {
+fn get_demand_time(context: &Context, slot: Slot) -> NodeTime {
     let config = context.config;
     let lead_time = if config.is_proposer_candidate(slot + 1, context.node) { config.timing.relay_timeout } else { 0 };
     (config.get_observation_deadline(slot) - config.get_delay_bound() - lead_time).max(config.get_slot_start(slot))

@@ -12,8 +12,8 @@ use slotsim_gossip::{Completion, PayloadGossip};
 use slotsim_spec::recovery;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Announcement, Context, Event, Expiry, Input, Message, Nanos, NodeId, Output, Read, ReadPurpose, ReadResult, Slot,
-    StatementKind, Status, StoredState, Timer,
+    Announcement, Context, Event, Expiry, Input, Message, NodeId, NodeTime, Output, Read, ReadPurpose, ReadResult,
+    Slot, StatementKind, Status, StoredState, Timer,
 };
 use std::sync::Arc;
 
@@ -207,7 +207,7 @@ impl Follower {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: Nanos,
+        received_at: NodeTime,
         announcement: Announcement,
     ) {
         match announcement {
@@ -228,7 +228,7 @@ impl Follower {
         }
     }
 
-    pub fn receive_proof(&mut self, context: &mut Context, from: NodeId, received_at: Nanos, input: ProofInput) {
+    pub fn receive_proof(&mut self, context: &mut Context, from: NodeId, received_at: NodeTime, input: ProofInput) {
         self.proof_receiver.receive_input(context, &self.protocol.groups, &mut self.chain, (from, received_at), input);
     }
 
@@ -259,7 +259,7 @@ impl Follower {
         }
     }
 
-    fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: Nanos, message: Message) {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: NodeTime, message: Message) {
         match message {
             Message::SyncRequest { after_slot, target } => {
                 self.chain.serve_sync_request(context, from, after_slot, &target)

@@ -3,12 +3,12 @@
 
 use slotsim_spec::{blocks, draws, recovery};
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Bitmap, Config, Context, Message, Nanos, NodeId, Slot, StatementKind};
+use slotsim_types::{Aggregate, Bitmap, Config, Context, Message, NodeId, NodeTime, Slot, StatementKind};
 
 #[derive(Saveable)]
 pub struct HeadQuery {
     /// The clock at this start. It tells the responses from those to an earlier start.
-    started_at: Nanos,
+    started_at: NodeTime,
     sample_size: usize,
     /// It equals `sample_size` if the stakes are equal.
     sample_stake: usize,
@@ -68,7 +68,7 @@ impl HeadQuery {
     }
 
     /// Ignores responses beyond the required number, so that a slow node does not follow a moving bound.
-    pub fn add_response(&mut self, context: &mut Context, from: NodeId, started_at: Nanos, certificate: &Aggregate) {
+    pub fn add_response(&mut self, context: &mut Context, from: NodeId, started_at: NodeTime, certificate: &Aggregate) {
         if started_at != self.started_at || self.has_enough_responses() || !self.is_in_sample(context, from) {
             return;
         }

@@ -7,8 +7,8 @@ use slotsim_gossip::ProofGossip;
 use slotsim_spec::blocks;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Blob, BlockRef, Config, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, Proof, ProofGossipMessage,
-    ProofTimer, Slot, Timer,
+    Blob, BlockRef, Config, Context, Event, GossipMessage, GossipMode, Nanos, NodeId, NodeTime, Proof,
+    ProofGossipMessage, ProofTimer, Slot, Timer,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -46,7 +46,7 @@ pub struct ProofReceiver {
     /// `None` unless [`slotsim_types::Config::has_gossiped_proofs`].
     pub gossip: Option<Box<ProofGossip>>,
     /// The sender and the end of the verification of each input. Each has one timer, and they fire in this order.
-    pending_inputs: VecDeque<(NodeId, Nanos, ProofInput)>,
+    pending_inputs: VecDeque<(NodeId, NodeTime, ProofInput)>,
 }
 
 impl ProofReceiver {
@@ -64,7 +64,7 @@ impl ProofReceiver {
     }
 
     /// Reports the first valid proof of a block that has left the tree. The protocol has no use for that proof.
-    fn report_pruned_proof(context: &mut Context, chain: &mut Chain, proof: &Proof, received_at: Nanos) {
+    fn report_pruned_proof(context: &mut Context, chain: &mut Chain, proof: &Proof, received_at: NodeTime) {
         let block = proof.claim.block;
         if block.slot < chain.get_tip_slot()
             && received_at > context.config.get_observation_deadline(block.slot)
@@ -85,7 +85,7 @@ impl ProofReceiver {
         context: &mut Context,
         groups: &Groups,
         chain: &mut Chain,
-        (from, received_at): (NodeId, Nanos),
+        (from, received_at): (NodeId, NodeTime),
         mut input: ProofInput,
     ) {
         let config = context.config;
@@ -105,7 +105,8 @@ impl ProofReceiver {
             self.apply_input(context, groups, chain, (from, received_at), input);
         } else if self.pending_inputs.iter().filter(|(sender, ..)| *sender == from).count() < max_pending_count {
             // Systems differ in their verification times, so a proof can overtake earlier ones.
-            let is_later = |pending: &&(_, Nanos, _)| config.proof_systems.is_some() && pending.1 > received_at + delay;
+            let is_later =
+                |pending: &&(_, NodeTime, _)| config.proof_systems.is_some() && pending.1 > received_at + delay;
             let index = self.pending_inputs.len() - self.pending_inputs.iter().rev().take_while(is_later).count();
             self.pending_inputs.insert(index, (from, received_at + delay, input));
             context.set_timer(received_at + delay, Timer::Proof(ProofTimer::Verification, Slot::GENESIS));
@@ -137,7 +138,7 @@ impl ProofReceiver {
         context: &mut Context,
         groups: &Groups,
         chain: &mut Chain,
-        (from, received_at): (NodeId, Nanos),
+        (from, received_at): (NodeId, NodeTime),
         input: ProofInput,
     ) {
         if let ProofInput::Published(proof) | ProofInput::Assembled(proof) | ProofInput::Forwarded(proof) = &input {
@@ -177,9 +178,9 @@ impl ProofReceiver {
         context: &mut Context,
         chain: &mut Chain,
         from: NodeId,
-        received_at: Nanos,
+        received_at: NodeTime,
         message: ProofGossipMessage,
-    ) -> Option<(Arc<Proof>, Nanos)> {
+    ) -> Option<(Arc<Proof>, NodeTime)> {
         let (gossip, proof) = (self.gossip.as_mut()?, message.proof.clone());
         if proofs::tracks_holders(context.config)
             && let GossipMessage::IDontWant(id) = &message.message

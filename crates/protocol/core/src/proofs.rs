@@ -8,7 +8,7 @@ use crate::aggregation::Groups;
 use crate::chain::{Chain, Entry, Forwarding};
 use slotsim_spec::{ProposerRules, auction::list_timeouts, blocks::meets_proof_threshold, draws};
 use slotsim_types::{
-    Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, Output, Proof, ProofTimer,
+    Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, NodeId, NodeTime, Output, Proof, ProofTimer,
     Slot, Timer,
 };
 use std::sync::Arc;
@@ -53,7 +53,7 @@ pub fn relay_published_proof(
     groups: &Groups,
     chain: &mut Chain,
     proof: Arc<Proof>,
-    received_at: Nanos,
+    received_at: NodeTime,
 ) {
     let block = proof.claim.block;
     // A retry asks further members, which is needless where the first relays were only slow.
@@ -98,7 +98,7 @@ pub fn receive_proof(
     chain: &mut Chain,
     from: NodeId,
     proof: Arc<Proof>,
-    received_at: Nanos,
+    received_at: NodeTime,
 ) {
     let block = proof.claim.block;
     let was_held = chain.tree.find_entry(&block).is_some_and(|entry| entry.proof.is_some());

@@ -5,8 +5,8 @@
 
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Blob, Context, Digest, MIN_SNAPSHOT_PAGE_COUNT, Message, Nanos, NodeId, SNAPSHOT_PAGE_BYTES, SnapshotPage,
-    Work,
+    Bitmap, Blob, Context, Digest, MIN_SNAPSHOT_PAGE_COUNT, Message, Nanos, NodeId, NodeTime, SNAPSHOT_PAGE_BYTES,
+    SnapshotPage, Work,
 };
 
 /// The most pages that are requested at a time.
@@ -18,7 +18,7 @@ const MAX_BACKOFF_COUNT: u32 = 4;
 struct PageRequest {
     index: usize,
     source: NodeId,
-    sent_at: Nanos,
+    sent_at: NodeTime,
 }
 
 #[derive(Saveable)]
@@ -35,7 +35,7 @@ pub struct StateDownload {
     backoff_count: u32,
     /// Pages above this index were requested only once, so their latency is known.
     max_expired_index: Option<usize>,
-    latest_page_at: Option<Nanos>,
+    latest_page_at: Option<NodeTime>,
 }
 
 impl StateDownload {

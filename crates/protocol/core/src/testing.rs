@@ -4,8 +4,9 @@
 use crate::Protocol;
 use slotsim_types::{
     Backend, BackgroundJob, BackgroundResult, BidBasis, BidPlan, Block, ChainSegment, Config, Context, CustodyChange,
-    Event, Fragment, Input, MILLISECOND, Message, Nanos, Node, NodeId, Output, Payload, PayloadId, Read, ReadResult,
-    Record, Slot, Snapshot, SnapshotCustody, Status, StoredState, WorkingSet, Workload, Write,
+    Event, Fragment, Input, MILLISECOND, Message, Nanos, Node, NodeId, NodeTime, Output, Payload, PayloadId,
+    ProtocolTime, Read, ReadResult, Record, Slot, Snapshot, SnapshotCustody, Status, StoredState, WorkingSet, Workload,
+    Write,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -96,18 +97,18 @@ pub struct Host {
 }
 
 /// Given the time, sender, recipient and message, returns the delay to add, or `None` to drop the message.
-pub type Filter = Box<dyn FnMut(Nanos, NodeId, NodeId, &Message) -> Option<Nanos>>;
+pub type Filter = Box<dyn FnMut(ProtocolTime, NodeId, NodeId, &Message) -> Option<Nanos>>;
 pub type NodeFactory = Box<dyn Fn(&Arc<Protocol>, NodeId) -> Box<dyn Node>>;
 
 pub struct Cluster {
     pub protocol: Arc<Protocol>,
     pub hosts: Vec<Host>,
     pub filter: Filter,
-    pub now: Nanos,
+    pub now: ProtocolTime,
     backend: Arc<dyn Backend>,
     create_node: NodeFactory,
     /// Keyed by time and sequence number. Inputs other than messages carry the incarnation that they are for.
-    queue: BTreeMap<(Nanos, u64), (NodeId, Option<u32>, Input)>,
+    queue: BTreeMap<(ProtocolTime, u64), (NodeId, Option<u32>, Input)>,
     sequence_number: u64,
 }
 
@@ -128,7 +129,7 @@ impl Cluster {
             protocol,
             hosts,
             filter,
-            now: 0,
+            now: ProtocolTime::ZERO,
             backend,
             create_node,
             queue: BTreeMap::new(),
@@ -213,19 +214,25 @@ impl Cluster {
         self.run_until(self.protocol.config.get_slot_start(Slot(slot)) - self.protocol.config.timing.bid_cutoff - 1);
     }
 
-    pub fn run_until(&mut self, time: Nanos) {
+    pub fn run_until(&mut self, time: ProtocolTime) {
         while let Some(entry) = self.queue.first_entry().filter(|entry| entry.key().0 <= time) {
             let ((at, _), (node, incarnation, mut input)) = entry.remove_entry();
             self.now = at;
             let host = &self.hosts[node.as_usize()];
             if let Input::Message { received_at, .. } = &mut input {
-                *received_at = at + host.clock_offset;
+                *received_at = at.to_node_time(host.clock_offset);
             }
             if incarnation.is_none_or(|incarnation| incarnation == host.incarnation) {
                 self.deliver_input(node, input);
             }
         }
         self.now = self.now.max(time);
+    }
+
+    /// Delivers `message` now, unless `node` is down.
+    pub fn deliver_message(&mut self, node: NodeId, from: NodeId, message: Message) {
+        let received_at = self.now.to_node_time(self.hosts[node.as_usize()].clock_offset);
+        self.deliver_input(node, Input::Message { from, received_at, message });
     }
 
     /// Delivers `input` now, unless `node` is down.
@@ -237,7 +244,7 @@ impl Cluster {
             Input::Timer(_) => host.timer_count += 1,
             _ => {}
         }
-        let (mut outputs, now) = (Vec::new(), self.now + host.clock_offset);
+        let (mut outputs, now) = (Vec::new(), self.now.to_node_time(host.clock_offset));
         running.handle_input(
             &mut Context { now, node, config: &self.protocol.config, backend: &*self.backend, outputs: &mut outputs },
             input,
@@ -259,11 +266,13 @@ impl Cluster {
                         delay,
                         to,
                         None,
-                        Input::Message { from: node, received_at: 0, message: message.clone() },
+                        Input::Message { from: node, received_at: NodeTime::ZERO, message: message.clone() },
                     )
                 });
             }
-            Output::SetTimer { at, timer } => ((at - host.clock_offset - self.now).max(0), Input::Timer(timer)),
+            Output::SetTimer { at, timer } => {
+                ((at.to_protocol_time(host.clock_offset) - self.now).max(0), Input::Timer(timer))
+            }
             Output::Flush => {
                 host.flush_count += 1;
                 host.unflushed_writes.drain(..).for_each(|write| host.disk.apply_write(&self.protocol.config, write));

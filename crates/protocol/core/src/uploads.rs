@@ -7,7 +7,8 @@
 use crate::proofs;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, Output, PACKET_BYTES, Priority, Slot, Timer,
+    Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, NodeTime, Output, PACKET_BYTES, Priority, Slot,
+    Timer,
 };
 use std::collections::VecDeque;
 
@@ -23,7 +24,7 @@ pub struct UploadQueue {
     /// The time for which `waiting` will occupy the uplink.
     waiting_duration: Nanos,
     /// The messages that were written since `burst_start` occupy the uplink for `burst_duration`.
-    burst_start: Nanos,
+    burst_start: NodeTime,
     burst_duration: Nanos,
     is_timer_set: bool,
 }
@@ -46,7 +47,7 @@ impl UploadQueue {
     }
 
     /// Drops `message` if it is already waiting, or would wait too long.
-    fn send_or_enqueue(&mut self, context: &mut Context, peer: NodeId, message: Message, pacing_start: Nanos) {
+    fn send_or_enqueue(&mut self, context: &mut Context, peer: NodeId, message: Message, pacing_start: NodeTime) {
         let (config, slot, burst_end) = (context.config, context.get_slot(), self.update_burst_end(context));
         let is_retrieved = matches!(&message, Message::Shard(shard) if shard.payload.slot + 1 < slot);
         // On an overloaded uplink, the retrievals of validators take turns with those of builders.
@@ -104,7 +105,7 @@ impl UploadQueue {
     }
 
     /// Starts a new burst if the latest has ended, and returns when the written messages will have left the uplink.
-    fn update_burst_end(&mut self, context: &Context) -> Nanos {
+    fn update_burst_end(&mut self, context: &Context) -> NodeTime {
         if context.has_timed_out(self.burst_start, self.burst_duration) {
             (self.burst_start, self.burst_duration) = (context.now, 0);
         }
@@ -113,14 +114,14 @@ impl UploadQueue {
 
     pub fn expire_history(&mut self, context: &Context) {
         if context.has_timed_out(self.burst_start, self.burst_duration) {
-            (self.burst_start, self.burst_duration) = (0, 0);
+            (self.burst_start, self.burst_duration) = (NodeTime::ZERO, 0);
         }
     }
 }
 
 /// Returns the time up to which `output` may wait on the uplink of `node` without pacing, or `None` if it is never paced.
 #[inline]
-fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<Nanos> {
+fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<NodeTime> {
     let Output::Send { to, message } = output else { return None };
     if config.gossip.is_unpaced && matches!(message, Message::Gossip(_) | Message::ProofGossip(_)) {
         return None;
@@ -129,7 +130,7 @@ fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<N
         && message.get_priority(config) == Priority::Bulk
         && (config.has_builder_majority() || !message.is_gossip_chunk())
     {
-        return Some(Nanos::MIN);
+        return Some(NodeTime::MIN);
     }
     let gossip = match message {
         Message::Gossip(gossip) => Some(gossip),
@@ -143,7 +144,7 @@ fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<N
     } else {
         // Samples are never held back, but the builders' data must leave room for them.
         return (config.has_builder_majority() && matches!(message, Message::Shard(_)) && *to != node)
-            .then_some(Nanos::MAX);
+            .then_some(NodeTime::MAX);
     };
     // A larger payload overloads the uplink whenever it is released, and that overload is what `whole` gossip models.
     let mesh_bytes = config.gossip.mesh_degree_high as usize * byte_count as usize;

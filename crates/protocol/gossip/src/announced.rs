@@ -10,7 +10,7 @@ use crate::{
 };
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Context, GossipMessage, GossipTimer, Message, Nanos, NodeId, PayloadId, Slot, Timer, derive_index,
+    Context, GossipMessage, GossipTimer, Message, Nanos, NodeId, NodeTime, PayloadId, Slot, Timer, derive_index,
 };
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -48,7 +48,7 @@ struct ChunkState {
     /// The peers that announced the chunk. The first `request_count` have been asked for it.
     announcers: SmallVec<[NodeId; 4]>,
     request_count: usize,
-    requested_at: Nanos,
+    requested_at: NodeTime,
     /// The peers whose request has been served. Each is served once.
     served_peers: SmallVec<[NodeId; 4]>,
 }

@@ -4,7 +4,7 @@
 //! does not know the rate of its downlink, so it detects that state by duplicates that keep arriving, and backs off.
 
 use slotsim_state::Saveable;
-use slotsim_types::{Config, Context, Nanos, Slot};
+use slotsim_types::{Config, Context, Nanos, NodeTime, Slot};
 
 /// The backoff ends this many slots after the latest duplicate that indicated a backlog.
 const BACKOFF_SLOT_COUNT: Nanos = 3;
@@ -21,20 +21,21 @@ const MAX_BURST_RATIO: u128 = 4;
 /// Counts the duplicates of one payload that arrive at least half a slot after its first chunk.
 #[derive(Default, Saveable)]
 pub(crate) struct LateDuplicates {
-    first_received_at: Option<Nanos>,
+    first_received_at: Option<NodeTime>,
     count: u32,
 }
 
 impl LateDuplicates {
     #[inline]
-    pub fn record_new_chunk(&mut self, received_at: Nanos) {
+    pub fn record_new_chunk(&mut self, received_at: NodeTime) {
         self.first_received_at.get_or_insert(received_at);
     }
 
     /// Returns whether this duplicate is late, and the late ones amount to a copy of a payload of `chunk_count` chunks.
-    pub fn record_duplicate(&mut self, config: &Config, received_at: Nanos, chunk_count: u32) -> bool {
+    pub fn record_duplicate(&mut self, config: &Config, received_at: NodeTime, chunk_count: u32) -> bool {
         let min_delay = config.timing.slot_duration / 2;
-        let is_late = self.first_received_at.is_some_and(|first_at| received_at.saturating_sub(first_at) >= min_delay);
+        let is_late =
+            self.first_received_at.is_some_and(|first_at| received_at.signed_duration_since(first_at) >= min_delay);
         self.count = self.count.saturating_add(is_late.into());
         is_late && self.count >= chunk_count
     }
@@ -44,18 +45,18 @@ impl LateDuplicates {
 /// A downlink with a backlog is never idle. Nor is a peer's uplink with one, so a burst also restarts the period.
 #[derive(Default, Saveable)]
 pub(crate) struct BusyPeriod {
-    started_at: Nanos,
-    last_received_at: Nanos,
+    started_at: NodeTime,
+    last_received_at: NodeTime,
     /// The bytes of the chunks that followed the first.
     byte_count: u64,
-    last_saturated_at: Option<Nanos>,
+    last_saturated_at: Option<NodeTime>,
     /// Whether the last two chunks have the same time, as those that arrived during a pause do.
     is_after_batch: bool,
 }
 
 impl BusyPeriod {
     #[inline]
-    pub fn record_chunk(&mut self, context: &Context, received_at: Nanos, byte_count: u32) {
+    pub fn record_chunk(&mut self, context: &Context, received_at: NodeTime, byte_count: u32) {
         let max_gap = context.config.timing.slot_duration / if self.has_recent_saturation(context) { 4 } else { 6 };
         // The difference is negative after the clock has stepped back.
         let gap = received_at.abs_diff(self.last_received_at);
@@ -86,11 +87,11 @@ impl BusyPeriod {
     }
 
     /// Returns whether the period that includes this duplicate is long enough to indicate a saturated downlink.
-    pub fn record_duplicate(&mut self, context: &Context, received_at: Nanos, byte_count: u32) -> bool {
+    pub fn record_duplicate(&mut self, context: &Context, received_at: NodeTime, byte_count: u32) -> bool {
         self.record_chunk(context, received_at, byte_count);
         let slot_duration = context.config.timing.slot_duration;
         let min_slot_count = if self.has_recent_saturation(context) { 1 } else { SATURATION_SLOT_COUNT };
-        let is_saturated = received_at.saturating_sub(self.started_at) >= min_slot_count * slot_duration;
+        let is_saturated = received_at.signed_duration_since(self.started_at) >= min_slot_count * slot_duration;
         if is_saturated {
             self.last_saturated_at = Some(context.now);
         }
@@ -100,13 +101,13 @@ impl BusyPeriod {
 
 #[derive(Default, Saveable)]
 pub(crate) struct Backoff {
-    started_at: Option<Nanos>,
+    started_at: Option<NodeTime>,
     /// The slot of the latest payload whose duplicates indicated a backlog.
     backlog_slot: Option<Slot>,
 }
 
 impl Backoff {
-    pub fn restart(&mut self, now: Nanos) {
+    pub fn restart(&mut self, now: NodeTime) {
         self.started_at = Some(now);
     }
 

@@ -26,8 +26,8 @@ use router::Router;
 use segmented::{Forest, Segmented};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Config, Context, Fragment, GossipMessage, GossipMode, GossipTimer, INITIAL_BUFFER_CAPACITY, Input, Nanos, NodeId,
-    Payload, PayloadId, PrefetchStage, Slot, prefetch_value,
+    Config, Context, Fragment, GossipMessage, GossipMode, GossipTimer, INITIAL_BUFFER_CAPACITY, Input, NodeId,
+    NodeTime, Payload, PayloadId, PrefetchStage, Slot, prefetch_value,
 };
 use std::sync::Arc;
 use whole::Whole;
@@ -56,7 +56,7 @@ impl Overlay {
 pub struct Completion {
     pub payload: PayloadId,
     /// The arrival time of the last chunk.
-    pub received_at: Nanos,
+    pub received_at: NodeTime,
 }
 
 /// What a router's messages hold.
@@ -148,7 +148,7 @@ impl PayloadGossip {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: Nanos,
+        received_at: NodeTime,
         message: GossipMessage,
     ) -> Option<Completion> {
         dispatch!(&mut self.0, router => router.handle_message(context, from, received_at, message))

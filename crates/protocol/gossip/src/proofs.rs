@@ -7,7 +7,7 @@ use crate::{Overlay, PayloadGossip, Topic};
 use slotsim_state::Saveable;
 use slotsim_types::{
     Availability, Blob, BlockRef, Config, Context, Fragment, GossipMessage, GossipTimer, MAX_CHUNK_BYTES, Message,
-    Nanos, NodeId, Output, Payload, PayloadId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
+    NodeId, NodeTime, Output, Payload, PayloadId, Proof, ProofGossipMessage, ProofTimer, Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -105,9 +105,9 @@ impl ProofGossip {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: Nanos,
+        received_at: NodeTime,
         gossip: ProofGossipMessage,
-    ) -> Option<Nanos> {
+    ) -> Option<NodeTime> {
         if let GossipMessage::Chunk(chunk) = &gossip.message {
             let proof = gossip.proof.filter(|proof| Some(chunk.payload) == find_message_id(context.config, proof))?;
             self.register_proof(&chunk.payload, &proof).then_some(())?;

@@ -6,7 +6,7 @@ use crate::{
     congestion::{Backoff, BusyPeriod, LateDuplicates},
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Context, Event, Fragment, GossipMessage, GossipTimer, Nanos, NodeId, Payload, PayloadId, Slot};
+use slotsim_types::{Context, Event, Fragment, GossipMessage, GossipTimer, NodeId, NodeTime, Payload, PayloadId, Slot};
 
 /// The most payloads that a node buffers before a block names them. Each sender may open one per slot.
 const MAX_UNEXPECTED_PAYLOAD_COUNT: usize = 8;
@@ -20,7 +20,7 @@ pub(crate) struct Entry<State> {
     /// The sender of the first chunk, if that preceded the block.
     first_sender: Option<NodeId>,
     /// The latest arrival time of a new chunk.
-    pub last_received_at: Nanos,
+    pub last_received_at: NodeTime,
     /// Gossip had delivered no chunk when the payload arrived outside it, after its observation deadline.
     pub is_missed: bool,
     /// The node was in [`Backoff`] at some time since it created this entry.
@@ -136,7 +136,7 @@ impl<S: Strategy> Router<S> {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: Nanos,
+        received_at: NodeTime,
         message: GossipMessage,
     ) -> Option<Completion> {
         if let GossipMessage::Chunk(chunk) = message {
@@ -153,7 +153,7 @@ impl<S: Strategy> Router<S> {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: Nanos,
+        received_at: NodeTime,
         chunk: Fragment,
     ) -> Option<Completion> {
         let entry_index = match self.find_entry(&chunk.payload) {
@@ -276,7 +276,7 @@ impl<S: Strategy> Router<S> {
             assembly: Assembly::new(context.config, id),
             builder: None,
             first_sender,
-            last_received_at: Nanos::MIN,
+            last_received_at: NodeTime::MIN,
             is_missed: false,
             is_congested: self.backoff.is_active(context),
             late_duplicates: LateDuplicates::default(),

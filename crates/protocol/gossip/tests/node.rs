@@ -4,7 +4,7 @@ use slotsim_backend::RealBackend;
 use slotsim_gossip::{Completion, Overlay, PayloadGossip};
 use slotsim_types::{
     Backend, Config, Context, Digest, Event, Fragment, GossipMessage, GossipMode, GossipTimer, GossipsubLibrary,
-    MILLISECOND, Message, Nanos, NodeId, Output, Payload, PayloadId, Slot, Timer,
+    MILLISECOND, Message, Nanos, NodeId, NodeTime, Output, Payload, PayloadId, Slot, Timer,
 };
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ struct Fixture {
     config: Arc<Config>,
     backend: RealBackend,
     gossip: PayloadGossip,
-    now: Nanos,
+    now: NodeTime,
     outputs: Vec<Output>,
 }
 

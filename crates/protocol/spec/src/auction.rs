@@ -1,13 +1,13 @@
 //! A3 and A4: when a proposer may sign a block.
 
 use crate::stalls;
-use slotsim_types::{Config, Nanos, Slot};
+use slotsim_types::{Config, Nanos, NodeTime, Slot};
 
 /// A3: returns whether the proposer of `slot` may sign a block at `now`. `has_quorum` returns whether it has Q
 /// observations of the previous slot.
 pub fn may_propose(
     config: &Config,
-    now: Nanos,
+    now: NodeTime,
     slot: Slot,
     head_slot: Slot,
     has_quorum: impl FnOnce() -> bool,

@@ -2,7 +2,7 @@
 
 use crate::require;
 use slotsim_state::Saveable;
-use slotsim_types::{BlockRef, Config, Nanos, PrevoteRefusal, SafetyState, Slot, StatementKind, View};
+use slotsim_types::{BlockRef, Config, NodeTime, PrevoteRefusal, SafetyState, Slot, StatementKind, View};
 
 /// What a validator's earlier statements leave it free to sign. Only `safety` is written to disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Saveable)]
@@ -35,7 +35,7 @@ pub struct Proposal {
 pub enum PrevoteRejection {
     AlreadyPrevoted { slot: Slot, prevoted_slot: Slot },
     Recovering { slot: Slot, first_slot: Slot },
-    DeadlinePassed { now: Nanos, deadline: Nanos },
+    DeadlinePassed { now: NodeTime, deadline: NodeTime },
     BelowLock { parent_slot: Slot, lock_slot: Slot },
     BelowTip { parent_slot: Slot, tip_slot: Slot },
     OutcomeRejected { claimed_view: View, own_view: View },
@@ -49,7 +49,7 @@ pub enum VoteRejection {
     Recovering { slot: Slot, first_slot: Slot },
     BelowPrevote { slot: Slot, prevoted_slot: Slot },
     BelowLock { slot: Slot, lock_slot: Slot },
-    DeadlinePassed { now: Nanos, deadline: Nanos },
+    DeadlinePassed { now: NodeTime, deadline: NodeTime },
 }
 
 impl SigningState {
@@ -57,7 +57,7 @@ impl SigningState {
     pub fn check_prevote(
         &self,
         config: &Config,
-        now: Nanos,
+        now: NodeTime,
         tip_slot: Slot,
         proposal: &Proposal,
         check_outcome: impl FnOnce() -> Result<(), PrevoteRejection>,
@@ -103,7 +103,7 @@ impl SigningState {
 
     /// V4, for the certified block of the current `slot`.
     #[inline]
-    pub fn check_vote(&self, config: &Config, now: Nanos, slot: Slot) -> Result<(), VoteRejection> {
+    pub fn check_vote(&self, config: &Config, now: NodeTime, slot: Slot) -> Result<(), VoteRejection> {
         let deadline = config.get_observation_deadline(slot);
         self.check_late_vote(slot)?;
         require!(slot >= self.first_slot, VoteRejection::Recovering { slot, first_slot: self.first_slot });

@@ -2,13 +2,13 @@
 
 use slotsim_spec::views::Arrivals;
 use slotsim_spec::voting::{Ballot, VotingRule};
-use slotsim_types::{Config, Nanos, Slot, View};
+use slotsim_types::{Config, NodeTime, Slot, View};
 
 /// What a builder knows about its head.
 #[derive(Default)]
 pub struct HeadStatus {
     /// The builder's clock.
-    pub now: Nanos,
+    pub now: NodeTime,
     pub bid_slot: Slot,
     pub arrivals: Arrivals,
     /// Whether it has the proof and the proof's post-state.
@@ -47,5 +47,5 @@ pub struct BidOutcomes {
     pub bids_proven: bool,
     pub bids_noop: bool,
     /// A time at which the result can change without any input.
-    pub review_time: Option<Nanos>,
+    pub review_time: Option<NodeTime>,
 }

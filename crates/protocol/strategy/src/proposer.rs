@@ -2,7 +2,8 @@
 
 use slotsim_spec::{views::Arrivals, voting::VotingRule};
 use slotsim_types::{
-    Aggregate, Bitmap, BlockRef, BlsSignature, Config, Header, Nanos, NodeId, Slot, Statement, StatementKind, View,
+    Aggregate, Bitmap, BlockRef, BlsSignature, Config, Header, Nanos, NodeId, NodeTime, Slot, Statement, StatementKind,
+    View,
 };
 
 /// What a proposer knows about a block that it may extend. Observations count here before they are verified.
@@ -11,7 +12,7 @@ pub struct ParentStatus<'a> {
     pub rule: &'static dyn VotingRule,
     pub proposer: NodeId,
     /// The proposer's clock.
-    pub now: Nanos,
+    pub now: NodeTime,
     /// The proposer's slot.
     pub slot: Slot,
     pub block: BlockRef,

@@ -1,7 +1,8 @@
 //! The protocol parameters that every node of a run shares.
 
 use crate::{
-    CongestionControl, Digest, Nanos, NodeId, ProofSystems, Slot, Stakes, TransactionArrivals, TransportModel,
+    CongestionControl, Digest, Nanos, NodeId, ProofSystems, Slot, SlotTimeBase, Stakes, Time, TransactionArrivals,
+    TransportModel,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -277,30 +278,35 @@ impl Config {
     }
 
     /// Returns the slot that contains `time`; slot 0 for any earlier time.
-    pub fn get_slot_at(&self, time: Nanos) -> Slot {
-        Slot((time.max(0) / self.timing.slot_duration) as u64)
+    pub fn get_slot_at(&self, time: Time<impl SlotTimeBase>) -> Slot {
+        Slot((time.as_nanos().max(0) / self.timing.slot_duration) as u64)
     }
 
     /// Returns the start of `slot`. It saturates low enough that offsets can be added to the result.
-    pub fn get_slot_start(&self, slot: Slot) -> Nanos {
-        slot.0.saturating_mul(self.timing.slot_duration as u64).min(Nanos::MAX as u64 / 2) as Nanos
+    pub fn get_slot_start<B: SlotTimeBase>(&self, slot: Slot) -> Time<B> {
+        Time::from_nanos(slot.0.saturating_mul(self.timing.slot_duration as u64).min(Nanos::MAX as u64 / 2) as Nanos)
+    }
+
+    /// Returns the duration from the start of `slot` until `time`, on the clock of `time`.
+    pub fn get_slot_offset(&self, slot: Slot, time: Time<impl SlotTimeBase>) -> Nanos {
+        time.signed_duration_since(self.get_slot_start(slot))
     }
 
     /// Returns `time` in thousandths of a slot, to the nearest. A random draw that depends on the time takes this as its
     /// counter, so that it is the same at every slot length.
-    pub fn get_time_counter(&self, time: Nanos) -> u64 {
-        (time as f64 * 1000.0 / self.timing.slot_duration as f64).round() as u64
+    pub fn get_time_counter(&self, time: Time<impl SlotTimeBase>) -> u64 {
+        (time.as_nanos() as f64 * 1000.0 / self.timing.slot_duration as f64).round() as u64
     }
 
-    pub fn get_prevote_deadline(&self, slot: Slot) -> Nanos {
+    pub fn get_prevote_deadline<B: SlotTimeBase>(&self, slot: Slot) -> Time<B> {
         self.get_slot_start(slot) + self.timing.prevote_deadline
     }
 
-    pub fn get_payload_deadline(&self, slot: Slot) -> Nanos {
+    pub fn get_payload_deadline<B: SlotTimeBase>(&self, slot: Slot) -> Time<B> {
         self.get_slot_start(slot) + self.timing.get_payload_deadline()
     }
 
-    pub fn get_observation_deadline(&self, slot: Slot) -> Nanos {
+    pub fn get_observation_deadline<B: SlotTimeBase>(&self, slot: Slot) -> Time<B> {
         self.get_slot_start(slot) + self.timing.observation_deadline
     }
 

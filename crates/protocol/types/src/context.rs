@@ -2,8 +2,8 @@
 
 use crate::{
     Aggregate, Backend, BlsSignature, Config, Digest, EncodedPayload, Event, Fragment, Hashed, Message, Nanos, NodeId,
-    Output, Payload, PayloadId, Proof, ProofClaim, Signature, SigningDomain, Slot, Statement, Timer, VerificationHint,
-    Work, Write,
+    NodeTime, Output, Payload, PayloadId, Proof, ProofClaim, Signature, SigningDomain, Slot, Statement, Timer,
+    VerificationHint, Work, Write,
 };
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use std::sync::Arc;
 /// The methods that call the backend also report their cost as [`Output::Work`].
 pub struct Context<'a> {
     /// The node's clock when the call started. It may step in either direction between calls.
-    pub now: Nanos,
+    pub now: NodeTime,
     pub node: NodeId,
     pub config: &'a Config,
     pub backend: &'a dyn Backend,
@@ -25,8 +25,8 @@ impl Context<'_> {
     }
 
     /// Returns whether `timeout` has passed since `started_at`, or the clock has stepped back to before `started_at`.
-    pub fn has_timed_out(&self, started_at: Nanos, timeout: Nanos) -> bool {
-        !(0..timeout).contains(&self.now.saturating_sub(started_at))
+    pub fn has_timed_out(&self, started_at: NodeTime, timeout: Nanos) -> bool {
+        !(0..timeout).contains(&self.now.signed_duration_since(started_at))
     }
 
     #[inline]
@@ -34,7 +34,7 @@ impl Context<'_> {
         self.outputs.push(Output::Send { to, message });
     }
 
-    pub fn set_timer(&mut self, at: Nanos, timer: Timer) {
+    pub fn set_timer(&mut self, at: NodeTime, timer: Timer) {
         self.outputs.push(Output::SetTimer { at, timer });
     }
 

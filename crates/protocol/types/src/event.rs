@@ -1,7 +1,7 @@
 //! What nodes report about their own actions. The checker and the result tables are built from these events.
 
 use crate::{
-    Aggregate, Block, BlockRef, MessageSummary, Nanos, NodeId, PayloadId, Proof, Record, Slot, Statement, View,
+    Aggregate, Block, BlockRef, MessageSummary, NodeId, NodeTime, PayloadId, Proof, Record, Slot, Statement, View,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
@@ -38,12 +38,12 @@ pub enum Event {
     /// deadline.
     LateProofReceived {
         block: BlockRef,
-        received_at: Nanos,
+        received_at: NodeTime,
     },
     /// Gossip delivered a whole payload at `received_at` on the node's clock, which may be after the deadline.
     PayloadReceived {
         payload: PayloadId,
-        received_at: Nanos,
+        received_at: NodeTime,
     },
     /// Gossip received `byte_count` bytes of chunks that the node already had. A slot's reports add up.
     DuplicatesReceived {
@@ -100,11 +100,11 @@ pub enum Event {
 pub struct FrozenView {
     pub block: BlockRef,
     pub view: View,
-    pub block_received_at: Nanos,
+    pub block_received_at: NodeTime,
     /// When the validator had the whole payload or, in sampling mode, its shard and its samples.
-    pub payload_received_at: Option<Nanos>,
+    pub payload_received_at: Option<NodeTime>,
     /// When a valid proof arrived.
-    pub proof_received_at: Option<Nanos>,
+    pub proof_received_at: Option<NodeTime>,
     pub has_invalid_proof: bool,
 }
 

@@ -1,16 +1,9 @@
-//! Slots, node identifiers and time units.
+//! Slots and node identifiers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
 use std::{fmt, ops};
-
-/// A duration, or an instant measured from the start of slot 0, in nanoseconds.
-pub type Nanos = i64;
-
-pub const MICROSECOND: Nanos = 1_000;
-pub const MILLISECOND: Nanos = 1_000_000;
-pub const SECOND: Nanos = 1_000_000_000;
 
 /// A slot number. Slot 0 holds the genesis block. Arithmetic saturates, because peers and clients supply slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

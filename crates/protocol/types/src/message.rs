@@ -2,7 +2,7 @@
 
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
-    GossipMessage, GossipMode, Header, Nanos, NodeId, PayloadId, Priority, Proof, ProofGossipMessage, RepairMessage,
+    GossipMessage, GossipMode, Header, NodeId, NodeTime, PayloadId, Priority, Proof, ProofGossipMessage, RepairMessage,
     Slot, SnapshotCertificate, SnapshotPage, Statement, VerificationHint,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -133,11 +133,11 @@ pub enum Message {
     ProofGossip(Box<ProofGossipMessage>),
     /// R3: from a restarted node to a validator. `started_at` is the sender's clock at its start.
     HeadRequest {
-        started_at: Nanos,
+        started_at: NodeTime,
     },
     /// The prevote certificate of the sender's head, with `started_at` of the request.
     HeadResponse {
-        started_at: Nanos,
+        started_at: NodeTime,
         certificate: Arc<Aggregate>,
     },
     /// V8: from a validator to the proposer of this slot, a vote for the parent of that proposer's block, and the prevote
@@ -245,8 +245,8 @@ impl Message {
                     gossip.message.get_wire_size(config) + gossip.proof.as_ref().map_or(0, |_| Proof::WIRE_SIZE)
                 }
                 Message::SyncRequest { .. } => size_of::<Slot>() + size_of::<BlockRef>(),
-                Message::HeadRequest { .. } => size_of::<Nanos>(),
-                Message::HeadResponse { certificate, .. } => size_of::<Nanos>() + certificate.get_wire_size(),
+                Message::HeadRequest { .. } => size_of::<NodeTime>(),
+                Message::HeadResponse { certificate, .. } => size_of::<NodeTime>() + certificate.get_wire_size(),
                 Message::SyncResponse(segment) => {
                     let paddings = segment.blocks.iter().map(|block| config.get_proof_padding(block));
                     segment.get_wire_size() + paddings.sum::<usize>()

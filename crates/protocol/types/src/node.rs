@@ -1,8 +1,8 @@
 //! The contract between a node and the engine that drives it.
 
 use crate::{
-    BackgroundResult, BlockRef, Context, Message, Nanos, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
-    ReadResult, Slot, Snapshot, StoredState, Timer, Transfer,
+    BackgroundResult, BlockRef, Context, Message, Nanos, NodeId, NodeTime, Payload, PayloadId, PrefetchStage,
+    ReadPurpose, ReadResult, Slot, Snapshot, StoredState, Timer, Transfer,
 };
 use slotsim_state::{LoadResult, Loader, Saveable, Saver, Section};
 
@@ -99,7 +99,7 @@ pub enum Input {
     /// `from` is authenticated and is a node of the run. `received_at` is on the node's clock.
     Message {
         from: NodeId,
-        received_at: Nanos,
+        received_at: NodeTime,
         message: Message,
     },
     Timer(Timer),

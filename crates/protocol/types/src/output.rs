@@ -1,8 +1,8 @@
 //! The actions that a node requests from its engine.
 
 use crate::{
-    BackgroundJob, BlockRef, Event, Message, Nanos, NodeId, Payload, PayloadId, Read, Slot, Snapshot, Timer, Work,
-    Write,
+    BackgroundJob, BlockRef, Event, Message, Nanos, NodeId, NodeTime, Payload, PayloadId, Read, Slot, Snapshot, Timer,
+    Work, Write,
 };
 use slotsim_state::Saveable;
 
@@ -16,7 +16,7 @@ pub enum Output {
     /// Delivers `timer` when as much time has elapsed as `at` is ahead of the node's clock now, and never before the
     /// clock reads `at` unless the clock steps meanwhile. Timers cannot be cancelled.
     SetTimer {
-        at: Nanos,
+        at: NodeTime,
         timer: Timer,
     },
     Write(Write),

@@ -11,7 +11,7 @@ use crate::{
 use anyhow::{Context, Result, anyhow};
 use slotsim_results::{ARRIVALS_CSV_FILE, RunDirectory, SlotRow, TRACE_FILE, read_traced_arrivals};
 use slotsim_scenario::{FaultCommand, Scenario, TraceFilter};
-use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, Slot};
+use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, ProtocolTime, Slot};
 use slotsim_virtual::RunOptions;
 
 pub struct SlotMessages {
@@ -107,13 +107,16 @@ impl SlotQuery {
             return Ok(0);
         }
         let [first_slot, .., last_slot] = self.list_slots();
-        let times = schedule.iter_change_times(0..self.config.get_slot_start(Slot(last_slot + 1)));
+        let times = schedule.iter_change_times(ProtocolTime::ZERO..self.config.get_slot_start(Slot(last_slot + 1)));
         let iter_nodes = || self.config.iter_validators().chain(self.config.iter_builders());
         let samples = times.flat_map(|time| iter_nodes().map(move |node| (node, time)));
         // An offset lasts for at most a slot from its sample, and bids precede their slot by at most another one.
         let min_reading = self.config.get_slot_start(Slot(first_slot)) - 2 * self.config.timing.slot_duration;
         let offsets = samples.map(|(node, time)| (time, schedule.get_local_faults(node, time).clock_offset));
-        Ok(offsets.filter(|(time, offset)| time + offset >= min_reading).map(|(_, offset)| offset).fold(0, Nanos::max))
+        Ok(offsets
+            .filter(|&(time, offset)| time.to_node_time(offset) >= min_reading)
+            .map(|(_, offset)| offset)
+            .fold(0, Nanos::max))
     }
 
     /// Reads the listed slots of the trace in `directory`, which was written with `filter`.

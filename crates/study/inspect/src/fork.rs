@@ -92,11 +92,15 @@ mod tests {
     use super::*;
     use slotsim_input_log::{InputEntry, LoggedInput};
     use slotsim_scenario::FaultChange;
+    use slotsim_types::ProtocolTime;
 
     #[test]
     fn fork_of_another_length_has_the_commands_of_its_source_or_is_refused() {
         let change = FaultChange::parse_add("withhold-proof", &["slots=8-26".into()]).unwrap();
-        let entry = InputEntry { time: 6 * slotsim_types::SECOND, input: LoggedInput::Fault { change, delay: 0 } };
+        let entry = InputEntry {
+            time: ProtocolTime::from_nanos(6 * slotsim_types::SECOND),
+            input: LoggedInput::Fault { change, delay: 0 },
+        };
         for (slot_counts, expected_count) in
             [([40, 30], Some(1)), ([40, 25], None), ([40, 4], Some(0)), ([25, 40], Some(0))]
         {

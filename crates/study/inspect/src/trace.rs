@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::Value;
 use slotsim_results::TracedArrival;
-use slotsim_types::{Config, MILLISECOND, MessageSummary, Nanos, NodeId, Slot};
+use slotsim_types::{Config, MILLISECOND, MessageSummary, Nanos, NodeId, ProtocolTime, Slot};
 use std::{
     collections::HashMap,
     fs::File,
@@ -126,7 +126,8 @@ impl Trace {
             let Some(received_ms) = hop.received_ms else { continue };
             // Only a bid precedes the slot that it concerns. A message without a slot can be of any age.
             let lead_time = max_clock_offset + if hop.message.kind == "bid" { config.timing.bid_cutoff } else { 0 };
-            let first_time = hop.message.slot.map_or(0, |slot| config.get_slot_start(slot) - lead_time);
+            let first_time =
+                hop.message.slot.map_or(ProtocolTime::ZERO, |slot| config.get_slot_start(slot) - lead_time);
             let last_time = config.get_slot_start(origin_slot) + (received_ms * MILLISECOND as f64) as Nanos;
             let [first_slot, last_slot] = [first_time, last_time].map(|time| config.get_slot_at(time).0);
             hop.may_have_untraced_send = !(first_slot..=last_slot).all(&is_traced);

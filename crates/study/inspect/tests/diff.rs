@@ -4,6 +4,7 @@ use serde_json::json;
 use slotsim_inspect::compare_runs;
 use slotsim_results::{RunDirectory, SLOTS_CSV_FILE};
 use slotsim_scenario::{FaultChange, FaultCommand, Overrides, Scenario};
+use slotsim_types::ProtocolTime;
 use std::fs;
 use tempfile::TempDir;
 
@@ -24,7 +25,7 @@ fn fault_commands_are_settings() {
     };
     assert!(compare_with_commands(&[]).contains("The settings are equal."));
     let change = FaultChange::parse_add("withhold-proof", &[]).unwrap();
-    let text = compare_with_commands(&[FaultCommand { time: 5, change }]);
+    let text = compare_with_commands(&[FaultCommand { time: ProtocolTime::from_nanos(5), change }]);
     assert!(
         text.lines().any(|line| line.starts_with("(fault commands).0") && line.ends_with("withhold-proof")),
         "{text}"

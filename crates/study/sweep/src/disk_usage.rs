@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 
 use crate::{Grid, Run};
 use slotsim_scenario::{DiskMode, NodeAction, NodeActionCursor};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 use std::path::Path;
 
 /// An upper estimate, measured as described in journal/decisions/report.md.
@@ -28,7 +28,7 @@ pub fn estimate_catch_up_bytes(grid: &Grid, run: Run) -> Result<u64> {
     let scenario = grid.create_scenario(run)?;
     let config = scenario.create_config(Default::default());
     let record_count: u64 = NodeActionCursor::new(scenario.get_fault_schedule().clone())
-        .take_actions(Nanos::MAX)
+        .take_actions(ProtocolTime::MAX)
         .filter(|timed| matches!(timed.action, NodeAction::Restart(mode) if can_lose_chain(mode)))
         .map(|timed| config.get_slot_at(timed.time).0)
         .sum();

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use slotsim_machine::{DiskDamage, Engine, EventKind, FaultCalendar, PendingEvent, ScheduledEvent, Storage};
 use slotsim_results::{EventCollector, Measurement};
 use slotsim_types::{
-    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Slot, Snapshot, StoredState, Write,
+    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, ProtocolTime, Read, ReadResult, Slot, Snapshot,
+    StoredState, Write,
 };
 use std::{convert::Infallible, sync::Arc};
 
 /// Receives the node, the true time and the event of every report.
-pub type Observer<'a> = &'a mut (dyn FnMut(NodeId, Nanos, &Event) + Send);
+pub type Observer<'a> = &'a mut (dyn FnMut(NodeId, ProtocolTime, &Event) + Send);
 
 pub struct WorkerEngine<'a> {
     pub(super) setup: &'a Setup,
@@ -55,10 +56,10 @@ impl<'a> WorkerEngine<'a> {
             locations: &placement.locations,
             index: index as u32,
             schedule: Schedule::new(EventQueue::new(placement.window_lengths[index].clone(), first_interval)),
-            current_key: EventKey { time: 0, order: 0, node_index: 0, event_index: 0 },
+            current_key: EventKey { time: ProtocolTime::ZERO, order: 0, node_index: 0, event_index: 0 },
             outputs: Vec::new(),
             outboxes: placement.workers.iter().map(|_| Outbox::default()).collect(),
-            calendar: FaultCalendar::new(setup.faults.clone(), 0),
+            calendar: FaultCalendar::new(setup.faults.clone(), ProtocolTime::ZERO),
             chain: Arc::default(),
             collector,
             observer,
@@ -124,17 +125,17 @@ impl Engine for WorkerEngine<'_> {
     }
 
     #[inline(always)]
-    fn postpone_event(&mut self, time: Nanos) {
+    fn postpone_event(&mut self, time: ProtocolTime) {
         self.schedule.queue.push(EventKey { time, ..self.current_key });
     }
 
     #[inline(always)]
-    fn schedule_event(&mut self, time: Nanos, order: u64, kind: EventKind) -> &mut Input {
+    fn schedule_event(&mut self, time: ProtocolTime, order: u64, kind: EventKind) -> &mut Input {
         self.schedule.push(time, order, self.current_key.node_index, kind)
     }
 
     #[inline(always)]
-    fn schedule_message(&mut self, to: NodeId, time: Nanos, order: u64, kind: EventKind) -> &mut Input {
+    fn schedule_message(&mut self, to: NodeId, time: ProtocolTime, order: u64, kind: EventKind) -> &mut Input {
         let location = self.locations[to.as_usize()];
         self.send_count += 1;
         if location.get_worker() == self.index {
@@ -161,7 +162,7 @@ impl Engine for WorkerEngine<'_> {
 
     /// Loads the actions up to one slot after `time`, so that no window of theirs has started.
     #[cold]
-    fn load_fault_actions(&mut self, time: Nanos) {
+    fn load_fault_actions(&mut self, time: ProtocolTime) {
         let is_local = |node: NodeId| self.locations[node.as_usize()].get_worker() == self.index;
         let events = self.calendar.load_actions(time + self.setup.model.config.timing.slot_duration, is_local);
         events.into_iter().for_each(|event| self.queue_local_event(event));
@@ -177,19 +178,19 @@ impl Engine for WorkerEngine<'_> {
     }
 
     #[inline(always)]
-    fn record_event(&mut self, node: NodeId, time: Nanos, event: &Event) {
+    fn record_event(&mut self, node: NodeId, time: ProtocolTime, event: &Event) {
         self.collector.record_event(node, time, event);
         if let Some(observer) = &mut self.observer {
             observer(node, time, event);
         }
     }
 
-    fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
+    fn record_measurement(&mut self, time: ProtocolTime, measurement: Measurement) {
         self.collector.record_measurement(time, measurement);
     }
 
     #[inline(always)]
-    fn record_sent_message(&mut self, node: NodeId, time: Nanos, wire_size: usize) {
+    fn record_sent_message(&mut self, node: NodeId, time: ProtocolTime, wire_size: usize) {
         if time >= self.schedule.queue.get_interval_end() {
             self.collector.record_traffic(node, time, wire_size as u64, 1);
             return;

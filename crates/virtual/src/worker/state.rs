@@ -4,10 +4,10 @@ use super::{Worker, engine::WorkerEngine};
 use crate::{archive::SharedChain, disk::DiskContents, queue::EventKey};
 use slotsim_machine::{Engine, EventKind, FaultCalendar, Machine, PendingEvent, fill_input};
 use slotsim_state::{LoadResult, Loader, Saver, Section};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 /// A machine, and its events with their times and orders.
-type MachineState = (Machine<DiskContents>, Vec<(Nanos, u64, PendingEvent)>);
+type MachineState = (Machine<DiskContents>, Vec<(ProtocolTime, u64, PendingEvent)>);
 
 impl Worker<'_> {
     /// Returns for each machine the keys of its events in order, without those that the fault calendar queues again.
@@ -57,7 +57,7 @@ impl Worker<'_> {
         sections: impl Iterator<Item = &'s Section>,
         chain: SharedChain,
         calendar: FaultCalendar,
-        time: Nanos,
+        time: ProtocolTime,
     ) -> LoadResult<()> {
         (*self.engine.chain.lock(), self.engine.calendar) = (chain, calendar);
         for (section, node_index) in sections.zip(0..) {

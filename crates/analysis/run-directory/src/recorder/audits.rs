@@ -7,7 +7,7 @@ use crate::{
 };
 use slotsim_checker::{Audit, Auditor, list_decidable_losses, map_payloads, read_certified_blocks};
 use slotsim_recording::{Entry, RetrievalAudit};
-use slotsim_types::{Bitmap, Nanos, NodeId, Slot};
+use slotsim_types::{Bitmap, NodeId, ProtocolTime, Slot};
 use std::{collections::BTreeMap, ops::Range};
 
 /// The disks that are tried in one batch when the first cannot supply the committed blocks.
@@ -52,8 +52,8 @@ impl Recorder {
     /// The arguments are the fields of the `OpenBatch` that was sealed last.
     pub(super) fn audit_retrievals(
         &mut self,
-        failed_retrievals: Vec<(NodeId, Slot, Nanos, Nanos)>,
-        holders_at_failure: &BTreeMap<(Slot, Nanos), Bitmap>,
+        failed_retrievals: Vec<(NodeId, Slot, ProtocolTime, ProtocolTime)>,
+        holders_at_failure: &BTreeMap<(Slot, ProtocolTime), Bitmap>,
         audit: &mut dyn Audit,
     ) -> Result<()> {
         for (node, slot, requested_at, failed_at) in failed_retrievals {
@@ -96,8 +96,8 @@ impl Recorder {
 
     /// Finds the `holders` that `node` could reach during the `times` in which it failed to retrieve the payload of
     /// `slot`. A request can join a retrieval that is under way, so the faults of one slot before it count too.
-    fn audit_retrieval(&self, node: NodeId, slot: Slot, times: Range<Nanos>, holders: Bitmap) -> RetrievalAudit {
-        let start = (times.start - self.options.config.timing.slot_duration).max(0);
+    fn audit_retrieval(&self, node: NodeId, slot: Slot, times: Range<ProtocolTime>, holders: Bitmap) -> RetrievalAudit {
+        let start = (times.start - self.options.config.timing.slot_duration).max(ProtocolTime::ZERO);
         let probabilities = self.schedule.list_answer_probabilities(node, start..times.end);
         let first_slot = self.options.config.get_slot_at(start);
         let holders = self.custody_auditor.filter_holders_since(holders, slot, first_slot);

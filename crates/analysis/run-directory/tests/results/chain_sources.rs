@@ -18,7 +18,7 @@ fn last_vote_certificate_is_found_on_the_only_disk_that_has_it() {
         // All records are reported in the last slot, so the checker has one choice of disks.
         for (time, _, input) in &mut run.inputs {
             if matches!(input, Input::Event(Event::Saved(_))) {
-                *time = get_time(7, *time / SLOT_DURATION);
+                *time = get_time(7, time.as_nanos() / SLOT_DURATION);
             }
         }
         let summary = run.check().0;

@@ -4,7 +4,7 @@ use crate::support::*;
 use slotsim_results::{FailureKind::*, *};
 use slotsim_types::*;
 
-pub fn add_failure(run: &mut Run, time: Nanos, kind: FailureKind, node: u32, host: Option<u32>) {
+pub fn add_failure(run: &mut Run, time: ProtocolTime, kind: FailureKind, node: u32, host: Option<u32>) {
     let failure = Measurement::UnplannedFailure { kind, node: Some(NodeId(node)), host, wall_time_lost: 2 * SECOND };
     run.add_measurement(time, node, failure);
 }

@@ -117,7 +117,7 @@ fn upgrade_that_is_killed_before_it_seals_its_manifest_leaves_no_violation() {
     };
     write_manifest(&manifest);
     run.feed(&mut Recorder::create(&directory, run.options.clone()).unwrap(), 1, 20);
-    Recorder::resume(&directory, run.options.clone()).unwrap().advance([], 0, &mut run.disks).unwrap();
+    Recorder::resume(&directory, run.options.clone()).unwrap().advance([], ProtocolTime::ZERO, &mut run.disks).unwrap();
     let (recording, manifest) = (read_file(&directory, RECORDING_FILE), directory.read_manifest().unwrap());
     write_manifest(&Manifest { scenario: "edited".into(), ..manifest.clone() });
     assert_eq!(check_directory(&directory).unwrap().get_exit_status(), 1);

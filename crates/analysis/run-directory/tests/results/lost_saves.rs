@@ -14,9 +14,8 @@ fn create_run_with_delayed_validator(fault: &str, exit_and_restart_slots: Option
         let is_delayed = node == 3 && (6..=20).contains(&slot);
         match event {
             Event::Saved(_) if is_delayed => delayed_events.push(event.clone()),
-            Event::ViewFrozen(view) if is_delayed && exit_and_restart_slots.is_none() => {
-                delayed_events.push(Event::LateProofReceived { block: view.block, received_at: get_time(21, 0) })
-            }
+            Event::ViewFrozen(view) if is_delayed && exit_and_restart_slots.is_none() => delayed_events
+                .push(Event::LateProofReceived { block: view.block, received_at: get_time(21, 0).to_node_time(0) }),
             _ => {}
         }
         !is_delayed

@@ -25,7 +25,7 @@ fn mean_arrival_times_are_not_rounded_and_may_be_negative() {
     let mut run = Run::new("pp");
     run.alter_events(|slot, node, event| {
         if let Event::ViewFrozen(view) = event {
-            view.block_received_at = get_time(slot, 0) + if node == 0 { 1_100_000 } else { -700_000 };
+            view.block_received_at = get_time(slot, 0).to_node_time(0) + if node == 0 { 1_100_000 } else { -700_000 };
         }
         true
     });

@@ -56,7 +56,7 @@ pub fn set_views(run: &mut Run, slot: u64, validators: std::ops::Range<u32>, vie
             _ if event_slot != slot || !validators.contains(&node) => {}
             Event::ViewFrozen(frozen) => {
                 frozen.view = view;
-                frozen.proof_received_at = (view == View::Timely).then_some(get_time(slot, 900));
+                frozen.proof_received_at = (view == View::Timely).then_some(get_time(slot, 900).to_node_time(0));
             }
             Event::Attested(Statement { kind: StatementKind::Observation(observed), .. }) => *observed = view,
             _ => {}
@@ -180,7 +180,7 @@ fn late_conflict_of_a_fast_clock_is_judged_by_the_faults_of_its_slot() {
         let prevote = Statement::new_prevote(BlockRef { slot: Slot(conflict_slot), id: OTHER_DIGEST });
         run.add_event(get_time(conflict_slot, 40), 3, Event::Attested(prevote));
         run.inputs.sort_by_key(|&(time, ..)| time);
-        run.inputs.iter_mut().for_each(|(time, ..)| *time = (*time - get_time(10, 0)).max(0));
+        run.inputs.iter_mut().for_each(|(time, ..)| *time = ProtocolTime::from_nanos((*time - get_time(10, 0)).max(0)));
         let silence = get_time(1, 0)..get_time(9, 0);
         let late_inputs = run.inputs.iter_mut().filter(|(time, node, _)| node.0 == 3 && silence.contains(time));
         late_inputs.for_each(|(time, ..)| *time = silence.end);
@@ -383,8 +383,14 @@ fn validity_compares_arrival_times_with_deadline() {
         });
         run
     };
-    assert_holds(create_run(get_time(2, 900)));
-    assert_violation(create_run(get_time(2, 900) + 1), "validity", 2, FalseTimelyView, "without having the proof");
+    assert_holds(create_run(get_time(2, 900).to_node_time(0)));
+    assert_violation(
+        create_run(get_time(2, 900).to_node_time(0) + 1),
+        "validity",
+        2,
+        FalseTimelyView,
+        "without having the proof",
+    );
 }
 
 #[test]
@@ -624,7 +630,7 @@ fn late_payload_does_not_excuse_a_failed_retrieval() {
     run.alter_events(|_, _, event| {
         match event {
             Event::PayloadReceived { payload, received_at } if payload.slot == Slot(3) => {
-                *received_at = get_time(3, 1600)
+                *received_at = get_time(3, 1600).to_node_time(0)
             }
             _ => {}
         }

@@ -26,7 +26,8 @@ fn assert_resume_changes_no_result(create_run: impl Fn() -> Run, slots: Range<u6
         let (mut run, (_parent, directory)) = (Run { disks: disks.clone(), ..create_run() }, create_directory());
         fs::write(directory.get_path().join(RECORDING_FILE), &recording[..length]).unwrap();
         let recorder = Recorder::resume(&directory, run.options.clone()).unwrap();
-        let context = format!("resume at byte {length}, in slot {}", recorder.get_watermark() / SLOT_DURATION);
+        let context =
+            format!("resume at byte {length}, in slot {}", recorder.get_watermark().as_nanos() / SLOT_DURATION);
         let summary = run.complete(recorder, 1).0;
         let get_verdicts = |summary: &Summary| {
             let counts = (summary.lost_payload_count, summary.promises.availability.violation_count);

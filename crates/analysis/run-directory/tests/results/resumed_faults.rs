@@ -2,7 +2,7 @@
 
 use crate::{files::*, support::*};
 use slotsim_results::*;
-use slotsim_types::{Event, MILLISECOND};
+use slotsim_types::{Event, MILLISECOND, ProtocolTime};
 
 const SLOT_COUNT: u64 = 12;
 const END_SLOT: u64 = SLOT_COUNT + 8;
@@ -30,7 +30,7 @@ fn assert_resume_changes_no_result(faults: &str) {
         let killed_length = read_file(&directory, RECORDING_FILE).len();
         let mut recorder = Recorder::resume(&directory, run.options.clone()).unwrap();
         // The first call appends a seal, which the uninterrupted run lacks.
-        recorder.advance([], 0, &mut run.disks).unwrap();
+        recorder.advance([], ProtocolTime::ZERO, &mut run.disks).unwrap();
         recorder.sync_recording().unwrap();
         let sealed_length = read_file(&directory, RECORDING_FILE).len();
         run.feed(&mut recorder, 1, END_SLOT);

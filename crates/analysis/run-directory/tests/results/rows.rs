@@ -29,7 +29,11 @@ fn row_has_the_scripted_counts_and_times() {
 fn reasons_come_from_events_and_not_from_the_schedule() {
     let mut run = Run::with_scenario(10, "nnnnnpeep", "[[faults]]\nkind = 'invalid-proof'\nslots = '1,6'", |_, _| {});
     let late_block = run.disks.blocks[1].get_ref();
-    run.add_event(get_time(3, 10), 0, Event::LateProofReceived { block: late_block, received_at: get_time(3, 10) });
+    run.add_event(
+        get_time(3, 10),
+        0,
+        Event::LateProofReceived { block: late_block, received_at: get_time(3, 10).to_node_time(0) },
+    );
     run.alter_events(|slot, _, event| {
         match (slot, &mut *event) {
             (3, Event::ViewFrozen(view)) => view.has_invalid_proof = true,
@@ -60,7 +64,7 @@ fn summary_names_the_slots_whose_delay_exceeded_the_bound() {
     let mut run = Run::with_scenario(10, "pppp", "timing.clock_skew = '0ms'", |_, _| {});
     run.alter_events(|slot, _, event| {
         if let (2 | 3, Event::PayloadReceived { received_at, .. }) = (slot, event) {
-            *received_at = get_time(slot, 308 + slot as i64);
+            *received_at = get_time(slot, 308 + slot as i64).to_node_time(0);
         }
         true
     });
@@ -81,7 +85,7 @@ fn payload_fetched_after_a_restart_is_not_a_delay() {
         }
         run.alter_events(|slot, node, event| (slot, node) != (2, 0) || !matches!(event, Event::PayloadReceived { .. }));
         let (payload, received_at) = (run.disks.blocks[1].get_payload_id(), get_time(3, 50));
-        run.add_event(received_at, 0, Event::PayloadReceived { payload, received_at });
+        run.add_event(received_at, 0, Event::PayloadReceived { payload, received_at: received_at.to_node_time(0) });
         run.check().0.slots.delay_bound.exceeded
     };
     assert_eq!([false, true].map(is_bound_exceeded), [true, false]);
@@ -93,7 +97,11 @@ fn validator_counts_once_and_only_for_the_payload_of_the_saved_block() {
     let payload = run.disks.blocks[1].get_payload_id();
     for (node, received_at) in (0..10).flat_map(|node| [(node, get_time(2, 800)), (node, get_time(3, 50))]) {
         for payload in [payload, PayloadId { commitment: Digest([7; 32]), ..payload }] {
-            run.add_event(received_at, node, Event::PayloadReceived { payload, received_at });
+            run.add_event(
+                received_at,
+                node,
+                Event::PayloadReceived { payload, received_at: received_at.to_node_time(0) },
+            );
         }
     }
     let row = run.check().1.remove(1);
@@ -262,7 +270,7 @@ fn arrival_after_a_final_row_counts_once_in_the_summary() {
     let block = run.disks.blocks[1].get_ref();
     for (node, slot) in (0..7).map(|node| (node, 8)).chain([(7, 9)]) {
         let received_at = get_time(slot, 10);
-        run.add_event(received_at, node, Event::LateProofReceived { block, received_at });
+        run.add_event(received_at, node, Event::LateProofReceived { block, received_at: received_at.to_node_time(0) });
     }
     let (summary, rows) = run.check();
     assert_eq!((rows[1].proof_received_count, rows[1].proof_p50_ms), (0, None));

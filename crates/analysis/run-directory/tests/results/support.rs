@@ -34,7 +34,7 @@ pub struct Disks {
     pub corrupt_slot: Option<Slot>,
     pub unread_nodes: Option<Bitmap>,
     /// The time whose state they have, if they are ahead of the checker.
-    pub time: Option<Nanos>,
+    pub time: Option<ProtocolTime>,
     /// The argument of the latest call of `release_shards`.
     pub released_slot: Slot,
 }
@@ -86,12 +86,12 @@ impl Audit for Disks {
 
 pub struct Run {
     pub options: RecorderOptions,
-    pub inputs: Vec<(Nanos, NodeId, Input)>,
+    pub inputs: Vec<(ProtocolTime, NodeId, Input)>,
     pub disks: Disks,
 }
 
-pub fn get_time(slot: u64, offset_ms: i64) -> Nanos {
-    slot as Nanos * SLOT_DURATION + offset_ms * MILLISECOND
+pub fn get_time(slot: u64, offset_ms: i64) -> ProtocolTime {
+    ProtocolTime::from_nanos(slot as Nanos * SLOT_DURATION + offset_ms * MILLISECOND)
 }
 
 pub fn create_bitmap(nodes: impl IntoIterator<Item = u32>) -> Bitmap {
@@ -132,7 +132,9 @@ impl Run {
     fn script_slots(&mut self, outcomes: &str, alter_header: impl Fn(&mut Header, &dyn Backend)) {
         let (config, backend) = (self.options.config.clone(), self.options.backend.clone());
         let nodes = || (0..config.get_node_count() as u32).map(NodeId);
-        nodes().for_each(|node| self.add_event(0, node.0, Event::Started { saved_slot: Slot(0), is_restart: false }));
+        nodes().for_each(|node| {
+            self.add_event(ProtocolTime::ZERO, node.0, Event::Started { saved_slot: Slot(0), is_restart: false })
+        });
         let mut state = backend.create_genesis_state();
         let mut parent = Arc::new(Block::new_genesis(&config, state.get_root()));
         let mut parent_proof = None;
@@ -188,9 +190,9 @@ impl Run {
             let frozen_view = FrozenView {
                 block: reference,
                 view,
-                block_received_at: at(20),
-                payload_received_at: Some(received_at),
-                proof_received_at: proof.as_ref().map(|_| at(210)),
+                block_received_at: at(20).to_node_time(0),
+                payload_received_at: Some(received_at.to_node_time(0)),
+                proof_received_at: proof.as_ref().map(|_| at(210).to_node_time(0)),
                 has_invalid_proof: false,
             };
             let observation = Statement { kind: StatementKind::Observation(view), slot: block.slot, block: reference };
@@ -199,7 +201,7 @@ impl Run {
             self.add_event(
                 received_at,
                 validator,
-                Event::PayloadReceived { payload: block.get_payload_id(), received_at },
+                Event::PayloadReceived { payload: block.get_payload_id(), received_at: received_at.to_node_time(0) },
             );
             self.add_event(at(905), validator, Event::ViewFrozen(frozen_view));
             self.add_event(at(906), validator, Event::Attested(observation));
@@ -216,11 +218,11 @@ impl Run {
         Arc::new(Aggregate { statement, signers, signature: backend.combine_signatures(&signatures).unwrap() })
     }
 
-    pub fn add_event(&mut self, time: Nanos, node: u32, event: Event) {
+    pub fn add_event(&mut self, time: ProtocolTime, node: u32, event: Event) {
         self.inputs.push((time, NodeId(node), Input::Event(event)));
     }
 
-    pub fn add_measurement(&mut self, time: Nanos, node: u32, measurement: Measurement) {
+    pub fn add_measurement(&mut self, time: ProtocolTime, node: u32, measurement: Measurement) {
         self.inputs.push((time, NodeId(node), Input::Measurement(measurement)));
     }
 
@@ -228,7 +230,7 @@ impl Run {
     /// keep it.
     pub fn alter_events(&mut self, mut alter: impl FnMut(u64, u32, &mut Event) -> bool) {
         self.inputs.retain_mut(|(time, node, input)| match input {
-            Input::Event(event) => alter((*time / SLOT_DURATION) as u64, node.0, event),
+            Input::Event(event) => alter((time.as_nanos() / SLOT_DURATION) as u64, node.0, event),
             Input::Measurement(_) => true,
         });
     }
@@ -268,8 +270,10 @@ impl Run {
         let mut collectors: Vec<_> = (0..collector_count).map(|_| recorder.create_collector()).collect();
         let times = recorder.get_watermark()..get_time(end_slot, 0);
         let inputs = &self.inputs[self.inputs.partition_point(|&(time, ..)| time < times.start)..];
-        for batch in inputs.chunk_by(|left, right| left.0 / SLOT_DURATION == right.0 / SLOT_DURATION) {
-            let slot = batch[0].0 / SLOT_DURATION;
+        for batch in
+            inputs.chunk_by(|left, right| left.0.as_nanos() / SLOT_DURATION == right.0.as_nanos() / SLOT_DURATION)
+        {
+            let slot = batch[0].0.as_nanos() / SLOT_DURATION;
             if !times.contains(&batch[0].0) {
                 break;
             }
@@ -280,7 +284,9 @@ impl Run {
                     Input::Measurement(measurement) => collector.record_measurement(*time, *measurement),
                 }
             }
-            recorder.advance(&mut collectors, (slot + 1) * SLOT_DURATION, &mut self.disks).unwrap();
+            recorder
+                .advance(&mut collectors, ProtocolTime::from_nanos((slot + 1) * SLOT_DURATION), &mut self.disks)
+                .unwrap();
         }
     }
 

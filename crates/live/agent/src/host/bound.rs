@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use slotsim_clock::ClockTable;
 use slotsim_supervisor::Input;
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 use super::jobs::JobContext;
 
@@ -18,18 +18,21 @@ const MAX_RECORD_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Starts the threads that request a bound at least half a slot ahead of the nodes, and that record the stores' versions.
 /// From `final_time` on the run can end at the checker's limit, which a replay to the bound must not pass.
-pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, final_time: Nanos) -> Result<()> {
+pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, final_time: ProtocolTime) -> Result<()> {
     let (supervisor, slot_duration) = (context.supervisor.clone(), context.config.timing.slot_duration);
     let clock = context.clock.clone();
     let (request_sender, requests) = mpsc::sync_channel(1);
     thread::Builder::new().name("bound".into()).spawn(move || {
         let mut requested_bound = None;
         loop {
-            let compute_bound = |time: Nanos| ((time + slot_duration / 2) / slot_duration + 1) * slot_duration - 1;
+            let get_slot_end = |time: ProtocolTime| {
+                ProtocolTime::from_nanos((time.as_nanos() / slot_duration + 1) * slot_duration - 1)
+            };
+            let compute_bound = |time: ProtocolTime| get_slot_end(time + slot_duration / 2);
             let bound = match &clock {
                 // During a replay the table already reads its end, and a failed replay must not have raised the bound.
                 Some(clock) => compute_bound(clock.switch.read_scheduler(|scheduler| scheduler.get_input_time()))
-                    .max((table.get_awaited_bound() / slot_duration + 1) * slot_duration - 1)
+                    .max(get_slot_end(table.get_awaited_bound()))
                     .min(final_time.max(table.get_checker_limit()).max(table.get_time())),
                 None => compute_bound(table.get_time()),
             };

@@ -11,7 +11,7 @@ use slotsim_state::SavedState;
 use slotsim_store::{discard_undo_data, sync_checkpoint};
 use slotsim_supervisor::{CheckpointPlan, Input, Party};
 use slotsim_switch::Switch;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 use slotsim_virtual::GuideState;
 
 use super::cancellation::CancellationToken;
@@ -30,7 +30,7 @@ pub struct CheckpointNodes {
 
 impl JobContext {
     /// The clock must hold at `time` until this returns.
-    pub fn save_nodes(&self, switch: &Switch, nodes: &CheckpointNodes, time: Nanos) -> Result<HostPart> {
+    pub fn save_nodes(&self, switch: &Switch, nodes: &CheckpointNodes, time: ProtocolTime) -> Result<HostPart> {
         let save_node = |(&node, &has_failed_write)| {
             let arguments = self.layout.get_node_arguments(&self.config, node);
             Ok((node, save_stopped_node(switch, &arguments, &self.config, time, has_failed_write)?))
@@ -73,7 +73,7 @@ impl JobContext {
 
     /// Deletes the other parts, and what the stores of `nodes` keep for a replay from before `time`. What a failure leaves
     /// only takes space, until the next call.
-    pub fn prune_checkpoints(&self, is_kept: impl Fn(PartId) -> bool, nodes: &[NodeId], time: Nanos) {
+    pub fn prune_checkpoints(&self, is_kept: impl Fn(PartId) -> bool, nodes: &[NodeId], time: ProtocolTime) {
         _ = self.parts.retain_parts(is_kept);
         // The list comes first, because a replay adds to it only once the shards are needed.
         let moved_directories = self.list_moved_directories();

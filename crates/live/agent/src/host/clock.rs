@@ -14,7 +14,7 @@ use slotsim_control::plan::Plan;
 use slotsim_journal::HostJournal;
 use slotsim_scenario::Scenario;
 use slotsim_switch::{RemoteHosts, Switch, SwitchSettings};
-use slotsim_types::{Config, Nanos};
+use slotsim_types::{Config, ProtocolTime};
 
 #[derive(Clone)]
 pub struct ProtocolClock {
@@ -87,7 +87,7 @@ impl ProtocolClock {
     }
 
     /// Returns the time before which every node has finished its inputs. Unlike that of the table, a replay lowers it.
-    pub fn get_watermark(&self) -> Nanos {
+    pub fn get_watermark(&self) -> ProtocolTime {
         self.switch.read_scheduler(|scheduler| scheduler.get_watermark())
     }
 

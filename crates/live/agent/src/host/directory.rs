@@ -8,6 +8,7 @@ use slotsim_control::layout::{Layout, create_directory, sync_path};
 use slotsim_node::Genesis;
 
 use crate::log_entries::iter_log_entries;
+use slotsim_types::ProtocolTime;
 
 /// Returns whether `layout` has files of another run than `genesis`. Fails unless that run ended before its start.
 pub fn has_other_run(layout: &Layout, genesis: &Genesis, host_index: usize) -> Result<bool> {
@@ -20,7 +21,8 @@ pub fn has_other_run(layout: &Layout, genesis: &Genesis, host_index: usize) -> R
     }
     let has_events = |node| iter_log_entries(&layout.get_node_arguments(&config, node).event_log).next().is_some();
     ensure!(
-        HostState::read(layout, host_index)?.time <= 0 && !slotsim_control::layout::iter_nodes(&config).any(has_events),
+        HostState::read(layout, host_index)?.time <= ProtocolTime::ZERO
+            && !slotsim_control::layout::iter_nodes(&config).any(has_events),
         "{} belongs to another run",
         layout.get_root().display()
     );

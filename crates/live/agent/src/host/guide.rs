@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use slotsim_console::eprintln;
 use slotsim_scenario::{FaultChange, FaultCommand, Scenario};
 use slotsim_switch::Switch;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use slotsim_virtual::{GuideState, GuidingRun, run_guide};
 
 use super::cancellation::{CancellationGuard, CancellationToken};
@@ -56,7 +56,7 @@ impl Guide {
     }
 
     /// Rewinds the run if there are new `commands`. None of those takes effect by `bound`, which the clock has not passed.
-    pub fn update_commands(&mut self, commands: &[FaultCommand], bound: Nanos) {
+    pub fn update_commands(&mut self, commands: &[FaultCommand], bound: ProtocolTime) {
         if commands.len() != self.command_count {
             let id = self.switch.update_scheduler(|scheduler| scheduler.truncate_guide(bound + 1));
             let states = self.states.lock().iter().filter(|state| state.reached_time <= bound).cloned().collect();
@@ -65,7 +65,7 @@ impl Guide {
     }
 
     /// Returns the state for a checkpoint at `time`.
-    pub fn find_state(&self, time: Nanos) -> Option<GuideState> {
+    pub fn find_state(&self, time: ProtocolTime) -> Option<GuideState> {
         self.states.lock().iter().rfind(|state| state.reached_time < time).cloned()
     }
 
@@ -96,7 +96,8 @@ impl Predictor {
         if let Ok(text) = std::env::var(FAULT_VARIABLE) {
             let (kind, options) = text.split_once(' ').unwrap_or((&text, ""));
             let options = Vec::from_iter(options.split_whitespace().map(String::from));
-            commands.insert(0, FaultCommand { time: 0, change: FaultChange::parse_add(kind, &options)? });
+            commands
+                .insert(0, FaultCommand { time: ProtocolTime::ZERO, change: FaultChange::parse_add(kind, &options)? });
         }
         let (slot_duration, start) = (scenario.get_settings().timing.slot.0, self.states.lock().last().cloned());
         let scenario = scenario.with_fault_commands(&commands)?;

@@ -10,7 +10,7 @@ use slotsim_control::layout::iter_nodes;
 use slotsim_control::plan::Plan;
 use slotsim_scenario::Scenario;
 use slotsim_supervisor::{GenerationId, StoreReport};
-use slotsim_types::{Nanos, NodeId, SECOND, Slot};
+use slotsim_types::{Nanos, NodeId, ProtocolTime, SECOND, Slot};
 
 use super::jobs::JobContext;
 use super::migration::UnstampedHost;
@@ -32,7 +32,8 @@ pub fn read_stores(context: &JobContext, scenario: &Scenario, plan: &Plan) -> Re
             Some(unstamped_host.complete_report(context, node, lock_slot, &mut report)?)
         } else {
             // The wall clock does not wait for the bound.
-            Some(state.time.max(state.exit_time)).filter(|&time| plan.clock == ClockMode::Wall && time > 0)
+            Some(state.time.max(state.exit_time))
+                .filter(|&time| plan.clock == ClockMode::Wall && time > ProtocolTime::ZERO)
         };
         let stored_slot =
             Some(lock_slot.max(progress.file_slot)).filter(|&slot| are_slots_reached && slot > Slot::GENESIS);

@@ -33,7 +33,7 @@ use slotsim_scenario::TimedNodeAction;
 use slotsim_store::{DamagePlanFile, DiskFault, StoreError, apply_disk_fault};
 use slotsim_supervisor::{LossCause, Party};
 use slotsim_switch::Switch;
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Config, NodeId, ProtocolTime};
 
 use super::clock::ProtocolClock;
 use super::directory::{has_other_run, lock_directory};
@@ -72,7 +72,7 @@ impl CommandChannel {
 /// The end of a node's process.
 #[derive(Clone, Copy)]
 pub struct Outage {
-    pub time: Nanos,
+    pub time: ProtocolTime,
     /// What ended it on the wall clock, if no fault did.
     pub failure: Option<FailureKind>,
 }
@@ -136,8 +136,9 @@ impl JobContext {
         create_directory(&self.layout.get_flush_position_directory())?;
         let (supervisor, read_barrier) = (self.supervisor.clone(), self.read_barrier.clone());
         let barrier_log = supervisor.clone();
-        let commit_input =
-            move |input: LoggedInput| supervisor.commit_input(0, input.encode(), COMMIT_TIMEOUT).map(drop);
+        let commit_input = move |input: LoggedInput| {
+            supervisor.commit_input(ProtocolTime::ZERO, input.encode(), COMMIT_TIMEOUT).map(drop)
+        };
         let commit_barrier =
             move |input: LoggedInput| barrier_log.commit_transient_input(input.encode(), COMMIT_TIMEOUT);
         let commit_transfers = move |transfers: Vec<_>| commit_input(LoggedInput::Transfers(transfers.into()));
@@ -178,8 +179,12 @@ impl JobContext {
     }
 
     /// Submits an unplanned exit to the input log without blocking. The supervisor repeats it until it is committed.
-    pub fn submit_node_exit(&self, node: NodeId, exit_time: Nanos) {
-        _ = self.supervisor.commit_input(0, LoggedInput::NodeExit { node, exit_time }.encode(), Duration::ZERO);
+    pub fn submit_node_exit(&self, node: NodeId, exit_time: ProtocolTime) {
+        _ = self.supervisor.commit_input(
+            ProtocolTime::ZERO,
+            LoggedInput::NodeExit { node, exit_time }.encode(),
+            Duration::ZERO,
+        );
     }
 
     /// On several hosts: writes the genesis file and the keys of `nodes` from the bundle.
@@ -204,7 +209,7 @@ impl JobContext {
     pub fn log_measurements(
         &self,
         node: NodeId,
-        time: Nanos,
+        time: ProtocolTime,
         measurements: impl IntoIterator<Item = Measurement>,
     ) -> Result<()> {
         let mut log = EventLogWriter::open(&self.layout.get_node_arguments(&self.config, node).event_log)?;
@@ -263,7 +268,7 @@ impl JobContext {
     pub fn record_outage(
         &self,
         node: NodeId,
-        time: Nanos,
+        time: ProtocolTime,
         outage: Option<Outage>,
         disk_faults: &[(DiskFault, TimedNodeAction)],
     ) -> Result<()> {
@@ -306,8 +311,8 @@ impl JobContext {
     }
 
     /// Records that the store of `node` has the disk mode of its restart at `time`.
-    pub fn record_disk_fault(&self, node: NodeId, time: Nanos) -> Result<()> {
-        write_number(&self.layout.get_disk_fault_path(&self.config, node), time, Durability::Synced)
+    pub fn record_disk_fault(&self, node: NodeId, time: ProtocolTime) -> Result<()> {
+        write_number(&self.layout.get_disk_fault_path(&self.config, node), time.as_nanos(), Durability::Synced)
     }
 
     /// Makes the stores and event logs of `nodes`, which have stopped, durable. No later start replays the write-ahead

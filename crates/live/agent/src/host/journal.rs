@@ -17,7 +17,7 @@ use slotsim_journal::{HostJournal, JournalContents};
 use slotsim_node::remove_uncommitted_events;
 use slotsim_store::{SectorReader, apply_journal, read_store_progress, select_journal_capacity, sync_log};
 use slotsim_supervisor::Input;
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{Nanos, NodeId, ProtocolTime, Slot};
 
 use super::clock::ProtocolClock;
 use super::directory::lock_directory;
@@ -59,17 +59,19 @@ impl JobContext {
     pub fn start_journal(
         self: &Arc<Self>,
         previous: Option<JournalContents>,
-        start_time: Nanos,
+        start_time: ProtocolTime,
         on_failure: impl FnOnce(anyhow::Error) + Send + 'static,
     ) -> Result<()> {
         let Some(ProtocolClock { journal, table, .. }) = self.clock.clone() else { return Ok(()) };
-        previous.iter().try_for_each(|previous| self.finish_journal_recovery(previous.durable_time))?;
+        previous
+            .iter()
+            .try_for_each(|previous| self.finish_journal_recovery(ProtocolTime::from_nanos(previous.durable_time)))?;
         let host_count = self.bundle.as_ref().map_or(1, |bundle| bundle.plan.hosts.len());
         let (path, id) = (self.get_journal_path(), u64::from_le_bytes(generate_random_bytes()?));
         // The logs now have its flushes, and the disk may lack space for two journals.
         _ = fs::remove_file(&path);
         (journal.create_file(&path, id, select_journal_capacity(&self.config, host_count)))
-            .and_then(|()| journal.write_durable_time(start_time))
+            .and_then(|()| journal.write_durable_time(start_time.as_nanos()))
             .with_context(|| format!("cannot create {}", path.display()))?;
         let (context, committed_journal) = (self.clone(), journal.clone());
         thread::spawn(move || {
@@ -83,7 +85,7 @@ impl JobContext {
 
     /// A restart from disk may replace a block that no store has committed, so the checker must not read that it was final.
     /// It would also take a record whose flush a power loss has erased for a rollback of its node.
-    fn finish_journal_recovery(&self, durable_time: Nanos) -> Result<()> {
+    fn finish_journal_recovery(&self, durable_time: ProtocolTime) -> Result<()> {
         let directories = self.list_store_directories();
         let read_tip_slot = |(&node, path): (&NodeId, &PathBuf)| {
             Some((node, read_store_progress(path, &self.config, node).ok()?.tip_slot))
@@ -107,7 +109,7 @@ impl JobContext {
             let saved_slot = table.get_saved_slot();
             if is_new_slot || saved_slot > durable_saved_slot || committed_at.elapsed() >= COMMIT_INTERVAL {
                 journal.sync_records()?;
-                journal.write_durable_time(watermark)?;
+                journal.write_durable_time(watermark.as_nanos())?;
                 table.raise_durable_watermark(watermark);
                 if saved_slot > table.get_published_slot() {
                     self.supervisor.send_input(Input::ReportSavedSlot(saved_slot));

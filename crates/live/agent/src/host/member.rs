@@ -30,6 +30,7 @@ use crate::data_service::{DataService, bind_listener};
 use crate::host_part::remove_checkpoints;
 use crate::messages::HostReport;
 use crate::requests::report_failure;
+use slotsim_types::ProtocolTime;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WAITING_NOTICE_DELAY: Duration = Duration::from_secs(10);
@@ -169,7 +170,8 @@ fn run_host(
     if has_other_run(&layout, genesis, host_index)? {
         remove_other_run(&layout, host_index)?;
     }
-    let first_slot = config.get_slot_at(host.state.time.max(plan.checked_time).max(plan.get_time().unwrap_or(0)));
+    let first_slot =
+        config.get_slot_at(host.state.time.max(plan.checked_time).max(plan.get_time().unwrap_or(ProtocolTime::ZERO)));
     let nodes = match plan.is_spare(host_index) {
         true => iter_nodes(config).step_by(plan.iter_remaining_hosts().count() + 1).collect(),
         false => plan.list_host_nodes(config, host_index),
@@ -181,7 +183,7 @@ fn run_host(
     let preflight = estimate_usage()?;
     preflight.check_requirements(plan.is_overload_allowed)?;
     // The coordinator finds the hosts that share a file system by their directories, and a new run has no data to refuse.
-    if plan.generation.number == 0 && plan.checked_time == 0 {
+    if plan.generation.number == 0 && plan.checked_time == ProtocolTime::ZERO {
         lock_directory(&layout, host_index)?;
     }
     wait_for_ports(list_node_ports(bundle, &plan, host_index));

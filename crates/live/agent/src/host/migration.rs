@@ -14,7 +14,9 @@ use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_store::{ArchiveFiles, Reader, Store, read_store_progress};
 use slotsim_supervisor::StoreReport;
-use slotsim_types::{Config, Event, Nanos, NodeId, ObservationMode, Proof, Slot, StatementKind, View, Write};
+use slotsim_types::{
+    Config, Event, Nanos, NodeId, ObservationMode, Proof, ProtocolTime, Slot, StatementKind, View, Write,
+};
 
 use super::jobs::JobContext;
 use crate::log_entries::iter_log_entries;
@@ -27,8 +29,8 @@ const SEARCHED_SLOT_COUNT: u32 = 8;
 
 #[derive(Default)]
 struct LogSummary {
-    end_time: Nanos,
-    voted_at: Nanos,
+    end_time: ProtocolTime,
+    voted_at: ProtocolTime,
     voted_slot: Slot,
     /// Whether the node has lost its disk since its last vote.
     has_loss: bool,
@@ -86,7 +88,7 @@ impl UnstampedData {
         nodes.retain(|&node| layout.get_node_arguments(config, node).data_directory.exists());
         let stores = nodes.into_par_iter().map(read_store).collect::<Result<_>>()?;
         // Without a bound, nothing limits the time that a power loss has erased.
-        let bound = read_number(&layout.get_time_bound_path())?.unwrap_or(Nanos::MAX / 2);
+        let bound = ProtocolTime::from_nanos(read_number(&layout.get_time_bound_path())?.unwrap_or(Nanos::MAX / 2));
         Ok(Some(UnstampedData { stores, end_time: bound.max(state.time) }))
     }
 }
@@ -95,7 +97,7 @@ pub struct UnstampedHost<'a> {
     plan: &'a Plan,
     state: &'a HostState,
     /// The time that the host's protocol clock was allowed to reach.
-    bound: Option<Nanos>,
+    bound: Option<ProtocolTime>,
 }
 
 impl<'a> UnstampedHost<'a> {
@@ -121,7 +123,8 @@ impl<'a> UnstampedHost<'a> {
                 layout.get_plan_path().display()
             );
         }
-        Ok(UnstampedHost { plan, state, bound: read_number(&layout.get_time_bound_path())?.filter(|&time| time >= 0) })
+        let bound = read_number(&layout.get_time_bound_path())?.filter(|&time| time >= 0);
+        Ok(UnstampedHost { plan, state, bound: bound.map(ProtocolTime::from_nanos) })
     }
 
     /// Adds to `report` what the event log shows instead of a stamp. Returns the last time at which `node` can have run.
@@ -131,7 +134,7 @@ impl<'a> UnstampedHost<'a> {
         node: NodeId,
         lock_slot: Slot,
         report: &mut StoreReport,
-    ) -> Result<Nanos> {
+    ) -> Result<ProtocolTime> {
         let JobContext { layout, config, .. } = context;
         let LogSummary { end_time, voted_slot, has_loss, .. } = LogSummary::read(layout, config, node);
         report.is_unrepaired = has_loss || self.state.unrepaired_nodes.contains(&node);
@@ -151,7 +154,7 @@ impl<'a> UnstampedHost<'a> {
             Some(bound) => bound,
             // Stores are synced, so they show slots that a power loss has erased from the event logs.
             _ if lock_slot > Slot::GENESIS => config.get_slot_start(lock_slot + 1),
-            _ => 0,
+            _ => ProtocolTime::ZERO,
         };
         Ok(end_time.max(self.state.time).max(possible_time))
     }

@@ -15,7 +15,7 @@ use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction, count_stale_slots,
 use slotsim_store::DiskFault;
 use slotsim_supervisor::GenerationId;
 use slotsim_switch::Switch;
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Config, MonotonicTime, NodeId, ProtocolTime};
 
 use super::jobs::{CommandChannel, NodeProcess, Outage};
 
@@ -69,7 +69,7 @@ pub struct RunningNode {
     pub has_timed_out: bool,
     is_paused: bool,
     /// The start of slot 0 that the process was last given.
-    genesis_monotonic_time: Option<i64>,
+    genesis_monotonic_time: Option<MonotonicTime>,
     fault_command_count: usize,
     generation: GenerationId,
 }
@@ -209,7 +209,7 @@ impl HostedNode {
     }
 
     /// Makes the clock wait until the node is settled, and returns the time at which it waits.
-    pub fn hold_clock(&mut self, switch: &Switch) -> Nanos {
+    pub fn hold_clock(&mut self, switch: &Switch) -> ProtocolTime {
         self.attachment = Attachment::Held;
         switch.update_scheduler(|scheduler| scheduler.hold_node(self.id))
     }

@@ -57,6 +57,7 @@ impl ReadBarrier {
 mod tests {
     use super::*;
     use slotsim_supervisor::InputEntry;
+    use slotsim_types::ProtocolTime;
 
     #[test]
     fn barrier_ignores_earlier_barriers_and_those_of_other_processes() {
@@ -68,7 +69,7 @@ mod tests {
                 barrier.record_output(&Output::ApplyInput(InputEntry {
                     process,
                     request_id: 0,
-                    time: 0,
+                    time: ProtocolTime::ZERO,
                     data,
                     is_transient: true,
                 }));

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_supervisor::{GenerationId, Lineage, LossCause};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 
 use super::jobs::JobContext;
 use crate::log_entries::iter_log_entries;
@@ -16,7 +16,7 @@ use crate::log_entries::iter_log_entries;
 pub enum Interruption {
     /// All nodes had ended, no earlier than `min_time` as far as the checker and the host know.
     Resume {
-        min_time: Nanos,
+        min_time: ProtocolTime,
     },
     HostFailure,
 }
@@ -25,7 +25,7 @@ pub struct Takeover<'a> {
     pub context: &'a JobContext,
     pub lineage: &'a Lineage,
     pub generation: GenerationId,
-    pub start_time: Nanos,
+    pub start_time: ProtocolTime,
     /// `None` at the first start of the run.
     pub interruption: Option<Interruption>,
     pub wall_time_lost: Nanos,
@@ -46,7 +46,7 @@ impl Takeover<'_> {
     }
 
     /// Applies the loss of the store of `node`, which is down, if it has one.
-    pub fn apply_loss(&self, node: NodeId, time: Nanos) -> Result<()> {
+    pub fn apply_loss(&self, node: NodeId, time: ProtocolTime) -> Result<()> {
         let Some((cause, adopted_in)) = self.find_loss(node) else { return Ok(()) };
         self.context.log_measurements(node, time, [Measurement::DiskLost(node)])?;
         self.context.stores.isolate_store(node, cause, adopted_in)?;
@@ -55,15 +55,15 @@ impl Takeover<'_> {
 
     /// Records that later entries of the event log may be lost, because nothing tells a power loss from SIGKILL. Returns
     /// the time of the last one.
-    fn close_event_log(&self, node: NodeId) -> Result<Nanos> {
+    fn close_event_log(&self, node: NodeId) -> Result<ProtocolTime> {
         let JobContext { layout, config, .. } = self.context;
         let path = layout.get_node_arguments(config, node).event_log;
-        let mut end_time = iter_log_entries(&path).map(|entry| entry.time).fold(0, Nanos::max);
+        let mut end_time = iter_log_entries(&path).map(|entry| entry.time).fold(ProtocolTime::ZERO, Ord::max);
         // The checker must not read the events of another timeline.
         if end_time > self.start_time + config.timing.slot_duration {
             let target = path.with_extension(format!("lost-{}", self.generation.number));
             fs::rename(&path, target).with_context(|| format!("cannot rename {}", path.display()))?;
-            end_time = 0;
+            end_time = ProtocolTime::ZERO;
         }
         self.context.log_measurements(node, end_time, [Measurement::NodeUnobserved(node)])?;
         Ok(end_time)
@@ -75,14 +75,17 @@ impl Takeover<'_> {
         context.write_node_files(nodes)?;
         let adopt_store = |&node: &NodeId| context.stores.adopt_store(node, self.generation, is_unrepaired(node));
         let Some(interruption) = self.interruption else {
-            return nodes.par_iter().try_for_each(|node| self.apply_loss(*node, 0).and_then(|()| adopt_store(node)));
+            return nodes
+                .par_iter()
+                .try_for_each(|node| self.apply_loss(*node, ProtocolTime::ZERO).and_then(|()| adopt_store(node)));
         };
         let moves =
             self.lineage.generations.last().iter().flat_map(|(_, restart)| restart.moves.clone()).collect::<Vec<_>>();
         let find_previous_host = |node| moves.iter().find(|it| it.node == node).map(|it| it.from_host);
         let resident_nodes = nodes.par_iter().filter(|&&node| find_previous_host(node).is_none());
-        let log_end_time =
-            resident_nodes.map(|&node| self.close_event_log(node)).try_reduce(|| 0, |a, b| Ok(a.max(b)))?;
+        let log_end_time = resident_nodes
+            .map(|&node| self.close_event_log(node))
+            .try_reduce(|| ProtocolTime::ZERO, |a, b| Ok(a.max(b)))?;
         let has_intact_store = nodes.iter().any(|&node| self.find_loss(node).is_none());
         nodes.par_iter().try_for_each(|&node| {
             let host = Some(find_previous_host(node).unwrap_or(context.host_index) as u32);

@@ -7,7 +7,7 @@ use super::Scheduler;
 use crate::entry::Attachment;
 use crate::guide::Mismatch;
 use crate::window::Position;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use std::collections::VecDeque;
 
 /// Nodes may run to the end of this many slots after that of the watermark.
@@ -19,9 +19,9 @@ pub(super) struct Guidance {
     /// `None` on the conservative schedule.
     slot_duration: Option<Nanos>,
     /// The prediction covers the times before this one.
-    pub end_time: Nanos,
+    pub end_time: ProtocolTime,
     /// A node that has its predicted messages may run up to this time.
-    pub time: Nanos,
+    pub time: ProtocolTime,
     /// In the order in which they became due, so that a node collects further messages while it waits. The first is still due.
     pub due_nodes: VecDeque<NodeId>,
     pub mismatch: Option<Mismatch>,
@@ -29,12 +29,21 @@ pub(super) struct Guidance {
 
 impl Guidance {
     pub fn new(id: u64) -> Guidance {
-        Guidance { id, slot_duration: None, end_time: 0, time: -1, due_nodes: VecDeque::new(), mismatch: None }
+        Guidance {
+            id,
+            slot_duration: None,
+            end_time: ProtocolTime::ZERO,
+            time: ProtocolTime::from_nanos(-1),
+            due_nodes: VecDeque::new(),
+            mismatch: None,
+        }
     }
 
     /// It moves in whole slots, because each move makes the nodes that have reached it run once more.
-    pub fn compute_time(&self, position: Position, limit: Nanos) -> Nanos {
-        let get_end = |duration| (position.watermark / duration + LEAD_SLOT_COUNT + 1) * duration - 1;
+    pub fn compute_time(&self, position: Position, limit: ProtocolTime) -> ProtocolTime {
+        let get_end = |duration| {
+            ProtocolTime::from_nanos((position.watermark.as_nanos() / duration + LEAD_SLOT_COUNT + 1) * duration - 1)
+        };
         self.slot_duration.map_or(self.time, |duration| get_end(duration).min(limit).max(self.time))
     }
 }
@@ -49,7 +58,7 @@ impl<M> Scheduler<M> {
 
     /// Returns whether the prediction is ahead of the clock. Otherwise nodes run as on the conservative schedule.
     pub fn is_guided(&self) -> bool {
-        self.guidance.end_time > self.position.time.max(0)
+        self.guidance.end_time > self.position.time.max(ProtocolTime::ZERO)
     }
 
     /// No node gets a grant after a mismatch, until the next rewind.
@@ -62,8 +71,8 @@ impl<M> Scheduler<M> {
     pub fn extend_guide<'a>(
         &mut self,
         id: u64,
-        end_time: Nanos,
-        nodes: impl Iterator<Item = (NodeId, &'a [Nanos], &'a [Nanos])>,
+        end_time: ProtocolTime,
+        nodes: impl Iterator<Item = (NodeId, &'a [ProtocolTime], &'a [ProtocolTime])>,
     ) {
         if id != self.guidance.id || end_time <= self.guidance.end_time {
             return;
@@ -83,7 +92,7 @@ impl<M> Scheduler<M> {
     }
 
     /// Discards the prediction from `time` on, which no node has reached. Returns the new id for [`Scheduler::extend_guide`].
-    pub fn truncate_guide(&mut self, time: Nanos) -> u64 {
+    pub fn truncate_guide(&mut self, time: ProtocolTime) -> u64 {
         (self.guidance.id, self.guidance.end_time) = (self.guidance.id + 1, self.guidance.end_time.min(time));
         for node in (0..self.entries.len() as u32).map(NodeId) {
             self.update_entry(node, |entry| entry.guide.remove_times_from(time));
@@ -91,7 +100,7 @@ impl<M> Scheduler<M> {
         self.guidance.id
     }
 
-    pub(super) fn advance_guided_time(&mut self, limit: Nanos) {
+    pub(super) fn advance_guided_time(&mut self, limit: ProtocolTime) {
         let time = self.guidance.compute_time(self.position, limit);
         if std::mem::replace(&mut self.guidance.time, time) != time {
             (0..self.entries.len() as u32).for_each(|index| self.update_due_nodes(NodeId(index)));
@@ -113,7 +122,7 @@ impl<M> Scheduler<M> {
         }
     }
 
-    pub(super) fn record_mismatch(&mut self, node: NodeId, arrival: Option<Nanos>, is_missing: bool) {
+    pub(super) fn record_mismatch(&mut self, node: NodeId, arrival: Option<ProtocolTime>, is_missing: bool) {
         if let Some(arrival) = arrival.filter(|_| self.guidance.slot_duration.is_some()) {
             self.guidance.mismatch.get_or_insert(Mismatch { node, arrival, is_missing });
         }

@@ -10,7 +10,7 @@ use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::plan::Plan;
 use slotsim_preflight::duration::{estimate_cluster_ratio, estimate_duration};
 use slotsim_preflight::{HostDisk, check_shared_disks};
-use slotsim_types::{MILLISECOND, Nanos, SECOND};
+use slotsim_types::{MILLISECOND, Nanos, ProtocolTime, SECOND};
 
 use super::{Coordinator, ObservedHosts, POLL_INTERVAL};
 use crate::hosts::{Hosts, LocalHost};
@@ -161,14 +161,14 @@ impl Coordinator<'_> {
         let restart_time =
             plan.log.iter().flat_map(|log| &log.lineage.generations).map(|(_, restart)| restart.time).max();
         // A resumed clock gets no lead: it would then read a time that the nodes have already seen.
-        let start_time = match restart_time.filter(|&time| time > 0) {
+        let start_time = match restart_time.filter(|&time| time > ProtocolTime::ZERO) {
             Some(time) => time,
             None if self.cluster_client.is_some() => {
-                -REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos
+                ProtocolTime::ZERO - REMOTE_START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos
             }
-            None => -START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
+            None => ProtocolTime::ZERO - START_LEAD - START_LEAD_PER_NODE * config.get_node_count() as Nanos,
         };
-        self.plan.start_clock(get_monotonic_time() - start_time);
+        self.plan.start_clock(get_monotonic_time() - start_time.as_nanos());
         let (node_count, duration) = (config.get_node_count(), self.started_at.elapsed());
         let states: Vec<_> = plan.iter_remaining_hosts().filter_map(|index| hosts.states.get(index)).collect();
         let ratio = self.cluster_client.as_ref().map(|_| estimate_cluster_ratio(&states, config.timing.slot_duration));

@@ -13,7 +13,7 @@ use slotsim_control::layout::{Durability, Layout, create_directory, iter_nodes, 
 use slotsim_control::plan::Plan;
 use slotsim_control::resources;
 use slotsim_node::Genesis;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 
 use super::cluster_client::ClusterClient;
 use super::launched_hosts::{Launch, LaunchedHosts};
@@ -53,7 +53,7 @@ pub struct ClusterHosts {
     launcher: Option<LaunchedHosts>,
     hosts: Vec<KnownHost>,
     /// The time in each host's `state.json` in the run directory.
-    stored_times: Vec<Nanos>,
+    stored_times: Vec<ProtocolTime>,
     published_pids: Vec<(NodeId, Option<i32>)>,
     files_updated_at: Instant,
 }
@@ -182,7 +182,7 @@ impl Hosts for ClusterHosts {
             create_directory(&self.layout.get_host_directory(index))?;
             states.push(HostState::default());
             self.hosts.push(KnownHost::default());
-            self.stored_times.push(0);
+            self.stored_times.push(ProtocolTime::ZERO);
         }
         states.iter_mut().enumerate().try_for_each(|(index, state)| self.update_host(index, state))?;
         if self.files_updated_at.elapsed() < FILE_UPDATE_INTERVAL {

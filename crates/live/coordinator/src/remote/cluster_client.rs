@@ -21,7 +21,7 @@ use slotsim_control::host_state::ClockFigures;
 use slotsim_control::plan::{Plan, PlanVersion};
 use slotsim_control::stopwatch::ProcessStopwatch;
 use slotsim_supervisor::{JoinedHost, ProcessId};
-use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, Nanos, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, MonotonicTime, NodeId, PayloadId, ProtocolTime, Slot};
 
 use crate::shared_plan::SharedPlan;
 
@@ -40,7 +40,7 @@ pub struct HostClock {
     pub process_id: ProcessId,
     pub figures: ClockFigures,
     /// The start of slot 0 that the process has, on the coordinator's clock.
-    pub genesis: Option<Nanos>,
+    pub genesis: Option<MonotonicTime>,
 }
 
 /// What the coordinator last learned from a host.
@@ -93,7 +93,7 @@ pub struct ClusterClient {
     config: Arc<Config>,
     plan: Arc<SharedPlan>,
     /// How far the protocol clock may run. It goes to the hosts with each request for events.
-    checker_limit: Mutex<Nanos>,
+    checker_limit: Mutex<ProtocolTime>,
     limit_change: Condvar,
     /// Each host's contact and the client of its stores.
     hosts: boxcar::Vec<(Mutex<HostContact>, Mutex<Client>)>,
@@ -130,7 +130,7 @@ impl ClusterClient {
                 .build()?,
             config: config.clone(),
             plan,
-            checker_limit: Mutex::new(0),
+            checker_limit: Mutex::new(ProtocolTime::ZERO),
             limit_change: Condvar::new(),
             stopwatch: ProcessStopwatch::start(),
             has_failed: AtomicBool::new(false),
@@ -185,7 +185,7 @@ impl ClusterClient {
     }
 
     /// Returns the earliest start of slot 0 that any of `members` has. They have just answered, so the wait is short.
-    pub fn find_running_genesis(&self, members: &BTreeMap<usize, ProcessId>) -> Option<Nanos> {
+    pub fn find_running_genesis(&self, members: &BTreeMap<usize, ProcessId>) -> Option<MonotonicTime> {
         let get_clock = |(&index, &id)| self.get_contact(index).clock.filter(|clock| clock.process_id == id);
         let deadline = self.stopwatch.read_time() + self.get_plan().failover_timeout;
         while members.iter().any(|member| get_clock(member).is_none()) && self.stopwatch.read_time() < deadline {
@@ -194,16 +194,16 @@ impl ClusterClient {
         members.iter().filter_map(|member| get_clock(member)?.genesis).min()
     }
 
-    pub fn get_checker_limit(&self) -> Nanos {
+    pub fn get_checker_limit(&self) -> ProtocolTime {
         *self.checker_limit.lock()
     }
 
-    pub fn set_checker_limit(&self, limit: Nanos) {
+    pub fn set_checker_limit(&self, limit: ProtocolTime) {
         *self.checker_limit.lock() = limit;
         self.limit_change.notify_all();
     }
 
-    pub fn wait_for_other_limit(&self, known_limit: Nanos, deadline: Instant) {
+    pub fn wait_for_other_limit(&self, known_limit: ProtocolTime, deadline: Instant) {
         self.limit_change.wait_while_until(&mut self.checker_limit.lock(), |limit| *limit == known_limit, deadline);
     }
 

@@ -18,7 +18,7 @@ use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::Measurement;
 use slotsim_supervisor::ProcessId;
-use slotsim_types::{Config, Nanos, NodeId, SECOND};
+use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, SECOND};
 
 use super::cluster_client::ClusterClient;
 use super::event_gaps::{EventGapFile, EventGaps};
@@ -33,8 +33,8 @@ const MIN_BUFFERED_DURATION: Nanos = 3 * SECOND;
 struct HostBuffer {
     queues: BTreeMap<NodeId, VecDeque<LogEntry>>,
     /// Every entry before this time has been gathered, unless the host lost it or wrote it late.
-    end_time: Nanos,
-    needed_time: Nanos,
+    end_time: ProtocolTime,
+    needed_time: ProtocolTime,
     has_later_entries: bool,
     is_loss_recorded: bool,
     event_gaps: EventGaps,
@@ -45,7 +45,7 @@ struct HostBuffer {
 }
 
 impl HostBuffer {
-    fn new(nodes: Vec<NodeId>, event_gaps: EventGaps, reader_id: [u8; 8], watermark: Nanos) -> HostBuffer {
+    fn new(nodes: Vec<NodeId>, event_gaps: EventGaps, reader_id: [u8; 8], watermark: ProtocolTime) -> HostBuffer {
         let cursor = EventCursor { reader_id, batch_index: 0, time: event_gaps.get_event_end(watermark) };
         HostBuffer {
             queues: nodes.into_iter().map(|node| (node, VecDeque::new())).collect(),
@@ -61,14 +61,15 @@ impl HostBuffer {
 
     /// Returns whether the host was active later than a check that follows the clock can lag.
     fn is_far_ahead_of_check(&self, slot_duration: Nanos) -> bool {
-        let max_time = self.needed_time.max(0).saturating_add((MAX_UNCHECKED_SLOTS + 1) as Nanos * slot_duration);
+        let max_time =
+            self.needed_time.max(ProtocolTime::ZERO).saturating_add((MAX_UNCHECKED_SLOTS + 1) as Nanos * slot_duration);
         self.queues.values().filter_map(VecDeque::back).any(|entry| entry.time > max_time)
     }
 
     /// Returns what the check records for the nodes once it finds the host lost. A check that continues an old copy of the run
     /// directory gets there long before the failover, at which their new hosts record the loss of their disks.
     fn select_loss_measurement(&self, plan: &Plan, slot_duration: Nanos) -> fn(NodeId) -> Measurement {
-        let max_time = self.end_time.max(0) + (MAX_UNCHECKED_SLOTS + 1) as Nanos * slot_duration;
+        let max_time = self.end_time.max(ProtocolTime::ZERO) + (MAX_UNCHECKED_SLOTS + 1) as Nanos * slot_duration;
         let is_behind = plan.clock != ClockMode::Wall && plan.get_time() > Some(max_time);
         if self.is_far_ahead_of_check(slot_duration) {
             Measurement::DiskUnreadable
@@ -80,7 +81,7 @@ impl HostBuffer {
     }
 
     /// Returns what the slot that ends at `slot_end` records for the nodes of a lost host.
-    fn record_loss(&mut self, plan: &Plan, slot_end: Nanos, slot_duration: Nanos) -> Vec<Measurement> {
+    fn record_loss(&mut self, plan: &Plan, slot_end: ProtocolTime, slot_duration: Nanos) -> Vec<Measurement> {
         let nodes = self.queues.keys().copied();
         let mut measurements = Vec::from_iter(nodes.clone().map(self.select_loss_measurement(plan, slot_duration)));
         // The entries of each slot make the nodes observed again, so this repeats until the check is near the loss.
@@ -95,16 +96,16 @@ impl HostBuffer {
 
     /// Returns what the slot from `slot_start` on records after the gathered entries of a silent host, which the checker takes
     /// for its return. On the protocol clock its nodes have moved to readable disks.
-    fn list_repeated_losses(&self, plan: &Plan, slot_start: Nanos) -> Vec<Measurement> {
+    fn list_repeated_losses(&self, plan: &Plan, slot_start: ProtocolTime) -> Vec<Measurement> {
         let nodes = self.queues.keys().filter(|_| plan.clock == ClockMode::Wall && self.end_time >= slot_start);
         nodes.flat_map(|&node| [Measurement::DiskLost(node), Measurement::DiskUnreadable(node)]).collect()
     }
 
     /// Returns a time before which the disks of the lost host `host_index` were not lost. The protocol clock stands still
     /// from the loss until the move. On the wall clock the host answered until `end_time`.
-    fn get_loss_time(&self, plan: &Plan, host_index: usize) -> Nanos {
+    fn get_loss_time(&self, plan: &Plan, host_index: usize) -> ProtocolTime {
         match plan.membership.lost_hosts.get(&host_index) {
-            Some(moved_at) => moved_at.or(plan.get_time()).unwrap_or(0),
+            Some(moved_at) => moved_at.or(plan.get_time()).unwrap_or(ProtocolTime::ZERO),
             None => self.end_time,
         }
     }
@@ -114,7 +115,7 @@ impl HostBuffer {
         &mut self,
         plan: &Plan,
         host_index: usize,
-        slot_end: Nanos,
+        slot_end: ProtocolTime,
         config: &Config,
     ) -> Vec<Measurement> {
         let (slot_duration, mut measurements) = (config.timing.slot_duration, Vec::new());
@@ -146,7 +147,7 @@ impl HostBuffer {
 type HostBuffers = RwLock<Vec<Arc<Mutex<HostBuffer>>>>;
 
 /// A host that has just joined gets a buffer without nodes, whose entries begin at `watermark`.
-fn get_or_add_buffer(buffers: &HostBuffers, host_index: usize, watermark: Nanos) -> Arc<Mutex<HostBuffer>> {
+fn get_or_add_buffer(buffers: &HostBuffers, host_index: usize, watermark: ProtocolTime) -> Arc<Mutex<HostBuffer>> {
     let mut buffers = buffers.write();
     while buffers.len() <= host_index {
         buffers.push(Arc::new(HostBuffer::new(Vec::new(), EventGaps::default(), [0; 8], watermark).into()));
@@ -167,7 +168,7 @@ impl RemoteEvents {
         cluster_client: Arc<ClusterClient>,
         layout: &Layout,
         config: &Config,
-        watermark: Nanos,
+        watermark: ProtocolTime,
     ) -> Result<RemoteEvents> {
         let buffers = create_buffers(&cluster_client.get_plan(), layout, config, watermark)?;
         let buffers = Arc::new(RwLock::new(Vec::from_iter(buffers.into_iter().map(|it| Arc::new(Mutex::new(it))))));
@@ -180,14 +181,14 @@ impl RemoteEvents {
 }
 
 /// Returns an empty buffer for the entries of each host from `watermark` on.
-fn create_buffers(plan: &Plan, layout: &Layout, config: &Config, watermark: Nanos) -> Result<Vec<HostBuffer>> {
+fn create_buffers(plan: &Plan, layout: &Layout, config: &Config, watermark: ProtocolTime) -> Result<Vec<HostBuffer>> {
     let (reader_id, stored_gaps) = (generate_random_bytes()?, EventGapFile::read_file(layout, watermark).hosts);
     let create_buffer = |host_index: usize| {
         // The checker still needs to learn of the end of a host that was lost at or after the watermark, unless the other
         // hosts have replayed its events.
         let is_loss_unchecked =
             plan.membership.lost_hosts.get(&host_index).is_some_and(|time| time.is_none_or(|time| time >= watermark))
-                && plan.get_replay_start().is_none_or(|time| time > watermark.max(0));
+                && plan.get_replay_start().is_none_or(|time| time > watermark.max(ProtocolTime::ZERO));
         let last_nodes = if is_loss_unchecked { plan.list_last_nodes(host_index) } else { Vec::new() };
         let nodes = [plan.list_host_nodes(config, host_index), last_nodes].concat();
         HostBuffer::new(nodes, stored_gaps.get(host_index).cloned().unwrap_or_default(), reader_id, watermark)
@@ -228,7 +229,7 @@ fn gather_events(cluster_client: &ClusterClient, host_index: usize, buffer: &Mut
                     continue;
                 }
                 if buffer.process_id.replace(batch_process_id).is_some_and(|id| id != batch_process_id)
-                    && cursor.time >= 0
+                    && cursor.time >= ProtocolTime::ZERO
                 {
                     buffer.add_measurement(Measurement::NodeUnobserved);
                 }
@@ -238,8 +239,8 @@ fn gather_events(cluster_client: &ClusterClient, host_index: usize, buffer: &Mut
                 (buffer.end_time, buffer.has_later_entries) = (batch.end_time, batch.has_later_entries);
                 buffer.is_loss_recorded = false;
                 // On the protocol clock the host answers when a slot has ended.
-                is_behind =
-                    batch.end_time > cursor.time.max(0) + if plan.clock_table.is_some() { 0 } else { 2 * SECOND };
+                is_behind = batch.end_time
+                    > cursor.time.max(ProtocolTime::ZERO) + if plan.clock_table.is_some() { 0 } else { 2 * SECOND };
                 is_behind &= batch.report.0.state.phase != HostPhase::Stopped || batch.has_later_entries;
                 buffer.cursor = EventCursor { batch_index: cursor.batch_index + 1, time: batch.end_time, ..cursor };
                 let mut contact = cluster_client.get_contact(host_index);
@@ -255,7 +256,7 @@ fn gather_events(cluster_client: &ClusterClient, host_index: usize, buffer: &Mut
 }
 
 impl EventSource for RemoteEvents {
-    fn has_entries_until(&mut self, time: Nanos) -> bool {
+    fn has_entries_until(&mut self, time: ProtocolTime) -> bool {
         let mut is_complete = true;
         for (index, buffer) in self.buffers.read().iter().enumerate() {
             let mut buffer = buffer.lock();
@@ -265,7 +266,7 @@ impl EventSource for RemoteEvents {
         is_complete
     }
 
-    fn feed_until(&mut self, watermark: Nanos, sink: &mut EventSink) -> Result<bool> {
+    fn feed_until(&mut self, watermark: ProtocolTime, sink: &mut EventSink) -> Result<bool> {
         while !self.has_entries_until(watermark)
             && !self.cluster_client.is_closed()
             && !self.cluster_client.is_abandoned()
@@ -308,7 +309,7 @@ impl EventSource for RemoteEvents {
         Ok(has_later_entries)
     }
 
-    fn reopen_logs(&mut self, start_time: Nanos) -> Result<()> {
+    fn reopen_logs(&mut self, start_time: ProtocolTime) -> Result<()> {
         let new_buffers = create_buffers(&self.cluster_client.get_plan(), &self.layout, &self.config, start_time)?;
         for (index, buffer) in new_buffers.into_iter().enumerate() {
             *get_or_add_buffer(&self.buffers, index, start_time).lock() = buffer;
@@ -320,19 +321,19 @@ impl EventSource for RemoteEvents {
 #[cfg(test)]
 mod tests {
     use slotsim_clock::ClockTable;
-    use slotsim_types::Slot;
+    use slotsim_types::{MonotonicTime, Slot};
 
     use super::*;
 
     fn create_buffer() -> HostBuffer {
         HostBuffer {
             queues: [(NodeId(0), VecDeque::new())].into(),
-            end_time: 10 * SECOND,
-            needed_time: 0,
+            end_time: ProtocolTime::from_nanos(10 * SECOND),
+            needed_time: ProtocolTime::ZERO,
             has_later_entries: true,
             is_loss_recorded: false,
             event_gaps: EventGaps::default(),
-            cursor: EventCursor { reader_id: [0; 8], batch_index: 0, time: 0 },
+            cursor: EventCursor { reader_id: [0; 8], batch_index: 0, time: ProtocolTime::ZERO },
             process_id: None,
         }
     }
@@ -341,12 +342,13 @@ mod tests {
     fn select_measurement(clock_slot: Nanos, has_gathered_entries: bool) -> Measurement {
         let mut buffer = create_buffer();
         if has_gathered_entries {
-            buffer.end_time = clock_slot * SECOND;
+            buffer.end_time = ProtocolTime::from_nanos(clock_slot * SECOND);
             buffer.add_measurement(Measurement::NodeDown);
         }
         let table = Arc::new(ClockTable::create().unwrap());
-        table.raise_time(clock_slot * SECOND);
-        let plan = Plan { genesis_monotonic_time: Some(0), clock_table: Some(table), ..Plan::default() };
+        table.raise_time(ProtocolTime::from_nanos(clock_slot * SECOND));
+        let plan =
+            Plan { genesis_monotonic_time: Some(MonotonicTime::ZERO), clock_table: Some(table), ..Plan::default() };
         buffer.select_loss_measurement(&plan, SECOND)(NodeId(0))
     }
 
@@ -361,7 +363,10 @@ mod tests {
         let expected = [Measurement::DiskLost(NodeId(0)), Measurement::NodeUnobserved(NodeId(0))];
         for (slot_end, expected_count) in [(10 * SECOND, 1), (11 * SECOND, 2)] {
             let mut buffer = create_buffer();
-            assert_eq!(buffer.record_loss(&Plan::default(), slot_end, SECOND), expected[..expected_count]);
+            assert_eq!(
+                buffer.record_loss(&Plan::default(), ProtocolTime::from_nanos(slot_end), SECOND),
+                expected[..expected_count]
+            );
             assert_eq!(buffer.queues[&NodeId(0)].len(), 2 - expected_count);
         }
     }
@@ -370,7 +375,8 @@ mod tests {
     fn disks_of_a_silent_host_are_unreadable_in_each_slot_before_its_nodes_are_unobserved() {
         let plan = Plan { clock: ClockMode::Wall, ..Plan::default() };
         let expected = [Measurement::DiskLost(NodeId(0)), Measurement::DiskUnreadable(NodeId(0))];
-        let losses = [9, 10, 11].map(|second| create_buffer().list_repeated_losses(&plan, second * SECOND));
+        let losses = [9, 10, 11]
+            .map(|second| create_buffer().list_repeated_losses(&plan, ProtocolTime::from_nanos(second * SECOND)));
         assert_eq!(losses, [&expected[..], &expected, &[]]);
     }
 
@@ -396,7 +402,11 @@ mod tests {
             let table = Arc::new(ClockTable::create().unwrap());
             table.raise_time(get_start(9));
             let mut plan = match moved_at {
-                Some(_) => Plan { genesis_monotonic_time: Some(0), clock_table: Some(table), ..Plan::default() },
+                Some(_) => Plan {
+                    genesis_monotonic_time: Some(MonotonicTime::ZERO),
+                    clock_table: Some(table),
+                    ..Plan::default()
+                },
                 None => Plan { clock: ClockMode::Wall, ..Plan::default() },
             };
             plan.membership.lost_hosts.extend(moved_at.map(|time| (1, time)));

@@ -10,7 +10,7 @@ use slotsim_agent::messages::{HostStatus, Json, Request};
 use slotsim_clock::{ClockMode, get_monotonic_time};
 use slotsim_control::host_state::ClockFigures;
 use slotsim_control::plan::{Plan, PlanUpdate};
-use slotsim_types::Nanos;
+use slotsim_types::{MonotonicTime, Nanos};
 
 use super::cluster_client::{ClusterClient, HostClock};
 
@@ -34,7 +34,7 @@ struct ClockEstimator {
     samples: VecDeque<Sample>,
     figures: ClockFigures,
     /// The start of slot 0 that the host was last given.
-    genesis: Option<Nanos>,
+    genesis: Option<MonotonicTime>,
 }
 
 impl ClockEstimator {
@@ -56,7 +56,7 @@ impl ClockEstimator {
     }
 
     /// Returns the coordinator's `genesis` on the host's clock. The result changes only by more than `threshold`.
-    fn convert_genesis(&mut self, genesis: Nanos, threshold: Nanos) -> Nanos {
+    fn convert_genesis(&mut self, genesis: MonotonicTime, threshold: Nanos) -> MonotonicTime {
         let estimate = genesis + self.figures.offset;
         let known = self.genesis.get_or_insert(estimate);
         if (estimate - *known).abs() > threshold {
@@ -118,7 +118,7 @@ mod tests {
             [(140, 100, 140), (101, 4, 101), (600, 1000, 101), (100, 2, 101), (5000, 20, 5000)]
         {
             estimator.add_sample(Sample { offset, round_trip });
-            assert_eq!(estimator.convert_genesis(0, 10), expected);
+            assert_eq!(estimator.convert_genesis(MonotonicTime::ZERO, 10), MonotonicTime::from_nanos(expected));
         }
         assert_eq!((estimator.figures.min_round_trip, estimator.figures.max_correction), (2, 4899));
     }

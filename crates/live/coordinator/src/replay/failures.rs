@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use slotsim_control::plan::MIN_STALL_DURATION;
 use slotsim_results::{FailureKind, ReplayedFailure};
 use slotsim_supervisor::{Failure, Lineage, LossCause};
-use slotsim_types::{Bitmap, Nanos, NodeId};
+use slotsim_types::{Bitmap, Nanos, NodeId, ProtocolTime};
 
 /// Lists the failures that the generations after `generation_number` have replayed. The clock had reached `time`, and then
 /// stood for `wall_time_lost`. Hosts are named only if the run `has_hosts`.
 pub fn list_replayed_failures(
     lineage: &Lineage,
     generation_number: u64,
-    (time, wall_time_lost): (Nanos, Nanos),
+    (time, wall_time_lost): (ProtocolTime, Nanos),
     has_hosts: bool,
 ) -> Vec<ReplayedFailure> {
     let (mut node_hosts, mut failures) = (lineage.node_hosts.clone(), Vec::new());
@@ -46,7 +46,7 @@ pub fn list_replayed_failures(
         {
             groups.entry((kind, has_hosts.then_some(node_hosts[node.as_usize()] as u32))).or_default().insert(node);
         }
-        let time = time.min(start.time).max(0);
+        let time = time.min(start.time).max(ProtocolTime::ZERO);
         if start.failures.is_empty() && start.moves.is_empty() {
             stall_time = Some(time);
         }
@@ -76,13 +76,22 @@ mod tests {
 
     #[test]
     fn long_wait_that_ends_with_a_replay_and_no_failed_process_is_a_stall() {
-        let replay = Start { time: 9, mode: StartMode::Replay(Default::default()), ..Start::default() };
+        let replay = Start {
+            time: ProtocolTime::from_nanos(9),
+            mode: StartMode::Replay(Default::default()),
+            ..Start::default()
+        };
         let generations = (1..).zip([Start::default(), replay]).map(|(number, start)| {
             (Generation { id: GenerationId { number, id: 0 }, ..Generation::default() }.into(), start.into())
         });
         let lineage = Lineage { generations: generations.collect(), node_hosts: vec![0] };
         for (seconds, expected) in [(1, vec![]), (6, vec![FailureKind::Stall])] {
-            let failures = list_replayed_failures(&lineage, 0, (9, seconds * slotsim_types::SECOND), false);
+            let failures = list_replayed_failures(
+                &lineage,
+                0,
+                (ProtocolTime::from_nanos(9), seconds * slotsim_types::SECOND),
+                false,
+            );
             assert_eq!(Vec::from_iter(failures.iter().map(|failure| failure.kind)), expected);
         }
     }
@@ -90,7 +99,11 @@ mod tests {
     #[test]
     fn each_replayed_failure_is_listed_once_with_the_host_that_had_its_nodes() {
         use FailureKind::*;
-        let replay = Start { time: 9, mode: StartMode::Replay(Default::default()), ..Start::default() };
+        let replay = Start {
+            time: ProtocolTime::from_nanos(9),
+            mode: StartMode::Replay(Default::default()),
+            ..Start::default()
+        };
         let moves = vec![NodeMove { node: NodeId(1), from_host: 1, to_host: 0 }];
         let starts = [
             (1, Start::default()),
@@ -120,7 +133,8 @@ mod tests {
             (Resume, None, vec![0, 1]),
         ];
         for (generation_number, first_index) in [(0, 0), (2, 2), (5, 4)] {
-            let failures = list_replayed_failures(&lineage, generation_number, (5, 7), true).into_iter();
+            let failures =
+                list_replayed_failures(&lineage, generation_number, (ProtocolTime::from_nanos(5), 7), true).into_iter();
             let failures = failures.map(|it| (it.kind, it.host, Vec::from_iter(it.nodes.iter().map(|node| node.0))));
             assert_eq!(Vec::from_iter(failures), expected[first_index..]);
         }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use slotsim_control::host_state::HostState;
 use slotsim_replication::SupervisorHandle;
 use slotsim_supervisor::{GenerationId, Input};
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, ProtocolTime};
 
 use crate::remote::ClusterClient;
 use crate::shared_plan::SharedPlan;
@@ -25,7 +25,7 @@ pub struct ReplayGate {
     /// The latest generation that may replay, and whether the gate has been closed since.
     state: Mutex<(GenerationId, bool)>,
     /// The limit that the check has asked for, and the one that the latest replay needs.
-    clock_limits: Mutex<(Nanos, Nanos)>,
+    clock_limits: Mutex<(ProtocolTime, ProtocolTime)>,
     interrupt: Arc<AtomicBool>,
     has_failed: AtomicBool,
     pub supervisor: OnceLock<SupervisorHandle>,
@@ -94,16 +94,16 @@ impl ReplayGate {
     }
 
     /// Lets the protocol clock run to `limit`.
-    pub fn set_checker_limit(&self, limit: Nanos) {
+    pub fn set_checker_limit(&self, limit: ProtocolTime) {
         self.update_clock_limits(|limits| limits.0 = limit);
     }
 
     /// Lets a replay reach `time`, although the check waits for it.
-    pub fn set_replay_end(&self, time: Nanos) {
+    pub fn set_replay_end(&self, time: ProtocolTime) {
         self.update_clock_limits(|limits| limits.1 = time + MAX_REPLAY_OVERRUN);
     }
 
-    fn update_clock_limits(&self, change: impl FnOnce(&mut (Nanos, Nanos))) {
+    fn update_clock_limits(&self, change: impl FnOnce(&mut (ProtocolTime, ProtocolTime))) {
         let (plan, mut limits) = (self.plan.get_copy(), self.clock_limits.lock());
         change(&mut limits);
         let limit = limits.0.max(limits.1);

@@ -10,7 +10,7 @@ use slotsim_control::setup::{create_genesis, parse_scenario};
 use slotsim_node::{EventLogWriter, LogEntry, LogItem};
 use slotsim_results::{EngineReport, FailureKind, Recorder, RecorderOptions, RunDirectory};
 use slotsim_supervisor::{Failure, Generation, GenerationId, Lineage, Start, StartMode};
-use slotsim_types::{Bitmap, ChainSegment, Event, Fragment, Nanos, NodeId, PayloadId, SECOND, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Event, Fragment, Nanos, NodeId, PayloadId, ProtocolTime, SECOND, Slot};
 
 use super::*;
 use crate::checking::{StreamingCheck, create_recorder_options};
@@ -19,9 +19,12 @@ use crate::shared_plan::SharedPlan;
 const REPLAY_GENERATION: GenerationId = GenerationId { number: 2, id: 0 };
 
 /// Records that the only host has reached `replay_time` in a replay from genesis, after node 0 was killed.
-fn report_replay(plan: &SharedPlan, replay_time: Option<Nanos>) {
+fn report_replay(plan: &SharedPlan, replay_time: Option<ProtocolTime>) {
     let (failures, mode) = ([Failure::NodeKilled(NodeId(0))].into(), StartMode::Replay(Default::default()));
-    let generations = [(1, Start::default()), (2, Start { time: 9 * SECOND, failures, mode, ..Start::default() })];
+    let generations = [
+        (1, Start::default()),
+        (2, Start { time: ProtocolTime::from_nanos(9 * SECOND), failures, mode, ..Start::default() }),
+    ];
     let generations = generations.map(|(number, start)| {
         (Generation { id: GenerationId { number, id: 0 }, ..Generation::default() }.into(), start.into())
     });
@@ -39,7 +42,7 @@ fn write_event_log(path: &Path, byte_counts: [u32; 3]) {
     let mut log = EventLogWriter::open(path).unwrap();
     for (slot, byte_count) in (1..).zip(byte_counts) {
         let item = LogItem::Event(Event::DuplicatesReceived { slot: Slot(slot), byte_count });
-        log.append_entry(&LogEntry { time: slot as Nanos * SECOND, item });
+        log.append_entry(&LogEntry { time: ProtocolTime::from_nanos(slot as Nanos * SECOND), item });
     }
     log.write_frames().unwrap();
 }
@@ -82,7 +85,7 @@ fn check_takes_each_event_once_and_reports_a_replay_that_changes_a_checked_one()
         let recorder = resume_recorder(&directory, options).unwrap();
         let mut check = StreamingCheck::open(&directory, recorder, &plan, None, Arc::default()).unwrap();
         check.gate.close_before(REPLAY_GENERATION);
-        report_replay(&plan, Some(SECOND));
+        report_replay(&plan, Some(ProtocolTime::from_nanos(SECOND)));
         assert!(!check.follow_replays().unwrap());
         write_event_log(&log_path, replayed_counts);
         report_replay(&plan, None);

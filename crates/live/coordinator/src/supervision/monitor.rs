@@ -3,14 +3,14 @@
 use slotsim_control::host_state::HostState;
 use slotsim_control::plan::Plan;
 use slotsim_results::Measurement;
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 use crate::hosts::Hosts;
 use crate::options::Notification;
 
 pub enum Reaction {
     Notify(Notification),
-    Record(Nanos, Measurement),
+    Record(ProtocolTime, Measurement),
     /// The run must stop for this cause.
     Stop(String),
 }

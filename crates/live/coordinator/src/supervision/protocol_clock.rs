@@ -9,7 +9,7 @@ use slotsim_control::host_state::HostState;
 use slotsim_control::plan::{MIN_STALL_DURATION, Plan};
 use slotsim_control::stopwatch::{ChangeTimer, Stopwatch};
 use slotsim_results::{FailureKind, Measurement};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 
 use super::health::HostHealth;
 use super::monitor::{Monitor, Reaction};
@@ -22,7 +22,7 @@ const MAX_RECOVERY_TIMEOUT_COUNT: u32 = 10;
 
 /// A wait of the clock that is in progress.
 struct Stall {
-    time: Nanos,
+    time: ProtocolTime,
     wall_duration: Duration,
     /// What the user was last told, and at which duration.
     shown_cause: (String, Duration),
@@ -33,26 +33,26 @@ struct Stall {
 pub struct StallMonitor {
     stopwatch: Stopwatch,
     healths: Vec<HostHealth>,
-    clock_timer: ChangeTimer<Nanos>,
+    clock_timer: ChangeTimer<ProtocolTime>,
     /// When the clock was last seen to move. Unlike `stopwatch`, it counts the time in which this thread got no core.
     moved_at: Instant,
     /// Increases while the checker works.
     checker_step_count: Arc<AtomicU64>,
     /// Follows the clock, a replay, the checker and the provers. A wait for something that is merely slow has no timeout.
-    progress_timer: ChangeTimer<(Nanos, Option<Nanos>, u64, u64)>,
+    progress_timer: ChangeTimer<(ProtocolTime, Option<ProtocolTime>, u64, u64)>,
     /// Increases while the supervisor prepares a generation.
     supervisor_step_count: Arc<AtomicU64>,
     /// Follows the steps of a recovery, on the coordinator and on the hosts.
     recovery_timer: ChangeTimer<(u64, u64)>,
     stall: Option<Stall>,
-    recorded_damage: BTreeSet<(Nanos, NodeId)>,
+    recorded_damage: BTreeSet<(ProtocolTime, NodeId)>,
     /// The generation and the number of node exits when the clock last moved; `None` if it has waited for a replay since.
     restart_counts: Option<(u64, usize)>,
 }
 
 impl Monitor for StallMonitor {
     fn watch_hosts(&mut self, hosts: &dyn Hosts, states: &[HostState], plan: &Plan) -> Vec<Reaction> {
-        let (now, time) = (self.stopwatch.read_time(), plan.get_time().unwrap_or(0));
+        let (now, time) = (self.stopwatch.read_time(), plan.get_time().unwrap_or(ProtocolTime::ZERO));
         self.healths.resize(states.len(), HostHealth::default());
         for (index, (health, state)) in self.healths.iter_mut().zip(states).enumerate() {
             health.update_timers(state, hosts.get_answer_count(index), now);
@@ -100,7 +100,7 @@ impl StallMonitor {
         &mut self,
         states: &[HostState],
         plan: &Plan,
-        time: Nanos,
+        time: ProtocolTime,
         duration: Duration,
         now: Duration,
     ) -> Vec<Reaction> {
@@ -153,7 +153,12 @@ impl StallMonitor {
     }
 
     /// Returns the first host for which the clock waits, and the cause if one is known.
-    fn find_wait_cause(&self, states: &[HostState], plan: &Plan, time: Nanos) -> (Option<usize>, Option<String>) {
+    fn find_wait_cause(
+        &self,
+        states: &[HostState],
+        plan: &Plan,
+        time: ProtocolTime,
+    ) -> (Option<usize>, Option<String>) {
         let describe_wait = |index: usize| {
             Some((index, self.healths[index].describe_wait(&plan.get_host_name(index), &states[index])?))
         };
@@ -198,12 +203,12 @@ mod tests {
         update_progress: impl Fn(u64, &StallMonitor, &mut HostState),
     ) -> Option<(u64, String)> {
         let (mut monitor, plan) = create_monitor();
-        plan.clock_table.as_ref().unwrap().set_checker_limit(checker_limit);
+        plan.clock_table.as_ref().unwrap().set_checker_limit(ProtocolTime::from_nanos(checker_limit));
         (0..2000).find_map(|second| {
             let mut state = HostState::default();
             update_progress(second, &monitor, &mut state);
             let now = Duration::from_secs(second);
-            match monitor.follow_stall(&vec![state; HOST_COUNT], &plan, 0, now, now).pop()? {
+            match monitor.follow_stall(&vec![state; HOST_COUNT], &plan, ProtocolTime::ZERO, now, now).pop()? {
                 Reaction::Stop(cause) => Some((second, cause)),
                 _ => None,
             }
@@ -215,9 +220,11 @@ mod tests {
         let (mut monitor, plan) = create_monitor();
         let states = vec![HostState { wait_cause: Some("validator 1".into()), ..HostState::default() }; HOST_COUNT];
         monitor.moved_at -= Duration::from_secs(6);
-        monitor.follow_stall(&states, &plan, 0, MIN_STALL_DURATION, MIN_STALL_DURATION);
-        let reaction = monitor.follow_stall(&states, &plan, 1, Duration::ZERO, MIN_STALL_DURATION).pop();
-        let Some(Reaction::Record(0, Measurement::UnplannedFailure { wall_time_lost, .. })) = reaction else {
+        monitor.follow_stall(&states, &plan, ProtocolTime::ZERO, MIN_STALL_DURATION, MIN_STALL_DURATION);
+        let reaction =
+            monitor.follow_stall(&states, &plan, ProtocolTime::from_nanos(1), Duration::ZERO, MIN_STALL_DURATION).pop();
+        let Some(Reaction::Record(ProtocolTime::ZERO, Measurement::UnplannedFailure { wall_time_lost, .. })) = reaction
+        else {
             panic!("the stall is not recorded");
         };
         assert!(wall_time_lost >= 6 * slotsim_types::SECOND, "{wall_time_lost}");
@@ -226,9 +233,9 @@ mod tests {
     #[test]
     fn reached_limit_is_named_only_by_the_timeout() {
         let ((mut monitor, plan), mut states) = (create_monitor(), vec![HostState::default(); HOST_COUNT]);
-        plan.clock_table.as_ref().unwrap().set_checker_limit(1);
+        plan.clock_table.as_ref().unwrap().set_checker_limit(ProtocolTime::from_nanos(1));
         states[2].reached_limit = Some("the replicated log".into());
-        let mut follow_stall = |duration| monitor.follow_stall(&states, &plan, 0, duration, duration);
+        let mut follow_stall = |duration| monitor.follow_stall(&states, &plan, ProtocolTime::ZERO, duration, duration);
         assert!(follow_stall(Duration::ZERO).is_empty() && follow_stall(plan.host_timeout / 2).is_empty());
         let reaction = follow_stall(plan.host_timeout).pop();
         assert!(matches!(reaction, Some(Reaction::Stop(cause)) if cause.ends_with("the replicated log of host 2 ()")));

@@ -8,7 +8,7 @@ use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_supervisor::select_cut_hosts;
-use slotsim_types::{Config, Nanos, NodeId, Slot};
+use slotsim_types::{Config, NodeId, ProtocolTime, Slot};
 
 use super::health::HostHealth;
 use super::monitor::{Monitor, Reaction};
@@ -20,7 +20,7 @@ pub struct WallMonitor {
     stopwatch: Stopwatch,
     healths: Vec<HostHealth>,
     /// An earlier coordinator has recorded the disturbances before this time.
-    min_disturbance_time: Nanos,
+    min_disturbance_time: ProtocolTime,
     /// The hosts whose disturbance is recorded.
     disturbed_hosts: HashSet<usize>,
     /// The nodes whose failure is recorded in `slot`.
@@ -46,7 +46,7 @@ impl Monitor for WallMonitor {
     /// The checks of availability and recovery need to know which nodes are stopped or cut off in each slot.
     fn watch_hosts(&mut self, hosts: &dyn Hosts, states: &[HostState], plan: &Plan) -> Vec<Reaction> {
         let (now, mut reactions) = (self.stopwatch.read_time(), Vec::new());
-        let Some(time @ 0..) = plan.get_time() else { return reactions };
+        let Some(time) = plan.get_time().filter(|&time| time >= ProtocolTime::ZERO) else { return reactions };
         if std::mem::replace(&mut self.slot, self.config.get_slot_at(time)) != self.slot {
             self.recorded_nodes.clear();
         }

@@ -6,7 +6,7 @@
 
 use super::LogEntry;
 use integer_encoding::{VarIntReader, VarIntWriter};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 const HISTORY_BYTES: usize = 1024;
 /// The first bytes of an item are the variant indices of the `LogItem` and of its contents.
@@ -31,7 +31,7 @@ const MAX_HISTORY_COPY_BYTES: usize = MIN_HISTORY_COPY_BYTES + u16::MAX as usize
 /// The state that the writer and each reader of a log derive from the entries so far.
 #[derive(Clone, Debug, Default)]
 pub struct EntryCodec {
-    time: Nanos,
+    time: ProtocolTime,
     templates: Vec<Vec<u8>>,
     history: Vec<u8>,
 }
@@ -41,8 +41,10 @@ impl EntryCodec {
         let item = borsh::to_vec(&entry.item).expect("writing to a Vec cannot fail");
         let is_same_kind = |template: &Vec<u8>| template.get(..KIND_BYTES) == item.get(..KIND_BYTES);
         let template_index = self.templates.iter().position(is_same_kind).unwrap_or(self.templates.len());
-        (output.write_varint(entry.time.wrapping_sub(self.time)).and_then(|_| output.write_varint(template_index)))
-            .expect("writing to a Vec cannot fail");
+        (output
+            .write_varint(entry.time.as_nanos().wrapping_sub(self.time.as_nanos()))
+            .and_then(|_| output.write_varint(template_index)))
+        .expect("writing to a Vec cannot fail");
         self.encode_item(&item, self.get_template(template_index), output);
         self.add_item(entry.time, template_index, &item);
     }
@@ -95,7 +97,7 @@ impl EntryCodec {
 
     /// Decodes the entry at the start of `input`, and advances `input`. Returns `None` if it is malformed.
     pub fn decode_entry(&mut self, input: &mut &[u8]) -> Option<LogEntry> {
-        let time = self.time.wrapping_add(input.read_varint().ok()?);
+        let time = ProtocolTime::from_nanos(self.time.as_nanos().wrapping_add(input.read_varint().ok()?));
         let template_index = input.read_varint().ok()?;
         let template = self.get_template(template_index);
         let mut item = Vec::with_capacity(template.len());
@@ -126,7 +128,7 @@ impl EntryCodec {
         self.templates.get(index).map_or(&[], Vec::as_slice)
     }
 
-    fn add_item(&mut self, time: Nanos, template_index: usize, item: &[u8]) {
+    fn add_item(&mut self, time: ProtocolTime, template_index: usize, item: &[u8]) {
         self.time = time;
         extend_history(&mut self.history, item);
         match self.templates.get_mut(template_index) {

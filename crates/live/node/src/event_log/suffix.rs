@@ -3,7 +3,7 @@
 use super::codec::EntryCodec;
 use super::{EventLogError, EventLogReader, EventLogWriter, FrameDecoder, LogEntry, LogItem, create_empty_frame};
 use slotsim_store::read_range;
-use slotsim_types::{Event, Nanos, Slot, StatementKind};
+use slotsim_types::{Event, ProtocolTime, Slot, StatementKind};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,21 +13,21 @@ const SKIPPED_BATCH_LENGTH: usize = 128;
 
 impl EventLogReader {
     /// Returns a reader at the last segment whose first entry is before `time`, or else at the start of the log.
-    pub fn open_near(path: impl Into<PathBuf>, time: Nanos) -> EventLogReader {
+    pub fn open_near(path: impl Into<PathBuf>, time: ProtocolTime) -> EventLogReader {
         let reader = EventLogReader::new(path);
         // The first read reports the error again.
         reader.find_segment_before(time).ok().flatten().unwrap_or(reader)
     }
 
     /// Skips most entries before `time`. Each read opens the file, so reading them frame by frame costs several times as much.
-    fn skip_batches_before(&mut self, time: Nanos) {
+    fn skip_batches_before(&mut self, time: ProtocolTime) {
         let (mut reader, is_earlier) = (self.clone(), |entry: &LogEntry| entry.time < time);
         while reader.read_entries(SKIPPED_BATCH_LENGTH).is_ok_and(|it| !it.is_empty() && it.iter().all(is_earlier)) {
             self.clone_from(&reader);
         }
     }
 
-    fn find_segment_before(&self, time: Nanos) -> io::Result<Option<EventLogReader>> {
+    fn find_segment_before(&self, time: ProtocolTime) -> io::Result<Option<EventLogReader>> {
         // It verifies the file's header.
         self.clone().read_entries(0).map_err(io::Error::other)?;
         let (file, marker) = (File::open(&self.path)?, create_empty_frame(1));
@@ -60,7 +60,7 @@ pub(crate) struct LogSuffix {
 }
 
 impl LogSuffix {
-    pub fn read_file(path: &Path, time: Nanos) -> Result<LogSuffix, EventLogError> {
+    pub fn read_file(path: &Path, time: ProtocolTime) -> Result<LogSuffix, EventLogError> {
         let mut reader = EventLogReader::open_near(path, time);
         reader.skip_batches_before(time);
         let (mut entries, mut frame_offset) = (Vec::<LogEntry>::new(), reader.offset);
@@ -95,7 +95,7 @@ impl LogSuffix {
 /// or that shows a block to be final which no store of the host has.
 pub fn remove_uncommitted_events(
     path: &Path,
-    time: Nanos,
+    time: ProtocolTime,
     node_tip_slot: Slot,
     host_tip_slot: Slot,
 ) -> Result<(), EventLogError> {
@@ -123,12 +123,16 @@ mod tests {
         let config = Config::new_uniform(4, 1);
         let block = Block::new_genesis(&config, Digest::default());
         let create_event = |slot| Event::Saved(Box::new(Record::derive(&config, Slot(slot as u64), &block, &block)));
-        let entries = Vec::from_iter((1..8).map(|time| LogEntry { time, item: LogItem::Event(create_event(time)) }));
+        let entries =
+            Vec::from_iter((1..8).map(|time| LogEntry {
+                time: ProtocolTime::from_nanos(time),
+                item: LogItem::Event(create_event(time)),
+            }));
         for (durable_time, tip_slot, expected_count) in [(2, 5, 4), (6, 3, 5), (2, 8, 7)] {
             let directory = tempfile::tempdir().unwrap();
             let path = directory.path().join("events");
-            LogSuffix::read_file(&path, 0).unwrap().replace_entries(&entries).unwrap();
-            remove_uncommitted_events(&path, durable_time, Slot(tip_slot), Slot(8)).unwrap();
+            LogSuffix::read_file(&path, ProtocolTime::ZERO).unwrap().replace_entries(&entries).unwrap();
+            remove_uncommitted_events(&path, ProtocolTime::from_nanos(durable_time), Slot(tip_slot), Slot(8)).unwrap();
             assert_eq!(EventLogReader::new(&path).read_entries(usize::MAX).unwrap(), entries[..expected_count]);
         }
     }

@@ -10,7 +10,7 @@ use slotsim_machine::{Engine, EventKind, Machine, Model, PendingEvent, iter_retr
 use slotsim_state::Saveable;
 use slotsim_store::Store;
 use slotsim_switch::{NodeReport, Packet, Route};
-use slotsim_types::{BackgroundResult, Config, Input, Nanos, Slot, StoredState, Timer};
+use slotsim_types::{BackgroundResult, Config, Input, NodeTime, ProtocolTime, Slot, StoredState, Timer};
 use std::sync::Arc;
 
 /// Faults and retrievals are queued this many slots ahead, so that a node with other events needs no grant to load them.
@@ -20,15 +20,15 @@ const LOADED_SLOT_COUNT: u64 = 3;
 pub struct DriverState {
     pub machine: Machine<()>,
     /// The time of the latest event.
-    now: Nanos,
+    now: ProtocolTime,
     /// The horizon of the latest grant.
-    pub horizon: Nanos,
+    pub horizon: ProtocolTime,
     /// The faults and the retrievals of earlier slots are queued.
     pub first_unloaded_slot: Slot,
 }
 
 impl DriverState {
-    pub fn new(config: &Config, machine: Machine<()>, start_time: Nanos) -> DriverState {
+    pub fn new(config: &Config, machine: Machine<()>, start_time: ProtocolTime) -> DriverState {
         DriverState {
             machine,
             now: start_time,
@@ -53,7 +53,7 @@ impl<'a> ModelDriver<'a> {
         process: &'a mut Process,
         connection: &'a mut SwitchConnection,
         (mut store, stored_state): (Store, Option<Box<StoredState>>),
-        start_time: Nanos,
+        start_time: ProtocolTime,
     ) -> Result<ModelDriver<'a>, NodeError> {
         process.record_start(start_time, &mut store).map_err(NodeError::Disk)?;
         let environment = &process.environment;
@@ -96,7 +96,7 @@ impl<'a> ModelDriver<'a> {
     }
 
     /// Handles events up to `horizon`. It returns early rather than keep other nodes waiting for messages that are ready.
-    pub fn run_until(&mut self, horizon: Nanos, packets: &[Packet]) -> Result<(), NodeError> {
+    pub fn run_until(&mut self, horizon: ProtocolTime, packets: &[Packet]) -> Result<(), NodeError> {
         packets.iter().try_for_each(|packet| self.queue_arrival(packet))?;
         self.state.horizon = self.state.horizon.max(horizon);
         self.load_events();
@@ -123,7 +123,8 @@ impl<'a> ModelDriver<'a> {
             wire_size: message.get_wire_size(config) as u32,
             priority: message.get_priority(config),
         };
-        *self.engine.schedule_event(arrival, order, kind) = Input::Message { from, received_at: 0, message };
+        *self.engine.schedule_event(arrival, order, kind) =
+            Input::Message { from, received_at: NodeTime::ZERO, message };
         Ok(())
     }
 
@@ -140,7 +141,7 @@ impl<'a> ModelDriver<'a> {
 
     /// Returns the horizon that the next event needs. The clock stops just before a crash until the agent has killed the
     /// process, so the node handles its crash at that earlier horizon. No other event lies in between. In a replay no process is killed.
-    pub fn get_next_time(&self) -> Nanos {
+    pub fn get_next_time(&self) -> ProtocolTime {
         let calendar = &self.engine.calendar;
         let kill_time = calendar.find_crash_time(self.state.machine.id).filter(|_| !self.engine.process.is_replaying());
         let limit = kill_time.unwrap_or(calendar.get_horizon()) - 1;
@@ -215,7 +216,7 @@ impl<'a> ModelDriver<'a> {
 
     /// Closes the store of a node that [is stopped](ModelDriver::is_stopped).
     pub fn close_store(mut self) -> Result<StoppedNode<'a>, NodeError> {
-        self.engine.log_traffic_before(Nanos::MAX);
+        self.engine.log_traffic_before(ProtocolTime::MAX);
         let (LiveEngine { process, store, connection, .. }, DriverState { machine, now, .. }) =
             (self.engine, self.state);
         process.api.set_paused(true);

@@ -14,8 +14,8 @@ use slotsim_state::Saveable;
 use slotsim_store::Store;
 use slotsim_switch::Route;
 use slotsim_types::{
-    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, Read, ReadResult, Slot, Snapshot, SnapshotWrite,
-    StoredState, Write,
+    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, ProtocolTime, Read, ReadResult, Slot, Snapshot,
+    SnapshotWrite, StoredState, Write,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,16 +28,16 @@ const BOUND_POLL_INTERVAL: Duration = Duration::from_millis(2);
 #[derive(Saveable)]
 pub struct EngineState {
     /// By time, order and sequence number. Only events whose sequence does not matter share a time and an order.
-    events: BTreeMap<(Nanos, u64, u64), PendingEvent>,
+    events: BTreeMap<(ProtocolTime, u64, u64), PendingEvent>,
     event_count: u64,
     /// The latest time of the node. The times of its log never decrease, because readers stop at the first later entry.
-    log_time: Nanos,
+    log_time: ProtocolTime,
     /// The bytes and the messages that were sent in the slot of `log_time`, and that the log lacks.
     sent_counts: (u64, u64),
 }
 
 impl EngineState {
-    pub fn new(start_time: Nanos) -> EngineState {
+    pub fn new(start_time: ProtocolTime) -> EngineState {
         EngineState { events: BTreeMap::new(), event_count: 0, log_time: start_time, sent_counts: (0, 0) }
     }
 }
@@ -52,9 +52,9 @@ pub struct LiveEngine<'a> {
     state: EngineState,
     current_event: PendingEvent,
     current_order: u64,
-    current_time: Nanos,
+    current_time: ProtocolTime,
     /// The node has every fault command up to this time.
-    command_bound: Nanos,
+    command_bound: ProtocolTime,
     outputs: Vec<Output>,
     /// The messages that the switch has not got yet, each as an [`Input::Message`].
     pub outbox: Vec<(Route, Input)>,
@@ -71,7 +71,7 @@ impl<'a> LiveEngine<'a> {
         connection: &'a mut SwitchConnection,
         store: Store,
         state: EngineState,
-        applied_time: Nanos,
+        applied_time: ProtocolTime,
     ) -> LiveEngine<'a> {
         let (config, get_core_count) = (&process.config, || thread::available_parallelism().map_or(1, usize::from));
         let prover_thread_count = select_thread_count(config.is_builder(process.id), config.transport, get_core_count);
@@ -130,28 +130,28 @@ impl<'a> LiveEngine<'a> {
     }
 
     /// Iterates over the events with their times, earliest first.
-    pub fn iter_events(&self) -> impl Iterator<Item = (Nanos, &PendingEvent)> {
+    pub fn iter_events(&self) -> impl Iterator<Item = (ProtocolTime, &PendingEvent)> {
         self.state.events.iter().map(|(key, event)| (key.0, event))
     }
 
     /// Makes the earliest event the current one, and returns its time and its order.
-    pub fn pop_event(&mut self) -> Option<(Nanos, u64)> {
+    pub fn pop_event(&mut self) -> Option<(ProtocolTime, u64)> {
         let ((time, order, _), event) = self.state.events.pop_first()?;
         (self.current_event, self.current_time, self.current_order) = (event, time, order);
         Some((time, order))
     }
 
-    pub fn get_log_time(&self) -> Nanos {
+    pub fn get_log_time(&self) -> ProtocolTime {
         self.state.log_time
     }
 
-    pub fn advance_log_time(&mut self, time: Nanos) {
+    pub fn advance_log_time(&mut self, time: ProtocolTime) {
         self.log_traffic_before(time);
         self.state.log_time = self.state.log_time.max(time);
     }
 
     /// Logs what the node has sent, unless that was in the slot of `time` or later.
-    pub fn log_traffic_before(&mut self, time: Nanos) {
+    pub fn log_traffic_before(&mut self, time: ProtocolTime) {
         let config = &self.process.config;
         if self.state.sent_counts != (0, 0) && config.get_slot_at(time) > config.get_slot_at(self.state.log_time) {
             let (byte_count, message_count) = mem::take(&mut self.state.sent_counts);
@@ -250,11 +250,11 @@ impl Engine for LiveEngine<'_> {
         mem::replace(&mut self.current_event.input, NO_INPUT)
     }
 
-    fn postpone_event(&mut self, time: Nanos) {
+    fn postpone_event(&mut self, time: ProtocolTime) {
         *self.schedule_event(time, self.current_order, self.current_event.kind) = self.take_input();
     }
 
-    fn schedule_event(&mut self, time: Nanos, order: u64, kind: EventKind) -> &mut Input {
+    fn schedule_event(&mut self, time: ProtocolTime, order: u64, kind: EventKind) -> &mut Input {
         self.state.event_count += 1;
         &mut self
             .state
@@ -265,7 +265,7 @@ impl Engine for LiveEngine<'_> {
     }
 
     /// The recipient derives the event's kind from the message.
-    fn schedule_message(&mut self, to: NodeId, arrival: Nanos, order: u64, _kind: EventKind) -> &mut Input {
+    fn schedule_message(&mut self, to: NodeId, arrival: ProtocolTime, order: u64, _kind: EventKind) -> &mut Input {
         &mut self.outbox.push_mut((Route { from: self.process.id, to, arrival, order }, NO_INPUT)).1
     }
 
@@ -277,12 +277,12 @@ impl Engine for LiveEngine<'_> {
         &mut self.calendar
     }
 
-    fn load_fault_actions(&mut self, time: Nanos) {
+    fn load_fault_actions(&mut self, time: ProtocolTime) {
         let events = self.calendar.load_actions(time, |node| node == self.process.id);
         events.into_iter().for_each(|event| self.queue_event(event));
     }
 
-    fn wait_for_fault_commands(&mut self, time: Nanos) -> Result<bool, NodeError> {
+    fn wait_for_fault_commands(&mut self, time: ProtocolTime) -> Result<bool, NodeError> {
         let (time, mut has_changed) = (time.min(self.process.environment.max_command_time), false);
         while time > self.command_bound
             && let Clock::Protocol(table) = &self.process.clock
@@ -323,12 +323,12 @@ impl Engine for LiveEngine<'_> {
         }
     }
 
-    fn record_event(&mut self, _node: NodeId, time: Nanos, event: &Event) {
+    fn record_event(&mut self, _node: NodeId, time: ProtocolTime, event: &Event) {
         self.advance_log_time(time);
         self.process.log_event(time, event.clone());
     }
 
-    fn record_measurement(&mut self, time: Nanos, measurement: Measurement) {
+    fn record_measurement(&mut self, time: ProtocolTime, measurement: Measurement) {
         self.advance_log_time(time);
         // Outside a replay the agent logs a crash, once it has killed the process.
         let is_crash = matches!(measurement, Measurement::NodeDown(node) if self.calendar.get_schedule().find_crash_mode(node, time).is_some());
@@ -337,7 +337,7 @@ impl Engine for LiveEngine<'_> {
         }
     }
 
-    fn record_sent_message(&mut self, _node: NodeId, time: Nanos, wire_size: usize) {
+    fn record_sent_message(&mut self, _node: NodeId, time: ProtocolTime, wire_size: usize) {
         self.advance_log_time(time);
         self.state.sent_counts = (self.state.sent_counts.0 + wire_size as u64, self.state.sent_counts.1 + 1);
         let counters = self.process.api.get_counters();

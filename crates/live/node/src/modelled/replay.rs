@@ -11,11 +11,11 @@ use crate::replayed_log::ReplayedLog;
 use slotsim_machine::{Engine, Machine};
 use slotsim_state::{LoadResult, SavedState, Saver};
 use slotsim_store::{ExternalPaths, Store};
-use slotsim_types::{Nanos, Status};
+use slotsim_types::{ProtocolTime, Status};
 
 impl<'a> ModelDriver<'a> {
     /// Returns the state of a [`crate::NodePart`].
-    pub fn save_state(&mut self, time: Nanos) -> Result<Response<SavedState>, NodeError> {
+    pub fn save_state(&mut self, time: ProtocolTime) -> Result<Response<SavedState>, NodeError> {
         if self.engine.process.is_replaying() || !self.is_at_barrier(time) {
             return Ok(Err(format!("it is not at a barrier at {time} ns")));
         }
@@ -35,7 +35,7 @@ impl<'a> ModelDriver<'a> {
     }
 
     /// Returns whether the node has handled every event before `time`, and no other.
-    fn is_at_barrier(&self, time: Nanos) -> bool {
+    fn is_at_barrier(&self, time: ProtocolTime) -> bool {
         self.state.horizon < time && time <= self.get_next_time()
     }
 
@@ -117,7 +117,7 @@ impl<'a> ModelDriver<'a> {
 fn load_state(
     process: &mut Process,
     saved: &SavedState,
-    time: Nanos,
+    time: ProtocolTime,
 ) -> LoadResult<(SavedFiles, (DriverState, EngineState))> {
     let (environment, config) = (&process.environment, &process.config);
     let inputs = environment.create_load_environment();

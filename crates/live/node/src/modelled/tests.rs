@@ -6,7 +6,7 @@ use crate::clock::Clock;
 use crate::test_support::{create_arguments, create_process, create_view_event, inject_sync_failure};
 use slotsim_clock::ClockTable;
 use slotsim_machine::Storage;
-use slotsim_types::{BlockRef, SafetyState, Slot, Write};
+use slotsim_types::{BlockRef, ProtocolTime, SafetyState, Slot, Write};
 use std::{iter, os::unix::net::UnixStream, sync::Arc, thread};
 
 /// A vote is sent only after the flush of its lock. Validator 1 does not sync its event log.
@@ -16,16 +16,22 @@ fn lock_on_a_later_block_is_flushed_only_after_the_sync_of_a_frozen_view() {
         let directory = tempfile::tempdir().unwrap();
         let clock = Clock::Protocol(Arc::new(ClockTable::create().unwrap()));
         let (mut process, store) = create_process(&create_arguments(directory.path(), id), &clock);
-        process.log_event(0, create_view_event(Slot(3)));
+        process.log_event(ProtocolTime::ZERO, create_view_event(Slot(3)));
         // The thread of the background sync inherits the failure, and the store's flush below does not.
         let start_failing_sync = || {
             inject_sync_failure();
-            process.write_log(0, None).unwrap();
+            process.write_log(ProtocolTime::ZERO, None).unwrap();
         };
         thread::scope(|scope| _ = scope.spawn(start_failing_sync));
 
         let mut connection = SwitchConnection::new(UnixStream::pair().unwrap().0.into(), &process.config);
-        let mut engine = LiveEngine::new(&mut process, &mut connection, store, EngineState::new(0), 0);
+        let mut engine = LiveEngine::new(
+            &mut process,
+            &mut connection,
+            store,
+            EngineState::new(ProtocolTime::ZERO),
+            ProtocolTime::ZERO,
+        );
         let safety = SafetyState { lease_slot: lock_slot, lock: BlockRef { slot: lock_slot, ..BlockRef::default() } };
         let result = engine.sync_writes(&mut (), iter::once(Write::Safety(safety)));
         assert_eq!(result.is_err(), expected_to_wait, "validator {id}, lock in slot {lock_slot}: {result:?}");

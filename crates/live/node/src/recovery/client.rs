@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use slotsim_state::{Saveable, SavedState};
 use slotsim_switch::{Packet, Switch};
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Config, NodeId, ProtocolTime};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -15,7 +15,7 @@ use std::sync::mpsc::Receiver;
 /// Saves `nodes`, which have processes, while the clock is at a barrier at `time`. It fails if a process or the generation ends.
 ///
 /// Equal large values pass a socket once, and share an allocation in the result.
-pub fn save_running_nodes(switch: &Switch, nodes: &[NodeId], time: Nanos) -> Result<BTreeMap<NodeId, NodePart>> {
+pub fn save_running_nodes(switch: &Switch, nodes: &[NodeId], time: ProtocolTime) -> Result<BTreeMap<NodeId, NodePart>> {
     let (mut requested_hashes, mut outlines, mut value_requests) = (HashSet::new(), Vec::new(), Vec::new());
     for request in send_requests(switch, nodes, &Request::SaveState { time }) {
         let outline: StateOutline = request.wait_for_response()?;
@@ -49,7 +49,7 @@ pub fn save_stopped_node(
     switch: &Switch,
     arguments: &NodeArguments,
     config: &Arc<Config>,
-    time: Nanos,
+    time: ProtocolTime,
     has_failed_write: bool,
 ) -> Result<NodePart> {
     let node = NodeId(arguments.id);
@@ -65,7 +65,7 @@ pub fn save_stopped_node(
     Ok(NodePart { state, packets: list_packets(switch, node, time)? })
 }
 
-fn list_packets(switch: &Switch, node: NodeId, time: Nanos) -> Result<Vec<Packet>> {
+fn list_packets(switch: &Switch, node: NodeId, time: ProtocolTime) -> Result<Vec<Packet>> {
     switch.list_packets_in_flight(node, time).with_context(|| format!("the clock is not at a barrier at {time} ns"))
 }
 

@@ -5,7 +5,7 @@ use crate::{EventLogError, LogEntry};
 use slotsim_state::{Environment, LoadResult, Saveable, SavedState};
 use slotsim_store::StoreCheckpoint;
 use slotsim_switch::Packet;
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 use std::path::Path;
 
 /// Any host can load it, without the parts of other nodes.
@@ -41,7 +41,7 @@ pub(crate) struct SavedFiles {
 }
 
 impl SavedFiles {
-    pub fn new(store: StoreCheckpoint, event_log_path: &Path, time: Nanos) -> Result<SavedFiles, EventLogError> {
+    pub fn new(store: StoreCheckpoint, event_log_path: &Path, time: ProtocolTime) -> Result<SavedFiles, EventLogError> {
         let LogSuffix { entries: early_entries, damage, .. } = LogSuffix::read_file(event_log_path, time)?;
         damage.map_or(Ok(SavedFiles { store, early_entries }), Err)
     }

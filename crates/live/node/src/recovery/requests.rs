@@ -4,7 +4,7 @@ use super::part::NodePart;
 use bytes::Bytes;
 use slotsim_state::{Environment, LoadResult, ReuseSharedValues, Saveable, SavedState};
 use slotsim_store::RunGeneration;
-use slotsim_types::{Digest, Nanos};
+use slotsim_types::{Digest, ProtocolTime};
 
 /// A shorter value is sent without asking whether the host has it.
 const MIN_HASHED_VALUE_BYTES: usize = 1024;
@@ -12,9 +12,9 @@ const MIN_HASHED_VALUE_BYTES: usize = 1024;
 #[derive(Saveable)]
 pub struct Replay {
     /// The time of the checkpoint.
-    pub start_time: Nanos,
+    pub start_time: ProtocolTime,
     /// No node has ever reached this time.
-    pub end_time: Nanos,
+    pub end_time: ProtocolTime,
     /// `None` for the checkpoint at genesis.
     pub part: Option<NodePart>,
     /// Whether the node's files may be those of another timeline, so that the replay is not compared with its event log.
@@ -28,7 +28,7 @@ pub struct Replay {
 pub(crate) enum Request {
     /// The response is a [`StateOutline`].
     SaveState {
-        time: Nanos,
+        time: ProtocolTime,
     },
     /// The response is the shared values of the latest saved state that have these indices.
     TakeValues {

@@ -4,7 +4,7 @@ use crate::clock::Clock;
 use crate::sys::Notifier;
 use crate::wall::disk::{Completion, DiskTask};
 use slotsim_store::StoreError;
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender, SyncSender};
 use std::{io, thread};
@@ -13,7 +13,7 @@ use std::{io, thread};
 const MAX_QUEUED_TASK_COUNT: usize = 4096;
 
 /// The result of a task, and when it finished.
-pub type TaskResult = (Result<Completion, StoreError>, Nanos);
+pub type TaskResult = (Result<Completion, StoreError>, ProtocolTime);
 
 pub struct DiskThread {
     name: &'static str,

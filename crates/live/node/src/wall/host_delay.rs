@@ -1,7 +1,7 @@
 //! Measures how much later messages reached the node than they would have on hosts without load.
 
 use slotsim_results::Measurement;
-use slotsim_types::{Announcement, BlockRef, Message, Nanos, Slot};
+use slotsim_types::{Announcement, BlockRef, Message, Nanos, ProtocolTime, Slot};
 use std::{collections::BTreeMap, mem};
 
 /// Blocks whose proofs are tracked at once. Proofs of further blocks are not measured.
@@ -11,7 +11,7 @@ const MAX_BLOCK_COUNT: usize = 64;
 #[derive(Clone, Copy)]
 pub struct Receipt {
     /// The message's timestamp.
-    pub due: Nanos,
+    pub due: ProtocolTime,
     /// The total that hosts added to the message and to those that caused it.
     pub host_delay: Nanos,
 }
@@ -21,15 +21,15 @@ pub struct Receipt {
 pub struct HostDelays {
     /// Several relays send each proof, and only its first arrival affects a view (O1). These are the earliest actual
     /// arrival, and the earliest one without host delay. They may be of different copies.
-    proof_arrivals: BTreeMap<BlockRef, (Nanos, Nanos)>,
+    proof_arrivals: BTreeMap<BlockRef, (ProtocolTime, ProtocolTime)>,
     max_payload_delay: Option<Nanos>,
     max_vote_delay: Option<Nanos>,
-    latest_deadline: Option<Nanos>,
+    latest_deadline: Option<ProtocolTime>,
     has_input_after_deadline: bool,
 }
 
 impl HostDelays {
-    pub fn record_deadline(&mut self, due: Nanos) {
+    pub fn record_deadline(&mut self, due: ProtocolTime) {
         self.latest_deadline = Some(due);
     }
 
@@ -60,7 +60,7 @@ impl HostDelays {
 
     fn record_proof(&mut self, block: BlockRef, Receipt { due, host_delay }: Receipt) {
         if self.proof_arrivals.len() < MAX_BLOCK_COUNT {
-            let (actual, modelled) = self.proof_arrivals.entry(block).or_insert((Nanos::MAX, Nanos::MAX));
+            let (actual, modelled) = self.proof_arrivals.entry(block).or_insert((ProtocolTime::MAX, ProtocolTime::MAX));
             (*actual, *modelled) = (due.min(*actual), due.saturating_sub(host_delay).min(*modelled));
         }
     }
@@ -69,7 +69,7 @@ impl HostDelays {
     pub fn take_measurements(&mut self) -> impl Iterator<Item = Measurement> + use<> {
         let taken = mem::replace(self, HostDelays { latest_deadline: self.latest_deadline, ..HostDelays::default() });
         (taken.proof_arrivals.into_values())
-            .map(|(actual, modelled)| Measurement::ProofHostDelay(actual.saturating_sub(modelled)))
+            .map(|(actual, modelled)| Measurement::ProofHostDelay(actual.signed_duration_since(modelled)))
             .chain(taken.max_payload_delay.map(Measurement::PayloadHostDelay))
             .chain(taken.max_vote_delay.map(Measurement::VoteHostDelay))
             .chain(taken.has_input_after_deadline.then_some(Measurement::InputAfterDeadline))
@@ -89,8 +89,8 @@ mod tests {
     #[test]
     fn compares_first_actual_arrival_of_a_proof_with_first_modelled_one() {
         let mut delays = HostDelays::default();
-        delays.record_proof(BlockRef::default(), Receipt { due: 100, host_delay: 1 });
-        delays.record_proof(BlockRef::default(), Receipt { due: 140, host_delay: 45 });
+        delays.record_proof(BlockRef::default(), Receipt { due: ProtocolTime::from_nanos(100), host_delay: 1 });
+        delays.record_proof(BlockRef::default(), Receipt { due: ProtocolTime::from_nanos(140), host_delay: 45 });
         assert_eq!(delays.take_measurements().collect::<Vec<_>>(), [Measurement::ProofHostDelay(5)]);
         assert_eq!(delays.take_measurements().count(), 0);
     }
@@ -98,12 +98,16 @@ mod tests {
     #[test]
     fn reports_the_longest_payload_delay_and_an_input_after_a_later_deadline() {
         let mut delays = HostDelays::default();
-        delays.record_deadline(900);
+        delays.record_deadline(ProtocolTime::from_nanos(900));
         for (slot, due, host_delay) in [(5, 900, 7), (5, 950, 3), (4, 800, 99)] {
-            delays.record_message(&create_shard(slot), Slot(5), Receipt { due, host_delay });
+            delays.record_message(
+                &create_shard(slot),
+                Slot(5),
+                Receipt { due: ProtocolTime::from_nanos(due), host_delay },
+            );
         }
         assert_eq!(delays.take_measurements().collect::<Vec<_>>(), [Measurement::PayloadHostDelay(7)]);
-        delays.record_message(&create_shard(5), Slot(5), Receipt { due: 899, host_delay: 1 });
+        delays.record_message(&create_shard(5), Slot(5), Receipt { due: ProtocolTime::from_nanos(899), host_delay: 1 });
         assert_eq!(delays.take_measurements().last(), Some(Measurement::InputAfterDeadline));
     }
 }

@@ -2,12 +2,12 @@
 
 use crate::wall::disk::DiskTask;
 use slotsim_backend::FlushTimer;
-use slotsim_types::{BlockRef, Nanos, Slot};
+use slotsim_types::{BlockRef, Nanos, ProtocolTime, Slot};
 use std::collections::VecDeque;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Job {
-    pub modelled_finish: Nanos,
+    pub modelled_finish: ProtocolTime,
     /// The delay that hosts added before the job started.
     pub host_delay: Nanos,
 }

@@ -24,7 +24,7 @@ use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_store::{Recovered, Store};
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Config, MonotonicTime, NodeId, ProtocolTime};
 use std::os::fd::AsFd;
 use std::{io, sync::mpsc, thread::sleep, time::Duration};
 
@@ -38,9 +38,9 @@ pub struct WallLoop {
     control: ControlPipe,
     timer: WakeTimer,
     /// A monotonic time.
-    timer_expiry: Nanos,
+    timer_expiry: MonotonicTime,
     /// When the next datagram counts are due.
-    count_time: Option<Nanos>,
+    count_time: Option<ProtocolTime>,
     received: Vec<Received>,
 }
 
@@ -111,7 +111,7 @@ impl WallLoop {
                 .with_context(|| format!("cannot listen on {}", addresses[node.as_usize()].peer))?,
             control: ControlPipe::open()?,
             timer: WakeTimer::new().context("cannot create a timer")?,
-            timer_expiry: 0,
+            timer_expiry: MonotonicTime::ZERO,
             count_time: None,
             received: Vec::new(),
         })
@@ -133,9 +133,9 @@ impl WallLoop {
     }
 
     /// Sleeps until an item is due or a descriptor is ready, and reads the sockets. Returns whether each descriptor is ready.
-    fn wait_for_work(&mut self, driver: &mut Driver, now: Nanos) -> io::Result<Vec<bool>> {
-        let send_time = self.transport.get_pacing_delay().map_or(Nanos::MAX, |delay| now + delay);
-        let wake_time = driver.queue.get_wake_time().min(send_time).min(self.count_time.unwrap_or(Nanos::MAX));
+    fn wait_for_work(&mut self, driver: &mut Driver, now: ProtocolTime) -> io::Result<Vec<bool>> {
+        let send_time = self.transport.get_pacing_delay().map_or(ProtocolTime::MAX, |delay| now + delay);
+        let wake_time = driver.queue.get_wake_time().min(send_time).min(self.count_time.unwrap_or(ProtocolTime::MAX));
         let should_block = wake_time > now && !self.control.has_buffered_command();
         let expiry = clock::convert_to_monotonic(wake_time);
         if should_block && expiry != self.timer_expiry {
@@ -143,7 +143,8 @@ impl WallLoop {
             self.timer_expiry = expiry;
         }
         // Stream data can wait in the kernel, which timestamps it, for a wake-up that is due soon in any case.
-        let should_watch_streams = !should_block || wake_time.saturating_sub(now) > 2 * driver.process.get_bulk_slack();
+        let should_watch_streams =
+            !should_block || wake_time.signed_duration_since(now) > 2 * driver.process.get_bulk_slack();
         let own_descriptors = [self.timer.as_fd(), driver.process.notifier.as_fd(), self.control.get_descriptor()];
         let mut descriptors =
             Vec::from(own_descriptors.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN)));
@@ -173,7 +174,7 @@ impl WallLoop {
     }
 }
 
-fn log_message_loss(driver: &mut Driver, time: Nanos) {
+fn log_message_loss(driver: &mut Driver, time: ProtocolTime) {
     let (kind, node) = (FailureKind::MessageLoss, Some(driver.process.id));
     let failure = Measurement::UnplannedFailure { kind, node, host: None, wall_time_lost: 0 };
     driver.process.log_measurement(time, failure);
@@ -184,9 +185,10 @@ fn start_disk_tasks(driver: &mut Driver, [flusher, reader, background]: &mut [Di
         // A `slow-disk` fault makes the flush last until its modelled finish.
         let (clock, is_slow) =
             (driver.process.clock.clone(), driver.process.environment.get_flush_delay(driver.now) > 0);
-        let finish = driver.jobs.flushes.back().filter(|_| is_slow).map_or(Nanos::MIN, |job| job.modelled_finish);
+        let finish =
+            driver.jobs.flushes.back().filter(|_| is_slow).map_or(ProtocolTime::MIN, |job| job.modelled_finish);
         flusher.start_task(Box::new(move || {
-            sleep(Duration::from_nanos(finish.saturating_sub(clock.get_time()).max(0) as u64));
+            sleep(Duration::from_nanos(finish.signed_duration_since(clock.get_time()).max(0) as u64));
             task()
         }))?;
     }

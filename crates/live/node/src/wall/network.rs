@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_api::ApiHandle;
 use slotsim_link::{Downlink, DropCause, FairQueue, NetworkConditions, SocketQueues, Topology, Uplink};
 use slotsim_results::Measurement;
-use slotsim_types::{Config, Message, Nanos, NodeId, SECOND, Slot};
+use slotsim_types::{Config, Message, Nanos, NodeId, ProtocolTime, SECOND, Slot};
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 /// Received bytes that may wait for their modelled arrival on the wall clock. Further messages are dropped.
@@ -22,7 +22,7 @@ const MAX_HOLD_TIME: u64 = 3600 * SECOND as u64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
     /// The modelled arrival at the recipient's downlink, as time since genesis.
-    pub arrival: Nanos,
+    pub arrival: ProtocolTime,
     /// The delay that hosts added to this message and to those that caused it.
     pub host_delay: Nanos,
 }
@@ -45,7 +45,7 @@ pub struct Envelope {
 /// A message that the host has received, on its way to the modelled downlink.
 pub struct InFlight {
     pub envelope: Envelope,
-    receipt_time: Nanos,
+    receipt_time: ProtocolTime,
     wire_size: usize,
     held_size: usize,
 }
@@ -54,7 +54,7 @@ pub struct InFlight {
 pub struct Delivery {
     pub from: NodeId,
     pub message: Message,
-    pub time: Nanos,
+    pub time: ProtocolTime,
     /// The part of the message's total delay that hosts added.
     pub host_delay: Nanos,
 }
@@ -104,7 +104,7 @@ impl Network {
         &mut self,
         conditions: &NetworkConditions,
         (to, message): (NodeId, Message),
-        departure: Nanos,
+        departure: ProtocolTime,
         host_delay: Nanos,
     ) {
         let (wire_size, priority) = (message.get_wire_size(&self.config), message.get_priority(&self.config));
@@ -122,12 +122,12 @@ impl Network {
             return self.pop_socket_queues(conditions, departure);
         }
         let arrival = self.uplink.send_message(topology, conditions, departure, to, wire_size, priority);
-        let stamp_origin = if self.topology.is_host_network() { departure } else { 0 };
+        let stamp_origin = if self.topology.is_host_network() { departure.as_nanos() } else { 0 };
         self.finish_upload(to, (message, host_delay), arrival.map(|arrival| arrival - stamp_origin));
     }
 
     /// Adds the messages to the outbox whose last flight is ready by `now`.
-    pub fn pop_socket_queues(&mut self, conditions: &NetworkConditions, now: Nanos) {
+    pub fn pop_socket_queues(&mut self, conditions: &NetworkConditions, now: ProtocolTime) {
         while let Some((to, message, arrival)) =
             self.sockets.pop_message(conditions.select_topology(&self.topology), &mut self.uplink, now)
         {
@@ -136,7 +136,7 @@ impl Network {
     }
 
     /// Returns a further time at which [`Network::pop_socket_queues`] must be called.
-    pub fn take_uplink_turn(&mut self) -> Option<Nanos> {
+    pub fn take_uplink_turn(&mut self) -> Option<ProtocolTime> {
         self.sockets.take_wake_time()
     }
 
@@ -144,7 +144,7 @@ impl Network {
         &mut self,
         to: NodeId,
         (message, host_delay): (Message, Nanos),
-        arrival: Result<Nanos, DropCause>,
+        arrival: Result<ProtocolTime, DropCause>,
     ) {
         if arrival == Err(DropCause::QueueFull) {
             *self.queue_drop_counts.entry(message.get_retrieval_slot()).or_default() += 1;
@@ -156,9 +156,14 @@ impl Network {
     }
 
     /// Counts `held_size` toward [`MAX_HELD_BYTES`] until the message leaves the downlink, or drops the message.
-    pub fn hold_message(&mut self, mut envelope: Envelope, receipt_time: Nanos, held_size: usize) -> Option<InFlight> {
+    pub fn hold_message(
+        &mut self,
+        mut envelope: Envelope,
+        receipt_time: ProtocolTime,
+        held_size: usize,
+    ) -> Option<InFlight> {
         if self.topology.is_host_network() {
-            envelope.stamp.arrival = receipt_time.saturating_add(envelope.stamp.arrival.max(0));
+            envelope.stamp.arrival = receipt_time.saturating_add(envelope.stamp.arrival.as_nanos().max(0));
         }
         let wire_size = envelope.message.get_wire_size(&self.config);
         if self.held_bytes + held_size > MAX_HELD_BYTES || envelope.stamp.arrival.abs_diff(receipt_time) > MAX_HOLD_TIME
@@ -193,12 +198,12 @@ impl Network {
     }
 
     /// Returns the message whose turn on a fair downlink starts at `now`, and when to call this again.
-    pub fn pop_fair_queue(&mut self, now: Nanos) -> Option<(Delivery, Nanos)> {
+    pub fn pop_fair_queue(&mut self, now: ProtocolTime) -> Option<(Delivery, ProtocolTime)> {
         let (modelled_time, in_flight) = self.fair_queue.pop_message(now)?;
         Some((self.deliver_message(modelled_time, in_flight), modelled_time))
     }
 
-    fn deliver_message(&mut self, modelled_time: Nanos, in_flight: InFlight) -> Delivery {
+    fn deliver_message(&mut self, modelled_time: ProtocolTime, in_flight: InFlight) -> Delivery {
         let InFlight { envelope: Envelope { from, stamp, message }, receipt_time, wire_size, held_size } = in_flight;
         self.held_bytes -= held_size;
         let counters = self.api.get_counters();
@@ -209,7 +214,7 @@ impl Network {
             from,
             message,
             time,
-            host_delay: stamp.host_delay.saturating_add(time.saturating_sub(modelled_time)),
+            host_delay: stamp.host_delay.saturating_add(time.signed_duration_since(modelled_time)),
         }
     }
 

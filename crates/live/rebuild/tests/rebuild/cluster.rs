@@ -156,8 +156,10 @@ impl Cluster {
 
     /// Takes a checkpoint, loses host 2, and starts to replay its nodes on host 0.
     pub fn lose_host(&mut self) {
-        let catalogs = [0, 2].map(|host_index| self.rebuilders[host_index].save_catalog(1).unwrap());
-        let checkpoints = LOST_NODES.map(|node| self.stores.remove(&node).unwrap().save_checkpoint(1).unwrap());
+        let catalogs =
+            [0, 2].map(|host_index| self.rebuilders[host_index].save_catalog(ProtocolTime::from_nanos(1)).unwrap());
+        let checkpoints = LOST_NODES
+            .map(|node| self.stores.remove(&node).unwrap().save_checkpoint(ProtocolTime::from_nanos(1)).unwrap());
         LOST_NODES.iter().for_each(|node| self.node_hosts[node.as_usize()] = 0);
         let name = catalogs[1].get_file_length().0;
         let restore_files =

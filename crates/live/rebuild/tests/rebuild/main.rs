@@ -219,7 +219,7 @@ fn retention_keeps_only_the_expired_shards_that_a_lagging_store_needs() {
         }
     }
     let slots = cluster.rebuilders[2]
-        .save_catalog(1)
+        .save_catalog(ProtocolTime::from_nanos(1))
         .unwrap()
         .list_held_slots(&cluster.config, &Bitmap::from_iter(LOST_NODES))
         .unwrap();

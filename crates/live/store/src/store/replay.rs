@@ -19,7 +19,7 @@ use crate::{
     undo::{find_undo_directory, preserve_archive},
 };
 use slotsim_machine::DiskDamage;
-use slotsim_types::{Config, Nanos, NodeId};
+use slotsim_types::{Config, NodeId, ProtocolTime};
 use std::{mem, path::Path, sync::Arc};
 
 pub(super) struct Replay {
@@ -31,12 +31,12 @@ pub(super) struct Replay {
     /// A fault may have emptied the store between the checkpoint and `durable_history`.
     may_reset_count: bool,
     /// The time of the first replayed disk fault.
-    damage_time: Option<Nanos>,
+    damage_time: Option<ProtocolTime>,
 }
 
 impl Store {
     /// Returns what the store holds at `time`, and keeps it rewindable to that until [`crate::discard_undo_data`].
-    pub fn save_checkpoint(&mut self, time: Nanos) -> Result<StoreCheckpoint> {
+    pub fn save_checkpoint(&mut self, time: ProtocolTime) -> Result<StoreCheckpoint> {
         assert!(self.replay.is_none(), "a checkpoint at {time} ns was requested during a replay");
         self.flusher.ensure_writable()?;
         let checkpoint = StoreCheckpoint {
@@ -119,7 +119,7 @@ impl Store {
     }
 
     /// Replays the disk fault at `time`, after [`Store::discard_staged_commits`].
-    pub fn apply_damage(&mut self, time: Nanos, damage: DiskDamage) -> Result<()> {
+    pub fn apply_damage(&mut self, time: ProtocolTime, damage: DiskDamage) -> Result<()> {
         self.get_replay().damage_time.get_or_insert(time);
         let old_slots = (self.state.get_tip_slot(), self.archive.layout.get_snapshot_slot());
         let removal = Removal::apply_to_state(&mut self.state, &mut self.archive, damage, old_slots)?;

@@ -2,6 +2,7 @@
 
 use super::*;
 use slotsim_store::{ArchiveFiles, CHAIN_FILE_SLOTS, CommittedBlock, DamagePlanFile};
+use slotsim_types::ProtocolTime;
 
 const FILE_NAME: &str = "chain-0000000000";
 const BASE_NAME: &str = "chain-0000000000.base";
@@ -69,8 +70,9 @@ fn faults_of_one_store_reach_no_other_and_stay_reversible() {
     for fault in [DiskFault::Empty, DiskFault::Stale { slot_count: 1000 }] {
         let (group, time) = (Group::new(), 5);
         [0, 64].into_iter().for_each(|node| group.write_store(node, 1));
-        let checkpoint = group.open_store(0).save_checkpoint(time).unwrap();
-        let plan_file = DamagePlanFile { path: &group.disk.get_path("plan"), fault_time: time + 1 };
+        let checkpoint = group.open_store(0).save_checkpoint(ProtocolTime::from_nanos(time)).unwrap();
+        let plan_file =
+            DamagePlanFile { path: &group.disk.get_path("plan"), fault_time: ProtocolTime::from_nanos(time + 1) };
         apply_disk_fault(&group.get_directory(0), &group.disk.config, NODE, fault, Some(plan_file), None).unwrap();
         let expected_length = if fault == DiskFault::Empty { 0 } else { group.chain.len() - 1000 };
         assert_eq!([0, 64].map(|node| group.read_chain(node).len()), [expected_length, group.chain.len()]);

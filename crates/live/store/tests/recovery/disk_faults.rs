@@ -2,6 +2,7 @@
 
 use super::*;
 use slotsim_store::DamagePlanFile;
+use slotsim_types::ProtocolTime;
 use std::path::Path;
 
 type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -11,7 +12,7 @@ fn read_files(disk: &Disk) -> Files {
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn apply_planned_fault(disk: &Disk, fault: DiskFault, directory: &Path, fault_time: Nanos) {
+fn apply_planned_fault(disk: &Disk, fault: DiskFault, directory: &Path, fault_time: ProtocolTime) {
     let plan_file = DamagePlanFile { path: &directory.join("plan"), fault_time };
     apply_disk_fault(disk.directory.path(), &disk.config, NODE, fault, Some(plan_file), None).unwrap();
 }
@@ -22,7 +23,7 @@ fn repeated_corruption_loses_each_item_once() {
         let (disk, directory, fault) = (Disk::new(None), tempfile::tempdir().unwrap(), DiskFault::Corrupt { seed });
         disk.write_proven_history(20, 1000);
         let (intact_state, intact_files) = (disk.open_store().1, read_files(&disk));
-        apply_planned_fault(&disk, fault, directory.path(), 1);
+        apply_planned_fault(&disk, fault, directory.path(), ProtocolTime::from_nanos(1));
         let (damaged_files, expected) = (read_files(&disk), disk.open_store().1);
         assert_ne!(expected, intact_state, "seed {seed}");
         // The fault changes the log first and the archive last.
@@ -36,7 +37,7 @@ fn repeated_corruption_loses_each_item_once() {
                 )
                 .unwrap();
             }
-            apply_planned_fault(&disk, fault, directory.path(), 1);
+            apply_planned_fault(&disk, fault, directory.path(), ProtocolTime::from_nanos(1));
             assert_eq!(disk.open_store().1, expected, "seed {seed}, interrupted after {changed_prefixes:?}");
         }
     }
@@ -51,7 +52,7 @@ fn repeated_rollback_loses_no_further_slot_and_a_later_one_does() {
         assert_eq!(get_tip_slot(&disk.open_store().1), Slot(expected));
         assert_eq!(reader.iter_blocks(Slot(0)).count() as u64, expected);
     };
-    apply_planned_fault(&disk, fault, directory.path(), 1);
+    apply_planned_fault(&disk, fault, directory.path(), ProtocolTime::from_nanos(1));
     let stale_files = read_files(&disk);
     let new_log = ["log-0", "log-1"].map(|name| disk.get_path(name)).into_iter().find(|path| path.exists()).unwrap();
     let (mut before_checkpoint, mut after_checkpoint) = (intact_files.clone(), intact_files.clone());
@@ -60,10 +61,10 @@ fn repeated_rollback_loses_no_further_slot_and_a_later_one_does() {
     for files in [intact_files, before_checkpoint, after_checkpoint, stale_files] {
         disk.apply_fault(DiskFault::Empty);
         files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-        apply_planned_fault(&disk, fault, directory.path(), 1);
+        apply_planned_fault(&disk, fault, directory.path(), ProtocolTime::from_nanos(1));
         assert_tip_slot(50);
     }
-    apply_planned_fault(&disk, fault, directory.path(), 2);
+    apply_planned_fault(&disk, fault, directory.path(), ProtocolTime::from_nanos(2));
     assert_tip_slot(40);
 }
 

@@ -5,6 +5,7 @@ use slotsim_machine::DiskDamage;
 use slotsim_store::{
     DamagePlanFile, StoreCheckpoint, StoreError, can_rewind_store, discard_undo_data, save_closed_checkpoint,
 };
+use slotsim_types::{Nanos, ProtocolTime};
 use std::path::Path;
 
 const STEP_COUNT: usize = 70;
@@ -109,7 +110,7 @@ fn apply_operation(disk: &Disk, mut store: Store, operation: &Operation, step: u
         Operation::WriteSnapshot(snapshot) => store.write_snapshot(snapshot.clone()),
         Operation::Crash(damage) if is_replay => {
             store.discard_staged_commits().unwrap();
-            damage.iter().for_each(|&damage| store.apply_damage(time, damage).unwrap());
+            damage.iter().for_each(|&damage| store.apply_damage(ProtocolTime::from_nanos(time), damage).unwrap());
         }
         Operation::Crash(damage) => {
             store.discard_staged_commits().unwrap();
@@ -121,7 +122,10 @@ fn apply_operation(disk: &Disk, mut store: Store, operation: &Operation, step: u
                 Some(DiskDamage::Corrupt { seed }) => DiskFault::Corrupt { seed },
             };
             let plan_directory = tempfile::tempdir().unwrap();
-            let plan_file = DamagePlanFile { path: &plan_directory.path().join("plan"), fault_time: time };
+            let plan_file = DamagePlanFile {
+                path: &plan_directory.path().join("plan"),
+                fault_time: ProtocolTime::from_nanos(time),
+            };
             apply_disk_fault(disk.directory.path(), &disk.config, NODE, fault, Some(plan_file), None).unwrap();
             return disk.open_store().0;
         }
@@ -177,18 +181,20 @@ fn check_replays(retention_slots: Option<u64>, seed: u64) {
         let draw = move |stream, bound| derive_index(seed, stream, &[step as u64], bound);
         if draw("checkpoint", 6) == 0 {
             let time = 2 * step as Nanos;
-            let saved = store.save_checkpoint(time).unwrap();
+            let saved = store.save_checkpoint(ProtocolTime::from_nanos(time)).unwrap();
             if matches!(operations[..step].last(), Some(Operation::Crash(_) | Operation::Repair(_))) {
                 drop(store);
                 let paths = ExternalPaths::default();
                 assert!(
-                    save_closed_checkpoint(directory, &disk.config, NODE, paths, time).unwrap() == saved,
+                    save_closed_checkpoint(directory, &disk.config, NODE, paths, ProtocolTime::from_nanos(time))
+                        .unwrap()
+                        == saved,
                     "seed {seed}"
                 );
                 store = disk.open_store().0;
             }
             if draw("complete", 3) > 0 {
-                discard_undo_data(directory, time).unwrap();
+                discard_undo_data(directory, ProtocolTime::from_nanos(time)).unwrap();
                 (checkpoint, checkpoint_step) = (Some(saved), step);
                 copy.clear();
             }
@@ -265,7 +271,7 @@ fn replay_that_differs_or_ends_early_replaces_nothing() {
         let disk = Disk::new(None);
         let (mut store, chain) = (disk.open_store().0, create_proven_chain(&disk.config, 6, 1000));
         write_slots(&disk, &mut store, &chain[..2]);
-        let checkpoint = store.save_checkpoint(10).unwrap();
+        let checkpoint = store.save_checkpoint(ProtocolTime::from_nanos(10)).unwrap();
         let create_lease = |slot| [Write::Safety(SafetyState { lease_slot: Slot(slot), lock: chain[1].get_ref() })];
         write_durably(&mut store, create_lease(3));
         write_slots(&disk, &mut store, &chain[2..]);
@@ -293,7 +299,7 @@ fn validation_rejects_a_copy_from_before_the_checkpoint_and_accepts_a_lost_log()
     write_slots(&disk, &mut store, &chain[..2]);
     let (directory, old_files) = (disk.directory.path(), read_tree(disk.directory.path()));
     write_slots(&disk, &mut store, &chain[2..]);
-    let checkpoint = store.save_checkpoint(10).unwrap();
+    let checkpoint = store.save_checkpoint(ProtocolTime::from_nanos(10)).unwrap();
     drop(store);
 
     ["log-0", "log-1"].iter().for_each(|name| fs::remove_file(disk.get_path(name)).unwrap());
@@ -311,14 +317,17 @@ fn checkpoint_alone_creates_a_store_without_its_archive() {
     let (mut store, chain) = (disk.open_store().0, create_proven_chain(&disk.config, 6, 1000));
     write_slots(&disk, &mut store, &chain[..3]);
     write_durably(&mut store, create_snapshot_writes(&disk.config, Slot(2)).map(Write::Snapshot));
-    let checkpoint = store.save_checkpoint(10).unwrap();
+    let checkpoint = store.save_checkpoint(ProtocolTime::from_nanos(10)).unwrap();
     fs::remove_dir(new_disk.directory.path()).unwrap();
     assert!(!new_disk.can_rewind(&checkpoint));
 
     let mut new_store = new_disk.open_for_replay(Some(&checkpoint));
     [&mut store, &mut new_store].into_iter().for_each(|store| write_slots(&disk, store, &chain[3..]));
     new_store.finish_replay(None).unwrap();
-    assert_eq!(new_store.save_checkpoint(20).unwrap(), store.save_checkpoint(20).unwrap());
+    assert_eq!(
+        new_store.save_checkpoint(ProtocolTime::from_nanos(20)).unwrap(),
+        store.save_checkpoint(ProtocolTime::from_nanos(20)).unwrap()
+    );
     let has_shard = |block: &Arc<Block>| new_store.get_reader().read_shard(block.get_payload_id()).unwrap().is_some();
     assert_eq!(Vec::from_iter(chain.iter().map(has_shard)), [false, false, true, true, true, false]);
     assert!(new_disk.can_rewind(&checkpoint));
@@ -330,14 +339,21 @@ fn damaged_sealed_store_opens_only_after_a_replay_or_without_its_seal() {
         let disk = Disk::new(Some(8));
         disk.write_proven_history(300, 1000);
         let (directory, (mut store, expected)) = (disk.directory.path(), disk.open_store());
-        let checkpoint = store.save_checkpoint(10).unwrap();
+        let checkpoint = store.save_checkpoint(ProtocolTime::from_nanos(10)).unwrap();
         store.close_sealed().unwrap();
         let is_damaged = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(prefix);
         read_tree(directory).into_keys().filter(is_damaged).for_each(|path| fs::remove_file(path).unwrap());
 
         let errors = [
             Store::open(directory, disk.config.clone(), NODE).err(),
-            save_closed_checkpoint(directory, &disk.config, NODE, ExternalPaths::default(), 20).err(),
+            save_closed_checkpoint(
+                directory,
+                &disk.config,
+                NODE,
+                ExternalPaths::default(),
+                ProtocolTime::from_nanos(20),
+            )
+            .err(),
             apply_disk_fault(directory, &disk.config, NODE, DiskFault::Stale { slot_count: 1 }, None, None).err(),
         ];
         assert!(
@@ -357,12 +373,12 @@ fn retention_deletes_no_shard_of_a_kept_checkpoint() {
     let disk = Disk::new(Some(8));
     let (mut store, chain) = (disk.open_store().0, create_proven_chain(&disk.config, 40, 1000));
     write_slots(&disk, &mut store, &chain[..4]);
-    let checkpoint = store.save_checkpoint(10).unwrap();
+    let checkpoint = store.save_checkpoint(ProtocolTime::from_nanos(10)).unwrap();
     write_slots(&disk, &mut store, &chain[4..]);
     write_durably(&mut store, create_snapshot_writes(&disk.config, Slot(36)).map(Write::Snapshot));
     drop(store);
     for (oldest_time, expected) in [(10, true), (11, false)] {
-        discard_undo_data(disk.directory.path(), oldest_time).unwrap();
+        discard_undo_data(disk.directory.path(), ProtocolTime::from_nanos(oldest_time)).unwrap();
         drop(disk.open_store());
         let result = disk.open_for_replay(Some(&checkpoint)).read(Read::Shard(chain[0].get_payload_id()));
         assert_eq!(matches!(result, Ok(ReadResult::Shard(Some(_)))), expected);

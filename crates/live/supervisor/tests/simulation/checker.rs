@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use slotsim_supervisor::{Address, Generation, GenerationId, InputEntry, Lineage, Log, Settings, Start};
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::machine::{Disk, Knowledge, Process};
 use crate::recovery_checker::{AttemptRecord, RecoveryChecker, Snapshot};
@@ -34,14 +34,14 @@ pub struct Checker {
     pub lease_steps: u64,
     pub lineage: Lineage,
     pub inputs: Vec<InputEntry>,
-    pub bound: Option<Nanos>,
+    pub bound: Option<ProtocolTime>,
     /// The height of the last block, unless a restart has lost it before any client could read its record.
     pub published_count: usize,
     /// The highest of any process.
     pub published_slot: Slot,
-    pub published_time: Option<Nanos>,
+    pub published_time: Option<ProtocolTime>,
     /// The state after each slot.
-    pub states: BTreeMap<Nanos, u64>,
+    pub states: BTreeMap<ProtocolTime, u64>,
     pub recoveries: RecoveryChecker,
     /// The next generation that starts defines the history before it.
     pub is_timeline_unknown: bool,
@@ -76,7 +76,7 @@ impl Checker {
         }
     }
 
-    pub fn check_publication(&mut self, height: usize, time: Nanos) {
+    pub fn check_publication(&mut self, height: usize, time: ProtocolTime) {
         if self.excess.is_none() {
             assert!(height > self.published_count, "published record {height} has changed");
             assert!(self.settings.is_wall_clock || Some(time) > self.published_time, "slot {time} ran twice");
@@ -84,7 +84,7 @@ impl Checker {
         (self.published_count, self.published_time) = (height, Some(time));
     }
 
-    pub fn check_state(&mut self, time: Nanos, state: u64) {
+    pub fn check_state(&mut self, time: ProtocolTime, state: u64) {
         let expected = *self.states.entry(time).or_insert(state);
         assert!(state == expected || self.excess.is_some(), "the row of slot {time} has changed");
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use slotsim_supervisor::{
     Address, Cause, CheckpointId, GenerationId, Input, Inventory, Lineage, Message, Output, Party,
 };
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, ProtocolTime};
 
 use crate::checkpoints::{has_enough_shards, prune_checkpoints, run_background_work, verify_checkpoint};
 use crate::elasticity::report_load;
@@ -131,7 +131,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 (process.generation, process.is_active, process.time) = (Some(generation.clone()), true, restart.time);
                 (process.plan, process.has_replay_failed) = (None, false);
                 let restart_id = CheckpointId { generation: generation.id, time: restart.time };
-                let restart_id = if restart.time > 0 { restart_id } else { CheckpointId::GENESIS };
+                let restart_id = if restart.time > ProtocolTime::ZERO { restart_id } else { CheckpointId::GENESIS };
                 process.knowledge.checkpoint = restart.get_replay().map_or(restart_id, |replay| replay.checkpoint.id);
                 process.knowledge.generation_count = lineage.generations.len();
                 (disk.is_restored, world.cause, started_lineage) = (false, None, Some(lineage));
@@ -263,7 +263,8 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
     let (replay, checkpoint) = (restart.get_replay(), restart.get_replay().map(|replay| replay.checkpoint.id));
     disk.parts.retain(|&(id, _), _| Some(id) == checkpoint || id.generation == generation.id);
     (process.replay, process.node_count) = (replay.cloned().map(Rc::new), nodes.len());
-    (process.time, process.state) = checkpoint.map_or((restart.time, Some(restart.time as u64)), |id| (id.time, None));
+    (process.time, process.state) =
+        checkpoint.map_or((restart.time, Some(restart.time.as_nanos() as u64)), |id| (id.time, None));
     process.running_nodes.retain(|node| nodes.contains(node));
     let part_owners = lineage.list_node_hosts_at(checkpoint.unwrap_or_default());
     for node in nodes {
@@ -278,7 +279,8 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
             continue;
         }
         if let Some(replay) = replay {
-            store.is_incomplete |= restart.time > 0 && (is_lost || replay.outdated_nodes.contains(&node));
+            store.is_incomplete |=
+                restart.time > ProtocolTime::ZERO && (is_lost || replay.outdated_nodes.contains(&node));
             let holders = replay.holders.get(&Party::Host(part_owners[node.as_usize()]));
             assert!(
                 holders.is_none_or(|it| it.contains(&Party::Host(index))),

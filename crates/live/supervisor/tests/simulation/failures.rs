@@ -2,7 +2,7 @@
 
 use slotsim_supervisor::Failure::NodeKilled;
 use slotsim_supervisor::Input;
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, ProtocolTime};
 
 use crate::checker::Excess;
 use crate::driver::run_ticks;
@@ -154,7 +154,7 @@ pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]
         Failure::Standby => world.start_process(coordinator + 2),
         Failure::OtherBuild => world.build += 1,
         Failure::Defect if world.defect.is_none() && !world.settings.is_wall_clock => {
-            let time = world.checker.bound.unwrap_or(0) + 1;
+            let time = world.checker.bound.unwrap_or(ProtocolTime::ZERO) + 1;
             world.defect = world.rng.choice([Defect::ReplayDiffers(first), Defect::NodeCrashes(NodeId(0), time)]);
             kill_node(world, first % host_count);
         }

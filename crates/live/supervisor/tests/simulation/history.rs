@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use slotsim_supervisor::{Cause, Input};
-use slotsim_types::{NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::checker::{Checker, Excess};
 use crate::driver::{run_step, run_ticks};
@@ -231,8 +231,10 @@ fn lose_machines(world: &mut World) -> Option<bool> {
 }
 
 pub fn submit_input(world: &mut World, index: usize) {
-    let (is_transient, min_time) =
-        (world.draw_event(world.transient_probability), world.checker.bound.unwrap_or(0) + world.rng.i64(-3..3));
+    let (is_transient, min_time) = (
+        world.draw_event(world.transient_probability),
+        world.checker.bound.unwrap_or(ProtocolTime::ZERO) + world.rng.i64(-3..3),
+    );
     if let Some(process) = &mut world.machines[index].process {
         process.request_count += 1;
         let request_id = process.request_count;

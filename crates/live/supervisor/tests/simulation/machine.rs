@@ -8,7 +8,7 @@ use slotsim_supervisor::{
     Address, Checkpoint, CheckpointId, CheckpointPlan, Failure, Generation, Input, InputEntry, JoinedHost, Log,
     LogWrite, Output, PartDigest, Party, Replay, StoreReport, StoreVersions, StoredState, Supervisor,
 };
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Store {
@@ -55,7 +55,7 @@ impl Part {
 pub struct Knowledge {
     pub generation_count: usize,
     pub input_count: usize,
-    pub bound: Option<Nanos>,
+    pub bound: Option<ProtocolTime>,
     /// The last complete checkpoint, or the restart that has ended it.
     pub checkpoint: CheckpointId,
     /// On the protocol clock, clients may have read the records up to it.
@@ -81,8 +81,8 @@ pub struct Disk {
     pub stores: BTreeMap<NodeId, Store>,
     pub parts: BTreeMap<(CheckpointId, Party), Part>,
     pub joined_hosts: Vec<JoinedHost>,
-    pub evidence_time: Option<Nanos>,
-    pub saved_time: Option<Nanos>,
+    pub evidence_time: Option<ProtocolTime>,
+    pub saved_time: Option<ProtocolTime>,
     /// What the processes that used this disk have acted on. Only the checker reads it.
     pub knowledge: Knowledge,
     /// The log was replaced, and no generation has started here since. Only the checker reads it.
@@ -125,7 +125,7 @@ pub struct Process {
     pub peers: Vec<usize>,
     pub knowledge: Knowledge,
     /// The next slot of the protocol clock.
-    pub time: Nanos,
+    pub time: ProtocolTime,
     /// A hash of the slots and the inputs before `time`; `None` until a replay has loaded it.
     pub state: Option<u64>,
     /// `None` once it has ended.
@@ -133,7 +133,7 @@ pub struct Process {
     /// A defect has ended the replay of the last generation that has started here.
     pub has_replay_failed: bool,
     /// The slot in which a node of this process has last crashed.
-    pub crash_time: Option<Nanos>,
+    pub crash_time: Option<ProtocolTime>,
     pub plan: Option<CheckpointPlan>,
     /// The state at the time of `plan`.
     pub encoded_state: Option<u64>,
@@ -166,7 +166,7 @@ impl Process {
             sender: None,
             peers: Vec::new(),
             knowledge: Knowledge::default(),
-            time: 0,
+            time: ProtocolTime::ZERO,
             build,
             is_standing_by,
             state: None,

@@ -2,7 +2,7 @@
 //! record, and the Byzantine ones claim to know none. A record thus changes as soon as too many have lost data.
 
 use slotsim_supervisor::{Failure, Input};
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::machine::{Machine, Process};
 use crate::world::{Defect, World};
@@ -15,10 +15,10 @@ pub fn run_slot(world: &mut World) {
         let Some((hosts, time)) = begin_slot(world) else { return };
         let is_replayed = hosts.iter().any(|&host| world.get_process(host).replay.is_some());
         if !is_replayed {
-            sign_record(world, &hosts, time);
+            sign_record(world, &hosts, ProtocolTime::from_nanos(time));
         }
         if !world.settings.is_wall_clock {
-            hosts.iter().for_each(|&host| advance_state(world, host, time));
+            hosts.iter().for_each(|&host| advance_state(world, host, ProtocolTime::from_nanos(time)));
         }
         if !is_replayed {
             return;
@@ -27,11 +27,11 @@ pub fn run_slot(world: &mut World) {
 }
 
 /// Applies the inputs of slot `time`, and encodes the host's part if a checkpoint follows.
-fn advance_state(world: &mut World, host: usize, time: Nanos) {
+fn advance_state(world: &mut World, host: usize, time: ProtocolTime) {
     let process = world.get_process(host);
     let inputs = process.applied_inputs.iter().filter(|input| input.time == time).map(|it| it.process ^ it.request_id);
     let mix = |state: u64, value| fastrand::Rng::with_seed(state ^ value).u64(..);
-    let state = inputs.fold(mix(process.state.unwrap(), time as u64), mix);
+    let state = inputs.fold(mix(process.state.unwrap(), time.as_nanos() as u64), mix);
     process.state = Some(state);
     if let Some(id) = process.plan.as_ref().map(|plan| plan.id).filter(|id| id.time == time + 1) {
         process.encoded_state = Some(state);
@@ -40,7 +40,7 @@ fn advance_state(world: &mut World, host: usize, time: Nanos) {
     world.checker.check_state(time, state);
 }
 
-fn sign_record(world: &mut World, hosts: &[usize], time: Nanos) {
+fn sign_record(world: &mut World, hosts: &[usize], time: ProtocolTime) {
     let validator_count = world.settings.validator_count;
     let mut signers = Vec::new();
     for &host in hosts {
@@ -149,5 +149,5 @@ fn begin_slot(world: &mut World) -> Option<(Vec<usize>, i64)> {
             }
         }
     }
-    Some((hosts, time))
+    Some((hosts, time.as_nanos()))
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use slotsim_supervisor::{
     Checkpoint, CheckpointId, Generation, Lineage, LossCause, Party, Replay, Settings, Start, StoreVersions,
 };
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, ProtocolTime};
 
 use crate::machine::{Disk, Store};
 
@@ -77,7 +77,7 @@ impl RecoveryChecker {
         if let Some(replay) = start.get_replay() {
             self.replayed_losses
                 .extend(start.losses.keys().chain(&replay.outdated_nodes).map(|&node| (node, position)));
-        } else if start.time > 0 {
+        } else if start.time > ProtocolTime::ZERO {
             self.last_restart = Some(position);
         }
         self.latest_stores.retain(|node, _| !start.losses.contains_key(node));
@@ -111,7 +111,7 @@ impl RecoveryChecker {
             self.check_replay(lineage, attempt, start, replay);
         } else {
             is_excessive = self.check_restart(settings, lineage, attempt, start);
-            if start.time > 0 && !settings.is_wall_clock {
+            if start.time > ProtocolTime::ZERO && !settings.is_wall_clock {
                 let mut owners = attempt.checkpoint.iter().flat_map(|it| it.digests.keys());
                 let is_part_lost = owners.any(|it| *it != Party::Coordinator && !attempt.intact_parts.contains(it));
                 let lacks_checkpoint = is_part_lost || self.last_restart > Some(self.get_checkpoint());
@@ -146,7 +146,10 @@ impl RecoveryChecker {
             let mut records = records.filter(|it| lineage.generations.iter().any(|(own, _)| own.id == it.generation));
             let is_outdated = !snapshot.is_running && records.any(|version| *version > store.report.version);
             let is_completed = replay.is_some_and(|replay| replay.outdated_nodes.contains(&node));
-            assert!(!is_outdated || is_completed || start.time == 0, "node {node} starts before a recorded position");
+            assert!(
+                !is_outdated || is_completed || start.time == ProtocolTime::ZERO,
+                "node {node} starts before a recorded position"
+            );
             let is_damaged = store.report.is_damaged && !is_completed;
             assert!(!store.is_foreign && !is_damaged, "node {node} starts from an invalid store");
             match replay {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use slotsim_supervisor::{Cause, Input, LossCause};
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, ProtocolTime};
 
 use crate::driver::{run_step, run_ticks};
 use crate::failures::{create_foreign_disks, replace_store};
@@ -277,8 +277,8 @@ fn committed_bound_survives_a_power_cut_although_a_former_leader_has_a_longer_lo
     world.machines[COORDINATOR].process = None;
     isolate_machines(&mut world, &[0]);
     (0..20).for_each(|_| submit_input(&mut world, 0));
-    world.machines[2].process.as_mut().unwrap().inputs.push_back(Input::RequestBound(100));
-    run_until(&mut world, |world| world.checker.bound == Some(100));
+    world.machines[2].process.as_mut().unwrap().inputs.push_back(Input::RequestBound(ProtocolTime::from_nanos(100)));
+    run_until(&mut world, |world| world.checker.bound == Some(ProtocolTime::from_nanos(100)));
     cut_power(&mut world);
     isolate_machines(&mut world, &[]);
     world.start_process(COORDINATOR);
@@ -404,7 +404,10 @@ fn only_a_generation_of_new_hosts_can_begin_another_history_on_the_wall_clock() 
     restart_machines(&mut world, 0..COORDINATOR);
     assert_running(&mut world);
     let times = world.checker.lineage.list_branch_times(true);
-    assert!(matches!(times[..], [(_, Some(0)), (_, None), (_, time)] if time > published_time), "{times:?}");
+    assert!(
+        matches!(times[..], [(_, Some(ProtocolTime::ZERO)), (_, None), (_, time)] if time > published_time),
+        "{times:?}"
+    );
 }
 
 /// Its acknowledgement could still arrive, and commit it.

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use slotsim_supervisor::{
     Cause, CoordinatorSettings, Input, JoinedHost, Party, ReplaySettings, Settings, Supervisor, TICK_INTERVAL,
 };
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 
 use crate::checker::Checker;
 use crate::machine::{Disk, Machine, Process, Store};
@@ -30,7 +30,7 @@ pub enum Mode {
 pub enum Defect {
     /// On this machine.
     ReplayDiffers(usize),
-    NodeCrashes(NodeId, Nanos),
+    NodeCrashes(NodeId, ProtocolTime),
 }
 
 pub struct World {

@@ -5,8 +5,8 @@ use crate::{BuilderFaults, VanishPoint};
 use crate::{delay::DelayedOutputs, publication::get_published_payload};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Availability, Bitmap, Config, Context, GossipMessage, Input, Message, Nanos, Node, NodeId, Output, PayloadId, Slot,
-    derive_index,
+    Availability, Bitmap, Config, Context, GossipMessage, Input, Message, Node, NodeId, NodeTime, Output, PayloadId,
+    Slot, derive_index,
 };
 use slotsim_values::selection::NodeSet;
 
@@ -18,14 +18,14 @@ const MAX_DIRECT_COPY_COUNT: usize = 32;
 pub struct PayloadRelease {
     recipients: NodeSet,
     /// When the other nodes get the payload; `None` for never.
-    release_at: Option<Nanos>,
+    release_at: Option<NodeTime>,
     /// If set, nothing but the shards of these validators is sent.
     released_holders: Option<Bitmap>,
     /// Known from the first message about the payload.
     payload: Option<PayloadId>,
     are_chunks_sent: bool,
     /// What is sent later is not in `log`, because no validator relied on it.
-    slot_end: Nanos,
+    slot_end: NodeTime,
     pub log: ReleaseLog,
 }
 

@@ -7,7 +7,7 @@ use crate::schedule::FaultSchedule;
 use slotsim_spec::blocks::meets_proof_threshold;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Announcement, BlockRef, Context, Event, Message, Nanos, NodeId, Output, Proof, ProofSystemMask, Slot,
+    Announcement, BlockRef, Context, Event, Message, Nanos, NodeId, NodeTime, Output, Proof, ProofSystemMask, Slot,
 };
 use slotsim_values::selection::NodeSet;
 use std::{collections::BTreeMap, sync::Arc};
@@ -22,14 +22,14 @@ const SLACK_DIVISOR: Nanos = 2000;
 pub struct ProofRelease {
     /// The validators that get the proof directly. Relays would pass it to their whole group.
     recipients: NodeSet,
-    recipients_release_at: Nanos,
+    recipients_release_at: NodeTime,
     /// When the copies that are timed for their recipients are completed.
-    completion_times: BTreeMap<NodeId, Nanos>,
+    completion_times: BTreeMap<NodeId, NodeTime>,
     /// Whether the recipients get all but the last bytes as soon as the proof is computed. Whole copies would arrive
     /// over a longer time than the first recipients need to forward theirs to everybody.
     sends_prefix: bool,
     /// When the honest broadcast goes out; `None` for never.
-    release_at: Option<Nanos>,
+    release_at: Option<NodeTime>,
     forgery: Option<ProofForgery>,
     /// Each with the systems of the valid proof that it replaces.
     false_proofs: Vec<(ProofSystemMask, Arc<Proof>)>,
@@ -87,11 +87,11 @@ impl ProofRelease {
     }
 
     /// Returns the earliest time at which any node is sent the proof.
-    fn get_first_release_time(&self) -> Option<Nanos> {
+    fn get_first_release_time(&self) -> Option<NodeTime> {
         if self.recipients.is_empty() { self.release_at } else { Some(self.recipients_release_at) }
     }
 
-    pub fn is_valid_proof_published(&self, now: Nanos) -> bool {
+    pub fn is_valid_proof_published(&self, now: NodeTime) -> bool {
         self.forgery.is_none() && self.get_first_release_time().is_some_and(|time| time <= now)
     }
 

@@ -117,7 +117,7 @@ impl Twin {
                     Output::Send { message: Message::Repair(_), .. } => {}
                     Output::Send { to, message } => messages.push((to, message)),
                     Output::SetTimer { at, timer } => {
-                        let timer_id = at as u64;
+                        let timer_id = at.as_nanos() as u64;
                         self.timers.entry(timer_id).or_default().push(timer);
                         context.set_timer(at, Timer::Fault(timer_id));
                     }

@@ -27,7 +27,7 @@ impl Fault for LateProposer {
 #[derive(Default, Saveable)]
 struct ProposalDelay {
     /// The slot of the latest block that was held, and when it is sent.
-    held_block: Option<(Slot, Nanos)>,
+    held_block: Option<(Slot, NodeTime)>,
 }
 
 impl Layer for ProposalDelay {

@@ -6,7 +6,7 @@ pub use crate::definition::{Definition, Scope};
 pub use crate::layer::{InnerNode, Layer};
 pub use crate::{fault::Fault, key::Key, node_condition::NodeCondition, resolver::Resolver};
 pub use slotsim_state::Saveable;
-pub use slotsim_types::{Nanos, Slot};
+pub use slotsim_types::{Nanos, NodeTime, Slot};
 pub use slotsim_values::error::{SettingError, SettingResult, check_range};
 pub use slotsim_values::selection::{NodeSet, Recipients};
 pub use slotsim_values::units::{Amount, Duration, Share, SlotTime};

@@ -4,7 +4,7 @@ use super::{FaultSchedule, FaultSettings};
 use crate::{FaultKind, definition::Scope};
 use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use slotsim_values::error::ScenarioError;
 use slotsim_values::tree::{apply_assignment, deserialize_value};
 use std::{ops::Deref, sync::Arc};
@@ -16,7 +16,7 @@ pub struct FaultCommand {
     /// The true time at which the change takes effect. Choose one by which every process has the command. Builder and
     /// validator faults change with the first slot that starts at or after it, and a builder reads the faults of a slot
     /// as early as `bid_cutoff` before that start.
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub change: FaultChange,
 }
 
@@ -74,11 +74,12 @@ impl FaultSchedule {
     /// clock. A clock that has stepped back by `time` counts with its highest reading.
     ///
     /// Stored commands are replayed with this lead, so its value is part of the format of the replicated log.
-    pub fn get_clock_lead(&self, change: &FaultChange, time: Nanos) -> Nanos {
+    pub fn get_clock_lead(&self, change: &FaultChange, time: ProtocolTime) -> Nanos {
         let config = &self.context.config;
         let nodes = self.list_reading_nodes(change.get_kind());
         let max_offset = self.get_clock_offset_bound(config.get_slot_at(time) + 1);
-        let start_times = Vec::from_iter(self.iter_change_times(time.saturating_sub(max_offset).max(0)..time + 1));
+        let start_times =
+            Vec::from_iter(self.iter_change_times(time.saturating_sub(max_offset).max(ProtocolTime::ZERO)..time + 1));
         start_times.into_iter().rev().fold(0, |lead, start_time| {
             let age = (time - self.get_constant_times(start_time).end).max(0);
             if max_offset - age <= lead {

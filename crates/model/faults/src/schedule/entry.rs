@@ -4,7 +4,7 @@ use super::{FaultSettings, timing::FaultTiming};
 use crate::resolver::{FaultContext, Resolver};
 use crate::{FaultKind, definition::Scope, fault::Fault};
 use slotsim_link::{NetworkEffect, NetworkRule};
-use slotsim_types::{Nanos, NodeId, Slot};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 use slotsim_values::error::{SettingError, SettingResult};
 use slotsim_values::selection::{NodeGroup, NodeSet, SelectionScope};
 use std::{ops::Range, sync::Arc};
@@ -49,7 +49,7 @@ impl FaultEntry {
         settings: &FaultSettings,
         context: &FaultContext,
         seed: u64,
-        injected_at: Nanos,
+        injected_at: ProtocolTime,
     ) -> SettingResult<(FaultEntry, Effect)> {
         let mut settings = settings.clone();
         settings.normalize_parameters(|_| None)?;
@@ -93,7 +93,7 @@ impl FaultEntry {
     }
 
     /// Returns the part of `slot` in which the fault applies.
-    pub fn get_active_times(&self, slot: Slot) -> Option<Range<Nanos>> {
+    pub fn get_active_times(&self, slot: Slot) -> Option<Range<ProtocolTime>> {
         match self.scope {
             Scope::Builder | Scope::Validator | Scope::Coalition => self.timing.get_slot_times(slot),
             Scope::Node | Scope::Network => self.timing.get_window_times(slot),

@@ -1,13 +1,13 @@
 //! A cache for queries that an engine makes for every message or input.
 
 use super::FaultSchedule;
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 use std::ops::Range;
 
 /// Keeps the result of one query of a schedule until a fault starts or ends. Replace it when the schedule changes.
 #[derive(Clone, Debug, Default)]
 pub struct IntervalCache<T> {
-    times: Range<Nanos>,
+    times: Range<ProtocolTime>,
     value: T,
 }
 
@@ -17,8 +17,8 @@ impl<T> IntervalCache<T> {
     pub fn get_value(
         &mut self,
         schedule: &FaultSchedule,
-        time: Nanos,
-        query: impl FnOnce(&FaultSchedule, Nanos) -> T,
+        time: ProtocolTime,
+        query: impl FnOnce(&FaultSchedule, ProtocolTime) -> T,
     ) -> &T {
         if !self.times.contains(&time) {
             *self = IntervalCache { times: schedule.get_constant_times(time), value: query(schedule, time) };

@@ -4,7 +4,7 @@ use super::slot_cache::Occurrence;
 use super::{FaultSchedule, SharedFaultSchedule};
 use crate::{DiskMode, FaultKind, definition::Scope, fault::Fault, node_condition::NodeCondition};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -31,7 +31,7 @@ pub enum NodeAction {
 /// A [`NodeAction`] with its node and its true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub struct TimedNodeAction {
-    pub time: Nanos,
+    pub time: ProtocolTime,
     pub node: NodeId,
     pub action: NodeAction,
 }
@@ -46,12 +46,12 @@ pub struct LocalFaults {
 
 impl FaultSchedule {
     /// Returns the most damaging disk mode among the crashes that hold `node` down at `time`.
-    pub fn find_crash_mode(&self, node: NodeId, time: Nanos) -> Option<DiskMode> {
+    pub fn find_crash_mode(&self, node: NodeId, time: ProtocolTime) -> Option<DiskMode> {
         self.get_node_condition(node, time, |kind| kind == FaultKind::Crash).disk_mode
     }
 
     /// Returns whether a `pause` fault covers `node` at `time`, even if the node is down.
-    pub fn has_pause(&self, node: NodeId, time: Nanos) -> bool {
+    pub fn has_pause(&self, node: NodeId, time: ProtocolTime) -> bool {
         self.get_node_condition(node, time, |kind| kind == FaultKind::Pause).pause_count > 0
     }
 }
@@ -69,7 +69,7 @@ struct Boundary<'a> {
 pub struct NodeActionCursor {
     schedule: Arc<FaultSchedule>,
     /// Every action up to this time has been yielded or is in `pending_actions`.
-    time: Nanos,
+    time: ProtocolTime,
     /// The node faults that apply at `time`, in the order of the schedule.
     active_occurrences: Vec<Occurrence>,
     /// Only the nodes that have had a fault, because each live node has a cursor.
@@ -83,20 +83,20 @@ impl NodeActionCursor {
         NodeActionCursor {
             conditions: BTreeMap::new(),
             schedule,
-            time: 0,
+            time: ProtocolTime::ZERO,
             active_occurrences: Vec::new(),
             pending_actions: VecDeque::new(),
         }
     }
 
     /// Returns a time before which no action remains, or `None` after the last slot.
-    pub fn get_next_time(&self) -> Option<Nanos> {
+    pub fn get_next_time(&self) -> Option<ProtocolTime> {
         let pending_time = self.pending_actions.front().map(|action| action.time);
         pending_time.or_else(|| self.schedule.find_next_change_time(self.time))
     }
 
     /// Yields the remaining actions up to and including `time`.
-    pub fn take_actions(&mut self, time: Nanos) -> impl Iterator<Item = TimedNodeAction> {
+    pub fn take_actions(&mut self, time: ProtocolTime) -> impl Iterator<Item = TimedNodeAction> {
         std::iter::from_fn(move || {
             loop {
                 let next_time = self.get_next_time().filter(|next_time| *next_time <= time)?;
@@ -124,7 +124,7 @@ impl NodeActionCursor {
     }
 
     /// Makes `occurrences` the active ones from `time` on, and queues the actions that this takes.
-    fn apply_occurrences(&mut self, time: Nanos, occurrences: Vec<Occurrence>) {
+    fn apply_occurrences(&mut self, time: ProtocolTime, occurrences: Vec<Occurrence>) {
         let mut boundaries = Vec::new();
         let previous = &self.active_occurrences;
         for (changed, others, is_start) in [(previous, &occurrences, false), (&occurrences, previous, true)] {

@@ -5,7 +5,7 @@ use super::slot_cache::{Occurrence, ResolvedSlot, SlotCache};
 use super::{FaultChange, FaultCommand, FaultSettings, LocalFaults};
 use crate::{ActiveFaults, BuilderFaults, FaultContext, FaultKind, definition::Scope, node_condition::NodeCondition};
 use slotsim_link::{NetworkConditions, NetworkEffect, NetworkRule, Topology};
-use slotsim_types::{Bitmap, Config, Nanos, NodeId, Slot, derive_random};
+use slotsim_types::{Bitmap, Config, Nanos, NodeId, ProtocolTime, Slot, derive_random};
 use slotsim_values::error::{ScenarioError, SettingError, SettingResult};
 use slotsim_values::selection::{IndexRanges, NodeLabels};
 use std::collections::{BTreeSet, HashMap};
@@ -54,7 +54,9 @@ impl FaultSchedule {
             let first_slot = fault.slots.as_ref().map_or(1, IndexRanges::get_first);
             let ordinal = ordinals.entry((fault.kind, first_slot)).and_modify(|ordinal| *ordinal += 1).or_insert(0);
             let seed = derive_random(schedule.context.config.seed, fault.kind.into(), &[first_slot, *ordinal]);
-            schedule.add_fault(fault, seed, 0).map_err(|error| error.prefix_key(format!("faults.{index}")))?;
+            schedule
+                .add_fault(fault, seed, ProtocolTime::ZERO)
+                .map_err(|error| error.prefix_key(format!("faults.{index}")))?;
         }
         if let Some((slot, earlier)) = earlier {
             schedule.prepend_schedule(slot, earlier);
@@ -81,7 +83,7 @@ impl FaultSchedule {
         self.byzantine_validators.union_with(&earlier.byzantine_validators);
     }
 
-    fn add_fault(&mut self, settings: &FaultSettings, seed: u64, injected_at: Nanos) -> SettingResult {
+    fn add_fault(&mut self, settings: &FaultSettings, seed: u64, injected_at: ProtocolTime) -> SettingResult {
         let mut context = self.context.clone();
         let injection_slot = context.config.get_slot_at(injected_at);
         if let Some(&(_, cost)) = self.earlier_median_costs.iter().find(|(fork_slot, _)| injection_slot < *fork_slot) {
@@ -284,7 +286,7 @@ impl FaultSchedule {
     }
 
     /// Returns the faults that the process of `node` applies to itself at `time`.
-    pub fn get_local_faults(&self, node: NodeId, time: Nanos) -> LocalFaults {
+    pub fn get_local_faults(&self, node: NodeId, time: ProtocolTime) -> LocalFaults {
         // The nodes of a crash or a pause need not be drawn.
         let NodeCondition { clock_offset, disk_full_count, disk_delay, .. } =
             self.get_node_condition(node, time, |kind| !matches!(kind, FaultKind::Crash | FaultKind::Pause));
@@ -295,7 +297,7 @@ impl FaultSchedule {
     pub(super) fn get_node_condition(
         &self,
         node: NodeId,
-        time: Nanos,
+        time: ProtocolTime,
         is_included: impl Fn(FaultKind) -> bool,
     ) -> NodeCondition {
         let mut condition = NodeCondition::default();
@@ -308,7 +310,7 @@ impl FaultSchedule {
     }
 
     /// Returns the conditions for a message sent at `time`. [`super::IntervalCache`] makes repeated queries cheap.
-    pub fn get_network_conditions(&self, time: Nanos) -> NetworkConditions {
+    pub fn get_network_conditions(&self, time: ProtocolTime) -> NetworkConditions {
         let resolved = self.resolve_slot(self.context.config.get_slot_at(time));
         let forks =
             self.iter_occurrences(&resolved, Scope::Coalition).filter(|(fault, _)| fault.kind == FaultKind::Fork);
@@ -319,7 +321,7 @@ impl FaultSchedule {
         }
     }
 
-    fn limit_topology(&self, time: Nanos) -> Option<Arc<Topology>> {
+    fn limit_topology(&self, time: ProtocolTime) -> Option<Arc<Topology>> {
         let mut topology = None;
         for occurrence in self.list_occurrences(Scope::Node, time) {
             // The nodes of other kinds need not be drawn.
@@ -336,7 +338,7 @@ impl FaultSchedule {
     }
 
     /// Returns the rules that apply at any of `times`, each once.
-    pub fn list_network_rules(&self, times: Range<Nanos>) -> Vec<NetworkRule> {
+    pub fn list_network_rules(&self, times: Range<ProtocolTime>) -> Vec<NetworkRule> {
         let mut occurrences: Vec<Occurrence> =
             self.iter_change_times(times).flat_map(|time| self.list_occurrences(Scope::Network, time)).collect();
         occurrences.sort_by_key(Occurrence::get_key);
@@ -346,27 +348,27 @@ impl FaultSchedule {
     }
 
     /// Yields the start of `times`, and each later one of them at which a fault may start or end.
-    pub fn iter_change_times(&self, times: Range<Nanos>) -> impl Iterator<Item = Nanos> {
+    pub fn iter_change_times(&self, times: Range<ProtocolTime>) -> impl Iterator<Item = ProtocolTime> {
         iter::successors(Some(times.start), |time| self.find_next_change_time(*time))
             .take_while(move |time| *time < times.end)
     }
 
     /// Returns the first time after `time` at which a fault may start or end.
-    pub(super) fn find_next_change_time(&self, time: Nanos) -> Option<Nanos> {
+    pub(super) fn find_next_change_time(&self, time: ProtocolTime) -> Option<ProtocolTime> {
         let is_in_run = self.context.config.get_slot_at(time).0 <= self.context.slot_count;
         is_in_run.then(|| self.get_constant_times(time).end)
     }
 
     /// Returns an interval around `time`, within its slot, in which no fault starts or ends.
-    pub(super) fn get_constant_times(&self, time: Nanos) -> Range<Nanos> {
+    pub(super) fn get_constant_times(&self, time: ProtocolTime) -> Range<ProtocolTime> {
         let change_times = &self.resolve_slot(self.context.config.get_slot_at(time)).change_times;
         let index = change_times.partition_point(|change_time| *change_time <= time);
-        let start = index.checked_sub(1).map_or(Nanos::MIN, |index| change_times[index]);
-        start..change_times.get(index).copied().unwrap_or(Nanos::MAX)
+        let start = index.checked_sub(1).map_or(ProtocolTime::MIN, |index| change_times[index]);
+        start..change_times.get(index).copied().unwrap_or(ProtocolTime::MAX)
     }
 
     /// Returns the occurrences with `scope` that apply at `time`.
-    pub(super) fn list_occurrences(&self, scope: Scope, time: Nanos) -> Vec<Occurrence> {
+    pub(super) fn list_occurrences(&self, scope: Scope, time: ProtocolTime) -> Vec<Occurrence> {
         let resolved = self.resolve_slot(self.context.config.get_slot_at(time));
         let occurrences = self.iter_occurrences(&resolved, scope).map(|(_, occurrence)| occurrence);
         occurrences.filter(|occurrence| occurrence.times.contains(&time)).cloned().collect()

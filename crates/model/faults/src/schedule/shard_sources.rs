@@ -3,7 +3,7 @@
 use super::FaultSchedule;
 use crate::{FaultKind, definition::Scope, kinds::FalseSync};
 use slotsim_link::{NetworkEffect, NetworkRule};
-use slotsim_types::{Bitmap, Nanos, NodeId};
+use slotsim_types::{Bitmap, NodeId, ProtocolTime};
 
 fn drops_every_message(rule: &NetworkRule) -> bool {
     matches!(rule.effect, NetworkEffect::Partition | NetworkEffect::Loss { parts_per_billion: 1_000_000_000.. })
@@ -11,7 +11,7 @@ fn drops_every_message(rule: &NetworkRule) -> bool {
 
 impl FaultSchedule {
     /// Returns the validators that the faults at `time` let send a valid shard to `node` at its request.
-    pub fn list_shard_sources(&self, node: NodeId, time: Nanos) -> Bitmap {
+    pub fn list_shard_sources(&self, node: NodeId, time: ProtocolTime) -> Bitmap {
         let config = &self.context.config;
         let mut stopped_nodes = Bitmap::default();
         for occurrence in self.list_occurrences(Scope::Node, time) {

@@ -3,7 +3,7 @@
 use super::entry::{Effect, FaultEntry};
 use crate::resolver::FaultContext;
 use arc_swap::ArcSwapOption;
-use slotsim_types::{Nanos, Slot};
+use slotsim_types::{ProtocolTime, Slot};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -25,7 +25,7 @@ pub(super) struct ResolvedSlot {
     /// In the order of the schedule.
     pub occurrences: Vec<Occurrence>,
     /// The start and the end of the slot and of each occurrence, sorted and without duplicates.
-    pub change_times: Vec<Nanos>,
+    pub change_times: Vec<ProtocolTime>,
 }
 
 /// The faults that are scheduled in any of `slots`.
@@ -41,7 +41,7 @@ pub(super) struct Occurrence {
     pub fault_index: usize,
     /// See [`FaultEntry::get_draw_index`].
     pub draw_index: u64,
-    pub times: Range<Nanos>,
+    pub times: Range<ProtocolTime>,
     /// Resolved on first use, so that a process draws only the selections that it needs. Consecutive slots share it.
     effect: Arc<OnceLock<Effect>>,
 }

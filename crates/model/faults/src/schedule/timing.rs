@@ -1,7 +1,7 @@
 //! When a fault applies.
 
 use super::FaultSettings;
-use slotsim_types::{Config, Nanos, Slot, derive_index};
+use slotsim_types::{Config, Nanos, ProtocolTime, Slot, derive_index};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
 use slotsim_values::selection::IndexRanges;
 use slotsim_values::units::{Duration, Share, SlotTime};
@@ -22,7 +22,7 @@ pub(super) struct FaultTiming {
     /// Whether each slot is a window of its own, with its own nodes.
     pub is_per_slot: bool,
     /// The times between the fault's injection and its end by a command.
-    pub lifetime: Range<Nanos>,
+    pub lifetime: Range<ProtocolTime>,
     /// The slots between the fork that added the fault and the one that removed it.
     pub configured_slots: Range<u64>,
 }
@@ -34,7 +34,7 @@ impl FaultTiming {
         config: &Config,
         slot_count: u64,
         seed: u64,
-        injected_at: Nanos,
+        injected_at: ProtocolTime,
     ) -> SettingResult<FaultTiming> {
         let current_slot = config.get_slot_at(injected_at).0.max(1);
         if current_slot > slot_count {
@@ -76,13 +76,13 @@ impl FaultTiming {
             offset: resolve_time("offset", settings.offset, 0..slot_duration)?.unwrap_or(0),
             duration: resolve_time("duration", settings.duration, 1..Nanos::MAX)?,
             is_per_slot: settings.has_proposer(),
-            lifetime: injected_at..Nanos::MAX,
+            lifetime: injected_at..ProtocolTime::MAX,
             configured_slots: 0..u64::MAX,
         })
     }
 
     /// Returns the times of `slot` if a builder or validator fault applies in it.
-    pub fn get_slot_times(&self, slot: Slot) -> Option<Range<Nanos>> {
+    pub fn get_slot_times(&self, slot: Slot) -> Option<Range<ProtocolTime>> {
         let applies = self.configured_slots.contains(&slot.0)
             && self.is_scheduled(slot.0)
             && self.lifetime.contains(&self.get_slot_start(slot.0));
@@ -91,19 +91,19 @@ impl FaultTiming {
 
     /// Returns the part of `slot` in which a node or network fault applies. Each run of consecutive slots within a
     /// repetition is one window, from whose start `offset` and `duration` count.
-    pub fn get_window_times(&self, slot: Slot) -> Option<Range<Nanos>> {
+    pub fn get_window_times(&self, slot: Slot) -> Option<Range<ProtocolTime>> {
         // Any earlier start gives the same result: `offset` has passed, and so has `duration`.
         let first_slot =
             self.find_window_start(slot, 2 + self.duration.unwrap_or(0) as u64 / self.slot_duration as u64)?;
         let start = (self.get_slot_start(first_slot) + self.offset).max(self.lifetime.start);
-        let end = self.duration.map_or(Nanos::MAX, |duration| start + duration).min(self.lifetime.end);
+        let end = self.duration.map_or(ProtocolTime::MAX, |duration| start + duration).min(self.lifetime.end);
         Some(start.max(self.get_slot_start(slot.0))..end.min(self.get_slot_start(slot.0 + 1)))
             .filter(|times| !times.is_empty() && self.configured_slots.contains(&slot.0))
     }
 
     /// Returns the number of slots from the start of the window that contains `slot` up to that slot.
     pub fn count_consecutive_slots(&self, slot: Slot) -> u64 {
-        let min_slot = ((self.lifetime.start / self.slot_duration) as u64).max(self.configured_slots.start);
+        let min_slot = ((self.lifetime.start.as_nanos() / self.slot_duration) as u64).max(self.configured_slots.start);
         self.find_window_start(slot, u64::MAX)
             .map_or(0, |first_slot| (slot.0 + 1).saturating_sub(first_slot.max(min_slot)))
     }
@@ -148,11 +148,11 @@ impl FaultTiming {
     }
 
     /// Returns whether the fault has started by `time` and is not over.
-    pub fn is_in_progress(&self, time: Nanos) -> bool {
+    pub fn is_in_progress(&self, time: ProtocolTime) -> bool {
         let scheduled_times = self.get_slot_start(self.slots.get_first())..self.get_slot_start(self.last_slot + 1);
         scheduled_times.contains(&time)
             && self.lifetime.contains(&time)
-            && self.configured_slots.contains(&((time / self.slot_duration) as u64))
+            && self.configured_slots.contains(&((time.as_nanos() / self.slot_duration) as u64))
     }
 
     /// Returns the first range of `slots`, in any repetition, that contains or follows `slot`.
@@ -177,7 +177,7 @@ impl FaultTiming {
         (derive_index(self.seed, "occurrence", &[slot], Share::ONE.0 as usize) as u64) < self.probability.0
     }
 
-    fn get_slot_start(&self, slot: u64) -> Nanos {
-        slot as Nanos * self.slot_duration
+    fn get_slot_start(&self, slot: u64) -> ProtocolTime {
+        ProtocolTime::from_nanos(slot as Nanos * self.slot_duration)
     }
 }

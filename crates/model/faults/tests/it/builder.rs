@@ -1,9 +1,9 @@
 //! Builder faults.
 
 use crate::{Fixture, VALIDATOR_COUNT};
-use slotsim_types::{Event, Input, MILLISECOND, Message, Nanos, NodeId, PayloadPart, Slot, View};
+use slotsim_types::{Event, Input, MILLISECOND, Message, Nanos, NodeId, PayloadPart, ProtocolTime, Slot, View};
 
-const SLOT_3_START: Nanos = 3600 * MILLISECOND;
+const SLOT_3_START: ProtocolTime = ProtocolTime::from_nanos(3600 * MILLISECOND);
 const SLOT_3_BUILDER: NodeId = NodeId(VALIDATOR_COUNT);
 
 /// Returns whether a payload and a proof of slot 3 were reported as published.
@@ -95,7 +95,10 @@ fn withheld_items_are_not_served_on_request() {
             create_request(PayloadPart::Shard),
             Message::ProofRequest(block.get_ref()),
         ] {
-            fixture.cluster.deliver_input(SLOT_3_BUILDER, Input::Message { from: NodeId(0), received_at, message });
+            fixture.cluster.deliver_input(
+                SLOT_3_BUILDER,
+                Input::Message { from: NodeId(0), received_at: received_at.to_node_time(0), message },
+            );
         }
         assert_eq!(fixture.run_slots(5), "PPNPP");
         assert_eq!(get_publications(&fixture), [false, false]);

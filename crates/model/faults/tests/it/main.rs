@@ -8,13 +8,13 @@ use slotsim_backend::{ModelledBackend, RealBackend};
 use slotsim_core::testing::{Cluster, RotatingWorkload};
 use slotsim_core::{Protocol, voting::list_rule_names};
 use slotsim_scenario::{Overrides, Scenario, SharedFaultSchedule};
-use slotsim_types::{Backend, Digest, Event, FrozenView, Message, Nanos, NodeId, Outcome, Slot};
+use slotsim_types::{Backend, Digest, Event, FrozenView, Message, NodeId, Outcome, ProtocolTime, Slot};
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 const VALIDATOR_COUNT: u32 = 10;
 
 struct SentMessage {
-    time: Nanos,
+    time: ProtocolTime,
     from: NodeId,
     to: NodeId,
     message: Message,

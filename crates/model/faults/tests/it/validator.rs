@@ -129,7 +129,10 @@ fn false_sync_serves_every_kind_of_wrong_history() {
     let mut request_history = |server, after_slot| {
         let (received_at, message) =
             (fixture.cluster.now, Message::SyncRequest { after_slot: Slot(after_slot), target });
-        fixture.cluster.deliver_input(NodeId(server), Input::Message { from: NodeId(9), received_at, message });
+        fixture.cluster.deliver_input(
+            NodeId(server),
+            Input::Message { from: NodeId(9), received_at: received_at.to_node_time(0), message },
+        );
         fixture.cluster.run_until(received_at);
         let responses = fixture.select_messages(|sent| match &sent.message {
             Message::SyncResponse(segment) if sent.to == NodeId(9) => Some(segment.clone()),
@@ -218,9 +221,10 @@ fn equivocating_proposer_takes_an_aggregate_that_overlaps_a_direct_copy() {
             signers.clone().map(|signer| fixture.backend.sign_statement(signer, &statement)).collect();
         let signature = fixture.backend.combine_signatures(&signatures).unwrap();
         let message = Message::Aggregate(Aggregate { statement, signers: signers.collect(), signature }.into());
-        fixture
-            .cluster
-            .deliver_input(proposer, Input::Message { from: NodeId(signer_count - 1), received_at, message });
+        fixture.cluster.deliver_input(
+            proposer,
+            Input::Message { from: NodeId(signer_count - 1), received_at: received_at.to_node_time(0), message },
+        );
     }
     assert_eq!(list_certified_blocks(&fixture, slot, StatementKind::Prevote), HashSet::from([statement]));
 }

@@ -4,7 +4,7 @@ use super::Step;
 use crate::{damage::DiskDamage, engine::Engine, machine::ColdState};
 use slotsim_results::Measurement;
 use slotsim_scenario::{DiskMode, NodeAction};
-use slotsim_types::{Input, Nanos};
+use slotsim_types::{Input, ProtocolTime};
 
 impl<E: Engine> Step<'_, E> {
     /// Must follow all work, because later outputs and handlers read the faults at the time that the core has reached.
@@ -18,7 +18,7 @@ impl<E: Engine> Step<'_, E> {
 
     /// Returns whether the node crashes at or before `time`. Nothing that it would do from a crash on happens.
     #[cold]
-    pub(super) fn has_crash_by(&mut self, time: Nanos) -> bool {
+    pub(super) fn has_crash_by(&mut self, time: ProtocolTime) -> bool {
         // A backlog of work may reach past a crash that has not been loaded.
         if time > self.engine.get_calendar().get_horizon() {
             self.engine.load_fault_actions(time);
@@ -89,7 +89,7 @@ impl<E: Engine> Step<'_, E> {
 
     /// Ends the node's process at `time`, if it runs. The writes of its outstanding flushes all survive or are all lost.
     #[cold]
-    pub(super) fn stop_node(&mut self, time: Nanos, completes_flushes: bool) -> Result<(), E::Error> {
+    pub(super) fn stop_node(&mut self, time: ProtocolTime, completes_flushes: bool) -> Result<(), E::Error> {
         let machine = &mut *self.machine;
         if machine.process.take().is_none() {
             return Ok(());
@@ -106,7 +106,7 @@ impl<E: Engine> Step<'_, E> {
     fn resume_node(&mut self) -> Result<(), E::Error> {
         let machine = &mut *self.machine;
         (machine.is_paused, machine.cold.held_message_count, machine.cold.held_bytes) = (false, 0, 0);
-        let node_time = self.now + machine.clock_offset;
+        let node_time = self.now.to_node_time(machine.clock_offset);
         for mut input in std::mem::take(&mut machine.cold.held_inputs) {
             if let Input::Message { received_at, .. } = &mut input {
                 *received_at = node_time;

@@ -5,7 +5,7 @@ use crate::engine::Engine;
 use crate::event::{EventClass, EventKind, fill_input};
 use slotsim_link::DropCause;
 use slotsim_results::Measurement;
-use slotsim_types::{Input, Message, Nanos, NodeId};
+use slotsim_types::{Input, Message, NodeId, NodeTime, ProtocolTime};
 
 impl<E: Engine> Step<'_, E> {
     /// `take_message` moves `message` out of the handler's outputs.
@@ -44,13 +44,13 @@ impl<E: Engine> Step<'_, E> {
                 Err(cause) => return self.record_drop(cause, message),
             }
         };
-        fill_input(input, Input::Message { from, received_at: 0, message: take_message(message) });
+        fill_input(input, Input::Message { from, received_at: NodeTime::ZERO, message: take_message(message) });
     }
 
     /// Under CUBIC and BBR, schedules the arrival of each message whose last flight is ready by `time`, and the uplink's
     /// next turn.
     #[inline(never)]
-    pub(super) fn pop_socket_queues(&mut self, time: Nanos) {
+    pub(super) fn pop_socket_queues(&mut self, time: ProtocolTime) {
         let limited_topology = self.engine.get_calendar().find_limited_topology(time);
         let (config, topology) = (&*self.model.config, limited_topology.as_deref().unwrap_or(&self.model.topology));
         while let Some((to, message, result)) =
@@ -62,7 +62,7 @@ impl<E: Engine> Step<'_, E> {
                     let (wire_size, priority) = (message.get_wire_size(config) as u32, message.get_priority(config));
                     let input =
                         self.engine.schedule_message(to, arrival, order, EventKind::Arrival { wire_size, priority });
-                    fill_input(input, Input::Message { from, received_at: 0, message });
+                    fill_input(input, Input::Message { from, received_at: NodeTime::ZERO, message });
                 }
                 Err(cause) => self.record_drop(cause, &message),
             }

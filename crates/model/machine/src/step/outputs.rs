@@ -57,7 +57,7 @@ impl<E: Engine> Step<'_, E> {
                 }
                 Output::Report(event) => self.engine.record_event(machine.id, time, event),
                 Output::SetTimer { at, timer } => {
-                    let due_time = at.saturating_sub(machine.clock_offset).max(self.now);
+                    let due_time = at.to_protocol_time(machine.clock_offset).max(self.now);
                     self.schedule_completion(due_time, Input::Timer(*timer));
                 }
                 // R4: a failed write stops the node.

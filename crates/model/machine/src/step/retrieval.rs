@@ -5,7 +5,9 @@ use crate::engine::Engine;
 use crate::event::{EventClass, EventKind};
 use crate::retrievals::count_retrievals;
 use slotsim_results::{Measurement, RetrievalResult};
-use slotsim_types::{Config, Input, Nanos, Payload, PayloadId, Read, ReadResult, RetrievalError, Slot, derive_index};
+use slotsim_types::{
+    Config, Input, Payload, PayloadId, ProtocolTime, Read, ReadResult, RetrievalError, Slot, derive_index,
+};
 
 /// A request that has no answer after this many further slots has failed.
 const TIMEOUT_SLOTS: u64 = 8;
@@ -16,7 +18,7 @@ const RECENT_SLOT_COUNT: u64 = 8;
 /// Custody must outlast a retrieval by this many slots, also on nodes that are slightly ahead.
 const RETENTION_MARGIN_SLOTS: u64 = 4;
 
-fn get_expiry(config: &Config, requested_at: Nanos) -> Nanos {
+fn get_expiry(config: &Config, requested_at: ProtocolTime) -> ProtocolTime {
     config.get_slot_start(config.get_slot_at(requested_at) + TIMEOUT_SLOTS + 1) - 1
 }
 
@@ -83,9 +85,9 @@ impl<E: Engine> Step<'_, E> {
     /// Ends the retrievals that `is_selected` accepts, given their payload and their start.
     fn record_retrievals(
         &mut self,
-        time: Nanos,
+        time: ProtocolTime,
         result: RetrievalResult,
-        is_selected: impl Fn(PayloadId, Nanos) -> bool,
+        is_selected: impl Fn(PayloadId, ProtocolTime) -> bool,
     ) {
         let (node, retrievals) = (self.machine.id, &mut self.machine.cold.retrievals);
         for (payload, requested_at) in retrievals.extract_if(.., |&mut (payload, start)| is_selected(payload, start)) {

@@ -1,7 +1,7 @@
 //! Queries of the fault schedule that only the live engine makes.
 
 use slotsim_scenario::{FaultChange, FaultKind, Overrides, Scenario};
-use slotsim_types::{MILLISECOND, Nanos, NodeId, SECOND};
+use slotsim_types::{MILLISECOND, Nanos, NodeId, ProtocolTime, SECOND};
 
 #[test]
 fn sources_exclude_validators_that_are_stopped_cut_off_or_lying() {
@@ -18,7 +18,8 @@ fn sources_exclude_validators_that_are_stopped_cut_off_or_lying() {
         let text = format!("slots = 10\nvalidators.count = 4\nfaults = [{{ {fault}, slots = '2' }}]");
         let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
         let list_sources = |seconds: i64| -> Vec<u32> {
-            let sources = scenario.get_fault_schedule().list_shard_sources(NodeId(0), seconds * SECOND);
+            let sources =
+                scenario.get_fault_schedule().list_shard_sources(NodeId(0), ProtocolTime::from_nanos(seconds * SECOND));
             sources.iter().map(|validator| validator.0).collect()
         };
         assert_eq!([3, 4].map(list_sources), [expected, vec![0, 1, 2, 3]], "{fault}");
@@ -31,7 +32,9 @@ fn command_waits_for_the_fastest_clock_and_for_the_lookahead_of_its_kind() {
     let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
     let get_delay = |(kind, seconds): (_, Nanos)| {
         let (schedule, change) = (scenario.get_fault_schedule(), FaultChange::End(kind));
-        (schedule.get_command_lookahead(&change) + schedule.get_clock_lead(&change, seconds * SECOND)) / MILLISECOND
+        (schedule.get_command_lookahead(&change)
+            + schedule.get_clock_lead(&change, ProtocolTime::from_nanos(seconds * SECOND)))
+            / MILLISECOND
     };
     let commands = [(FaultKind::OmitProof, 1), (FaultKind::OmitProof, 3), (FaultKind::Equivocate, 1)];
     // The default skew adds 2 ms.
@@ -43,7 +46,10 @@ fn clock_lead_has_no_limit_and_outlasts_the_offset() {
     let text = "slots = 99\nfaults = [{ kind = 'clock-offset', builders = '0', slots = '5-9', amount = '60s' }]";
     let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
     let get_lead = |kind, seconds: Nanos| {
-        scenario.get_fault_schedule().get_clock_lead(&FaultChange::End(kind), seconds * SECOND) / SECOND
+        scenario
+            .get_fault_schedule()
+            .get_clock_lead(&FaultChange::End(kind), ProtocolTime::from_nanos(seconds * SECOND))
+            / SECOND
     };
     // The offset applies from 6 s to 12 s.
     let leads = [5, 6, 11, 22, 71, 80].map(|seconds| get_lead(FaultKind::OmitProof, seconds));

@@ -1,7 +1,7 @@
 use crate::*;
 use slotsim_scenario::NodeAction::*;
 use slotsim_scenario::*;
-use slotsim_types::{MILLISECOND, Nanos, NodeId, SECOND, Slot};
+use slotsim_types::{MILLISECOND, Nanos, NodeId, ProtocolTime, SECOND, Slot};
 use std::sync::Arc;
 use strum::VariantArray;
 
@@ -15,23 +15,24 @@ fn parse_faults(faults: &str) -> Arc<FaultSchedule> {
 }
 
 fn list_all_actions(schedule: &Arc<FaultSchedule>) -> Vec<TimedNodeAction> {
-    NodeActionCursor::new(schedule.clone()).take_actions(Nanos::MAX).collect()
+    NodeActionCursor::new(schedule.clone()).take_actions(ProtocolTime::MAX).collect()
 }
 
 /// Returns the actions on `node` with their times in ms.
 fn list_actions(schedule: &Arc<FaultSchedule>, node: u32) -> Vec<(Nanos, NodeAction)> {
     let actions = list_all_actions(schedule).into_iter().filter(|action| action.node == NodeId(node));
-    actions.map(|action| (action.time / MILLISECOND, action.action)).collect()
+    actions.map(|action| (action.time.as_nanos() / MILLISECOND, action.action)).collect()
 }
 
 fn create_add_command(time: Nanos, kind: &str, options: &[&str]) -> FaultCommand {
     let options: Vec<String> = options.iter().map(ToString::to_string).collect();
-    let command = FaultCommand { time, change: FaultChange::parse_add(kind, &options).unwrap() };
+    let command =
+        FaultCommand { time: ProtocolTime::from_nanos(time), change: FaultChange::parse_add(kind, &options).unwrap() };
     serde_json::from_str(&serde_json::to_string(&command).unwrap()).unwrap()
 }
 
 fn create_end_command(time: Nanos, kind: &str) -> FaultCommand {
-    FaultCommand { time, change: FaultChange::parse_end(kind).unwrap() }
+    FaultCommand { time: ProtocolTime::from_nanos(time), change: FaultChange::parse_end(kind).unwrap() }
 }
 
 #[test]
@@ -54,9 +55,14 @@ fn every_kind_takes_effect_in_its_slots_only() {
         for slot in 4..=6 {
             let has_effect = schedule.get_builder_faults(Slot(slot), BUILDER) != BuilderFaults::default()
                 || !schedule.get_node_faults(Slot(slot), NodeId(1)).is_empty()
-                || !schedule.get_network_conditions(slot as Nanos * SECOND).rules.is_empty()
-                || schedule.get_network_conditions(slot as Nanos * SECOND).limited_topology.is_some()
-                || list_all_actions(&schedule).first().is_some_and(|action| action.time == slot as Nanos * SECOND);
+                || !schedule.get_network_conditions(ProtocolTime::from_nanos(slot as Nanos * SECOND)).rules.is_empty()
+                || schedule
+                    .get_network_conditions(ProtocolTime::from_nanos(slot as Nanos * SECOND))
+                    .limited_topology
+                    .is_some()
+                || list_all_actions(&schedule)
+                    .first()
+                    .is_some_and(|action| action.time == ProtocolTime::from_nanos(slot as Nanos * SECOND));
             assert_eq!(has_effect, slot == 5, "{kind} in slot {slot}");
             assert_eq!(
                 schedule.get_slot_label(Slot(slot), None),
@@ -163,7 +169,11 @@ fn repeated_random_partition_moves_and_ends() {
         "{ kind = 'partition', groups = [{ validators = 'random:3' }, { validators = 'random:3' }], slots = '10-11', every = 2, until = 15 }",
     );
     let get_groups = |slot| {
-        schedule.get_network_conditions(slot * SECOND).rules.first().map(|rule| rule.node_groups.clone().unwrap())
+        schedule
+            .get_network_conditions(ProtocolTime::from_nanos(slot * SECOND))
+            .rules
+            .first()
+            .map(|rule| rule.node_groups.clone().unwrap())
     };
     assert_eq!((get_groups(-1), get_groups(9), get_groups(16)), (None, None, None));
     assert_eq!(get_groups(10), get_groups(11));
@@ -210,8 +220,11 @@ fn commands_add_and_end_faults_for_every_clone() {
     );
     let vanishes = [5, 6, 7, 8].map(|slot| schedule.get_builder_faults(Slot(slot), BUILDER).vanish.is_some());
     assert_eq!(vanishes, [false, true, true, false]);
-    let is_partitioned =
-        |time| schedule.get_network_conditions(time * MILLISECOND).is_partitioned(NodeId(0), NodeId(5));
+    let is_partitioned = |time| {
+        schedule
+            .get_network_conditions(ProtocolTime::from_nanos(time * MILLISECOND))
+            .is_partitioned(NodeId(0), NodeId(5))
+    };
     assert_eq!([5499, 5500, 7699, 7700].map(is_partitioned), [false, true, true, false]);
 }
 
@@ -233,7 +246,10 @@ fn invalid_commands_are_rejected_with_their_cause() {
 #[test]
 fn clock_offset_takes_a_negative_share_of_the_slot() {
     let schedule = parse_faults("{ kind = 'clock-offset', validators = 2, slots = 3, amount = '-30%' }");
-    assert_eq!(schedule.get_local_faults(NodeId(2), 3000 * MILLISECOND).clock_offset, -300 * MILLISECOND);
+    assert_eq!(
+        schedule.get_local_faults(NodeId(2), ProtocolTime::from_nanos(3000 * MILLISECOND)).clock_offset,
+        -300 * MILLISECOND
+    );
 }
 
 #[test]
@@ -274,8 +290,10 @@ fn new_fault_that_arrives_too_late_in_its_last_slot_is_refused() {
         ("crash", &["slots=5", "validators=0"], true),
     ] {
         let options: Vec<String> = options.iter().map(|&option| option.into()).collect();
-        let command =
-            FaultCommand { time: 5500 * MILLISECOND, change: FaultChange::parse_add(kind, &options).unwrap() };
+        let command = FaultCommand {
+            time: ProtocolTime::from_nanos(5500 * MILLISECOND),
+            change: FaultChange::parse_add(kind, &options).unwrap(),
+        };
         assert_eq!(schedule.apply_new_command(&command).is_ok(), is_accepted, "{kind} {options:?}");
         schedule.apply_command(&command).unwrap();
     }

@@ -1,7 +1,7 @@
 //! `Scenario::fork_at` and `[[before]]`.
 
 use slotsim_scenario::{FaultChange, FaultCommand, FileCache, NodeActionCursor, Overrides, Scenario, ScenarioError};
-use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, Slot, Workload};
+use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, ProtocolTime, Slot, Workload};
 
 const RULES: &[&str] = &["view-merge", "frozen-only"];
 const SLOT_DURATION: Nanos = 1200 * MILLISECOND;
@@ -37,7 +37,7 @@ fn list_draws(scenario: &Scenario) -> Vec<(String, BidPlan, Nanos)> {
 
 fn list_action_slots(scenario: &Scenario) -> Vec<Nanos> {
     let mut cursor = NodeActionCursor::new(scenario.get_fault_schedule().clone());
-    cursor.take_actions(Nanos::MAX).map(|action| action.time / SLOT_DURATION).collect()
+    cursor.take_actions(ProtocolTime::MAX).map(|action| action.time.as_nanos() / SLOT_DURATION).collect()
 }
 
 #[test]
@@ -83,8 +83,10 @@ fn fork_of_fork_keeps_later_changes() {
 #[test]
 fn injected_fault_keeps_its_draws_in_fork() {
     let original = parse_text(TEXT, &[]).unwrap();
-    let command =
-        FaultCommand { time: 0, change: FaultChange::parse_add("vanish", &["probability=50%".into()]).unwrap() };
+    let command = FaultCommand {
+        time: ProtocolTime::ZERO,
+        change: FaultChange::parse_add("vanish", &["probability=50%".into()]).unwrap(),
+    };
     let [expected, found] = [original.clone(), fork_scenario(&original, 20, &["faults.0.probability=1%"]).unwrap()]
         .map(|scenario| {
             let schedule = scenario.get_fault_schedule().apply_command(&command).unwrap();

@@ -3,7 +3,7 @@
 use crate::*;
 use slotsim_scenario::{DiskMode, FaultSchedule, LocalFaults, remove_workload_tables};
 use slotsim_scenario::{FaultChange, FaultCommand, IntervalCache, NodeAction, NodeActionCursor};
-use slotsim_types::{MILLISECOND, Nanos, NodeId, SECOND, Slot, Workload, derive_index};
+use slotsim_types::{MILLISECOND, Nanos, NodeId, ProtocolTime, SECOND, Slot, Workload, derive_index};
 use std::sync::Arc;
 
 const HEADER: &str = "validators.count = 10\nbuilders.count = 4\ntiming.slot = '1s'\n";
@@ -20,9 +20,16 @@ fn longest_run_with_repeating_faults_resolves_only_the_queried_slots() {
     let scenario = parse_scenario(&format!("slots = 10_000_000\nfaults = [{crashes} {partition}]"));
     let schedule = scenario.get_fault_schedule();
     let first_slot_end = 2400 * MILLISECOND - 1;
-    assert_eq!(NodeActionCursor::new(schedule.clone()).take_actions(first_slot_end).count(), 1000);
-    let get_groups =
-        |slot: Nanos| schedule.get_network_conditions(slot * 1200 * MILLISECOND).rules[0].node_groups.clone().unwrap();
+    assert_eq!(
+        NodeActionCursor::new(schedule.clone()).take_actions(ProtocolTime::from_nanos(first_slot_end)).count(),
+        1000
+    );
+    let get_groups = |slot: Nanos| {
+        schedule.get_network_conditions(ProtocolTime::from_nanos(slot * 1200 * MILLISECOND)).rules[0]
+            .node_groups
+            .clone()
+            .unwrap()
+    };
     assert_eq!(get_groups(9_999_997), get_groups(10_000_000));
     assert_ne!(get_groups(9_999_996), get_groups(9_999_997));
     assert_eq!(get_groups(10_000_000).iter().filter(|group| **group == 0).count(), 333);
@@ -62,7 +69,9 @@ fn windows_follow_their_definition_in_any_query_order() {
         let (schedule, mut cache) = (parse_faults(SLOT_COUNT as u64, &faults), IntervalCache::<LocalFaults>::default());
         let random_samples = (0..500).map(|index| &expected[derive_index(seed, "time", &[index], expected.len())]);
         for &(time, is_active) in expected.iter().chain(random_samples) {
-            let faults = cache.get_value(&schedule, time, |schedule, time| schedule.get_local_faults(NodeId(0), time));
+            let faults = cache.get_value(&schedule, ProtocolTime::from_nanos(time), |schedule, time| {
+                schedule.get_local_faults(NodeId(0), time)
+            });
             assert_eq!(faults.disk_delay > 0, is_active, "seed {seed}, time {time}");
         }
     }
@@ -74,9 +83,9 @@ fn each_of_thousands_of_faults_applies_in_its_own_slot() {
         |index: u64| format!("{{ kind = 'pause', validators = {}, slots = {} }},", index % 10, 3 * index);
     let schedule = parse_faults(9000, &(1..=3000).map(format_fault).collect::<String>());
     let mut cursor = NodeActionCursor::new(schedule);
-    let pauses = cursor.take_actions(Nanos::MAX).filter(|timed| timed.action == NodeAction::Pause);
+    let pauses = cursor.take_actions(ProtocolTime::MAX).filter(|timed| timed.action == NodeAction::Pause);
     let expected = (1..=3000).map(|index| (3 * index * SECOND, index as u32 % 10));
-    assert!(pauses.map(|timed| (timed.time, timed.node.0)).eq(expected));
+    assert!(pauses.map(|timed| (timed.time.as_nanos(), timed.node.0)).eq(expected));
 }
 
 #[test]
@@ -119,7 +128,7 @@ fn validators_parse_everything_but_the_workload_tables() {
 fn random_group_never_takes_a_node_that_a_later_group_lists() {
     let groups = "[{ validators = 'random:5' }, { validators = '0-1', builders = '50%' }]";
     let schedule = parse_faults(100, &format!("{{ kind = 'partition', groups = {groups}, slots = 1, every = 1 }}"));
-    let rules = schedule.list_network_rules(0..200 * SECOND);
+    let rules = schedule.list_network_rules(ProtocolTime::ZERO..ProtocolTime::from_nanos(200 * SECOND));
     assert_eq!(rules.len(), 100);
     for groups in rules.into_iter().map(|rule| rule.node_groups.unwrap()) {
         assert_eq!((&groups[..2], groups.iter().filter(|group| **group == 0).count()), (&[1, 1][..], 5));
@@ -130,12 +139,17 @@ fn random_group_never_takes_a_node_that_a_later_group_lists() {
 fn cursor_yields_the_actions_of_commands_that_it_learns_late() {
     let schedule = parse_faults(100, "{ kind = 'pause', validators = 1, slots = '2-20' }");
     let mut cursor = NodeActionCursor::new(schedule.clone());
-    assert_eq!(cursor.take_actions(9 * SECOND).count(), 1);
+    assert_eq!(cursor.take_actions(ProtocolTime::from_nanos(9 * SECOND)).count(), 1);
     let options = ["validators=0", "duration=1s", "disk=empty"].map(String::from);
-    let addition = FaultCommand { time: 4 * SECOND, change: FaultChange::parse_add("crash", &options).unwrap() };
-    let ending = FaultCommand { time: 6 * SECOND, change: FaultChange::parse_end("pause").unwrap() };
+    let addition = FaultCommand {
+        time: ProtocolTime::from_nanos(4 * SECOND),
+        change: FaultChange::parse_add("crash", &options).unwrap(),
+    };
+    let ending =
+        FaultCommand { time: ProtocolTime::from_nanos(6 * SECOND), change: FaultChange::parse_end("pause").unwrap() };
     cursor.replace_schedule(Arc::new(schedule.apply_command(&addition).unwrap().apply_command(&ending).unwrap()));
-    let actions: Vec<_> = cursor.take_actions(9 * SECOND).map(|timed| (timed.node.0, timed.action)).collect();
+    let actions: Vec<_> =
+        cursor.take_actions(ProtocolTime::from_nanos(9 * SECOND)).map(|timed| (timed.node.0, timed.action)).collect();
     assert_eq!(actions, [(0, NodeAction::Crash), (0, NodeAction::Restart(DiskMode::Empty)), (1, NodeAction::Resume)]);
-    assert_eq!(cursor.take_actions(Nanos::MAX).count(), 0);
+    assert_eq!(cursor.take_actions(ProtocolTime::MAX).count(), 0);
 }

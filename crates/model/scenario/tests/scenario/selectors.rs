@@ -4,7 +4,7 @@ use crate::{create_config, parse_scenario, try_parse_scenario};
 use slotsim_scenario::kinds::Equivocate;
 use slotsim_scenario::{NodeAction, NodeActionCursor, NodeSelection};
 use slotsim_spec::ProposerRules;
-use slotsim_types::{MILLISECOND, NodeId, Slot};
+use slotsim_types::{MILLISECOND, NodeId, ProtocolTime, Slot};
 
 /// Ten validators, of which 4 and 7 have the fast uplink.
 fn format_scenario(extra_override: &str, fault: &str) -> String {
@@ -83,7 +83,8 @@ fn regions_and_classes_select_their_nodes_after_the_earlier_overrides() {
     let fault = "{ kind = 'partition', groups = [{ validators = 'region:australia' }, { validators = '7-8' }] }";
     let scenario = parse_scenario(&format!("{}\ntrace.validators = 'region:australia'", format_scenario(moves, fault)));
     assert!(scenario.get_trace_filter().unwrap().nodes.iter().eq([4, 7].map(NodeId)));
-    let rules = scenario.get_fault_schedule().get_network_conditions(1200 * MILLISECOND).rules;
+    let rules =
+        scenario.get_fault_schedule().get_network_conditions(ProtocolTime::from_nanos(1200 * MILLISECOND)).rules;
     assert_eq!(rules[0].node_groups.as_ref().unwrap()[..10], [2, 2, 2, 2, 0, 2, 2, 1, 1, 2]);
     assert_eq!(parse_scenario(&scenario.to_toml()).get_settings(), scenario.get_settings());
 }
@@ -196,7 +197,7 @@ fn new_command_in_a_run_of_an_earlier_format_refuses_a_share_without_a_node() {
     let schedule = scenario.get_fault_schedule();
     for (kind, key) in [("crash", "validators"), ("partition", "groups.0.validators")] {
         let [empty_command, command] = ["10%", "15%"].map(|share| slotsim_scenario::FaultCommand {
-            time: 0,
+            time: ProtocolTime::ZERO,
             change: slotsim_scenario::FaultChange::parse_add(kind, &[format!("{key}={share}")]).unwrap(),
         });
         let message = schedule.apply_new_command(&empty_command).unwrap_err().to_string();
@@ -215,7 +216,7 @@ fn share_without_a_recipient_is_refused_unless_it_is_stored() {
             let file_error = slotsim_scenario::Scenario::load("quickstart", &overrides, &crate::VOTING_RULES).err();
             let stored_scenario = parse_scenario(&format!("format_version = 4\nvalidators.count = 7\n{faults}"));
             let change = slotsim_scenario::FaultChange::parse_add(kind, &[format!("recipients={share}")]).unwrap();
-            let command = slotsim_scenario::FaultCommand { time: 0, change };
+            let command = slotsim_scenario::FaultCommand { time: ProtocolTime::ZERO, change };
             stored_scenario.get_fault_schedule().apply_command(&command).expect("a stored command is replayed");
             for error in [file_error, stored_scenario.get_fault_schedule().apply_new_command(&command).err()] {
                 assert_eq!(error.is_some(), is_refused, "{kind}, {share}: {error:?}");

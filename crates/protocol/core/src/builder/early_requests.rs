@@ -6,7 +6,7 @@
 use crate::follower::Follower;
 use crate::proofs;
 use slotsim_spec::recovery::estimate_transfer_slots;
-use slotsim_types::{Availability, Config, Context, Nanos, PayloadId, Slot, Timer};
+use slotsim_types::{Availability, Config, Context, Nanos, NodeTime, PayloadId, Slot, Timer};
 
 /// Sets the timer early enough for a request to reach the validators by the deadline of the slot of `payload`. Under
 /// `sampling` it sets an earlier one too, if a validator needs long to send every builder its shard.
@@ -27,7 +27,7 @@ pub fn schedule_early_requests(context: &mut Context, payload: &PayloadId) {
     }
 }
 
-fn get_request_time(config: &Config, slot: Slot) -> Nanos {
+fn get_request_time(config: &Config, slot: Slot) -> NodeTime {
     config.get_observation_deadline(slot) - config.get_delay_bound() / 3
 }
 

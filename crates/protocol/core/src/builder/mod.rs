@@ -17,7 +17,7 @@ use crate::follower::Follower;
 use crate::validator::head_certificate;
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
-    Announcement, Context, Event, Expiry, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, ReadPurpose,
+    Announcement, Context, Event, Expiry, Input, Message, Node, NodeId, NodeTime, Payload, PayloadId, ReadPurpose,
     ReadResult, RepairMessage, SavedNode, Snapshot, Status, Timer,
 };
 use std::sync::Arc;
@@ -49,7 +49,7 @@ impl Builder {
         }
     }
 
-    fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: Nanos, message: Message) {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: NodeTime, message: Message) {
         let follower = &mut self.follower;
         match message {
             Message::Gossip(message) => {

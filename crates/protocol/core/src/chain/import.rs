@@ -3,7 +3,7 @@
 use super::{Chain, ChainChange, Entry, Orphan};
 use slotsim_spec::{ProposerRules, blocks, signing};
 use slotsim_types::{
-    Aggregate, Bid, Block, ChainSegment, Context, Event, Nanos, NodeId, Proof, Slot, Statement, StatementKind,
+    Aggregate, Bid, Block, ChainSegment, Context, Event, NodeId, NodeTime, Proof, Slot, Statement, StatementKind,
     VerificationHint,
 };
 use std::sync::Arc;
@@ -15,7 +15,7 @@ const MAX_EARLY_PROOFS: usize = 16;
 
 impl Chain {
     /// Imports a block that a peer announced, or keeps it until its parent has been fetched.
-    pub fn import_block(&mut self, context: &mut Context, from: NodeId, block: Arc<Block>, received_at: Nanos) {
+    pub fn import_block(&mut self, context: &mut Context, from: NodeId, block: Arc<Block>, received_at: NodeTime) {
         if self.tree.find_entry(&block.get_parent()).is_some() {
             self.import_child(context, block, received_at);
         } else if block.slot.0.abs_diff(context.get_slot().0) <= 1
@@ -41,7 +41,7 @@ impl Chain {
         orphans.count() < MAX_BLOCKS_PER_PROPOSER
     }
 
-    fn import_child(&mut self, context: &mut Context, block: Arc<Block>, received_at: Nanos) {
+    fn import_child(&mut self, context: &mut Context, block: Arc<Block>, received_at: NodeTime) {
         let reference = block.get_ref();
         let block_limit = if self.synchronizer.has_certificate(&reference) {
             usize::MAX
@@ -75,7 +75,7 @@ impl Chain {
         &mut self,
         context: &mut Context,
         block: Arc<Block>,
-        received_at: Nanos,
+        received_at: NodeTime,
         block_limit: usize,
     ) -> bool {
         let Some(parent) = self.tree.find_entry(&block.get_parent()) else { return false };
@@ -158,7 +158,12 @@ impl Chain {
 
     /// R3: imports history by verifying the last block's certificate and the hash links back from it. Returns whether
     /// the whole segment is now part of the tree or below its tip.
-    pub(super) fn import_segment(&mut self, context: &mut Context, segment: &ChainSegment, received_at: Nanos) -> bool {
+    pub(super) fn import_segment(
+        &mut self,
+        context: &mut Context,
+        segment: &ChainSegment,
+        received_at: NodeTime,
+    ) -> bool {
         let Some(last) = segment.blocks.last().map(|block| block.get_ref()) else { return false };
         let certificate = &segment.prevote_certificate;
         if certificate.statement != Statement::new_prevote(last)
@@ -189,7 +194,7 @@ impl Chain {
     }
 
     /// Keeps the first valid proof of a block, or buffers a proof that precedes its block (O1).
-    pub fn import_proof(&mut self, context: &mut Context, proof: Arc<Proof>, received_at: Nanos) {
+    pub fn import_proof(&mut self, context: &mut Context, proof: Arc<Proof>, received_at: NodeTime) {
         let block = proof.claim.block;
         match self.tree.find_entry_mut(&block) {
             Some(entry) if entry.proof.is_some() => {}

@@ -3,13 +3,13 @@
 use super::LateVote;
 use crate::round::Round;
 use slotsim_state::Saveable;
-use slotsim_types::{Context, Expiry, Message, Nanos, Statement};
+use slotsim_types::{Context, Expiry, Message, NodeTime, Statement};
 
 #[derive(Saveable)]
 struct SentVote {
     vote: LateVote,
     message: Message,
-    sent_at: Nanos,
+    sent_at: NodeTime,
 }
 
 #[derive(Default, Saveable)]

@@ -17,7 +17,7 @@ use slotsim_spec::{recovery, signing};
 use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Announcement, Attestation, Block, BlockRef, ChainSegment, Config, Context, Event, Expiry, FrozenView,
-    Message, Nanos, NodeId, Output, PayloadId, Proof, ProofSystemMask, Record, Slot, Statement, StatementKind, View,
+    Message, NodeId, NodeTime, Output, PayloadId, Proof, ProofSystemMask, Record, Slot, Statement, StatementKind, View,
     WorkingSet, Write,
 };
 use std::{collections::VecDeque, sync::Arc};
@@ -72,7 +72,7 @@ pub enum ChainChange {
 struct Orphan {
     block: Arc<Block>,
     signer: NodeId,
-    received_at: Nanos,
+    received_at: NodeTime,
 }
 
 #[derive(Saveable)]
@@ -98,7 +98,7 @@ pub struct Chain {
     flush_actions: VecDeque<(FlushAction, bool)>,
     orphans: Vec<Orphan>,
     /// Proofs that precede their block, with their arrival times.
-    early_proofs: Vec<(Arc<Proof>, Nanos)>,
+    early_proofs: Vec<(Arc<Proof>, NodeTime)>,
     /// The latest blocks that lacked a proof at this validator's observation deadline, and have received none since.
     /// Each has the systems whose proofs have arrived.
     pub unproven_blocks: VecDeque<(Arc<Block>, ProofSystemMask)>,
@@ -136,7 +136,7 @@ impl Chain {
         }
         for block in &stored.blocks {
             if self.tree.find_entry(&block.get_parent()).is_some() && self.tree.find_entry(&block.get_ref()).is_none() {
-                self.tree.insert_entry(Entry { is_block_written: true, ..Entry::new(block.clone(), Nanos::MAX) });
+                self.tree.insert_entry(Entry { is_block_written: true, ..Entry::new(block.clone(), NodeTime::MAX) });
             }
         }
         for certificate in &stored.certificates {
@@ -149,7 +149,7 @@ impl Chain {
             if let Some(entry) = self.tree.find_entry_mut(&proof.claim.block)
                 && recovery::restore_view(has_shard(entry.block.get_payload_id())) == View::Timely
             {
-                (entry.view, entry.proof) = (View::Timely, Some((proof.clone(), Nanos::MAX)));
+                (entry.view, entry.proof) = (View::Timely, Some((proof.clone(), NodeTime::MAX)));
             }
         }
     }
@@ -169,7 +169,7 @@ impl Chain {
     /// O5: returns whether the tip is the block of `slot`, and the node has its proof and a payload that met its deadline.
     pub fn is_slot_complete(&self, config: &Config, slot: Slot) -> bool {
         let arrivals = self.tree.get_tip().get_arrivals();
-        arrivals.slot == slot && arrivals.is_complete_at(Nanos::MAX) && !arrivals.misses_payload_deadline(config)
+        arrivals.slot == slot && arrivals.is_complete_at(NodeTime::MAX) && !arrivals.misses_payload_deadline(config)
     }
 
     /// V8: returns the tip's vote certificate in a long stall of the votes, in which other nodes may have missed it.

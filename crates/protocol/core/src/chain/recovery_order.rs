@@ -2,24 +2,24 @@
 
 use slotsim_spec::recovery::get_recovery_delay_slots;
 use slotsim_state::Saveable;
-use slotsim_types::{Context, Message, Nanos, NodeId, Slot};
+use slotsim_types::{Context, Message, Nanos, NodeId, NodeTime, Slot};
 use std::collections::BTreeMap;
 
 const HEARTBEAT_TIMEOUT_SLOTS: Nanos = 2;
 
 #[derive(Saveable)]
 struct Recovery {
-    started_at: Nanos,
-    heartbeat_sent_at: Nanos,
+    started_at: NodeTime,
+    heartbeat_sent_at: NodeTime,
 }
 
 /// What the heartbeats of a builder with a lower index have shown.
 #[derive(Saveable)]
 struct Predecessor {
-    heartbeat_received_at: Nanos,
+    heartbeat_received_at: NodeTime,
     state_slot: Slot,
     /// When `state_slot` last changed.
-    progressed_at: Nanos,
+    progressed_at: NodeTime,
 }
 
 #[derive(Default, Saveable)]
@@ -31,7 +31,7 @@ pub struct RecoveryOrder {
     predecessors: BTreeMap<NodeId, Predecessor>,
 }
 
-fn is_heartbeat_recent(context: &Context, time: Nanos) -> bool {
+fn is_heartbeat_recent(context: &Context, time: NodeTime) -> bool {
     !context.has_timed_out(time, HEARTBEAT_TIMEOUT_SLOTS * context.config.timing.slot_duration)
 }
 

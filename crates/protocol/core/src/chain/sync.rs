@@ -3,8 +3,8 @@
 use super::{Chain, read_ahead::ReadAhead, recovery_order::RecoveryOrder, serve, sync_window::SyncWindow};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, BlockRef, ChainSegment, Context, Expiry, Message, Nanos, NodeId, Slot, Statement, StatementKind, Timer,
-    derive_index,
+    Aggregate, BlockRef, ChainSegment, Context, Expiry, Message, Nanos, NodeId, NodeTime, Slot, Statement,
+    StatementKind, Timer, derive_index,
 };
 use std::sync::Arc;
 
@@ -141,7 +141,7 @@ impl Chain {
         context: &mut Context,
         from: NodeId,
         segment: &ChainSegment,
-        received_at: Nanos,
+        received_at: NodeTime,
     ) {
         self.synchronizer.window.handle_response(context, from);
         let Some(target) = self.synchronizer.targets.first() else { return };

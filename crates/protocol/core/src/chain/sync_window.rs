@@ -3,7 +3,7 @@
 
 use super::serve::{MAX_SEGMENT_BLOCKS, estimate_block_bytes};
 use slotsim_state::Saveable;
-use slotsim_types::{Context, Nanos, NodeId};
+use slotsim_types::{Context, NodeId, NodeTime};
 
 const MAX_OUTSTANDING_BLOCKS: u64 = 3 * MAX_SEGMENT_BLOCKS as u64;
 
@@ -11,9 +11,9 @@ const MAX_OUTSTANDING_BLOCKS: u64 = 3 * MAX_SEGMENT_BLOCKS as u64;
 struct Request {
     peer: NodeId,
     block_count: u64,
-    sent_at: Nanos,
+    sent_at: NodeTime,
     /// The time of the request, or of the latest response behind which its own can be queued.
-    last_active_at: Nanos,
+    last_active_at: NodeTime,
 }
 
 #[derive(Default, Saveable)]

@@ -4,7 +4,7 @@ use super::forwarding::Forwarding;
 use slotsim_spec::{blocks, stalls, views::Arrivals};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, Block, BlockRef, Config, Context, Nanos, NodeId, PayloadId, Proof, ProofSystemMask, Slot, View, Write,
+    Aggregate, Block, BlockRef, Config, Context, NodeId, NodeTime, PayloadId, Proof, ProofSystemMask, Slot, View, Write,
 };
 use std::sync::Arc;
 
@@ -12,19 +12,19 @@ use std::sync::Arc;
 pub struct Entry {
     pub reference: BlockRef,
     pub block: Arc<Block>,
-    pub received_at: Nanos,
+    pub received_at: NodeTime,
     /// The validator that signed the block; `None` for a block from the node's own disk.
     pub proposer: Option<NodeId>,
     /// The block's verified prevote certificate.
     pub certificate: Option<Arc<Aggregate>>,
     /// The first valid, complete proof and its arrival time.
-    pub proof: Option<(Arc<Proof>, Nanos)>,
+    pub proof: Option<(Arc<Proof>, NodeTime)>,
     /// Until then, the valid proofs of too few systems, and the latest of their arrival times.
-    pub partial_proof: Option<(Arc<Proof>, Nanos)>,
+    pub partial_proof: Option<(Arc<Proof>, NodeTime)>,
     pub has_invalid_proof: bool,
     pub forwarding: Forwarding,
     /// When the node had the whole payload or, in sampling mode, its shard and samples.
-    pub payload_received_at: Option<Nanos>,
+    pub payload_received_at: Option<NodeTime>,
     /// A validator's frozen view (O1).
     pub view: View,
     pub is_block_written: bool,
@@ -32,7 +32,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn new(block: Arc<Block>, received_at: Nanos) -> Entry {
+    pub fn new(block: Arc<Block>, received_at: NodeTime) -> Entry {
         Entry {
             reference: block.get_ref(),
             block,
@@ -65,7 +65,7 @@ impl Entry {
     }
 
     /// Adds a valid `proof`. Returns the arrival time if that completes the block's proof.
-    pub fn add_proof(&mut self, config: &Config, mut proof: Arc<Proof>, mut received_at: Nanos) -> Option<Nanos> {
+    pub fn add_proof(&mut self, config: &Config, mut proof: Arc<Proof>, mut received_at: NodeTime) -> Option<NodeTime> {
         if !blocks::meets_proof_threshold(config, proof.count_systems())
             && let Some((held, held_at)) = &self.partial_proof
         {
@@ -101,7 +101,7 @@ impl BlockTree {
             certificate: Some(certificate),
             is_block_written: true,
             is_certificate_written: true,
-            ..Entry::new(tip, Nanos::MAX)
+            ..Entry::new(tip, NodeTime::MAX)
         };
         let mut entries = Vec::with_capacity(slotsim_types::INITIAL_BUFFER_CAPACITY);
         entries.push(entry);
@@ -190,7 +190,7 @@ impl BlockTree {
         self.entries.insert(self.get_slot_range(entry.reference.slot).end, entry);
     }
 
-    pub fn mark_payload_received(&mut self, payload: &PayloadId, received_at: Nanos) {
+    pub fn mark_payload_received(&mut self, payload: &PayloadId, received_at: NodeTime) {
         for entry in self.get_slot_entries_mut(payload.slot) {
             if entry.block.get_payload_id() == *payload {
                 entry.payload_received_at.get_or_insert(received_at);

@@ -2,7 +2,9 @@
 
 use slotsim_spec::draws;
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Context, Fragment, Message, Nanos, NodeId, Payload, PayloadId, PayloadPart, derive_index};
+use slotsim_types::{
+    Bitmap, Context, Fragment, Message, Nanos, NodeId, NodeTime, Payload, PayloadId, PayloadPart, derive_index,
+};
 
 /// With a third of the validators down, none of this many answers once in 729 payloads.
 const REBUILDER_COUNT: usize = 6;
@@ -22,7 +24,7 @@ pub struct Download {
     /// Nodes that are likely to hold the payload, asked before the rebuilders.
     sources: Vec<NodeId>,
     /// The nodes that were asked, each with the time of its request until it acknowledges.
-    requests: Vec<(NodeId, Option<Nanos>)>,
+    requests: Vec<(NodeId, Option<NodeTime>)>,
     /// The node that acknowledged, or else the one that was asked last.
     latest_source: Option<NodeId>,
     is_acknowledged: bool,
@@ -89,7 +91,7 @@ impl Download {
 
     /// Waits for `source` and returns its round-trip time, if it was asked, has not acknowledged before, and the download
     /// waits for no other source's data.
-    pub fn acknowledge_source(&mut self, now: Nanos, source: NodeId) -> Option<Nanos> {
+    pub fn acknowledge_source(&mut self, now: NodeTime, source: NodeId) -> Option<Nanos> {
         let (_, sent_at) = self.requests.iter_mut().find(|(node, sent_at)| *node == source && sent_at.is_some())?;
         let sent_at = sent_at.take().filter(|_| !self.is_acknowledged)?;
         (self.latest_source, self.is_acknowledged) = (Some(source), true);

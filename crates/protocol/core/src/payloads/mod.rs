@@ -17,8 +17,8 @@ use slotsim_gossip::PayloadGossip;
 use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Context, EncodedPayload, Expiry, Fragment, GossipMessage, Message, Nanos, NodeId, Output, Payload,
-    PayloadId, PayloadPart, RetrievalError, ShardPart, Slot, Timer,
+    Bitmap, Context, EncodedPayload, Expiry, Fragment, GossipMessage, Message, Nanos, NodeId, NodeTime, Output,
+    Payload, PayloadId, PayloadPart, RetrievalError, ShardPart, Slot, Timer,
 };
 use snapshot_rebuild::SnapshotRebuild;
 use std::{collections::VecDeque, sync::Arc};
@@ -101,7 +101,7 @@ pub struct Payloads {
     /// request would only lengthen the backlog of their connection.
     slow_sources: [Bitmap; 2],
     /// When the ages of clients' requests last increased.
-    aged_at: Option<Nanos>,
+    aged_at: Option<NodeTime>,
 }
 
 impl Payloads {

@@ -2,7 +2,7 @@
 
 use super::scheduler::{RequestPolicy, ShardScheduler};
 use slotsim_state::Saveable;
-use slotsim_types::{Context, Message, Nanos, PayloadId};
+use slotsim_types::{Context, Message, Nanos, NodeTime, PayloadId};
 
 /// How often each validator is asked before a rebuild fails that no client waits for.
 const MAX_ATTEMPT_COUNT: u32 = 3;
@@ -77,7 +77,7 @@ pub struct Rebuilds {
     /// The scheduler's time. Unlike the node's clock, it never steps back.
     elapsed_time: Nanos,
     /// The node's clock at `elapsed_time`.
-    clock_reading: Nanos,
+    clock_reading: NodeTime,
     /// The id of the only timer that counts, and the `elapsed_time` at which it fires.
     timer: Option<(u64, Nanos)>,
 }

@@ -8,7 +8,7 @@ use slotsim_spec::ProposerRules;
 use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, Availability, Bitmap, BlockRef, Context, Fragment, Message, Nanos, NodeId, Output, PayloadId,
+    Aggregate, Availability, Bitmap, BlockRef, Context, Fragment, Message, NodeId, NodeTime, Output, PayloadId,
     PayloadPart, Read, ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,
 };
 use smallvec::SmallVec;
@@ -21,7 +21,7 @@ const SHARD_SOURCE_COUNT: usize = 2;
 #[derive(Saveable)]
 struct HeldShard {
     shard: Fragment,
-    received_at: Nanos,
+    received_at: NodeTime,
 }
 
 #[derive(Default, Saveable)]
@@ -49,7 +49,7 @@ impl Custody {
 
     pub fn restore(&mut self, stored: StoredState) {
         let shards = stored.working_set.shards.into_iter();
-        self.shards = shards.map(|shard| HeldShard { shard, received_at: Nanos::MAX }).collect();
+        self.shards = shards.map(|shard| HeldShard { shard, received_at: NodeTime::MAX }).collect();
         stored.missing_shards.into_iter().for_each(|payload| self.repair.add_missing_shard(payload));
     }
 
@@ -78,7 +78,7 @@ impl Custody {
         self.unflushed_payloads.clear();
     }
 
-    pub fn get_arrival_time(&self, payload: &PayloadId) -> Option<Nanos> {
+    pub fn get_arrival_time(&self, payload: &PayloadId) -> Option<NodeTime> {
         self.find_shard(payload).map(|held| held.received_at)
     }
 
@@ -99,7 +99,7 @@ impl Custody {
         follower: &Follower,
         from: NodeId,
         shard: Fragment,
-        received_at: Nanos,
+        received_at: NodeTime,
     ) {
         let payload = shard.payload;
         let is_known = follower.chain.tree.find_payload_entry(&payload).is_some();

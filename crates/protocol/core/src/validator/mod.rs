@@ -20,8 +20,8 @@ use crate::uploads::UploadQueue;
 use crate::{Protocol, proofs, shard_relay};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
-    Announcement, Context, Expiry, Input, Message, Nanos, Node, NodeId, Payload, PayloadId, PrefetchStage, ReadPurpose,
-    ReadResult, RepairMessage, SavedNode, Slot, Status, Timer, prefetch_value,
+    Announcement, Context, Expiry, Input, Message, Node, NodeId, NodeTime, Payload, PayloadId, PrefetchStage,
+    ReadPurpose, ReadResult, RepairMessage, SavedNode, Slot, Status, Timer, prefetch_value,
 };
 use std::sync::Arc;
 
@@ -53,7 +53,7 @@ impl Validator {
         }
     }
 
-    fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: Nanos, message: Message) {
+    fn handle_message(&mut self, context: &mut Context, from: NodeId, received_at: NodeTime, message: Message) {
         let follower = &mut self.follower;
         match message {
             Message::Gossip(message) => {
@@ -136,7 +136,7 @@ impl Validator {
         &mut self,
         context: &mut Context,
         from: NodeId,
-        received_at: Nanos,
+        received_at: NodeTime,
         announcement: Announcement,
     ) {
         if let Some(round) = Round::from_announcement(&announcement) {

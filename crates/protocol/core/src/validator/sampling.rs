@@ -4,7 +4,7 @@ use super::custody::Custody;
 use crate::chain::BlockTree;
 use slotsim_spec::draws::draw_custodians;
 use slotsim_state::Saveable;
-use slotsim_types::{Availability, Block, Context, Fragment, Message, Nanos, NodeId, PayloadId, Slot, Timer};
+use slotsim_types::{Availability, Block, Context, Fragment, Message, Nanos, NodeId, NodeTime, PayloadId, Slot, Timer};
 
 #[derive(Saveable)]
 struct Sampling {
@@ -13,12 +13,12 @@ struct Sampling {
     /// The custodians whose shards have not arrived, which may include this validator.
     outstanding: Vec<NodeId>,
     /// `None` until a shard shows that the builder has published. No sample is requested from it before that.
-    latest_arrival: Option<Nanos>,
+    latest_arrival: Option<NodeTime>,
     /// P6: the first timer asks the builder for this validator's own shard, before the validators that sample it do.
     is_waiting_for_relay: bool,
     /// The builder is asked this long after `requested_at`. It doubles with each attempt.
     timeout: Nanos,
-    requested_at: Nanos,
+    requested_at: NodeTime,
 }
 
 impl Sampling {
@@ -49,7 +49,7 @@ impl Sampling {
 
     /// Returns when to ask the builder. Arrivals do not postpone that, because a slow relay or custodian could then make
     /// the answer late (`journal/decisions/shard-relays.md`).
-    fn get_due_time(&self, context: &Context) -> Nanos {
+    fn get_due_time(&self, context: &Context) -> NodeTime {
         match self.latest_arrival {
             Some(_) => self.requested_at + self.timeout,
             None => context.now + context.config.timing.relay_timeout,
@@ -93,7 +93,7 @@ impl Sampler {
         }
     }
 
-    pub fn add_sample(&mut self, context: &mut Context, shard: &Fragment, received_at: Nanos) {
+    pub fn add_sample(&mut self, context: &mut Context, shard: &Fragment, received_at: NodeTime) {
         if let Some(sampling) = self.samplings.iter_mut().find(|sampling| sampling.payload == shard.payload)
             && let Some(index) = sampling.outstanding.iter().position(|custodian| custodian.0 == shard.index)
             && context.verify_shard(shard)
@@ -108,7 +108,7 @@ impl Sampler {
     pub fn handle_timer(&mut self, context: &mut Context, slot: Slot) {
         let is_incomplete =
             |sampling: &&mut Sampling| sampling.payload.slot == slot && !sampling.outstanding.is_empty();
-        let mut next_time = Nanos::MAX;
+        let mut next_time = NodeTime::MAX;
         for sampling in self.samplings.iter_mut().filter(is_incomplete) {
             if std::mem::take(&mut sampling.is_waiting_for_relay) {
                 sampling.request_from_builder(context, context.node);

@@ -180,7 +180,8 @@ fn clock_that_steps_back_allows_no_vote_below_a_prevote() {
     assert_eq!(vote.slot, Slot(4));
     cluster.hosts[node.as_usize()].clock_offset = received_at - cluster.now;
     let message = Message::Announcement(Announcement::PrevoteCertificate(certificate, None));
-    cluster.deliver_input(node, Input::Message { from: validators[0], received_at, message });
+    cluster
+        .deliver_input(node, Input::Message { from: validators[0], received_at: received_at.to_node_time(0), message });
     cluster.run_until(cluster.now + 10 * MILLISECOND);
     assert!(!list_statements(&cluster, node).contains(&vote));
 }
@@ -274,7 +275,7 @@ fn discarded_sibling_with_the_same_payload_removes_no_shard() {
     let sibling = Arc::new(Block { bid: Bid { header, signature: bid_signature }, signature });
     for node in validators {
         let message = Message::Announcement(Announcement::Block(sibling.clone()));
-        cluster.deliver_input(node, Input::Message { from: proposer, received_at: cluster.now, message });
+        cluster.deliver_message(node, proposer, message);
     }
     cluster.run_until_slot(8);
     assert_eq!(assert_agreement(&cluster, &list_nodes(&cluster), 5), "PPPPP");
@@ -300,6 +301,6 @@ fn orphan_with_an_unknown_builder_causes_no_message_to_it() {
     let signature = backend.sign(proposer, SigningDomain::Block, header.get_digest());
     let orphan = Arc::new(Block { bid: Bid { header, signature: block.bid.signature }, signature });
     let message = Message::Announcement(Announcement::Block(orphan));
-    cluster.deliver_input(isolated_node, Input::Message { from: proposer, received_at: cluster.now, message });
+    cluster.deliver_message(isolated_node, proposer, message);
     cluster.run_until_slot(7);
 }

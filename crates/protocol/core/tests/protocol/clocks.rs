@@ -48,7 +48,10 @@ fn ignores_a_block_for_a_far_future_slot() {
         let message = Message::Announcement(Announcement::Block(Arc::new(Block { bid, signature })));
         for node in list_nodes(&cluster) {
             let item_count = cluster.get_status(node).buffered_item_count;
-            cluster.deliver_input(node, Input::Message { from, received_at: cluster.now, message: message.clone() });
+            cluster.deliver_input(
+                node,
+                Input::Message { from, received_at: cluster.now.to_node_time(0), message: message.clone() },
+            );
             assert_eq!(cluster.get_status(node).buffered_item_count, item_count);
         }
     }

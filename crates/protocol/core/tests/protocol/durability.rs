@@ -84,7 +84,7 @@ fn lease_prevents_a_second_prevote_after_a_restart_with_an_earlier_clock() {
     cluster.restart_node(node);
     for (received_at, from, message) in messages.take() {
         cluster.run_until(received_at + clock_lag);
-        cluster.deliver_input(node, Input::Message { from, received_at, message });
+        cluster.deliver_input(node, Input::Message { from, received_at: received_at.to_node_time(0), message });
     }
     assert_eq!(list_prevoted_slots(&cluster, node), [1, 2, 3, 4, 5, 6, 7, 8]);
 }

@@ -34,7 +34,7 @@ fn deliver_proof(cluster: &mut Cluster, from: NodeId, holders: &[NodeId]) {
     cluster.run_until(cluster.protocol.config.get_slot_start(Slot(3)) + 200 * MILLISECOND);
     let message = Message::Announcement(Announcement::Proof(find_published_proof(cluster, 3)));
     for &holder in holders {
-        cluster.deliver_input(holder, Input::Message { from, received_at: cluster.now, message: message.clone() });
+        cluster.deliver_message(holder, from, message.clone());
     }
 }
 
@@ -253,7 +253,7 @@ fn late_proof_is_reported_once_also_after_its_block_is_pruned() {
         for received_at in times.into_iter().skip(usize::from(!has_earlier_copy)) {
             cluster.run_until(received_at);
             let message = Message::Announcement(Announcement::Proof(find_published_proof(&cluster, 3)));
-            cluster.deliver_input(receiver, Input::Message { from, received_at, message });
+            cluster.deliver_input(receiver, Input::Message { from, received_at: received_at.to_node_time(0), message });
         }
         let is_report =
             |event: &&Event| matches!(event, Event::LateProofReceived { block, .. } if block.slot == Slot(3));

@@ -4,7 +4,7 @@ use crate::support::*;
 use slotsim_core::testing::{Disk, LATENCY};
 use slotsim_spec::{ProposerRules, views::Arrivals, voting::find_rule};
 use slotsim_strategy::{BidAssessment, HeadStatus, find_strategy};
-use slotsim_types::{Announcement, Bid, Config, Event, Hashed, Header, Input, Message, NodeId, SECOND, Slot, View};
+use slotsim_types::{Announcement, Bid, Config, Event, Hashed, Header, Message, NodeId, SECOND, Slot, View};
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
 /// No `ClockStepped` reports the correction, so only a pending timer can notice it.
@@ -49,7 +49,7 @@ fn proposer_answers_a_bid_on_a_lower_parent_with_the_certificate_of_its_head() {
     let header = Hashed::new(Header { slot: Slot(5), ..Header::clone(&block.bid.header) });
     let message = Message::Bid(Arc::new(Bid { header, signature: block.bid.signature }));
     let proposer = cluster.protocol.config.get_scheduled_proposer(Slot(5));
-    cluster.deliver_input(proposer, Input::Message { from: builder, received_at: cluster.now, message });
+    cluster.deliver_message(proposer, builder, message);
     assert_eq!(answer_count.get(), 1);
 }
 

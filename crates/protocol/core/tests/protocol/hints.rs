@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Aggregate, Announcement, Input, Message, NodeId, Slot, VerificationHint};
+use slotsim_types::{Aggregate, Announcement, Message, NodeId, Slot, VerificationHint};
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
 type Hint = Option<Arc<VerificationHint>>;
@@ -26,7 +26,7 @@ fn is_saved_after_modification(modify: impl Fn(&mut Aggregate, &mut Hint)) -> bo
     modify(Arc::make_mut(&mut certificate), &mut hint);
     let message = Message::Announcement(Announcement::VoteCertificate(certificate, hint));
     let from = cluster.protocol.config.get_scheduled_proposer(Slot(2));
-    cluster.deliver_input(node, Input::Message { from, received_at: cluster.now, message });
+    cluster.deliver_message(node, from, message);
     cluster.run_until(cluster.protocol.config.get_observation_deadline(Slot(2)) - 1);
     !cluster.get_records(node).is_empty()
 }

@@ -5,12 +5,12 @@ use slotsim_core::testing::Cluster;
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Aggregate, Announcement, BlockRef, BlsSignature, Config, Event, Input, MILLISECOND, Message, Nanos, NodeId,
-    ObservationMode, Slot, Statement, StatementKind, View, VotingRuleConfig,
+    ObservationMode, ProtocolTime, Slot, Statement, StatementKind, View, VotingRuleConfig,
 };
 use std::{cell::Cell, rc::Rc};
 
-const SLOT_3_START: Nanos = 3600 * MILLISECOND;
-const SLOT_4_START: Nanos = 4800 * MILLISECOND;
+const SLOT_3_START: ProtocolTime = ProtocolTime::from_nanos(3600 * MILLISECOND);
+const SLOT_4_START: ProtocolTime = ProtocolTime::from_nanos(4800 * MILLISECOND);
 
 /// Returns the signatures and the flushes of all validators.
 fn count_operations(cluster: &Cluster) -> [usize; 2] {
@@ -46,7 +46,7 @@ fn slot_without_faults_costs_the_documented_signatures_and_flushes() {
 
 /// Of 12 validators, three get no proof of slot 3 and two stop before slot 4, so its quorum needs a `late` validator.
 /// `get_delay` takes the time, and whether the sender is one of the three.
-fn run_with_late_validators(get_delay: impl Fn(Nanos, bool) -> Option<Nanos> + 'static) -> String {
+fn run_with_late_validators(get_delay: impl Fn(ProtocolTime, bool) -> Option<Nanos> + 'static) -> String {
     let mut cluster = create_cluster(12, 3);
     let others = list_non_proposers(&cluster, 1..=6);
     let (down, late) = (others[..2].to_vec(), others[2..5].to_vec());
@@ -59,7 +59,8 @@ fn run_with_late_validators(get_delay: impl Fn(Nanos, bool) -> Option<Nanos> + '
         get_delay(now, late.contains(&from)).filter(|_| !(late.contains(&to) && is_proof_of(message, 3)))
     });
     for node in timely {
-        let input = Input::Message { from: NodeId(12), received_at: cluster.now, message: message.clone() };
+        let input =
+            Input::Message { from: NodeId(12), received_at: cluster.now.to_node_time(0), message: message.clone() };
         cluster.deliver_input(node, input);
     }
     cluster.run_until(cluster.protocol.config.get_observation_deadline(Slot(3)) - MILLISECOND);
@@ -116,7 +117,7 @@ fn successor_extends_a_block_whose_certificate_one_validator_holds() {
         _ => None,
     });
     let message = Message::Announcement(Announcement::PrevoteCertificate(certificate.unwrap(), None));
-    cluster.deliver_input(holder, Input::Message { from: proposer, received_at: cluster.now, message });
+    cluster.deliver_message(holder, proposer, message);
     others[1..4].iter().chain([&proposer]).for_each(|&node| cluster.crash_node(node));
     cluster.run_until_slot(7);
     assert_eq!(assert_agreement(&cluster, &[holder], 4), "PPPP");
@@ -138,7 +139,7 @@ fn requests_for_an_observed_block_end_although_responses_repeat_known_blocks() {
     let statement = Statement { kind: StatementKind::Observation(View::Timely), slot: Slot(3), block };
     let observation = Aggregate { statement, signers: [peer].into_iter().collect(), signature: BlsSignature([0; 48]) };
     let message = Message::Announcement(Announcement::Observations(vec![observation.into()].into()));
-    cluster.deliver_input(node, Input::Message { from: peer, received_at: cluster.now, message });
+    cluster.deliver_message(node, peer, message);
     cluster.run_until_slot(6);
     let earlier_count = request_count.get();
     cluster.run_until_slot(8);

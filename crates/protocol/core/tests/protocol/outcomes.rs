@@ -39,7 +39,10 @@ fn run_split_view(rule: &str, timely_count: u32) -> String {
     let message = Message::Announcement(Announcement::Proof(find_published_proof(&cluster, 3)));
     for node in (0..10).map(NodeId) {
         let received_at = if node.0 < timely_count { deadline } else { deadline + 5 * MILLISECOND };
-        cluster.deliver_input(node, Input::Message { from: NodeId(11), received_at, message: message.clone() });
+        cluster.deliver_input(
+            node,
+            Input::Message { from: NodeId(11), received_at: received_at.to_node_time(0), message: message.clone() },
+        );
     }
     cluster.run_until_slot(8);
     assert_agreement(&cluster, &list_nodes(&cluster), 6)

@@ -5,8 +5,8 @@ use slotsim_backend::ModelledBackend;
 use slotsim_core::testing::{Cluster, Disk};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Aggregate, Announcement, Backend, Bitmap, Block, BlockRef, Config, Digest, Event, Header, Input, MILLISECOND,
-    Message, Nanos, NodeId, ProposerSelection, SigningDomain, Slot, Statement, StatementKind,
+    Aggregate, Announcement, Backend, Bitmap, Block, BlockRef, Config, Digest, Event, Header, MILLISECOND, Message,
+    Nanos, NodeId, ProposerSelection, SigningDomain, Slot, Statement, StatementKind,
 };
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
@@ -121,7 +121,7 @@ fn block_of_another_candidate_is_invalid_after_a_certified_slot() {
     for (signer, expected_prevote) in [(other, false), (proposer, true)] {
         let signature = backend.sign(signer, SigningDomain::Block, bid.header.get_digest());
         let message = Message::Announcement(Announcement::Block(Arc::new(Block { bid: (*bid).clone(), signature })));
-        cluster.deliver_input(NodeId(0), Input::Message { from: signer, received_at: cluster.now, message });
+        cluster.deliver_message(NodeId(0), signer, message);
         cluster.run_until(cluster.now + config.timing.aggregator_timeout);
         let has_prevoted = list_statements(&cluster, NodeId(0)).iter().any(|statement| statement.slot == Slot(5));
         assert_eq!(has_prevoted, expected_prevote, "signer {signer}");

@@ -56,7 +56,7 @@ fn observations_of_blocks_that_do_not_exist_cannot_prevent_recovery() {
         for &node in &nodes {
             cluster.deliver_input(
                 node,
-                Input::Message { from: NodeId(0), received_at: cluster.now, message: message.clone() },
+                Input::Message { from: NodeId(0), received_at: cluster.now.to_node_time(0), message: message.clone() },
             );
         }
         cluster.run_until_slot(slot.0 + 1);
@@ -152,7 +152,7 @@ fn wiped_node_with_a_slow_clock_is_not_caught_up_by_old_certificates() {
     cluster.hosts[node.as_usize()].clock_offset = -20 * cluster.protocol.config.timing.slot_duration;
     cluster.restart_node(node);
     for (from, message) in delayed_messages {
-        cluster.deliver_input(node, Input::Message { from, received_at: cluster.now, message });
+        cluster.deliver_input(node, Input::Message { from, received_at: cluster.now.to_node_time(0), message });
     }
     cluster.run_until_slot(45);
     let status = cluster.get_status(node);
@@ -193,7 +193,7 @@ fn responses_to_an_earlier_start_do_not_confirm_a_tip() {
         restart_with_empty_disk(&mut cluster);
         for (sent_at, from, message) in delayed_messages {
             cluster.run_until(sent_at + delay);
-            cluster.deliver_input(node, Input::Message { from, received_at: cluster.now, message });
+            cluster.deliver_input(node, Input::Message { from, received_at: cluster.now.to_node_time(0), message });
         }
         cluster.run_until_slot(38);
         let status = cluster.get_status(node);
@@ -222,8 +222,8 @@ fn forged_head_does_not_delay_the_catch_up() {
     cluster.restart_node(node);
     let statement = Statement::new_prevote(BlockRef { slot: Slot(1000), ..BlockRef::default() });
     let certificate = Aggregate { statement, ..Aggregate::clone(&find_proposed_block(&cluster, 3).parent_certificate) };
-    let message = Message::HeadResponse { started_at: cluster.now, certificate: Arc::new(certificate) };
-    cluster.deliver_input(node, Input::Message { from: NodeId(0), received_at: cluster.now, message });
+    let message = Message::HeadResponse { started_at: cluster.now.to_node_time(0), certificate: Arc::new(certificate) };
+    cluster.deliver_input(node, Input::Message { from: NodeId(0), received_at: cluster.now.to_node_time(0), message });
     cluster.run_until_slot(9);
     assert!(cluster.get_status(node).is_caught_up);
 }

@@ -188,8 +188,11 @@ fn loss_needs_fresh_answers_of_distinct_validators_and_is_revoked_by_a_shard() {
         (from.0 == 0 || to.0 == 0) && matches!(message, Message::Repair(_))
     });
     let deliver = |cluster: &mut Cluster, from, message| {
-        let message =
-            Input::Message { from: NodeId(from), received_at: cluster.now, message: Message::Repair(message) };
+        let message = Input::Message {
+            from: NodeId(from),
+            received_at: cluster.now.to_node_time(0),
+            message: Message::Repair(message),
+        };
         cluster.deliver_input(NodeId(0), message);
     };
     let deny = |query| RepairMessage::Inventory { query, segments: vec![SegmentState::Incomplete; 1024] };
@@ -266,7 +269,7 @@ fn malformed_repair_messages_are_ignored() {
         .chain([RepairMessage::InventoryRequest(query), RepairMessage::Inventory { query, segments: Vec::new() }]);
     drop_repair_messages(&mut cluster, |_, message| panic!("the validator answered with {message:?}"));
     for message in messages.map(Message::Repair) {
-        cluster.deliver_input(NodeId(0), Input::Message { from: NodeId(1), received_at: cluster.now, message });
+        cluster.deliver_message(NodeId(0), NodeId(1), message);
     }
     run_slots(&mut cluster, 2);
 }

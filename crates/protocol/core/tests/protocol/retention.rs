@@ -169,7 +169,7 @@ fn certificate_of_another_snapshot_is_ignored() {
     let forged_certificate = SnapshotCertificate { aggregate: Arc::new(forged_aggregate), ..certificate.clone() };
     for certificate in [certificate, forged_certificate] {
         let message = Message::SnapshotCertificate(Some(Arc::new(certificate)));
-        cluster.deliver_input(NodeId(0), Input::Message { from: NodeId(1), received_at: cluster.now, message });
+        cluster.deliver_message(NodeId(0), NodeId(1), message);
         assert!(cluster.get_status(NodeId(0)).is_ready);
     }
 }
@@ -316,7 +316,7 @@ fn builder_that_syncs_without_a_vote_certificate_recovers() {
     replace_disk(&mut cluster, builder);
     cluster.run_until(config.get_slot_start(Slot(46)) - config.timing.slot_duration / 6);
     let message = Message::SyncResponse(Arc::new(segment));
-    cluster.deliver_input(builder, Input::Message { from: NodeId(0), received_at: cluster.now, message });
+    cluster.deliver_message(builder, NodeId(0), message);
     assert_chain_continues(&mut cluster);
 }
 
@@ -329,7 +329,7 @@ fn invalid_attestation_does_not_prevent_the_certificate() {
     let message = Message::SnapshotAttestation(Box::new(Attestation { statement, signature: BlsSignature([0; 48]) }));
     for validator in (0..7).map(NodeId) {
         let (from, received_at, message) = (NodeId(6), cluster.now, message.clone());
-        cluster.deliver_input(validator, Input::Message { from, received_at, message });
+        cluster.deliver_input(validator, Input::Message { from, received_at: received_at.to_node_time(0), message });
     }
     cluster.run_until_slot(26);
     assert!((0..7).all(|validator| get_certified_slot(&cluster, validator) == 16));

@@ -3,7 +3,8 @@
 use crate::support::{create_cluster, create_configured_cluster};
 use slotsim_core::testing::Cluster;
 use slotsim_types::{
-    Availability, Config, Input, MILLISECOND, Message, Nanos, NodeId, PayloadId, RetrievalError, SECOND, Slot,
+    Availability, Config, Input, MILLISECOND, Message, Nanos, NodeId, PayloadId, ProtocolTime, RetrievalError, SECOND,
+    Slot,
 };
 use std::{
     cell::{Cell, RefCell},
@@ -137,8 +138,11 @@ fn samples_that_would_be_late_leave_the_uplink_to_a_retrieval() {
     let [retrieved, sampled] =
         [2, REQUEST_SLOT].map(|slot| *earlier_payloads.iter().find(|id| id.slot.0 == slot).unwrap());
     for payload in std::iter::repeat_n(sampled, 200).chain([retrieved]) {
-        let input =
-            Input::Message { from: NodeId(1), received_at: cluster.now, message: Message::ShardRequest(payload) };
+        let input = Input::Message {
+            from: NodeId(1),
+            received_at: cluster.now.to_node_time(0),
+            message: Message::ShardRequest(payload),
+        };
         cluster.deliver_input(NodeId(0), input);
     }
     cluster.run_until_slot(REQUEST_SLOT + 8);
@@ -175,13 +179,13 @@ fn count_failures_on_slow_connections(transfer_slots: Nanos) -> usize {
     let config = cluster.protocol.config.clone();
     cluster.run_until_slot(70);
     let ids: Vec<PayloadId> = cluster.hosts[0].disk.shards.keys().copied().filter(|id| id.slot.0 <= 60).collect();
-    let mut finish_times = [0; 11];
+    let mut finish_times = [ProtocolTime::ZERO; 11];
     cluster.filter = Box::new(move |now, from, to, message| match message {
         Message::Shard(fragment) | Message::PayloadChunk(fragment)
             if to == CLIENT_NODE && fragment.payload.slot.0 <= 60 =>
         {
             let (finish_time, slot_duration) = (&mut finish_times[from.as_usize()], config.timing.slot_duration);
-            let start = Some(now.max(*finish_time)).filter(|start| start - now <= slot_duration)?;
+            let start = Some(now.max(*finish_time)).filter(|&start| start - now <= slot_duration)?;
             let byte_count = message.get_wire_size(&config) as Nanos;
             *finish_time = start + transfer_slots * slot_duration * byte_count / Nanos::from(fragment.payload.length);
             Some(*finish_time - now)

@@ -7,7 +7,7 @@ use slotsim_core::testing::{Cluster, LATENCY};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Announcement, Availability, Backend, Bid, Block, Config, Event, Hashed, Header, Input, MILLISECOND, Message, Nanos,
-    NodeId, SigningDomain, Slot, Statement, StatementKind, View,
+    NodeId, ProtocolTime, SigningDomain, Slot, Statement, StatementKind, View,
 };
 use std::sync::{Arc, mpsc};
 
@@ -16,14 +16,14 @@ const VALIDATOR_COUNT: u32 = 12;
 const HOP_DELAY: Nanos = LATENCY + 100 * MILLISECOND;
 const SLOT_3_BUILDER: NodeId = NodeId(12);
 const SLOT_4_BUILDER: NodeId = NodeId(13);
-const SLOT_4_START: Nanos = 4800 * MILLISECOND;
-const SLOT_3_DEADLINE: Nanos = 4500 * MILLISECOND;
+const SLOT_4_START: ProtocolTime = ProtocolTime::from_nanos(4800 * MILLISECOND);
+const SLOT_3_DEADLINE: ProtocolTime = ProtocolTime::from_nanos(4500 * MILLISECOND);
 const SAMPLING: Availability = Availability::Sampling { sample_count: 2 };
 
 /// `get_extra_delay` returns the delay beyond `HOP_DELAY`, or `None` to drop the message.
 fn create_delayed_cluster(
     availability: Availability,
-    get_extra_delay: impl Fn(Nanos, NodeId, NodeId, &Message) -> Option<Nanos> + 'static,
+    get_extra_delay: impl Fn(ProtocolTime, NodeId, NodeId, &Message) -> Option<Nanos> + 'static,
 ) -> Cluster {
     let mut cluster = create_configured_cluster(Config { availability, ..Config::new_uniform(VALIDATOR_COUNT, 3) });
     cluster.filter =
@@ -32,12 +32,12 @@ fn create_delayed_cluster(
 }
 
 /// Returns the delay after which a message that is sent at `now` arrives just after the deadline of slot 3.
-fn get_delay_past_deadline(now: Nanos) -> Nanos {
+fn get_delay_past_deadline(now: ProtocolTime) -> Nanos {
     (SLOT_3_DEADLINE + MILLISECOND - HOP_DELAY - now).max(0)
 }
 
 /// Returns the extra delay that makes the proof of slot 3 late for the validators from `timely_count` on.
-fn split_views(timely_count: u32, now: Nanos, to: NodeId, message: &Message) -> Nanos {
+fn split_views(timely_count: u32, now: ProtocolTime, to: NodeId, message: &Message) -> Nanos {
     let is_late = (timely_count..VALIDATOR_COUNT).contains(&to.0) && is_proof_of(message, 3);
     if is_late { get_delay_past_deadline(now) } else { 0 }
 }
@@ -124,7 +124,11 @@ fn late_certificate_costs_no_successor() {
             });
             let message = Message::Announcement(Announcement::PrevoteCertificate(certificate.unwrap(), None));
             for node in informed_step.into_iter().flat_map(|step| (0..VALIDATOR_COUNT).step_by(step)) {
-                let input = Input::Message { from: SLOT_3_BUILDER, received_at: cluster.now, message: message.clone() };
+                let input = Input::Message {
+                    from: SLOT_3_BUILDER,
+                    received_at: cluster.now.to_node_time(0),
+                    message: message.clone(),
+                };
                 cluster.deliver_input(NodeId(node), input);
             }
             assert_eq!(
@@ -161,7 +165,7 @@ fn block_that_contains_uncertified_views_is_invalid() {
         let signature = backend.sign(proposer, SigningDomain::Block, header.get_digest());
         let bid = Bid { signature: backend.sign(header.builder, SigningDomain::Bid, header.get_digest()), header };
         let message = Message::Announcement(Announcement::Block(Arc::new(Block { bid, signature })));
-        cluster.deliver_input(NodeId(0), Input::Message { from: proposer, received_at: cluster.now, message });
+        cluster.deliver_message(NodeId(0), proposer, message);
         cluster.run_until(SLOT_4_START + 10 * MILLISECOND);
         list_statements(&cluster, NodeId(0)).iter().any(|statement| statement.slot == Slot(4))
     };
@@ -234,7 +238,7 @@ fn shard_of_this_slot_evicts_queued_shards_of_the_previous_slot() {
     sent_shards.try_iter().for_each(drop);
     for (builder, slot) in [(12, 3), (13, 3), (14, 3), (14, 4)] {
         let message = Message::ShardRequest(get_shard(slot).payload);
-        cluster.deliver_input(NodeId(0), Input::Message { from: NodeId(builder), received_at: cluster.now, message });
+        cluster.deliver_message(NodeId(0), NodeId(builder), message);
         cluster.run_until(cluster.now + 10 * MILLISECOND);
     }
     cluster.run_until(cluster.now + 500 * MILLISECOND);

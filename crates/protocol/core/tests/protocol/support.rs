@@ -3,7 +3,7 @@
 use slotsim_backend::{ModelledBackend, RealBackend};
 use slotsim_core::testing::Cluster;
 use slotsim_spec::ProposerRules;
-use slotsim_types::{Block, Config, Event, Message, Nanos, NodeId, Outcome, Proof, Slot, Statement};
+use slotsim_types::{Block, Config, Event, Message, NodeId, Outcome, Proof, ProtocolTime, Slot, Statement};
 use std::sync::Arc;
 
 pub fn create_cluster(validator_count: u32, builder_count: u32) -> Cluster {
@@ -28,7 +28,7 @@ pub fn list_nodes(cluster: &Cluster) -> Vec<NodeId> {
 /// Drops the messages for which `is_dropped(slot, from, to, message)` holds.
 pub fn drop_messages(cluster: &mut Cluster, is_dropped: impl Fn(u64, NodeId, NodeId, &Message) -> bool + 'static) {
     let config = cluster.protocol.config.clone();
-    cluster.filter = Box::new(move |now: Nanos, from, to, message| {
+    cluster.filter = Box::new(move |now: ProtocolTime, from, to, message| {
         (!is_dropped(config.get_slot_at(now).0, from, to, message)).then_some(0)
     });
 }

@@ -21,7 +21,7 @@ use forest::PUBLISHER;
 use repair::Repair;
 use serving::Serving;
 use slotsim_state::Saveable;
-use slotsim_types::{Context, GossipMessage, GossipTimer, Nanos, NodeId, Slot, StripeMask, Timer};
+use slotsim_types::{Context, GossipMessage, GossipTimer, Nanos, NodeId, NodeTime, Slot, StripeMask, Timer};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use stripes::Stripes;
@@ -50,7 +50,7 @@ pub(crate) struct State {
     parent_stripes: StripeMask,
     /// The stripes of which a builder sent a chunk.
     publisher_stripes: StripeMask,
-    expected_at: Nanos,
+    expected_at: NodeTime,
     /// Present from the first repair round.
     repair: Option<Box<Repair>>,
     /// Present from the first query or request of a peer.
@@ -262,7 +262,7 @@ impl Strategy for Segmented {
             if assembly.is_complete() {
                 let was_pushed = state.repair.as_ref().is_none_or(|repair| !repair.has_downloads());
                 self.push_duration =
-                    if was_pushed { last_received_at.saturating_sub(state.expected_at).max(0) } else { 0 };
+                    if was_pushed { last_received_at.signed_duration_since(state.expected_at).max(0) } else { 0 };
             }
             self.update_subscriptions(context, entry);
         }

@@ -15,7 +15,7 @@ use crate::{
 };
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Config, Context, GossipMessage, Message, Nanos, NodeId, PayloadId, StripeMask, Timer, derive_index,
+    Config, Context, GossipMessage, Message, Nanos, NodeId, NodeTime, PayloadId, StripeMask, Timer, derive_index,
 };
 use smallvec::SmallVec;
 use std::{cmp::Reverse, ops::Range};
@@ -68,11 +68,11 @@ struct Download {
     is_replaceable: bool,
     request_count: u32,
     /// When that request was sent, or last yielded a chunk.
-    last_active_at: Nanos,
+    last_active_at: NodeTime,
     /// When the first chunk of the stripe that was not requested arrived, at the latest.
-    push_started_at: Option<Nanos>,
+    push_started_at: Option<NodeTime>,
     /// Until then the rest of the stripe is probably waiting for the pusher's window, and a request would duplicate it.
-    push_expires_at: Nanos,
+    push_expires_at: NodeTime,
     /// The peer whose response completed the stripe.
     server: Option<NodeId>,
 }
@@ -103,7 +103,7 @@ impl Repair {
         stripes: Stripes,
         builder: NodeId,
         assembly: &Assembly,
-        last_received_at: Nanos,
+        last_received_at: NodeTime,
     ) -> Box<Repair> {
         let mut repair = Box::new(Repair {
             stripes,
@@ -115,7 +115,7 @@ impl Repair {
             was_deferred: false,
             peers: Vec::new(),
             requests: Vec::new(),
-            downloads: vec![Download { push_expires_at: Nanos::MIN, ..Download::default() }; stripes.count as usize],
+            downloads: vec![Download { push_expires_at: NodeTime::MIN, ..Download::default() }; stripes.count as usize],
         });
         for index in (0..assembly.chunk_count).filter(|&index| assembly.has_chunk(index)) {
             repair.record_push(config, &assembly.id, stripes.get_stripe(index), last_received_at);
@@ -144,7 +144,7 @@ impl Repair {
         context: &mut Context,
         forest: &Forest,
         assembly: &Assembly,
-        last_received_at: Nanos,
+        last_received_at: NodeTime,
         parent_stripes: StripeMask,
     ) {
         self.is_timer_set = false;
@@ -256,14 +256,14 @@ impl Repair {
 
     /// Waits a round trip for the next pushed chunk of `stripe`, but in all no longer than slow start can take, because
     /// the pusher may be Byzantine.
-    fn record_push(&mut self, config: &Config, payload: &PayloadId, stripe: u32, received_at: Nanos) {
+    fn record_push(&mut self, config: &Config, payload: &PayloadId, stripe: u32, received_at: NodeTime) {
         let slow_start_time = config.get_slow_start_time((payload.length / self.stripes.count).into());
         let download = &mut self.downloads[stripe as usize];
         let started_at = *download.push_started_at.get_or_insert(received_at);
         download.push_expires_at = (received_at + config.timing.relay_timeout).min(started_at + slow_start_time);
     }
 
-    fn needs_request(&self, now: Nanos, assembly: &Assembly, stripe: u32) -> bool {
+    fn needs_request(&self, now: NodeTime, assembly: &Assembly, stripe: u32) -> bool {
         now >= self.downloads[stripe as usize].push_expires_at && !self.stripes.is_complete(assembly, stripe)
     }
 

@@ -2,7 +2,7 @@
 
 use crate::assembly::Assembly;
 use slotsim_state::Saveable;
-use slotsim_types::{Context, GossipMessage, Message, Nanos, NodeId, PayloadId, StripeMask};
+use slotsim_types::{Context, GossipMessage, Message, Nanos, NodeId, NodeTime, PayloadId, StripeMask};
 
 /// The most peers that a node serves for one payload.
 const MAX_CLIENT_COUNT: usize = 128;
@@ -21,7 +21,7 @@ pub(super) struct Serving {
     payload: PayloadId,
     clients: Vec<Client>,
     /// When the chunks served so far will have used up their share of the uplink.
-    busy_until: Nanos,
+    busy_until: NodeTime,
 }
 
 #[derive(Saveable)]
@@ -34,7 +34,7 @@ struct Client {
 
 impl Serving {
     pub fn new(payload: PayloadId) -> Box<Serving> {
-        Box::new(Serving { payload, clients: Vec::new(), busy_until: Nanos::MIN })
+        Box::new(Serving { payload, clients: Vec::new(), busy_until: NodeTime::MIN })
     }
 
     /// Offers the `queried` stripes that are `complete`, and remembers the others for [`Self::send_offers`].

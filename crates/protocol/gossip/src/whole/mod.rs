@@ -12,7 +12,7 @@ use crate::{
 };
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Context, GossipConfig, GossipMessage, GossipTimer, GossipsubLibrary, Message, Nanos, NodeId, Slot, Timer,
+    Context, GossipConfig, GossipMessage, GossipTimer, GossipsubLibrary, Message, Nanos, NodeId, NodeTime, Slot, Timer,
     derive_index,
 };
 use uploads::Uploads;
@@ -36,11 +36,11 @@ pub(crate) struct Whole {
 #[derive(Default, Saveable)]
 pub(crate) struct State {
     /// The peers that sent IDONTWANT, and when.
-    holders: Vec<(NodeId, Nanos)>,
+    holders: Vec<(NodeId, NodeTime)>,
     /// The sender of each IWANT that was answered.
     served_peers: Vec<NodeId>,
     /// The recipient and time of each IWANT that this node sent.
-    requests: Vec<(NodeId, Nanos)>,
+    requests: Vec<(NodeId, NodeTime)>,
     remaining_announcement_count: u8,
 }
 
@@ -57,8 +57,9 @@ impl State {
     fn should_request(&self, context: &Context, announcer: NodeId) -> bool {
         let gossip = &context.config.gossip;
         let request_count = self.requests.iter().filter(|&&(peer, _)| peer == announcer).count();
-        let is_expired =
-            |&(_, sent_at): &(NodeId, Nanos)| context.has_timed_out(sent_at, IWANT_HEARTBEAT_COUNT * gossip.heartbeat);
+        let is_expired = |&(_, sent_at): &(NodeId, NodeTime)| {
+            context.has_timed_out(sent_at, IWANT_HEARTBEAT_COUNT * gossip.heartbeat)
+        };
         request_count < MAX_RETRANSMISSION_COUNT
             && (gossip.library == GossipsubLibrary::Go || self.requests.last().is_none_or(is_expired))
     }
@@ -116,7 +117,7 @@ impl Whole {
             let interval = context.config.gossip.heartbeat.max(1);
             let phase = derive_index(context.config.seed, "gossip/phase", &[context.node.0.into()], interval as usize);
             let phase = context.config.timing.round_to_tick(phase as Nanos);
-            let at = context.now + interval - (context.now - phase).rem_euclid(interval);
+            let at = (context.now - phase).round_down(interval) + phase + interval;
             context.set_timer(at, Timer::Gossip(GossipTimer::Heartbeat));
         }
     }

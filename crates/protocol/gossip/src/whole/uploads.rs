@@ -8,7 +8,7 @@ use crate::{
     members::{get_transmission_time, get_uplink},
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Context, GossipMessage, Message, Nanos, NodeId, SECOND};
+use slotsim_types::{Context, GossipMessage, Message, NodeId, NodeTime, SECOND};
 
 /// The initial receive window of a yamux stream, over which libp2p sends gossipsub messages. Like a socket's buffer, it
 /// grows to the bandwidth-delay product.
@@ -17,9 +17,9 @@ const MIN_WINDOW_BYTES: u32 = 256 * 1024;
 #[derive(Default, Saveable)]
 pub(super) struct Uploads {
     /// The peers with an unfinished upload, and when it will have left the uplink. The last entry ends last.
-    busy_peers: Vec<(NodeId, Nanos)>,
+    busy_peers: Vec<(NodeId, NodeTime)>,
     /// When `busy_peers` was last updated, to detect a clock that has stepped back.
-    updated_at: Nanos,
+    updated_at: NodeTime,
 }
 
 impl Uploads {

@@ -10,7 +10,7 @@ use slotsim_link::{Downlink, FairQueue, NetworkConditions, NetworkEffect, Networ
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
     Backend, Config, Context, Event, GossipMessage, GossipTimer, MILLISECOND, Message, Nanos, NodeId, Output, Payload,
-    Slot, Timer,
+    ProtocolTime, Slot, Timer,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -77,7 +77,7 @@ pub struct Simulation {
     links: Vec<(Uplink, Downlink)>,
     fair_queues: Vec<FairQueue<Action>>,
     /// Keyed by time and order of insertion.
-    queue: BTreeMap<(Nanos, u64), (NodeId, Action)>,
+    queue: BTreeMap<(ProtocolTime, u64), (NodeId, Action)>,
     event_count: u64,
     slot: Slot,
     payload: Option<Payload>,
@@ -172,7 +172,7 @@ impl Simulation {
     }
 
     /// Returns when the slot's block reaches `node`: a builder directly from the proposer, a validator through a relay.
-    fn get_block_arrival(&self, node: NodeId) -> Nanos {
+    fn get_block_arrival(&self, node: NodeId) -> ProtocolTime {
         let latency = self.topology.get_latency(self.config.get_scheduled_proposer(self.slot), node);
         let get_delay = |rule: &NetworkRule| if let NetworkEffect::Delay(delay) = rule.effect { delay } else { 0 };
         let added_delay: Nanos = self.conditions.rules.iter().map(get_delay).sum();
@@ -182,7 +182,7 @@ impl Simulation {
         self.config.get_slot_start(self.slot) + delay
     }
 
-    fn run_action(&mut self, now: Nanos, node: NodeId, action: Action) {
+    fn run_action(&mut self, now: ProtocolTime, node: NodeId, action: Action) {
         let action = match action {
             Action::Arrive { from, message } => return self.pass_downlink(now, node, from, message),
             Action::PopFairQueue => return self.pop_fair_queue(now, node),
@@ -193,7 +193,7 @@ impl Simulation {
         self.run_handler(now, node, |gossip, context| {
             match action {
                 Action::Expect { builder } => return gossip.expect_payload(context, payload.as_ref()?.id, builder),
-                Action::Deliver { from, message } => return gossip.handle_message(context, from, now, message),
+                Action::Deliver { from, message } => return gossip.handle_message(context, from, context.now, message),
                 Action::Publish => gossip.publish(context, payload.as_ref()?),
                 Action::Timer(timer) => gossip.handle_timer(context, timer),
                 Action::Prune => gossip.prune(context, below),
@@ -204,7 +204,7 @@ impl Simulation {
         self.payload = payload;
     }
 
-    fn pass_downlink(&mut self, now: Nanos, node: NodeId, from: NodeId, message: Message) {
+    fn pass_downlink(&mut self, now: ProtocolTime, node: NodeId, from: NodeId, message: Message) {
         let (wire_size, priority) = (message.get_wire_size(&self.config), message.get_priority(&self.config));
         let Message::Gossip(message) = message else { return };
         let action = Action::Deliver { from, message };
@@ -218,7 +218,7 @@ impl Simulation {
         }
     }
 
-    fn pop_fair_queue(&mut self, now: Nanos, node: NodeId) {
+    fn pop_fair_queue(&mut self, now: ProtocolTime, node: NodeId) {
         if let Some((at, action)) = self.fair_queues[node.as_usize()].pop_message(now) {
             self.schedule(at, node, action);
             self.schedule(at, node, Action::PopFairQueue);
@@ -227,13 +227,19 @@ impl Simulation {
 
     fn run_handler(
         &mut self,
-        now: Nanos,
+        now: ProtocolTime,
         node: NodeId,
         handler: impl FnOnce(&mut PayloadGossip, &mut Context) -> Option<Completion>,
     ) {
         let Some(gossip) = &mut self.nodes[node.as_usize()] else { return };
         let mut outputs = Vec::new();
-        let mut context = Context { now, node, config: &self.config, backend: &self.backend, outputs: &mut outputs };
+        let mut context = Context {
+            now: now.to_node_time(0),
+            node,
+            config: &self.config,
+            backend: &self.backend,
+            outputs: &mut outputs,
+        };
         if let Some(Completion { payload, received_at }) = handler(gossip, &mut context)
             && payload.slot == self.slot
         {
@@ -245,7 +251,7 @@ impl Simulation {
                 Output::Send { to, message: Message::Gossip(message) } => self.send(now, node, to, message),
                 Output::SetTimer { at, timer: Timer::Gossip(timer) } => {
                     self.report.timer_count += 1;
-                    self.schedule(at, node, Action::Timer(timer));
+                    self.schedule(at.to_protocol_time(0), node, Action::Timer(timer));
                 }
                 Output::Report(Event::DuplicatesReceived { byte_count, .. }) => {
                     self.report.reported_duplicate_bytes += u64::from(byte_count);
@@ -256,7 +262,7 @@ impl Simulation {
         }
     }
 
-    fn send(&mut self, now: Nanos, from: NodeId, to: NodeId, message: GossipMessage) {
+    fn send(&mut self, now: ProtocolTime, from: NodeId, to: NodeId, message: GossipMessage) {
         assert_ne!(from, to, "a node sent {message:?} to itself");
         match &message {
             GossipMessage::Chunk(_) if self.chunk_withholders.contains(&from) => return,
@@ -276,7 +282,7 @@ impl Simulation {
         }
     }
 
-    fn schedule(&mut self, at: Nanos, node: NodeId, action: Action) {
+    fn schedule(&mut self, at: ProtocolTime, node: NodeId, action: Action) {
         self.event_count += 1;
         self.queue.insert((at, self.event_count), (node, action));
     }

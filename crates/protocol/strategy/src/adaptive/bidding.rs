@@ -3,11 +3,11 @@
 use super::fallback::has_noop_fallback;
 use crate::builder::{BidOutcomes, HeadStatus};
 use slotsim_spec::voting::VotingRule;
-use slotsim_types::{Config, Nanos, Slot};
+use slotsim_types::{Config, NodeTime, Slot};
 
 /// Returns until when a builder waits for observations before it bids `noop` for an open outcome in `slot`. If their
 /// three hops take longer, that bid arrives after a proposer with evidence has proposed, but before A4's first timeout.
-fn get_witness_deadline(config: &Config, slot: Slot) -> Nanos {
+fn get_witness_deadline(config: &Config, slot: Slot) -> NodeTime {
     config.get_slot_start(slot) - config.timing.round_to_tick(config.get_delay_bound() / 6)
 }
 

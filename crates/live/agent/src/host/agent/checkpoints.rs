@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Instant;
 
 use slotsim_supervisor::{CheckpointId, CheckpointPlan, CheckpointSpacing, Input};
-use slotsim_types::Nanos;
+use slotsim_types::ProtocolTime;
 
 use super::{Agent, AgentEvent};
 use crate::host::checkpoint_jobs::CheckpointNodes;
@@ -22,20 +22,20 @@ impl Agent {
     }
 
     /// Abandons the planned checkpoint if its time `is_unusable`.
-    pub(super) fn abandon_checkpoint(&mut self, is_unusable: impl Fn(Nanos) -> bool) {
+    pub(super) fn abandon_checkpoint(&mut self, is_unusable: impl Fn(ProtocolTime) -> bool) {
         if let Some(plan) = self.planned_checkpoint.take_if(|plan| is_unusable(plan.id.time)) {
             self.context.supervisor.send_input(Input::AbandonCheckpoint(plan.id));
         }
     }
 
     /// Returns the time at which a checkpoint needs the clock to hold.
-    pub(super) fn get_checkpoint_time(&self) -> Option<Nanos> {
+    pub(super) fn get_checkpoint_time(&self) -> Option<ProtocolTime> {
         let id = self.saving_checkpoint.or(self.planned_checkpoint.as_ref().map(|plan| plan.id));
         id.map(|id| id.time).or(self.get_checkpoint_deadline())
     }
 
     /// Returns the time that the clock must not pass before the next checkpoint has begun.
-    pub(super) fn get_checkpoint_deadline(&self) -> Option<Nanos> {
+    pub(super) fn get_checkpoint_deadline(&self) -> Option<ProtocolTime> {
         let spacing = CheckpointSpacing::new(&self.context.config)?;
         Some(self.latest_checkpoint_time.max(self.start_time + 1) + spacing.max_duration)
     }

@@ -6,7 +6,7 @@
 use slotsim_control::layout::read_number;
 use slotsim_node::LogItem;
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction};
-use slotsim_types::{Event, Nanos, NodeId, SECOND};
+use slotsim_types::{Event, Nanos, NodeId, ProtocolTime, SECOND};
 
 use super::Agent;
 use crate::host::jobs::JobContext;
@@ -23,7 +23,7 @@ fn has_disk_mode(action: NodeAction) -> bool {
 fn is_applied(context: &JobContext, &TimedNodeAction { time, node, .. }: &TimedNodeAction) -> bool {
     let JobContext { layout, config, .. } = context;
     // Version 0.4.0 and earlier left only the node's start.
-    read_number(&layout.get_disk_fault_path(config, node)).unwrap_or(None) >= Some(time)
+    read_number(&layout.get_disk_fault_path(config, node)).unwrap_or(None) >= Some(time.as_nanos())
         || iter_log_entries(&layout.get_node_arguments(config, node).event_log)
             .any(|entry| entry.time >= time && matches!(entry.item, LogItem::Event(Event::Started { .. })))
 }
@@ -39,7 +39,7 @@ impl Agent {
     }
 
     /// Notes the faults that are in force after the actions up to `time`, and the disk modes that `nodes` missed.
-    pub(super) fn skip_actions(&mut self, time: Nanos, nodes: &[NodeId]) {
+    pub(super) fn skip_actions(&mut self, time: ProtocolTime, nodes: &[NodeId]) {
         let context = &*self.context;
         let slot_duration = context.config.timing.slot_duration;
         let applied_time = self.state.time - MAX_APPLICATION_SLOTS * slot_duration - MAX_APPLICATION_DELAY;

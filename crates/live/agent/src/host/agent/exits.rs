@@ -8,7 +8,7 @@ use slotsim_control::layout::get_role_and_index;
 use slotsim_node::CORRUPT_CHAIN_EXIT_STATUS;
 use slotsim_results::FailureKind;
 use slotsim_supervisor::Failure;
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, ProtocolTime};
 
 use super::{Agent, FailureCount, STARTUP_TIMEOUT};
 use crate::host::jobs::Outage;
@@ -29,7 +29,7 @@ impl Agent {
             (running.is_killed, running.has_timed_out, running.process.stderr_offset);
         let (context, is_stopping) = (self.context.clone(), self.stop_requested_at.is_some());
         (node.state, self.is_report_due) = (NodeState::Down, true);
-        let mut time = self.plan.get_time().unwrap_or(0).max(self.start_time);
+        let mut time = self.plan.get_time().unwrap_or(ProtocolTime::ZERO).max(self.start_time);
         let report = context.clock.as_ref().and_then(|clock| clock.switch.disconnect_node(id)).unwrap_or_default();
         if report.is_caught_up && self.replay.is_none() {
             self.failure_counts.remove(&id);

@@ -11,7 +11,7 @@ use slotsim_rebuild::is_unrebuilt;
 use slotsim_store::list_checkpoint_times;
 use slotsim_supervisor::{GenerationId, Input, Inventory, Lineage, Output, Start, StoreReport};
 use slotsim_switch::Generation as SwitchGeneration;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{Nanos, NodeId, ProtocolTime};
 
 use super::{Agent, AgentEvent, PendingFence, ReplayPhase, STARTUP_TIMEOUT};
 use crate::host::bound::start_bound_requests;
@@ -105,7 +105,7 @@ impl Agent {
             store.checkpoint_time = list_checkpoint_times(&directory).ok().and_then(|times| times.into_iter().max());
         }
         let is_wall_clock_running = self.has_clock_started && self.context.clock.is_none();
-        let clock_time = self.plan.get_time().filter(|&time| is_wall_clock_running && time >= 0);
+        let clock_time = self.plan.get_time().filter(|&time| is_wall_clock_running && time >= ProtocolTime::ZERO);
         let build = Some(slotsim_results::get_build_id()?.to_string());
         let inventory = Inventory { stores, unready_nodes: self.unready_nodes.clone(), clock_time, build };
         self.context.supervisor.send_input(Input::Fenced { generation, inventory });
@@ -126,7 +126,7 @@ impl Agent {
         let (context, (generation, start)) =
             (self.context.clone(), lineage.generations.last().context("the lineage is empty")?);
         let wall_time = self.plan.get_time().filter(|_| context.clock.is_none());
-        (self.start_time, self.is_halted) = (wall_time.map_or(start.time, |time| time.max(0)), false);
+        (self.start_time, self.is_halted) = (wall_time.map_or(start.time, |time| time.max(ProtocolTime::ZERO)), false);
         if self.state.generation.is_none() {
             (self.started_at, self.startup_deadline) = (Instant::now(), self.stopwatch.read_time() + STARTUP_TIMEOUT);
             let (previous_journal, events) = (context.apply_previous_journal()?, self.event_sender.clone());
@@ -193,7 +193,10 @@ impl Agent {
             }
         }
         if self.nodes.is_empty() {
-            self.skip_actions(if self.start_time > 0 { self.start_time } else { Nanos::MIN }, &new_nodes);
+            self.skip_actions(
+                if self.start_time > ProtocolTime::ZERO { self.start_time } else { ProtocolTime::MIN },
+                &new_nodes,
+            );
         }
         for node in self.nodes.values_mut() {
             takeover.apply_loss(node.id, self.start_time)?;
@@ -219,11 +222,12 @@ impl Agent {
         Ok(())
     }
 
-    fn find_interruption(&self, restart_time: Nanos) -> Option<Interruption> {
+    fn find_interruption(&self, restart_time: ProtocolTime) -> Option<Interruption> {
         if self.state.generation.is_none() && self.plan.interrupted_at == Some(restart_time - 1) {
             Some(Interruption::Resume { min_time: self.state.time.min(restart_time - 1).max(self.plan.checked_time) })
         } else {
-            (self.start_time > 0 || self.plan.get_time() >= Some(0)).then_some(Interruption::HostFailure)
+            (self.start_time > ProtocolTime::ZERO || self.plan.get_time() >= Some(ProtocolTime::ZERO))
+                .then_some(Interruption::HostFailure)
         }
     }
 

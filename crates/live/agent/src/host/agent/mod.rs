@@ -32,7 +32,7 @@ use slotsim_node::ReplayOutcome;
 use slotsim_scenario::{Scenario, TimedNodeAction};
 use slotsim_supervisor::{CheckpointId, CheckpointPlan, GenerationId, Lineage, Output};
 use slotsim_switch::Generation as SwitchGeneration;
-use slotsim_types::{MILLISECOND, Nanos, NodeId};
+use slotsim_types::{MILLISECOND, MonotonicTime, Nanos, NodeId, ProtocolTime};
 
 use super::cancellation::CancellationGuard;
 use super::guide::Guide;
@@ -73,7 +73,7 @@ pub enum AgentEvent {
 }
 
 /// The protocol time, the monotonic time, the CPU time and the switch's counters.
-type CpuMeasurement = (Nanos, Nanos, CpuTime, Vec<(&'static str, u64)>);
+type CpuMeasurement = (ProtocolTime, MonotonicTime, CpuTime, Vec<(&'static str, u64)>);
 
 /// A fence that the supervisor has no answer to yet.
 struct PendingFence {
@@ -84,8 +84,8 @@ struct PendingFence {
 /// A replay that has not finished.
 struct ActiveReplay {
     generation: GenerationId,
-    start_time: Nanos,
-    end_time: Nanos,
+    start_time: ProtocolTime,
+    end_time: ProtocolTime,
     lost_nodes: BTreeSet<NodeId>,
     phase: ReplayPhase,
 }
@@ -139,19 +139,19 @@ pub struct Agent {
     /// The checkpoint from which this host has last asked for a replay because too few shards remained.
     shortage_checkpoint: Option<CheckpointId>,
     planned_checkpoint: Option<CheckpointPlan>,
-    latest_checkpoint_time: Nanos,
+    latest_checkpoint_time: ProtocolTime,
     /// The checkpoint for which a job is saving the nodes.
     saving_checkpoint: Option<CheckpointId>,
     total_saving_duration: Duration,
     /// Keeps the writes and copies of the latest checkpoint going.
     checkpoint_guard: CancellationGuard,
     /// The latest bound, until the protocol clock has it.
-    committed_bound: Option<Nanos>,
+    committed_bound: Option<ProtocolTime>,
     /// The time at which the latest generation started on this host.
-    start_time: Nanos,
+    start_time: ProtocolTime,
     has_clock_started: bool,
     /// The latest reading of the clock, and when it was first seen.
-    clock_moved_at: (Option<Nanos>, Instant),
+    clock_moved_at: (Option<ProtocolTime>, Instant),
     /// On the wall clock: the nodes that have not been ready since this process restarted them.
     unready_nodes: BTreeSet<NodeId>,
     watchdog: Watchdog,
@@ -207,12 +207,12 @@ impl Agent {
             complete_checkpoint: CheckpointId::GENESIS,
             shortage_checkpoint: None,
             planned_checkpoint: None,
-            latest_checkpoint_time: 0,
+            latest_checkpoint_time: ProtocolTime::ZERO,
             saving_checkpoint: None,
             total_saving_duration: Duration::ZERO,
             checkpoint_guard: CancellationGuard::default(),
             committed_bound: None,
-            start_time: 0,
+            start_time: ProtocolTime::ZERO,
             has_clock_started: false,
             clock_moved_at: (None, Instant::now()),
             unready_nodes: BTreeSet::new(),
@@ -238,7 +238,7 @@ impl Agent {
     }
 
     /// Returns the time from the start of this process's clock until its stop.
-    fn get_running_time(&self) -> Option<Nanos> {
+    fn get_running_time(&self) -> Option<ProtocolTime> {
         self.plan.get_time().filter(|_| self.has_clock_started && self.stop_requested_at.is_none())
     }
 
@@ -324,7 +324,7 @@ impl Agent {
     }
 
     fn update_nodes(&mut self) {
-        let now = self.plan.get_time().unwrap_or(0).max(self.start_time);
+        let now = self.plan.get_time().unwrap_or(ProtocolTime::ZERO).max(self.start_time);
         for node in self.nodes.values_mut() {
             let (id, context, events) = (node.id, &self.context, &self.event_sender);
             match (&mut node.state, self.stop_requested_at) {

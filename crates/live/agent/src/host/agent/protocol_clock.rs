@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use slotsim_rebuild::Rebuilder;
 use slotsim_supervisor::{Failure, HostLoad, Input};
 use slotsim_switch::Generation as SwitchGeneration;
-use slotsim_types::{Nanos, NodeId};
+use slotsim_types::{NodeId, ProtocolTime};
 
 use super::{Agent, POLL_INTERVAL};
 use crate::host::clock::ProtocolClock;
@@ -75,7 +75,7 @@ impl Agent {
                 let config = &self.context.config;
                 let search_end = config.get_slot_start(config.get_slot_at(table.get_watermark()) + BARRIER_LEAD_SLOTS);
                 let action_time = self.timeline.find_action_time(search_end.min(end_time));
-                action_time.min(self.get_checkpoint_time().unwrap_or(Nanos::MAX))
+                action_time.min(self.get_checkpoint_time().unwrap_or(ProtocolTime::MAX))
             }
         };
         let barrier = table.get_barrier();
@@ -150,7 +150,7 @@ impl Agent {
         self.state.replay_time = self.replay.as_ref().map(|replay| clock.get_watermark().max(replay.start_time));
         self.state.blocked_answer_count = clock.switch.read_scheduler(|scheduler| scheduler.get_blocked_answer_count());
         if let Some(rebuilder) = self.context.rebuilder.get() {
-            let time = self.plan.get_time().unwrap_or(0);
+            let time = self.plan.get_time().unwrap_or(ProtocolTime::ZERO);
             self.state.damaged_stores.extend(rebuilder.take_damaged_nodes().into_iter().map(|node| (time, node)));
             self.state.rebuild_step_count = rebuilder.get_step_count();
             if let Err(error) = rebuilder.check_shards() {

@@ -9,7 +9,7 @@ use slotsim_control::layout::retry_step_while_full;
 use slotsim_node::ReplayOutcome;
 use slotsim_rebuild::ShardShortage;
 use slotsim_supervisor::{CheckpointId, GenerationId, Lineage, Party, Replay};
-use slotsim_types::NodeId;
+use slotsim_types::{NodeId, ProtocolTime};
 
 use super::{ActiveReplay, Agent, AgentEvent, ReplayPhase};
 use crate::host::clock::ProtocolClock;
@@ -42,7 +42,10 @@ impl Agent {
             lost_nodes,
             phase: ReplayPhase::StoppingLostNodes(lineage.clone()),
         });
-        self.prune_checkpoints(replay.checkpoint.id, CheckpointId { generation: generation.id, time: 0 });
+        self.prune_checkpoints(
+            replay.checkpoint.id,
+            CheckpointId { generation: generation.id, time: ProtocolTime::ZERO },
+        );
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use slotsim_control::host_state::Disturbance;
 use slotsim_results::FailureKind;
-use slotsim_types::Nanos;
+use slotsim_types::{Nanos, ProtocolTime};
 
 use super::Agent;
 
@@ -17,14 +17,18 @@ const MIN_CUT_DURATION: Duration = Duration::from_secs(1);
 const MAX_REPORT_GAP: Duration = Duration::from_secs(2);
 
 impl Agent {
-    fn record_disturbance(&mut self, time: Nanos, kind: FailureKind) {
+    fn record_disturbance(&mut self, time: ProtocolTime, kind: FailureKind) {
         self.is_report_due |= self.state.first_disturbance.is_none();
-        self.state.first_disturbance.get_or_insert(Disturbance { time: time.max(0), kind });
+        self.state.first_disturbance.get_or_insert(Disturbance { time: time.max(ProtocolTime::ZERO), kind });
     }
 
     /// Lists the nodes that are stopped without a `pause` fault.
     pub(super) fn update_stopped_nodes(&mut self) {
-        let Some(now @ 0..) = self.get_running_time().filter(|_| self.context.clock.is_none()) else { return };
+        let Some(now) =
+            self.get_running_time().filter(|&now| now >= ProtocolTime::ZERO && self.context.clock.is_none())
+        else {
+            return;
+        };
         let nodes =
             Vec::from_iter(self.nodes.values().filter(|node| node.is_stopped_from_outside()).map(|node| node.id));
         // Ctrl-Z stops the agent together with its nodes, and a stopped agent applies no fault. Such a stop may have
@@ -41,7 +45,11 @@ impl Agent {
     }
 
     pub(super) fn check_heartbeats(&mut self) {
-        let Some((now @ 0.., mesh)) = self.get_running_time().zip(self.context.heartbeat_mesh.clone()) else { return };
+        let Some((now, mesh)) =
+            self.get_running_time().filter(|&now| now >= ProtocolTime::ZERO).zip(self.context.heartbeat_mesh.clone())
+        else {
+            return;
+        };
         let mut silent_peers = Vec::new();
         for (peer, silence) in mesh.list_max_silences().into_iter().filter(|&(_, silence)| silence > MAX_HEARTBEAT_GAP)
         {

@@ -6,7 +6,7 @@ use crate::wall::disk::{Completion, DiskTask, create_flush_task};
 use crate::wall::jobs::Job;
 use slotsim_results::Measurement;
 use slotsim_store::StoreError;
-use slotsim_types::{BackgroundResult, Input, Nanos};
+use slotsim_types::{BackgroundResult, Input, ProtocolTime};
 
 impl Driver<'_> {
     /// Returns the fsync for the flushes that no earlier call has covered.
@@ -20,7 +20,7 @@ impl Driver<'_> {
     pub fn queue_completion(
         &mut self,
         result: Result<Completion, StoreError>,
-        finished_at: Nanos,
+        finished_at: ProtocolTime,
     ) -> Result<(), NodeError> {
         match result? {
             Completion::Flushed { flush_count } => {
@@ -42,7 +42,7 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn finish_job(&mut self, job: Job, due: Nanos, input: Input) {
+    fn finish_job(&mut self, job: Job, due: ProtocolTime, input: Input) {
         let host_delay = job.host_delay.saturating_add((due - job.modelled_finish).max(0));
         self.queue_timed_input(due, TimedInput { input, host_delay });
     }

@@ -24,7 +24,9 @@ use slotsim_backend::get_thread_cpu_time;
 use slotsim_clock::get_monotonic_time;
 use slotsim_results::Measurement;
 use slotsim_store::Store;
-use slotsim_types::{BackgroundResult, Context, Input, Nanos, Node, Output, Slot, StoredState, Timer};
+use slotsim_types::{
+    BackgroundResult, Context, Input, Nanos, Node, NodeTime, Output, ProtocolTime, Slot, StoredState, Timer,
+};
 use std::{mem, thread};
 
 /// An entry of the queue.
@@ -63,9 +65,9 @@ pub struct Driver<'process> {
     pub queue: TimeQueue<Item>,
     host_delays: HostDelays,
     /// When the latest handler finished.
-    pub now: Nanos,
+    pub now: ProtocolTime,
     /// When the node last started or continued. Whatever fell due before happens then.
-    pub resume_time: Nanos,
+    pub resume_time: ProtocolTime,
     pub has_handled_deadline: bool,
     /// The true slot in which the work after a deadline last ran.
     maintenance_slot: Slot,
@@ -73,10 +75,10 @@ pub struct Driver<'process> {
     pub node: Box<dyn Node>,
     outputs: Vec<Output>,
     /// When the latest handler finished on the modelled core.
-    modelled_finish: Nanos,
+    modelled_finish: ProtocolTime,
     /// The clock offset of the latest handler, and the time of the next step that is in the queue.
     clock_offset: Option<Nanos>,
-    clock_step_time: Option<Nanos>,
+    clock_step_time: Option<ProtocolTime>,
     stopwatch: HandlerStopwatch,
     has_handled_input: bool,
 }
@@ -98,13 +100,13 @@ impl<'process> Driver<'process> {
             process,
             store,
             jobs: PendingJobs::default(),
-            now: Nanos::MIN,
-            resume_time: Nanos::MIN,
+            now: ProtocolTime::MIN,
+            resume_time: ProtocolTime::MIN,
             has_handled_deadline: false,
             maintenance_slot: Slot::GENESIS,
             host_delays: HostDelays::default(),
             outputs: Vec::new(),
-            modelled_finish: Nanos::MIN,
+            modelled_finish: ProtocolTime::MIN,
             clock_offset: None,
             clock_step_time: None,
             stopwatch: HandlerStopwatch::default(),
@@ -112,13 +114,13 @@ impl<'process> Driver<'process> {
         }
     }
 
-    pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>, time: Nanos) -> Result<(), NodeError> {
+    pub fn start_node(&mut self, stored_state: Option<Box<StoredState>>, time: ProtocolTime) -> Result<(), NodeError> {
         self.process.record_start(time, &mut self.store).map_err(NodeError::Disk)?;
         self.handle_input(time, TimedInput { input: Input::Start(stored_state), host_delay: 0 })
     }
 
     /// Queues a message for the modelled downlink. Returns false if [`crate::wall::network::Network::hold_message`] dropped it.
-    pub fn queue_arrival(&mut self, envelope: Envelope, receipt_time: Nanos, held_size: usize) -> bool {
+    pub fn queue_arrival(&mut self, envelope: Envelope, receipt_time: ProtocolTime, held_size: usize) -> bool {
         let urgency = Urgency::classify_message(&envelope.message, &self.process.config);
         let in_flight = self.network.hold_message(envelope, receipt_time, held_size);
         in_flight
@@ -127,15 +129,15 @@ impl<'process> Driver<'process> {
     }
 
     /// Removes the earliest item if it is due by `horizon`, and a gated one also by `gate`.
-    pub fn pop_due_item(&mut self, horizon: Nanos, gate: Nanos) -> Option<(Nanos, Item)> {
+    pub fn pop_due_item(&mut self, horizon: ProtocolTime, gate: ProtocolTime) -> Option<(ProtocolTime, Item)> {
         self.queue.pop_if(|due, item| due <= horizon && (due <= gate || !item.is_gated()))
     }
 
-    fn queue_input(&mut self, due: Nanos, input: Input) {
+    fn queue_input(&mut self, due: ProtocolTime, input: Input) {
         self.queue_timed_input(due, TimedInput { input, host_delay: 0 });
     }
 
-    fn queue_timed_input(&mut self, due: Nanos, input: TimedInput) {
+    fn queue_timed_input(&mut self, due: ProtocolTime, input: TimedInput) {
         let urgency = Urgency::classify_input(&input.input, &self.process.config);
         self.queue.push(due, urgency, Item::Input(input));
     }
@@ -151,7 +153,7 @@ impl<'process> Driver<'process> {
     }
 
     /// Returns the true time between two handlers.
-    fn get_time(&self) -> Nanos {
+    fn get_time(&self) -> ProtocolTime {
         self.process.clock.get_time().max(self.now)
     }
 
@@ -159,7 +161,7 @@ impl<'process> Driver<'process> {
         self.process.log_measurement(self.get_time(), measurement);
     }
 
-    pub fn handle_item(&mut self, due: Nanos, item: Item) -> Result<(), NodeError> {
+    pub fn handle_item(&mut self, due: ProtocolTime, item: Item) -> Result<(), NodeError> {
         match item {
             Item::Input(TimedInput { input: Input::ProofComputed(block), .. })
                 if block.slot != self.jobs.proof_slot =>
@@ -192,7 +194,7 @@ impl<'process> Driver<'process> {
         }
     }
 
-    fn start_downlink_turn(&mut self, now: Nanos) {
+    fn start_downlink_turn(&mut self, now: ProtocolTime) {
         if let Some((delivery, next_turn)) = self.network.pop_fair_queue(now) {
             self.queue_delivery(delivery);
             self.queue.push(next_turn, Urgency::Prompt, Item::DownlinkTurn);
@@ -200,12 +202,12 @@ impl<'process> Driver<'process> {
     }
 
     fn queue_delivery(&mut self, Delivery { from, message, time, host_delay }: Delivery) {
-        let input = Input::Message { from, received_at: time, message };
+        let input = Input::Message { from, received_at: NodeTime::ZERO, message };
         self.queue_timed_input(time, TimedInput { input, host_delay });
     }
 
-    /// Calls the handler. The `received_at` of a queued message is a true time, which becomes the node's time here.
-    fn handle_input(&mut self, due: Nanos, timed_input: TimedInput) -> Result<(), NodeError> {
+    /// Calls the handler. It sets a message's `received_at` from `due`.
+    fn handle_input(&mut self, due: ProtocolTime, timed_input: TimedInput) -> Result<(), NodeError> {
         let TimedInput { mut input, mut host_delay } = timed_input;
         // Whatever fell due during a pause happens when the pause ends, and that delay is not the host's.
         let (is_overdue, queued_time) = (due < self.resume_time, due);
@@ -238,7 +240,7 @@ impl<'process> Driver<'process> {
             _ => {}
         }
         if let Input::Message { received_at, .. } = &mut input {
-            *received_at = due + clock_offset;
+            *received_at = due.to_node_time(clock_offset);
         }
 
         // Until this input the node would ignore another loss of these shards, so the store must not report one.
@@ -248,8 +250,13 @@ impl<'process> Driver<'process> {
 
         let mut outputs = mem::take(&mut self.outputs);
         let Process { id, config, backend, .. } = &*self.process;
-        let mut context =
-            Context { now: now + clock_offset, node: *id, config, backend: &**backend, outputs: &mut outputs };
+        let mut context = Context {
+            now: now.to_node_time(clock_offset),
+            node: *id,
+            config,
+            backend: &**backend,
+            outputs: &mut outputs,
+        };
         self.stopwatch.start_handler(get_thread_cpu_time);
         let started_at = get_monotonic_time();
         self.node.handle_input(&mut context, input);

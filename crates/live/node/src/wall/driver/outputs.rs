@@ -10,7 +10,7 @@ use crate::wall::urgency::Urgency;
 use anyhow::Context as _;
 use slotsim_backend::{READ_DURATION, get_background_duration, scale_duration};
 use slotsim_results::Measurement;
-use slotsim_types::{BackgroundJob, Input, Nanos, Output, Write};
+use slotsim_types::{BackgroundJob, Input, Nanos, NodeTime, Output, ProtocolTime, Write};
 use std::mem;
 
 /// A message enters the modelled uplink at most the slot length divided by this before it is really sent.
@@ -22,7 +22,7 @@ impl Driver<'_> {
         let process = &mut *self.process;
         match output {
             Output::Send { to, message } if to == process.id => {
-                let input = Input::Message { from: to, received_at: self.modelled_finish, message };
+                let input = Input::Message { from: to, received_at: NodeTime::ZERO, message };
                 let input = TimedInput { input, host_delay: timing.host_delay };
                 self.queue.push(self.modelled_finish, Urgency::Prompt, Item::Input(input));
             }
@@ -36,7 +36,7 @@ impl Driver<'_> {
             Output::SetTimer { at, timer } => {
                 // A timer for a time that had passed before the handler's input was due is not late.
                 let earliest = self.modelled_finish.min(timing.started_at);
-                self.queue_input(at.saturating_sub(timing.clock_offset).max(earliest), Input::Timer(timer));
+                self.queue_input(at.to_protocol_time(timing.clock_offset).max(earliest), Input::Timer(timer));
             }
             Output::Write(write) => {
                 let written_shard = if let Write::Shard(shard) = &write { Some(shard.payload) } else { None };
@@ -54,7 +54,7 @@ impl Driver<'_> {
                     self.jobs.flush_timer.start_flush(now, process.environment.get_fsync_duration(now));
                 self.jobs
                     .flushes
-                    .push_back(Job { modelled_finish, host_delay: timing.host_delay + now - self.modelled_finish });
+                    .push_back(Job { modelled_finish, host_delay: timing.host_delay + (now - self.modelled_finish) });
                 self.jobs.unstarted_flush_count += 1;
             }
             Output::WriteSnapshot(snapshot) => self.store.write_snapshot(snapshot),
@@ -112,7 +112,7 @@ impl Driver<'_> {
 
 /// The times of one call of the handler.
 pub(super) struct HandlerTiming {
-    pub started_at: Nanos,
+    pub started_at: ProtocolTime,
     pub clock_offset: Nanos,
     pub host_delay: Nanos,
 }

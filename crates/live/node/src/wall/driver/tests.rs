@@ -71,7 +71,7 @@ fn every_second_of_16_validators_syncs_its_event_log_with_a_frozen_view() {
     {
         let items =
             run_validator(tempfile::tempdir().unwrap().path(), id, vec![Output::Report(event.clone())], |driver| {
-                driver.start_node(None, 0).unwrap();
+                driver.start_node(None, ProtocolTime::ZERO).unwrap();
                 inject_sync_failure();
                 // The thread of the background sync inherits the failure.
                 let has_failed =
@@ -87,14 +87,17 @@ fn change_of_the_store_is_logged_once_although_starts_are_interrupted() {
     let delete_log: fn(&Path) = |directory| fs::remove_file(directory.join("data/log-0")).unwrap();
     for (change_store, expected) in [(delete_log, Some(Measurement::DiskLost(NodeId(1)))), (|_| (), None)] {
         let directory = tempfile::tempdir().unwrap();
-        let start_node =
-            || run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
+        let start_node = || {
+            run_validator(directory.path(), 1, Vec::new(), |driver| {
+                driver.start_node(None, ProtocolTime::ZERO).unwrap()
+            })
+        };
         assert_eq!(start_node(), []);
         change_store(directory.path());
         run_validator(directory.path(), 1, Vec::new(), |_| ());
         run_validator(directory.path(), 1, Vec::new(), |driver| {
             inject_sync_failure();
-            assert_eq!(driver.start_node(None, 0).is_err(), expected.is_some());
+            assert_eq!(driver.start_node(None, ProtocolTime::ZERO).is_err(), expected.is_some());
         });
         fs::remove_file(directory.path().join("events")).unwrap();
         let expected = Vec::from_iter(expected.map(LogItem::Measurement));
@@ -106,7 +109,9 @@ fn change_of_the_store_is_logged_once_although_starts_are_interrupted() {
 /// returns the event log after the next start.
 fn restore_node_directory(finish_file: fn(&Path)) -> Vec<LogItem> {
     let directory = tempfile::tempdir().unwrap();
-    let start_node = || run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
+    let start_node = || {
+        run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, ProtocolTime::ZERO).unwrap())
+    };
     start_node();
     let paths = ["events", "data/log-0", "data/log-1"].map(|name| directory.path().join(name));
     let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
@@ -138,7 +143,7 @@ fn restored_node_directory_that_lacks_only_votes_counts_as_a_lost_disk() {
 #[test]
 fn bad_sectors_in_the_event_log_are_corruption_and_no_error() {
     let directory = tempfile::tempdir().unwrap();
-    run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, 0).unwrap());
+    run_validator(directory.path(), 1, Vec::new(), |driver| driver.start_node(None, ProtocolTime::ZERO).unwrap());
     let arguments = create_arguments(directory.path(), 1);
     let read_files = || {
         inject_read_failure(0, 4096);
@@ -163,7 +168,7 @@ fn clock_step_precedes_the_first_input_on_the_stepped_clock() {
     let (sender, inputs) = std::sync::mpsc::channel();
     run_validator(tempfile::tempdir().unwrap().path(), 9, Vec::new(), |driver| {
         driver.node = Box::new(InputRecorder(sender));
-        driver.start_node(None, 0).unwrap();
+        driver.start_node(None, ProtocolTime::ZERO).unwrap();
         let input = super::TimedInput { input: Input::Timer(Timer::Deadline(Slot(5))), host_delay: 0 };
         driver.handle_input(driver.process.config.get_observation_deadline(Slot(5)), input).unwrap();
     });
@@ -197,7 +202,7 @@ fn unreadable_identity_and_flush_position_are_truncated_before_they_are_written(
 fn second_loss_of_a_shard_is_reported_only_once_the_node_knows_of_its_repair() {
     let directory = tempfile::tempdir().unwrap();
     run_validator(directory.path(), 0, Vec::new(), |driver| {
-        driver.start_node(None, 0).unwrap();
+        driver.start_node(None, ProtocolTime::ZERO).unwrap();
         let config = driver.process.config.clone();
         let chain = chains::create_proven_chain(&config, 3, 1000);
         let payload = chain[0].get_payload_id();
@@ -206,11 +211,11 @@ fn second_loss_of_a_shard_is_reported_only_once_the_node_knows_of_its_repair() {
 
         let job = BackgroundJob::StoreShards(vec![chains::create_shard(&config, payload)]);
         driver.node = Box::new(ScriptedNode { outputs: vec![Output::Background(job)], ..Default::default() });
-        driver.handle_input(0, super::TimedInput { input: Input::Flushed, host_delay: 0 }).unwrap();
+        driver.handle_input(ProtocolTime::ZERO, super::TimedInput { input: Input::Flushed, host_delay: 0 }).unwrap();
         let completion = driver.jobs.unstarted_background.pop().unwrap()().unwrap();
         let wall::disk::Completion::Background(result) = &completion else { panic!("expected a background result") };
         let input = Input::BackgroundCompleted(result.clone());
-        driver.queue_completion(Ok(completion), 0).unwrap();
+        driver.queue_completion(Ok(completion), ProtocolTime::ZERO).unwrap();
 
         fs::write(directory.path().join("data/shards-0000000000"), []).unwrap();
         let read_damage = |driver: &mut Driver| {
@@ -218,7 +223,7 @@ fn second_loss_of_a_shard_is_reported_only_once_the_node_knows_of_its_repair() {
             driver.store.take_damage().unwrap()
         };
         assert_eq!(read_damage(driver), []);
-        driver.handle_input(0, super::TimedInput { input, host_delay: 0 }).unwrap();
+        driver.handle_input(ProtocolTime::ZERO, super::TimedInput { input, host_delay: 0 }).unwrap();
         assert_eq!(read_damage(driver), [slotsim_store::Damage::Shard(payload)]);
     });
 }

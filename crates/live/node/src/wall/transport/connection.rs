@@ -5,7 +5,7 @@ use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
 use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
-use slotsim_types::{CongestionControl, Nanos};
+use slotsim_types::{CongestionControl, ProtocolTime};
 use socket2::{Domain, Socket, Type};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
@@ -33,7 +33,7 @@ pub struct Outbound {
     pub queued_bytes: usize,
     pub background_bytes: usize,
     /// When the socket last accepted bytes, or the queue last became non-empty.
-    pub active_at: Nanos,
+    pub active_at: ProtocolTime,
 }
 
 impl Outbound {
@@ -41,7 +41,7 @@ impl Outbound {
     pub fn connect(
         address: SocketAddr,
         congestion_control: Option<CongestionControl>,
-        now: Nanos,
+        now: ProtocolTime,
     ) -> io::Result<Outbound> {
         // The options precede the SYN: a socket that connects under BBR keeps its pacing under another algorithm.
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
@@ -65,7 +65,7 @@ impl Outbound {
         })
     }
 
-    pub fn queue_frame(&mut self, frame: WireFrame, is_background: bool, now: Nanos) {
+    pub fn queue_frame(&mut self, frame: WireFrame, is_background: bool, now: ProtocolTime) {
         if self.queued_bytes == 0 {
             self.active_at = now;
         }
@@ -83,7 +83,7 @@ impl Outbound {
     }
 
     /// Writes until the queue is empty or the socket is full. After an error the connection is unusable.
-    pub fn write_queue(&mut self, now: Nanos) -> io::Result<()> {
+    pub fn write_queue(&mut self, now: ProtocolTime) -> io::Result<()> {
         while self.queued_bytes > 0 {
             if let Some(frame) = self.background_frames.pop_front_if(|_| self.queue.is_empty()) {
                 self.background_bytes -= frame.get_length();
@@ -114,7 +114,7 @@ pub struct Inbound {
     /// The sender has been asked to close the connection.
     pub is_closing: bool,
     /// When the connection was accepted, or last completed a frame.
-    pub active_at: Nanos,
+    pub active_at: ProtocolTime,
     /// Whether the connection crosses a real network, which loses and reorders packets.
     can_reorder: bool,
     /// The prefix of the frame whose body is being read.
@@ -127,7 +127,7 @@ pub struct Inbound {
 }
 
 impl Inbound {
-    pub fn new(stream: TcpStream, can_reorder: bool, now: Nanos) -> Inbound {
+    pub fn new(stream: TcpStream, can_reorder: bool, now: ProtocolTime) -> Inbound {
         Inbound {
             stream,
             is_authenticated: false,
@@ -144,7 +144,7 @@ impl Inbound {
 
     /// Reads until the socket is empty, and appends complete frames to `received`. Each call to the kernel reads the
     /// rest of a body into its final buffer, and the next prefix with it. After an error the connection is unusable.
-    pub fn read_frames(&mut self, codec: &Codec, now: Nanos, received: &mut Vec<Received>) -> io::Result<()> {
+    pub fn read_frames(&mut self, codec: &Codec, now: ProtocolTime, received: &mut Vec<Received>) -> io::Result<()> {
         loop {
             let body_remainder = self.body.len() - self.body_offset;
             let overflow = &mut self.next_prefix[self.next_prefix_length..];
@@ -182,7 +182,7 @@ impl Inbound {
         }
     }
 
-    fn start_frame(&mut self, codec: &Codec, now: Nanos) -> Option<()> {
+    fn start_frame(&mut self, codec: &Codec, now: ProtocolTime) -> Option<()> {
         if !self.is_authenticated {
             self.is_authenticated = codec.verify_handshake(&self.next_prefix, now);
             return self.is_authenticated.then_some(());

@@ -4,7 +4,7 @@ use super::frame::{Codec, WireFrame};
 use super::loss::LossDetector;
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
-use slotsim_types::Nanos;
+use slotsim_types::{MonotonicTime, Nanos};
 use socket2::{Domain, Socket, Type};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -42,7 +42,7 @@ pub struct DatagramSockets {
     /// 0 on loopback.
     pacing_interval: Nanos,
     /// When the datagrams sent so far would have left at the paced rate.
-    paced_time: Nanos,
+    paced_time: MonotonicTime,
     is_throttled: bool,
 }
 
@@ -68,7 +68,7 @@ impl DatagramSockets {
             send_queues,
             receive_buffer,
             pacing_interval,
-            paced_time: 0,
+            paced_time: MonotonicTime::ZERO,
             is_throttled: false,
         })
     }
@@ -94,13 +94,13 @@ impl DatagramSockets {
     }
 
     /// Returns when to send the frames that wait for the pacing.
-    pub fn get_resume_time(&self) -> Option<Nanos> {
+    pub fn get_resume_time(&self) -> Option<MonotonicTime> {
         self.is_throttled
             .then(|| self.paced_time - (PACING_BURST_COUNT - SEND_BATCH_SIZE as Nanos) * self.pacing_interval)
     }
 
     /// Sends queued frames until the send buffer is full or the burst is used up.
-    pub fn send_queued_frames(&mut self, now: Nanos) {
+    pub fn send_queued_frames(&mut self, now: MonotonicTime) {
         let burst_end = now + PACING_BURST_COUNT * self.pacing_interval;
         self.paced_time = self.paced_time.max(now);
         self.is_throttled = false;
@@ -162,13 +162,13 @@ mod tests {
         sockets.pacing_interval = PACING_INTERVAL;
         (0..3000).for_each(|_| assert!(sockets.queue_frame(address, WireFrame(Default::default()), false)));
         let mut now = 0;
-        sockets.send_queued_frames(now);
+        sockets.send_queued_frames(MonotonicTime::from_nanos(now));
         assert_eq!(3000 - sockets.send_queues[1].len(), PACING_BURST_COUNT as usize + SEND_BATCH_SIZE);
         assert!(sockets.queue_frame(address, WireFrame(Default::default()), true));
         while let Some(resume_time) = sockets.get_resume_time() {
-            assert!(resume_time > now && !sockets.is_blocked());
-            now = resume_time;
-            sockets.send_queued_frames(now);
+            assert!(resume_time > MonotonicTime::from_nanos(now) && !sockets.is_blocked());
+            now = resume_time.as_nanos();
+            sockets.send_queued_frames(MonotonicTime::from_nanos(now));
             assert!(sockets.send_queues[0].is_empty());
         }
         assert!(sockets.send_queues[1].is_empty());

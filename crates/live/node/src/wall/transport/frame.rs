@@ -9,7 +9,7 @@ use crate::encoding::{ProofPadding, get_fragment_data};
 use crate::wall::network::{Envelope, Stamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use slotsim_types::{Config, Message, Nanos, NodeId, SECOND};
+use slotsim_types::{Config, Message, Nanos, NodeId, ProtocolTime, SECOND};
 use std::{mem, ops::Range};
 
 const MAC_BYTES: usize = 16;
@@ -84,12 +84,12 @@ impl Codec {
     }
 
     /// Returns the frame that opens a stream: it has no body, and the true time `now` in place of the arrival.
-    pub fn encode_handshake(&self, to: NodeId, now: Nanos) -> WireFrame {
+    pub fn encode_handshake(&self, to: NodeId, now: ProtocolTime) -> WireFrame {
         let header = Header { from: self.node, stamp: Stamp { arrival: now, ..Stamp::default() }, ..Header::default() };
         WireFrame([self.seal_prefix(to, header, vec![0; PREFIX_BYTES]), Bytes::new(), Bytes::new()])
     }
 
-    pub fn verify_handshake(&self, prefix: &[u8; PREFIX_BYTES], now: Nanos) -> bool {
+    pub fn verify_handshake(&self, prefix: &[u8; PREFIX_BYTES], now: ProtocolTime) -> bool {
         let header = decode_header(prefix);
         self.get_body_length(prefix) == Some(0)
             && header.stamp.arrival.abs_diff(now) <= MAX_HANDSHAKE_AGE as u64

@@ -7,7 +7,7 @@ use super::frame::WireFrame;
 use crate::TransportKey;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, SECOND, TransportModel};
+use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, ProtocolTime, SECOND, TransportModel};
 use std::{collections::BTreeMap, net::SocketAddr};
 
 /// The counts of a slot up to its deadline are compared before the slot is saved. A later restart does not mark it.
@@ -24,9 +24,9 @@ const COUNT_RETENTION: Nanos = 5 * SECOND;
 struct DatagramCount {
     from: NodeId,
     to: NodeId,
-    period_start: Nanos,
-    first_sent_at: Nanos,
-    last_sent_at: Nanos,
+    period_start: ProtocolTime,
+    first_sent_at: ProtocolTime,
+    last_sent_at: ProtocolTime,
     count: u64,
 }
 
@@ -38,10 +38,10 @@ pub struct LossDetector {
     /// Whether the datagrams to and from each node are counted.
     is_counted: Vec<bool>,
     /// Both are keyed by the start of the period and the peer.
-    sent_counts: BTreeMap<(Nanos, NodeId), DatagramCount>,
-    received_counts: BTreeMap<(Nanos, NodeId), u64>,
+    sent_counts: BTreeMap<(ProtocolTime, NodeId), DatagramCount>,
+    received_counts: BTreeMap<(ProtocolTime, NodeId), u64>,
     /// `received_counts` no longer has the periods that start before this time.
-    expired_time: Nanos,
+    expired_time: ProtocolTime,
     /// The senders' counts that exceeded the received ones.
     deficits: Vec<DatagramCount>,
 }
@@ -60,26 +60,26 @@ impl LossDetector {
             is_counted: addresses.iter().map(is_counted).collect(),
             sent_counts: BTreeMap::new(),
             received_counts: BTreeMap::new(),
-            expired_time: Nanos::MIN,
+            expired_time: ProtocolTime::MIN,
             deficits: Vec::new(),
         }
     }
 
-    fn find_period_start(&self, peer: NodeId, arrival: Nanos) -> Option<Nanos> {
+    fn find_period_start(&self, peer: NodeId, arrival: ProtocolTime) -> Option<ProtocolTime> {
         self.is_counted[peer.as_usize()].then(|| self.get_period_start(arrival))
     }
 
-    fn get_period_start(&self, time: Nanos) -> Nanos {
-        time.saturating_sub(time.rem_euclid(self.slot_duration) % self.period_duration)
+    fn get_period_start(&self, time: ProtocolTime) -> ProtocolTime {
+        time.saturating_sub(time.as_nanos().rem_euclid(self.slot_duration) % self.period_duration)
     }
 
     /// Returns the first time after `now` at which the counts of a further period are due, unless there are no counts.
-    pub fn find_next_count_time(&self, now: Nanos) -> Option<Nanos> {
+    pub fn find_next_count_time(&self, now: ProtocolTime) -> Option<ProtocolTime> {
         (!self.sent_counts.is_empty())
             .then(|| self.get_period_start(now - COUNT_DELAY) + self.period_duration + COUNT_DELAY)
     }
 
-    pub fn count_sent_datagram(&mut self, to: NodeId, arrival: Nanos, now: Nanos) {
+    pub fn count_sent_datagram(&mut self, to: NodeId, arrival: ProtocolTime, now: ProtocolTime) {
         let Some(period_start) = self.find_period_start(to, arrival) else { return };
         let first =
             DatagramCount { from: self.node, to, period_start, first_sent_at: now, last_sent_at: now, count: 0 };
@@ -87,14 +87,14 @@ impl LossDetector {
         (sent.count, sent.last_sent_at) = (sent.count + 1, now);
     }
 
-    pub fn count_received_datagram(&mut self, from: NodeId, arrival: Nanos) {
+    pub fn count_received_datagram(&mut self, from: NodeId, arrival: ProtocolTime) {
         if let Some(period_start) = self.find_period_start(from, arrival) {
             *self.received_counts.entry((period_start, from)).or_default() += 1;
         }
     }
 
     /// Removes the counts that are due at `now`, and returns the frame of each with its recipient.
-    pub fn take_count_frames(&mut self, now: Nanos) -> Vec<(NodeId, WireFrame)> {
+    pub fn take_count_frames(&mut self, now: ProtocolTime) -> Vec<(NodeId, WireFrame)> {
         let ended_periods = ..(now - self.period_duration, NodeId(0));
         let counts = self.sent_counts.extract_if(ended_periods, |_, sent| sent.last_sent_at + COUNT_DELAY <= now);
         let encode_count = |(_, sent): (_, DatagramCount)| {
@@ -118,14 +118,14 @@ impl LossDetector {
         }
     }
 
-    pub fn expire_counts(&mut self, now: Nanos) {
+    pub fn expire_counts(&mut self, now: ProtocolTime) {
         self.expired_time = self.expired_time.max(now - COUNT_RETENTION - 3 * self.slot_duration);
         self.received_counts = self.received_counts.split_off(&(self.expired_time, NodeId(0)));
     }
 
     /// Returns the start of the first period with a loss that was found since the previous call. The node last started or
     /// continued at `running_since`, and its outage explains the losses before that.
-    pub fn take_loss_time(&mut self, running_since: Nanos) -> Option<Nanos> {
+    pub fn take_loss_time(&mut self, running_since: ProtocolTime) -> Option<ProtocolTime> {
         let losses = self.deficits.drain(..).filter(|sent| sent.first_sent_at >= running_since + DRAIN_DURATION);
         losses.map(|sent| sent.period_start).min()
     }
@@ -170,7 +170,7 @@ mod tests {
             now = time;
             sender.take_count_frames(now).into_iter().for_each(|(_, frame)| recipient.compare_count(&frame.0.concat()));
         }
-        recipient.take_loss_time(0).is_some_and(|time| config.get_slot_at(time) == Slot(10))
+        recipient.take_loss_time(ProtocolTime::ZERO).is_some_and(|time| config.get_slot_at(time) == Slot(10))
     }
 
     #[test]

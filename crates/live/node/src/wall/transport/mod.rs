@@ -18,7 +18,7 @@ use frame::Codec;
 use loss::LossDetector;
 use rustix::event::{PollFd, PollFlags};
 use slotsim_clock::get_monotonic_time;
-use slotsim_types::{Config, Message, Nanos, NodeId, RepairMessage, TransportModel};
+use slotsim_types::{Config, Message, MonotonicTime, Nanos, NodeId, ProtocolTime, RepairMessage, TransportModel};
 use std::{io, mem, net::SocketAddr};
 use stream::Streams;
 
@@ -29,7 +29,7 @@ const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 #[derive(Debug)]
 pub struct Received {
     pub envelope: Envelope,
-    pub monotonic_time: Nanos,
+    pub monotonic_time: MonotonicTime,
     pub frame_length: usize,
 }
 
@@ -69,7 +69,7 @@ impl Transport {
     }
 
     /// Queues a message for [`Transport::send_queued_messages`]. Returns false if it was dropped.
-    pub fn queue_message(&mut self, Outgoing { to, stamp, message }: Outgoing, now: Nanos) -> bool {
+    pub fn queue_message(&mut self, Outgoing { to, stamp, message }: Outgoing, now: ProtocolTime) -> bool {
         // Short chunks also need flow control, because they come in bursts.
         let is_chunk = message.is_gossip_chunk() || matches!(message, Message::PayloadChunk(_));
         let is_repair_shard = matches!(message, Message::Repair(RepairMessage::Shard(_)));
@@ -89,13 +89,13 @@ impl Transport {
     }
 
     /// Queues the due counts of [`LossDetector`], behind every datagram that they count.
-    pub fn queue_datagram_counts(&mut self, now: Nanos) {
+    pub fn queue_datagram_counts(&mut self, now: ProtocolTime) {
         for (to, frame) in self.loss_detector.take_count_frames(now) {
             self.datagrams.queue_frame(self.addresses[to.as_usize()], frame, false);
         }
     }
 
-    pub fn send_queued_messages(&mut self, now: Nanos) {
+    pub fn send_queued_messages(&mut self, now: ProtocolTime) {
         self.datagrams.send_queued_frames(get_monotonic_time());
         self.streams.send_queued_frames(now);
     }
@@ -124,7 +124,7 @@ impl Transport {
         &mut self,
         readiness: &[bool],
         were_streams_watched: bool,
-        now: Nanos,
+        now: ProtocolTime,
         received: &mut Vec<Received>,
     ) -> io::Result<()> {
         for (socket_index, &is_ready) in readiness[1..].iter().enumerate() {
@@ -139,7 +139,7 @@ impl Transport {
     }
 
     /// Closes idle and stalled connections. Call it about once a slot.
-    pub fn expire_connections(&mut self, now: Nanos, received: &mut Vec<Received>) {
+    pub fn expire_connections(&mut self, now: ProtocolTime, received: &mut Vec<Received>) {
         self.streams.expire_connections(&self.codec, now, received);
     }
 }

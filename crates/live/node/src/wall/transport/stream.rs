@@ -5,7 +5,7 @@ use super::frame::{Codec, WireFrame};
 use super::{Received, SOCKET_BUFFER_BYTES};
 use crate::sys;
 use mio::{Events, Interest, Poll, Token, net::TcpListener};
-use slotsim_types::{CongestionControl, Nanos, NodeId, SECOND};
+use slotsim_types::{CongestionControl, Nanos, NodeId, ProtocolTime, SECOND};
 use socket2::{Domain, Socket, Type};
 use std::collections::HashMap;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -96,7 +96,7 @@ impl Streams {
         (to, address): (NodeId, SocketAddr),
         frame: WireFrame,
         is_background: bool,
-        now: Nanos,
+        now: ProtocolTime,
     ) -> bool {
         if !self.outbound.contains_key(&to)
             && let Err(error) = self.open_connection(codec, to, address, now)
@@ -120,7 +120,7 @@ impl Streams {
         true
     }
 
-    fn open_connection(&mut self, codec: &Codec, to: NodeId, address: SocketAddr, now: Nanos) -> io::Result<()> {
+    fn open_connection(&mut self, codec: &Codec, to: NodeId, address: SocketAddr, now: ProtocolTime) -> io::Result<()> {
         if self.outbound.len() >= MAX_CONNECTION_COUNT {
             // The kernel still delivers what a closed socket has accepted.
             self.send_queued_frames(now);
@@ -141,20 +141,20 @@ impl Streams {
     }
 
     /// Writes the newly queued frames, with one call for each peer.
-    pub fn send_queued_frames(&mut self, now: Nanos) {
+    pub fn send_queued_frames(&mut self, now: ProtocolTime) {
         for peer in mem::take(&mut self.unsent_peers) {
             self.write_connection(peer, now);
         }
     }
 
-    fn write_connection(&mut self, peer: NodeId, now: Nanos) {
+    fn write_connection(&mut self, peer: NodeId, now: ProtocolTime) {
         if self.outbound.get_mut(&peer).is_some_and(|connection| connection.write_queue(now).is_err()) {
             self.outbound.remove(&peer);
         }
     }
 
     /// Accepts, reads and writes whatever is ready, and appends complete frames to `received`.
-    pub fn handle_events(&mut self, codec: &Codec, now: Nanos, received: &mut Vec<Received>) -> io::Result<()> {
+    pub fn handle_events(&mut self, codec: &Codec, now: ProtocolTime, received: &mut Vec<Received>) -> io::Result<()> {
         match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
             result => result?,
@@ -179,7 +179,7 @@ impl Streams {
         Ok(())
     }
 
-    fn accept_connections(&mut self, codec: &Codec, now: Nanos, received: &mut Vec<Received>) {
+    fn accept_connections(&mut self, codec: &Codec, now: ProtocolTime, received: &mut Vec<Received>) {
         for _ in 0..=LISTEN_BACKLOG {
             let Ok((stream, _)) = self.listener.accept() else { return };
             let mut connection = Inbound::new(stream, self.congestion_control.is_some(), now);
@@ -215,7 +215,7 @@ impl Streams {
         is_authenticated: bool,
         limit: usize,
         codec: &Codec,
-        now: Nanos,
+        now: ProtocolTime,
         received: &mut Vec<Received>,
     ) {
         let candidates = self.inbound.iter_mut().filter(|(_, end)| end.is_authenticated == is_authenticated);
@@ -229,7 +229,7 @@ impl Streams {
     }
 
     /// Closes idle and stalled connections, and accepts those that a lack of descriptors left waiting.
-    pub fn expire_connections(&mut self, codec: &Codec, now: Nanos, received: &mut Vec<Received>) {
+    pub fn expire_connections(&mut self, codec: &Codec, now: ProtocolTime, received: &mut Vec<Received>) {
         self.outbound
             .retain(|_, end| now - end.active_at < if end.queued_bytes > 0 { STALL_TIMEOUT } else { IDLE_TIMEOUT });
         self.inbound

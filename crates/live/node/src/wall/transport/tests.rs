@@ -13,9 +13,13 @@ use std::time::{Duration, Instant};
 
 const KEY: TransportKey = TransportKey([1; 32]);
 const FOREIGN_KEY: TransportKey = TransportKey([2; 32]);
-const STAMP: Stamp = Stamp { arrival: 5, host_delay: 7 };
+const STAMP: Stamp = Stamp { arrival: ProtocolTime::from_nanos(5), host_delay: 7 };
 const SENDER: NodeId = NodeId(0);
 const RECIPIENT: NodeId = NodeId(1);
+
+fn get_time() -> ProtocolTime {
+    slotsim_clock::get_monotonic_time().to_protocol_time(MonotonicTime::ZERO)
+}
 
 fn create_config() -> Config {
     Config { proof_wire_bytes: 300_000, ..Config::new_uniform(2, 1) }
@@ -78,10 +82,8 @@ impl Pair {
     }
 
     fn send_message(&mut self, message: Message) -> bool {
-        let is_queued = self
-            .sender
-            .queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, slotsim_clock::get_monotonic_time());
-        self.sender.send_queued_messages(slotsim_clock::get_monotonic_time());
+        let is_queued = self.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, get_time());
+        self.sender.send_queued_messages(get_time());
         is_queued
     }
 
@@ -123,7 +125,7 @@ fn poll_transport(transport: &mut Transport, received: &mut Vec<Received>) {
     let mut descriptors = Vec::new();
     transport.append_descriptors(&mut descriptors, true);
     let readiness = sys::poll_descriptors(&mut descriptors, false).unwrap();
-    transport.receive_messages(&readiness, true, slotsim_clock::get_monotonic_time(), received).unwrap();
+    transport.receive_messages(&readiness, true, get_time(), received).unwrap();
 }
 
 #[test]
@@ -222,12 +224,9 @@ fn refuses_peer_without_the_key() {
     let mut pair = Pair::new();
     let mut foreign = bind_transport(&pair.ports, NodeId(2), FOREIGN_KEY);
     for message in [create_block(), create_chunk(7)] {
-        assert!(
-            foreign
-                .queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, slotsim_clock::get_monotonic_time())
-        );
+        assert!(foreign.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, get_time()));
     }
-    foreign.send_queued_messages(slotsim_clock::get_monotonic_time());
+    foreign.send_queued_messages(get_time());
     pair.expect_only_valid_traffic();
     pair.poll_until(|pair| pair.recipient.streams.get_inbound_count() == 1);
     assert!(pair.received.is_empty());
@@ -252,21 +251,24 @@ fn cut_of_100_ms_is_a_loss_in_its_slot() {
     // This datagram follows the counts.
     assert!(pair.send_message(create_block()));
     pair.poll_until(|pair| pair.received.len() == 3);
-    assert_eq!(pair.recipient.loss_detector.take_loss_time(0), Some(cut.start));
+    assert_eq!(pair.recipient.loss_detector.take_loss_time(ProtocolTime::ZERO), Some(cut.start));
 }
 
 #[test]
 fn refuses_old_handshake() {
     let [sender, recipient] = [SENDER, RECIPIENT].map(|node| Codec::new(&create_config(), node, KEY));
-    let handshake = join_parts(sender.encode_handshake(RECIPIENT, 0)).try_into().unwrap();
-    assert_eq!([SECOND, 61 * SECOND].map(|time| recipient.verify_handshake(&handshake, time)), [true, false]);
+    let handshake = join_parts(sender.encode_handshake(RECIPIENT, ProtocolTime::ZERO)).try_into().unwrap();
+    assert_eq!(
+        [SECOND, 61 * SECOND].map(|time| recipient.verify_handshake(&handshake, ProtocolTime::from_nanos(time))),
+        [true, false]
+    );
 }
 
 #[test]
 fn ignores_garbage_truncated_and_oversized_frames() {
     let mut pair = Pair::new();
     let codec = Codec::new(&create_config(), SENDER, KEY);
-    let handshake = join_parts(codec.encode_handshake(RECIPIENT, slotsim_clock::get_monotonic_time()));
+    let handshake = join_parts(codec.encode_handshake(RECIPIENT, get_time()));
     let chunk = join_parts(codec.encode_frame(RECIPIENT, STAMP, create_chunk(5)));
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     for body in
@@ -288,7 +290,7 @@ fn reassembles_frames_that_arrive_in_pieces() {
     let mut pair = Pair::new();
     let codec = Codec::new(&create_config(), SENDER, KEY);
     let messages = [create_block(), Message::Shard(create_fragment(1, 700)), create_block()];
-    let mut bytes = join_parts(codec.encode_handshake(RECIPIENT, slotsim_clock::get_monotonic_time()));
+    let mut bytes = join_parts(codec.encode_handshake(RECIPIENT, get_time()));
     bytes.extend(messages.iter().flat_map(|message| join_parts(codec.encode_frame(RECIPIENT, STAMP, message.clone()))));
     for piece_length in [1, 47, 48, 49, 1000] {
         let mut stream = TcpStream::connect(pair.get_recipient_address()).unwrap();
@@ -308,7 +310,7 @@ fn bounds_and_expires_silent_connections() {
     let _silent: Vec<_> = (0..MAX_UNAUTHENTICATED_COUNT + 40).map(connect).collect();
     pair.expect_only_valid_traffic();
     assert!((2..=MAX_UNAUTHENTICATED_COUNT + 1).contains(&pair.recipient.streams.get_inbound_count()));
-    pair.recipient.expire_connections(slotsim_clock::get_monotonic_time() + STALL_TIMEOUT, &mut pair.received);
+    pair.recipient.expire_connections(get_time() + STALL_TIMEOUT, &mut pair.received);
     assert_eq!(pair.recipient.streams.get_inbound_count(), 1);
     pair.expect_only_valid_traffic();
 }
@@ -317,7 +319,7 @@ fn bounds_and_expires_silent_connections() {
 fn reads_a_frame_that_is_written_to_an_evicted_connection() {
     let mut pair = Pair::new();
     let codec = Codec::new(&create_config(), SENDER, KEY);
-    let handshake = join_parts(codec.encode_handshake(RECIPIENT, slotsim_clock::get_monotonic_time()));
+    let handshake = join_parts(codec.encode_handshake(RECIPIENT, get_time()));
     let mut streams = Vec::new();
     for count in 1..=MAX_CONNECTION_COUNT + 1 {
         streams.push(TcpStream::connect(pair.get_recipient_address()).unwrap());
@@ -342,11 +344,8 @@ fn drops_for_a_stalled_peer_and_reconnects_to_a_restarted_one() {
     drop(recipient);
     for _ in 0..3 {
         poll_transport(&mut sender, &mut Vec::new());
-        sender.queue_message(
-            Outgoing { to: RECIPIENT, stamp: STAMP, message: chunk.clone() },
-            slotsim_clock::get_monotonic_time(),
-        );
-        sender.send_queued_messages(slotsim_clock::get_monotonic_time());
+        sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message: chunk.clone() }, get_time());
+        sender.send_queued_messages(get_time());
     }
     let mut pair = Pair { recipient: bind_transport(&ports, RECIPIENT, KEY), ports, sender, received };
     pair.poll_until(|pair| {
@@ -361,12 +360,9 @@ fn chunk_overtakes_queued_repair_shards() {
     let mut pair = Pair::new();
     let shard = Message::Repair(RepairMessage::Shard(create_fragment(1, 700_000)));
     for message in std::iter::repeat_n(shard, 16).chain([create_chunk(0)]) {
-        assert!(
-            pair.sender
-                .queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, slotsim_clock::get_monotonic_time())
-        );
+        assert!(pair.sender.queue_message(Outgoing { to: RECIPIENT, stamp: STAMP, message }, get_time()));
     }
-    pair.sender.send_queued_messages(slotsim_clock::get_monotonic_time());
+    pair.sender.send_queued_messages(get_time());
     pair.poll_until(|pair| pair.received.len() == 17);
     assert_eq!(pair.received[0].envelope.message, create_chunk(0));
 }
@@ -393,7 +389,10 @@ fn frame_is_received_no_earlier_than_the_retransmission_of_its_first_packet() {
 
     let [sender_codec, recipient_codec] = [SENDER, RECIPIENT].map(|node| Codec::new(&create_config(), node, KEY));
     let message = Message::Gossip(GossipMessage::Chunk(create_fragment(1, 1000)));
-    let frames = [sender_codec.encode_handshake(RECIPIENT, 0), sender_codec.encode_frame(RECIPIENT, STAMP, message)];
+    let frames = [
+        sender_codec.encode_handshake(RECIPIENT, ProtocolTime::ZERO),
+        sender_codec.encode_frame(RECIPIENT, STAMP, message),
+    ];
     let bytes = frames.map(join_parts).concat();
     let (head, tail) = bytes.split_at(bytes.len() - TAIL_BYTES);
     sender.write_all(head).and_then(|()| sender.write_all(tail)).unwrap();
@@ -404,10 +403,10 @@ fn frame_is_received_no_earlier_than_the_retransmission_of_its_first_packet() {
     socket.detach_filter().unwrap();
 
     let (mut inbound, mut received) =
-        (connection::Inbound::new(mio::net::TcpStream::from_std(stream), true, 0), Vec::new());
+        (connection::Inbound::new(mio::net::TcpStream::from_std(stream), true, ProtocolTime::ZERO), Vec::new());
     while received.is_empty() {
         sys::poll_descriptors(&mut [rustix::event::PollFd::new(&socket, rustix::event::PollFlags::IN)], true).unwrap();
-        inbound.read_frames(&recipient_codec, 0, &mut received).unwrap();
+        inbound.read_frames(&recipient_codec, ProtocolTime::ZERO, &mut received).unwrap();
     }
     assert!(
         received[0].monotonic_time >= min_time,

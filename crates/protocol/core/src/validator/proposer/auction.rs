@@ -9,8 +9,8 @@ use slotsim_spec::blocks;
 use slotsim_state::Saveable;
 use slotsim_strategy::{BidAssessment, BidStatus, ParentStatus};
 use slotsim_types::{
-    Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, Nanos, NodeId, PayloadPart, Slot, StatementKind,
-    Timer, View,
+    Aggregate, Announcement, Bid, BlockRef, Context, Event, Message, NodeId, NodeTime, PayloadPart, Slot,
+    StatementKind, Timer, View,
 };
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
@@ -22,14 +22,14 @@ pub struct Offer {
     pub bid: Arc<Bid>,
     has_valid_evidence: bool,
     /// A4: until then, a `proven` bid that this `noop` bid has overtaken may still arrive.
-    reordering_deadline: Option<Nanos>,
+    reordering_deadline: Option<NodeTime>,
     is_fallback: bool,
 }
 
 pub enum Selection {
     Offer(Offer),
     /// No bid is acceptable now. The time is the earliest end of a bid's waiting time.
-    Wait(Option<Nanos>),
+    Wait(Option<NodeTime>),
 }
 
 #[derive(Default, Saveable)]

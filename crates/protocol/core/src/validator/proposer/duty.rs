@@ -17,8 +17,8 @@ use slotsim_spec::auction::{list_timeouts, may_propose};
 use slotsim_state::Saveable;
 use slotsim_strategy::ParentStatus;
 use slotsim_types::{
-    Aggregate, Announcement, Attestation, Availability, Bitmap, Block, BroadcastId, Context, Event, Message, Nanos,
-    NodeId, SigningDomain, Slot, Statement, StatementKind, Timer, View,
+    Aggregate, Announcement, Attestation, Availability, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId,
+    NodeTime, SigningDomain, Slot, Statement, StatementKind, Timer, View,
 };
 use std::sync::Arc;
 
@@ -44,7 +44,7 @@ pub struct Duty {
     broadcast_count: u64,
     responsive: Bitmap,
     /// The times of the timers that end a wait for a bid (A4).
-    timeout_times: Vec<Nanos>,
+    timeout_times: Vec<NodeTime>,
     is_deferral_timer_set: bool,
 }
 
@@ -167,7 +167,7 @@ impl Duty {
         }
     }
 
-    fn wait_for_bid(&mut self, context: &mut Context, follower: &Follower, end_time: Option<Nanos>) {
+    fn wait_for_bid(&mut self, context: &mut Context, follower: &Follower, end_time: Option<NodeTime>) {
         if self.timeout_times.is_empty() {
             // O6: evidence makes builders fetch what they lack for a `proven` bid (A1).
             self.observations.add_demand(false);

@@ -5,29 +5,37 @@ use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::proofs;
 use slotsim_state::Saveable;
-use slotsim_types::{Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, Slot};
+use slotsim_types::{
+    Announcement, Bitmap, BlockRef, Config, Context, GossipMode, Message, Nanos, NodeId, NodeTime, Slot,
+};
 
 #[derive(Saveable)]
 struct Query {
     block: BlockRef,
     relay: NodeId,
     /// When the answer will have left this node's uplink, if that is idle.
-    sent_at: Option<Nanos>,
+    sent_at: Option<NodeTime>,
     /// How long the answer may wait behind this node's forwards of the payload.
     queueing_delay: Nanos,
 }
 
 /// Returns when the uplink of `node` can start a large proof that is queued at `time`. Under `whole` gossip it first
 /// forwards the payload and the proof of `block` to its mesh. This node's arrival times stand for those of `node`.
-fn estimate_upload_start(config: &Config, follower: &Follower, block: BlockRef, node: NodeId, time: Nanos) -> Nanos {
+fn estimate_upload_start(
+    config: &Config,
+    follower: &Follower,
+    block: BlockRef,
+    node: NodeId,
+    time: NodeTime,
+) -> NodeTime {
     let Some(entry) = follower.chain.tree.find_entry(&block).filter(|_| config.gossip.mode == GossipMode::Whole) else {
         return time;
     };
     let payload = entry.payload_received_at.map(|received_at| (received_at, entry.block.payload_length));
     let proof = entry.proof.as_ref().map(|&(_, received_at)| (received_at, config.proof_wire_bytes));
     // A restart loses the arrival time of a late proof.
-    let forwards = payload.into_iter().chain(proof).filter(|&(received_at, _)| received_at < Nanos::MAX);
-    let forwarded_at = forwards.fold(Nanos::MIN, |free_at, (received_at, length)| {
+    let forwards = payload.into_iter().chain(proof).filter(|&(received_at, _)| received_at < NodeTime::MAX);
+    let forwarded_at = forwards.fold(NodeTime::MIN, |free_at, (received_at, length)| {
         free_at.max(received_at) + config.get_upload_time(node, config.gossip.mesh_degree as usize * length as usize)
     });
     time.max(forwarded_at)
@@ -55,7 +63,7 @@ impl ProofSupply {
         for index in 0..self.queries.len() {
             let Query { block, relay, sent_at: None, .. } = self.queries[index] else { continue };
             let Some(proof) = follower.chain.tree.find_entry(&block).and_then(Entry::get_proof) else { continue };
-            let start = self.queries.iter().filter_map(|query| query.sent_at).fold(context.now, Nanos::max);
+            let start = self.queries.iter().filter_map(|query| query.sent_at).fold(context.now, Ord::max);
             let sent_at = start + config.get_upload_time(context.node, config.proof_wire_bytes as usize);
             if sent_at > config.get_slot_start(slot) {
                 return;

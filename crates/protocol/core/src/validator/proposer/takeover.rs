@@ -3,7 +3,7 @@
 use crate::follower::Follower;
 use slotsim_spec::{ProposerRules, auction::list_timeouts};
 use slotsim_state::Saveable;
-use slotsim_types::{Announcement, Bitmap, Block, Config, Context, Expiry, Message, Nanos, NodeId, Slot, Timer};
+use slotsim_types::{Announcement, Bitmap, Block, Config, Context, Expiry, Message, NodeId, NodeTime, Slot, Timer};
 use std::sync::Arc;
 
 #[derive(Default, Saveable)]
@@ -132,7 +132,7 @@ impl Takeover {
     }
 }
 
-fn get_demotion_end(config: &Config, slot: Slot) -> Nanos {
+fn get_demotion_end(config: &Config, slot: Slot) -> NodeTime {
     config.get_slot_start(slot) + list_timeouts(config)[1]
 }
 

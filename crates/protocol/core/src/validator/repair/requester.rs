@@ -11,8 +11,8 @@ use super::{Batch, send_message};
 use crate::follower::Follower;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Context, Fragment, InventoryQuery, Nanos, NodeId, PayloadId, RebuildStatus, RepairMessage, SegmentState, Slot,
-    Timer, derive_index, derive_random,
+    Context, Fragment, InventoryQuery, Nanos, NodeId, NodeTime, PayloadId, RebuildStatus, RepairMessage, SegmentState,
+    Slot, Timer, derive_index, derive_random,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,8 +34,8 @@ struct Request {
     rebuilder: NodeId,
     attempt: u64,
     cost: usize,
-    first_sent_at: Nanos,
-    sent_at: Nanos,
+    first_sent_at: NodeTime,
+    sent_at: NodeTime,
     is_acknowledged: bool,
 }
 
@@ -227,7 +227,7 @@ impl Requester {
     }
 
     /// Returns the cost of the request.
-    fn send_request(&mut self, context: &mut Context, batch: Batch, attempt: u64, first_sent_at: Nanos) -> usize {
+    fn send_request(&mut self, context: &mut Context, batch: Batch, attempt: u64, first_sent_at: NodeTime) -> usize {
         let payloads: Vec<_> = self.backlog.iter_missing(batch.get_slots()).collect();
         let (rebuilder, cost) = (draw_rebuilder(context, batch, attempt), compute_cost(context.config, &payloads));
         let request = Request { rebuilder, attempt, cost, first_sent_at, sent_at: context.now, is_acknowledged: false };
@@ -293,7 +293,7 @@ impl Requester {
 }
 
 /// Returns the time of `slot` from which a round no longer waits for a block, a payload or a proof.
-fn get_idle_time(context: &Context, slot: Slot) -> Nanos {
+fn get_idle_time(context: &Context, slot: Slot) -> NodeTime {
     context.config.get_prevote_deadline(slot).midpoint(context.config.get_observation_deadline(slot))
 }
 
