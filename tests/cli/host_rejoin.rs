@@ -442,12 +442,15 @@ fn lost_disk_and_a_copy_from_just_after_its_replay_are_no_loss_in_the_model() {
         kill_process(host);
         wait_until("validator 4 has ended", || fetch_status().is_null());
     };
+    run.hold_clock_at(70);
     workspace.wait_for_saved_slot(4, 50);
     kill_host(host);
     fs::rename(workspace.get_path("disks/host-4"), workspace.get_path("lost")).unwrap();
     let host = spawn_host_in(&workspace, 4, "disks");
     workspace.wait_for_saved_slot(4, 50);
-    workspace.wait_for_saved_slot(4, copy_host_directories(&workspace, std::slice::from_ref(&host)) + 4);
+    let copied_slot_count = copy_host_directories(&workspace, std::slice::from_ref(&host));
+    run.hold_clock_at(80);
+    workspace.wait_for_saved_slot(4, copied_slot_count + 4);
     assert_eq!(fetch_status()["ready"], true);
     let records = read_records(&workspace);
     kill_host(host);

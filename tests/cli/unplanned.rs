@@ -11,8 +11,7 @@ use nix::sys::signal::Signal;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use slotsim_results::{FailureKind, RunState, Summary};
 use slotsim_robustness::{
-    Cluster, InjectionKind, Reaction, Trial, TrialOptions, TrialReport, is_running, send_signal, stall_syncs,
-    stop_processes,
+    Cluster, InjectionKind, Reaction, Trial, TrialOptions, TrialReport, is_running, send_signal, stop_processes,
 };
 use slotsim_scenario::{Overrides, Scenario};
 
@@ -93,10 +92,8 @@ fn assert_stalls_cost_no_slot(slot_count: u64, assignments: &str, clock: &str) {
         start_trial(slot_count, assignments, &format!("--clock {clock} --failover-timeout 3s"));
     let stop_nodes = |cluster: &mut Cluster| stop_processes(&cluster.list_node_pids(0)?, STALL_DURATION);
     trial.inject_failure("stop", 5, |cluster| stop_nodes(cluster).map(|()| Reaction::Wait)).unwrap();
-    let stall_disk = |cluster: &mut Cluster| {
-        // The clock can run on after the first blocked sync.
-        stall_syncs(&cluster.list_host_pids(0)?, || cluster.wait_for_stall(STALL_DURATION))?
-    };
+    // The clock can run on after the first blocked sync.
+    let stall_disk = |cluster: &mut Cluster| cluster.stall_disk(0, |cluster| cluster.wait_for_stall(STALL_DURATION));
     trial.inject_failure("disk stall", 0, |cluster| stall_disk(cluster).map(|()| Reaction::Wait)).unwrap();
     let failures = assert_trial_passes(trial).summary.unplanned_failures;
     let long_failures = failures.iter().filter(|failure| failure.wall_seconds_lost > 4.0);

@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use slotsim_results::RunDirectory;
 use slotsim_scenario::Scenario;
 
 use super::clock_hold::{CLOCK_LEAD_SLOTS, ClockHold};
-use super::processes::{is_running, list_children, send_signal};
+use super::processes::{is_running, list_children, send_signal, stall_syncs};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -189,6 +190,14 @@ impl Cluster {
         pids.iter().try_for_each(|pids| send_signal(&pids[..1], Signal::SIGKILL))?;
         self.agents.retain(|host, _| !hosts.contains(host));
         poll_value("the nodes have ended", || Ok((!pids.iter().flatten().any(|&pid| is_running(pid))).then_some(())))
+    }
+
+    /// Blocks the syncs of `host` until `wait_for_end` returns, which is called once the first one is blocked.
+    pub fn stall_disk(&mut self, host: usize, wait_for_end: impl FnOnce(&mut Cluster) -> Result<()>) -> Result<()> {
+        stall_syncs(&self.list_host_pids(host)?, |has_blocked_sync| {
+            self.wait_until("a sync is blocked", |_| has_blocked_sync.load(Ordering::Relaxed))?;
+            wait_for_end(self)
+        })
     }
 
     pub fn erase_disk(&self, host: usize) -> Result<()> {

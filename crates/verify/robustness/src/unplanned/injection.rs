@@ -10,7 +10,7 @@ use fastrand::Rng;
 use nix::sys::signal::Signal;
 
 use super::cluster::Cluster;
-use super::processes::{is_running, send_signal, stall_syncs, stop_processes};
+use super::processes::{is_running, send_signal, stop_processes};
 
 /// With fewer hosts, each has a third of the validators or more, and the loss of its disk exceeds the fault model.
 const MIN_HOST_COUNT_FOR_DISK_LOSS: usize = 4;
@@ -102,7 +102,10 @@ impl InjectionKind {
             StopAgent => stop_processes(&[cluster.find_agent_pid(host)?], short_duration)?,
             StopHost => stop_processes(&cluster.list_host_pids(host)?, short_duration)?,
             StopCoordinator => stop_processes(&[cluster.get_coordinator_pid()?], long_duration)?,
-            StallDisk => stall_syncs(&cluster.list_host_pids(host)?, || sleep(long_duration))?,
+            StallDisk => cluster.stall_disk(host, |_| {
+                sleep(long_duration);
+                Ok(())
+            })?,
             KillNode | HangNode => {
                 send_signal(&[node_pid], if self == KillNode { Signal::SIGKILL } else { Signal::SIGSTOP })?;
                 cluster.wait_until(&format!("node {node} has ended"), |_| !is_running(node_pid))?;

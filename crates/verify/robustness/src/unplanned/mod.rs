@@ -23,7 +23,7 @@ pub use self::clock_hold::{CLOCK_LEAD_SLOTS, ClockHold};
 pub use self::cluster::Cluster;
 use self::injection::EarlierFailure;
 pub use self::injection::{InjectionKind, Reaction};
-pub use self::processes::{is_running, send_signal, stall_syncs, stop_processes};
+pub use self::processes::{is_running, send_signal, stop_processes};
 pub use self::report::{Injection, TrialReport};
 
 /// The next failure waits for this many saved slots, so that each listed failure belongs to one injection.

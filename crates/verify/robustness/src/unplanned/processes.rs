@@ -1,6 +1,7 @@
 //! Stops processes, and stalls their disk syncs.
 
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
@@ -12,8 +13,6 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 use procfs::process::{Process, all_processes};
-
-const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns the children of `parent` that have not ended.
 pub fn list_children(parent: Pid) -> Result<Vec<Pid>> {
@@ -41,24 +40,24 @@ pub fn stop_processes(pids: &[Pid], duration: Duration) -> Result<()> {
     send_signal(pids, Signal::SIGCONT)
 }
 
-/// Blocks each thread of `pids` at its next `fsync` or `fdatasync`, until `wait_for_end` returns. It is called once
-/// the first thread is blocked.
+/// Blocks each thread of `pids` at its next `fsync` or `fdatasync`, until `wait_for_end` returns. Its argument is set
+/// once a thread is blocked.
 ///
 /// The processes see a disk that hangs, and the real disk is unaffected. Tracing descendants needs no privileges.
-pub fn stall_syncs<T>(pids: &[Pid], wait_for_end: impl FnOnce() -> T) -> Result<T> {
+pub fn stall_syncs(pids: &[Pid], wait_for_end: impl FnOnce(&AtomicBool) -> Result<()>) -> Result<()> {
+    let has_blocked_sync = AtomicBool::new(false);
     thread::scope(|scope| {
-        let ((sync_sender, syncs), (end_sender, end)) = (mpsc::channel(), mpsc::channel());
+        let (end_sender, end) = mpsc::channel();
         // The kernel detaches and resumes all tracees when their tracer thread ends.
-        let tracer = scope.spawn(|| trace_syncs(pids, sync_sender, end));
-        let value = syncs.recv_timeout(FIRST_SYNC_TIMEOUT).map(|()| wait_for_end());
+        let tracer = scope.spawn(|| trace_syncs(pids, &has_blocked_sync, end));
+        let result = wait_for_end(&has_blocked_sync);
         drop(end_sender);
-        tracer.join().expect("the tracer does not panic")?;
-        value.context("no process synced a file")
+        tracer.join().expect("the tracer does not panic").and(result)
     })
 }
 
-/// Reports each blocked sync to `sync_sender`, until `end` is disconnected.
-fn trace_syncs(pids: &[Pid], sync_sender: Sender<()>, end: Receiver<()>) -> Result<()> {
+/// Returns once `end` is disconnected.
+fn trace_syncs(pids: &[Pid], has_blocked_sync: &AtomicBool, end: Receiver<()>) -> Result<()> {
     let tasks = pids.iter().filter_map(|pid| Process::new(pid.as_raw()).ok()?.tasks().ok()).flatten().flatten();
     for thread_id in tasks.map(|task| Pid::from_raw(task.tid)) {
         let result = ptrace::seize(thread_id, ptrace::Options::PTRACE_O_TRACESYSGOOD);
@@ -68,7 +67,9 @@ fn trace_syncs(pids: &[Pid], sync_sender: Sender<()>, end: Receiver<()>) -> Resu
     while end.try_recv() == Err(TryRecvError::Empty) {
         let flags = WaitPidFlag::WNOHANG | WaitPidFlag::__WALL | WaitPidFlag::__WNOTHREAD;
         match waitpid(None, Some(flags))? {
-            WaitStatus::PtraceSyscall(thread_id) if is_syncing(thread_id) => sync_sender.send(())?,
+            WaitStatus::PtraceSyscall(thread_id) if is_syncing(thread_id) => {
+                has_blocked_sync.store(true, Ordering::Relaxed)
+            }
             WaitStatus::PtraceSyscall(thread_id) | WaitStatus::PtraceEvent(thread_id, ..) => {
                 ignore_ended_process(ptrace::syscall(thread_id, None))?;
             }
