@@ -1,4 +1,4 @@
-//! `nodes.csv`: one row a node. `docs/guides/inspecting.md` describes the columns.
+//! `nodes.csv`: one row a node. `docs/reference/results.md` describes the columns.
 
 use crate::{
     directory::RunDirectory,

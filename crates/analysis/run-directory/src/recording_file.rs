@@ -13,7 +13,7 @@ use std::{
 
 const MAGIC: [u8; 8] = *b"slotsimE";
 
-/// Every entry of an earlier version is valid in this one. `docs/reference/results.md` lists what each version adds.
+/// Every entry of an earlier version is valid in this one. `CHANGELOG.md` lists what each version adds.
 pub(crate) const RECORDING_VERSION: u32 = 6;
 const PREFIX_BYTES: u64 = (MAGIC.len() + size_of::<u32>()) as u64;
 

@@ -12,7 +12,7 @@ use slotsim_files::{add_checksum, format_number, has_wrong_checksum, is_disk_ful
 use slotsim_node::NodeArguments;
 use slotsim_types::{Config, NodeId};
 
-/// Names the files of one run. `docs/internals/live-engine.md` describes them.
+/// Names the files of one run. `docs/internals/live-engine.md` describes the main ones.
 #[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
 pub struct Layout {
     root: PathBuf,

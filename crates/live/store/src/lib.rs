@@ -1,4 +1,4 @@
-//! The disk of a live node. `docs/internals/storage.md` describes the files and the recovery procedure.
+//! The disk of a live node. `docs/internals/storage.md` describes the files.
 //!
 //! Every [`Write`](slotsim_types::Write) goes to a small write-ahead log that is overwritten in place, so a flush is
 //! one `fdatasync` of one file. Committed blocks and the shards of proven blocks move to an archive indexed by slot,

@@ -1,4 +1,4 @@
-//! Compares the gossip modes with outside measurements. `docs/concepts/calibration.md` describes the set-ups.
+//! Compares the gossip modes with outside measurements. `docs/concepts/calibration.md` has the results.
 //!
 //! Exits with status 1 if a figure of `whole` differs from real gossipsub by more than 20%.
 

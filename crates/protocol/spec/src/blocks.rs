@@ -128,7 +128,7 @@ fn validate_header(config: &Config, header: &Header, parent: &Block) -> Result<(
     require!(proving_cost >= 0, NegativeProvingCost { proving_cost });
     require!(config.is_builder(builder), UnknownBuilder { builder });
     if let Some(Aggregate { statement, signers, .. }) = header.evidence.as_deref() {
-        // O4. Clients decode headers, and know only the statements of `docs/reference/api.md`.
+        // O4. Clients decode headers, and know only the statements of `docs/reference/payloads.md`.
         let is_uncertified = matches!(statement.kind, StatementKind::UncertifiedView(_));
         require!(
             !is_uncertified && signers.is_within(config.validator_count),

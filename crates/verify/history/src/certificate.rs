@@ -1,4 +1,4 @@
-//! Verifies the bodies of `/certificate` and `/proof`, as `docs/reference/api.md` specifies them.
+//! Verifies the bodies of `/certificate` and `/proof`, as `docs/reference/payloads.md` specifies them.
 
 use crate::{
     Digest, Genesis, Outcome, Record,

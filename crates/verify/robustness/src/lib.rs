@@ -1,4 +1,4 @@
-//! The robustness suite: fault scenarios, with limits on what each may cost. `docs/concepts/promises.md` describes it.
+//! The robustness suite: fault scenarios, with limits on what each may cost. `docs/internals/testing.md` describes it.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,4 @@
-//! P4 and P5: restoring the shards that validators lack. `docs/concepts/repair.md` describes the design.
+//! P4 and P5: restoring the shards that validators lack. `journal/decisions/repair.md` describes the design.
 //!
 //! A validator has three roles. As a *requester* it asks for the shards that it lacks, one batch of slots at a time. As
 //! a *rebuilder* it decodes a batch and sends shards to every validator that lacks them. As a *holder* it answers
