@@ -3,6 +3,7 @@
 - [The old process of a moved node reported an old run time](clients-lost-host-serves-old-run-time.md)
 - [A disk of the coordinator that hung during the start or the final check had no timeout](coordinator-disk-hang-without-timeout.md)
 - [One damaged event log stopped the run with a false cause](damaged-event-log-stops-the-run.md)
+- [Clients' downloads starved the replay of a lost host's nodes](downloads-starve-a-replay.md)
 - [A failover of a long run can take more than 15 s after its timeout](failover-check-grows-with-custody.md)
 - [A stopped host that continued after its failover renewed its lease](failover-continued-host-renews-lease.md)
 - [A flapping link postponed a failover, or lost a healthy host with it](failover-flapping-link.md)

@@ -5,6 +5,8 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use slotsim_types::{Fragment, NodeId, PayloadId};
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
+use tokio::sync::OwnedMutexGuard;
 
 const MAX_CACHE_BYTES: usize = 128 << 20;
 /// The most payloads that are decoded at a time.
@@ -41,27 +43,26 @@ impl Cache {
 pub struct DemandDecoder {
     cache: Mutex<Cache>,
     /// Indexed by slot, so that the requests for one payload wait for the first.
-    locks: [Mutex<()>; LOCK_COUNT],
+    locks: [Arc<tokio::sync::Mutex<()>>; LOCK_COUNT],
 }
 
 impl DemandDecoder {
-    /// Returns the shard of `node`, and keeps those of `unrebuilt_nodes` for later calls.
-    pub fn fetch_shard(
+    pub fn find_shard(&self, payload: PayloadId, node: NodeId) -> Option<Fragment> {
+        self.cache.lock().shards.get(&(payload, node)).cloned()
+    }
+
+    /// Hold the guard during [`DemandDecoder::decode_shard`].
+    pub async fn lock_payload(&self, payload: PayloadId) -> OwnedMutexGuard<()> {
+        self.locks[payload.slot.0 as usize % LOCK_COUNT].clone().lock_owned().await
+    }
+
+    /// Returns the shard of `node`, and keeps it and those of `unrebuilt_nodes` for [`DemandDecoder::find_shard`].
+    pub fn decode_shard(
         &self,
         decoder: &Decoder,
         (payload, node): (PayloadId, NodeId),
         unrebuilt_nodes: &BTreeSet<NodeId>,
     ) -> Result<Fragment> {
-        let find_shard = || self.cache.lock().shards.get(&(payload, node)).cloned();
-        if let Some(shard) = find_shard() {
-            return Ok(shard);
-        }
-        let _guard = self.locks[payload.slot.0 as usize % LOCK_COUNT]
-            .try_lock_for(crate::messages::SHARD_TIMEOUT)
-            .ok_or_else(|| anyhow::anyhow!("an earlier request is still decoding"))?;
-        if let Some(shard) = find_shard() {
-            return Ok(shard);
-        }
         let encoded = decoder.decode_payload(payload, &decoder.gather_shards(&[payload])[0])?;
         for &validator in unrebuilt_nodes.iter().filter(|&&it| decoder.config.is_validator(it)).chain([&node]) {
             let shard = encoded.get_shard(validator);

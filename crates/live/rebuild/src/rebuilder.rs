@@ -48,6 +48,7 @@ impl Rebuilder {
         let directory = SocketDirectory::create(&run_directory.join(DIRECTORY_NAME))?;
         let listener = directory.bind_unlinked(QUERY_SOCKET_NAME, UnixListener::bind)?;
         let reports = directory.bind_unlinked(REPORT_SOCKET_NAME, UnixDatagram::bind)?;
+        listener.set_nonblocking(true)?;
         reports.set_nonblocking(true)?;
         let fingerprints = fs::File::create(run_directory.join(DIRECTORY_NAME).join(FINGERPRINT_FILE_NAME))?;
         let file = create_entry_file(run_directory, 0)?;
@@ -64,7 +65,10 @@ impl Rebuilder {
         let create_thread = |name: &str| thread::Builder::new().name(format!("rebuild-{name}"));
         let [receiver, server, writer, poller] = [(); 4].map(|()| shared.clone());
         create_thread("reports").spawn(move || receive_reports(&receiver))?;
-        create_thread("queries").spawn(move || serve_queries(&server, &listener))?;
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().thread_name("rebuild-answer").build()?;
+        let listener = runtime.block_on(async { tokio::net::UnixListener::from_std(listener) })?;
+        create_thread("queries").spawn(move || runtime.block_on(serve_queries(server, listener)))?;
         create_thread("writer").spawn(move || run_writer(&writer))?;
         if shared.files.config.custody_retention_slots.is_some() {
             create_thread("windows").spawn(move || poll_custody_windows(&poller))?;

@@ -9,16 +9,21 @@ use anyhow::{Result, ensure};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use slotsim_store::{ArchiveExtent, ArchiveReport};
 use slotsim_types::{Bitmap, Fragment, NodeId, PayloadId};
-use std::io::{self, Read, Write};
+use std::future::pending;
 use std::os::fd::AsFd;
-use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// One response serves the longest read of a node.
 const MAX_BLOCK_COUNT: usize = 129;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// It ends before the node's timeout, so that no abandoned query stays in the listener's backlog.
+const DECODE_WAIT_TIMEOUT: Duration = SHARD_TIMEOUT.checked_div(2).unwrap();
 /// Times the number of hosts, so that a host's rate of requests is constant.
 const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -43,20 +48,27 @@ pub fn receive_reports(shared: &Shared) {
     }
 }
 
-pub fn serve_queries(shared: &Arc<Shared>, listener: &UnixListener) {
-    for stream in listener.incoming() {
-        let shared = shared.clone();
-        if stream.and_then(|stream| thread::Builder::new().spawn(move || serve_connection(&shared, stream))).is_err() {
-            thread::sleep(ACCEPT_RETRY_INTERVAL);
+/// Each connection carries one query. One that waits for a decoding holds no thread, because clients' downloads cause
+/// thousands of them, and the queries of a replay must not wait behind those.
+pub async fn serve_queries(shared: Arc<Shared>, listener: UnixListener) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => _ = tokio::spawn(serve_connection(shared.clone(), stream)),
+            Err(_) => sleep(ACCEPT_RETRY_INTERVAL).await,
         }
     }
 }
 
-fn serve_connection(shared: &Shared, mut stream: UnixStream) -> io::Result<()> {
+async fn serve_connection(shared: Arc<Shared>, mut stream: UnixStream) -> io::Result<()> {
     let mut request = Vec::new();
-    stream.read_to_end(&mut request)?;
-    let response = answer_query(shared, borsh::from_slice(&request)?).map_err(|error| format!("{error:#}"));
-    stream.write_all(&borsh::to_vec(&response)?)
+    stream.read_to_end(&mut request).await?;
+    let response = match borsh::from_slice(&request)? {
+        Query::Shard(node, payload) => {
+            fetch_shard(shared, node, payload).await.and_then(|shard| Ok(borsh::to_vec(&shard)?))
+        }
+        query => spawn_blocking(move || answer_query(&shared, query)).await?,
+    };
+    stream.write_all(&borsh::to_vec(&response.map_err(|error| format!("{error:#}")))?).await
 }
 
 fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
@@ -66,7 +78,7 @@ fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
         Query::Blocks(node, first_slot) => {
             borsh::to_vec(&shared.lock_state().catalog.read_encoded_blocks(node, first_slot, MAX_BLOCK_COUNT)?)
         }
-        Query::Shard(node, payload) => borsh::to_vec(&fetch_shard(shared, node, payload)?),
+        Query::Shard(..) => unreachable!("`serve_connection` answers it"),
         Query::Holders(validators, payload) => {
             borsh::to_vec(&filter_holders(shared, &mut shared.lock_state(), &validators, payload)?)
         }
@@ -115,26 +127,44 @@ fn filter_holders(shared: &Shared, state: &mut State, validators: &Bitmap, paylo
 }
 
 /// See [`Query::Shard`].
-fn fetch_shard(shared: &Shared, node: NodeId, payload: PayloadId) -> Result<Option<Option<Fragment>>> {
-    let mut state = shared.lock_state();
-    if filter_holders(shared, &mut state, &Bitmap::from_iter([node]), payload)?.is_empty() {
+async fn fetch_shard(shared: Arc<Shared>, node: NodeId, payload: PayloadId) -> Result<Option<Option<Fragment>>> {
+    let (deadline, reader) = (Instant::now() + DECODE_WAIT_TIMEOUT, shared.clone());
+    let list_holders = move || filter_holders(&reader, &mut reader.lock_state(), &Bitmap::from_iter([node]), payload);
+    if spawn_blocking(list_holders).await??.is_empty() {
         return Ok(Some(None));
     }
+    let wait_for_shard = async {
+        if let Some(shard) = shared.demand.find_shard(payload, node) {
+            return shard;
+        }
+        let guard = shared.demand.lock_payload(payload).await;
+        if let Some(shard) = shared.demand.find_shard(payload, node) {
+            return shard;
+        }
+        // The decoding continues after the timeout, and a later query finds its result.
+        match spawn_blocking(move || (decode_shard(&shared, node, payload), drop(guard))).await {
+            Ok((Some(shard), ())) => shard,
+            // The node asks again at once, so a failure also takes the whole timeout.
+            _ => pending().await,
+        }
+    };
+    Ok(timeout_at(deadline, wait_for_shard).await.ok().map(Some))
+}
+
+/// Records a shortage of shards in the state.
+fn decode_shard(shared: &Shared, node: NodeId, payload: PayloadId) -> Option<Fragment> {
+    let state = shared.lock_state();
     let (epoch, decoder, unrebuilt_nodes) = (state.epoch, state.get_decoder(), state.backlog.incomplete_nodes.clone());
     // Only a client asks for such a shard, and the files get it at the end of the replay.
     let is_replayed = state.is_replaying && state.checkpoint_tips.get(&node).is_some_and(|&tip| payload.slot >= tip);
     drop(state);
-    let error = match shared.demand.fetch_shard(&decoder, (payload, node), &unrebuilt_nodes) {
-        Ok(shard) => return Ok(Some(Some(shard))),
-        Err(error) => error,
-    };
-    if let Some(&shortage) = error.downcast_ref::<ShardShortage>().filter(|_| !is_replayed)
+    let result = shared.demand.decode_shard(&decoder, (payload, node), &unrebuilt_nodes);
+    if let Err(error) = &result
+        && let Some(&shortage) = error.downcast_ref::<ShardShortage>().filter(|_| !is_replayed)
         && let mut state = shared.lock_state()
         && state.epoch == epoch
     {
         state.shortage = Some(shortage);
     }
-    // The node asks again at once.
-    thread::sleep(SHARD_TIMEOUT / 2);
-    Ok(None)
+    result.ok()
 }

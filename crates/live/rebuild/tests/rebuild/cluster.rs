@@ -6,7 +6,7 @@ use slotsim_backend::RealBackend;
 use slotsim_rebuild::{CatalogPart, HostFiles, HostRequest, Hosts, RebuildClient, Rebuilder, mark_unrebuilt};
 use slotsim_store::{ExternalPaths, Reader, Store, StoreError};
 use slotsim_types::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -28,6 +28,8 @@ pub struct Network {
     pub requested_payload_count: AtomicUsize,
     /// While it is held, no host answers.
     pub response_lock: Mutex<()>,
+    /// The threads that have asked a host.
+    pub requesting_threads: Mutex<HashSet<thread::ThreadId>>,
 }
 
 struct TestHosts {
@@ -42,6 +44,7 @@ impl Hosts for TestHosts {
     }
 
     fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>> {
+        self.network.requesting_threads.lock().unwrap().insert(thread::current().id());
         drop(self.network.response_lock.lock());
         ensure!(host_index != 1 || !self.network.is_partitioned.load(Ordering::SeqCst), "no route");
         if let (1, HostRequest::ReadShards { payloads, .. }) = (host_index, request) {

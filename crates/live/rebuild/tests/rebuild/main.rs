@@ -49,6 +49,18 @@ fn lost_stores_read_as_before_at_once_and_get_their_files_back_from_one_decoding
     assert_eq!(cluster.rebuilders[0].take_damaged_nodes(), []);
 }
 
+/// A host of thousands of unrebuilt stores gets more queries than it can start threads.
+#[test]
+fn queries_for_shards_share_their_threads() {
+    let mut cluster = start_cluster(3000);
+    let payload_count = list_unexpired_slots(&cluster.config, &*cluster.create_hosts(0..7)).unwrap().len();
+    cluster.lose_host();
+    cluster.network.requesting_threads.lock().unwrap().clear();
+    cluster.read_store(LOST_NODES[2]);
+    let thread_count = cluster.network.requesting_threads.lock().unwrap().len();
+    assert!((1..payload_count).contains(&thread_count), "{thread_count} threads decoded {payload_count} payloads");
+}
+
 #[test]
 fn rebuild_waits_for_an_unreachable_host_while_the_store_restarts_and_is_audited() {
     let (mut cluster, node) = (start_cluster(3000), LOST_NODES[0]);
