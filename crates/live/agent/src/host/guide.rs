@@ -21,8 +21,9 @@ use super::cancellation::{CancellationGuard, CancellationToken};
 const SAVE_INTERVAL_SLOTS: u64 = 32;
 /// It stays at most this many slots ahead of the watermark, which covers the time of a save.
 const MAX_LEAD_SLOT_COUNT: Nanos = 8;
-/// One thread for each this many nodes keeps ahead of many hosts. Each host repeats the whole run, so it uses few.
-const NODES_PER_THREAD: usize = 2500;
+/// Each host repeats the whole run, and its threads wait for each other, so more of them only cost CPU time
+/// (`journal/decisions/many-machines.md`).
+const NODES_PER_THREAD: usize = 5000;
 const MAX_THREAD_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
