@@ -12,8 +12,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use slotsim_results::{RunDirectory, RunState, Summary};
 
-use crate::INVALID_INPUT;
 use crate::progress::ProgressDisplay;
+use crate::{ALLOCATOR, INVALID_INPUT};
 
 /// Exit status of a run that did not finish, or whose data is missing.
 pub const INCOMPLETE: u8 = slotsim_results::EXIT_INCOMPLETE;
@@ -65,6 +65,7 @@ pub fn drive_virtual<T>(
     thread_count: Option<usize>,
     run: impl FnOnce(slotsim_virtual::RunOptions) -> slotsim_virtual::Result<T>,
 ) -> Result<T> {
+    ALLOCATOR.enable_huge_pages();
     let (interrupt, mut display) = (register_interrupt()?, ProgressDisplay::new());
     let on_progress = &mut |progress: slotsim_virtual::RunProgress| {
         display.show_slot(progress.slot, progress.final_slot, &progress.results)

@@ -16,6 +16,11 @@ mod unstarted_run;
 use std::process::ExitCode;
 
 use clap::Parser;
+use slotsim_allocator::SwitchableAllocator;
+
+/// The commands that run only the virtual engine enable its huge pages.
+#[global_allocator]
+static ALLOCATOR: SwitchableAllocator = SwitchableAllocator::new();
 
 /// Exit status of a command that returned an error: invalid input or a failed preflight.
 pub const INVALID_INPUT: u8 = 2;

@@ -93,6 +93,7 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let overrides = Overrides { assignments, slots, seed };
     let search = Search::new(SearchOptions { scenario, overrides, variables, goal, direction, seed_count: seeds })?;
     search.describe_data_files().for_each(|description| eprintln!("{description}"));
+    crate::ALLOCATOR.enable_huge_pages();
     let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     let output_directory = slotsim_results::create_output_directory(output.as_deref(), &stem)?;
     let (interrupt, bar) = (register_interrupt()?, create_bar());

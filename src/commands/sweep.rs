@@ -85,7 +85,10 @@ pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     grid.describe_data_files().iter().for_each(|description| eprintln!("{description}"));
     let path = output.unwrap_or_else(|| grid.get_default_path());
     let thread_count = match engine {
-        Engine::Virtual => threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
+        Engine::Virtual => {
+            crate::ALLOCATOR.enable_huge_pages();
+            threads.map_or_else(std::thread::available_parallelism, Ok)?.get()
+        }
         Engine::Live => {
             ensure!(threads.is_none(), "--threads needs --engine virtual; live runs take the machine one at a time");
             1

@@ -1,10 +1,15 @@
 //! Times a scenario in memory: `benchmark SCENARIO SLOTS THREADS [KEY=VALUE]...`. THREADS 0 is the default count.
 
+use slotsim_allocator::SwitchableAllocator;
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::RunOptions;
 use std::time::Instant;
 
+#[global_allocator]
+static ALLOCATOR: SwitchableAllocator = SwitchableAllocator::new();
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
+    ALLOCATOR.enable_huge_pages();
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [name, slots, threads, assignments @ ..] = &arguments[..] else {
         return Err("usage: benchmark SCENARIO SLOTS THREADS [KEY=VALUE]...".into());
