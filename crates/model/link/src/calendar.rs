@@ -1,7 +1,7 @@
 //! The times at which an uplink is reserved.
 
 use slotsim_state::Saveable;
-use slotsim_types::{Nanos, ProtocolTime};
+use slotsim_types::{Nanos, ProtocolTime, prefetch_line};
 use std::cell::Cell;
 
 /// Up to `MAX_SCANNED_COUNT` intervals are searched in two scans: of the last one in each block, and of one block.
@@ -28,6 +28,12 @@ impl Calendar {
     #[inline]
     pub fn is_active(&self, now: ProtocolTime) -> bool {
         self.intervals.last().is_some_and(|interval| interval.end > now)
+    }
+
+    /// Starts loading the first and the last interval.
+    #[inline]
+    pub fn prefetch_intervals(&self) {
+        self.intervals.first().into_iter().chain(self.intervals.last()).for_each(|interval| prefetch_line(interval));
     }
 
     /// Forgets the intervals that end by `now`.

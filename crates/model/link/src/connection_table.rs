@@ -52,6 +52,12 @@ impl ConnectionTable {
         &mut self.entries[index].connection
     }
 
+    /// Starts loading the entries that the next lookups try first.
+    #[inline]
+    pub fn prefetch_next_entries(&self) {
+        self.entries.iter().skip(self.next_index).take(PREFETCH_DISTANCE).for_each(|entry| prefetch_line(entry));
+    }
+
     /// Forgets the order of first use.
     pub fn sort_entries(&mut self) {
         self.entries.sort_unstable_by_key(|entry| entry.key);

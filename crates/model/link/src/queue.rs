@@ -8,7 +8,9 @@ use crate::{
     transmission::{LEVEL_COUNT, Transmission},
 };
 use slotsim_state::Saveable;
-use slotsim_types::{CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, Priority, ProtocolTime};
+use slotsim_types::{
+    CongestionControl, INITIAL_WINDOW_BYTES, Nanos, NodeId, PrefetchStage, Priority, ProtocolTime, prefetch_value,
+};
 
 /// The sending side of a node's link.
 #[derive(Clone, Debug, Saveable)]
@@ -114,6 +116,16 @@ impl Uplink {
     pub fn expire_history(&mut self, topology: &Topology, now: ProtocolTime) {
         self.tcp_finish = self.tcp_finish.max(now);
         self.tcp.expire_history(topology, now);
+    }
+
+    /// Starts loading the connections, if they have sent anything after `min_finish`.
+    #[inline]
+    pub fn prefetch_connections(&self, min_finish: ProtocolTime, stage: PrefetchStage) {
+        match stage {
+            _ if self.tcp_finish <= min_finish => {}
+            PrefetchStage::Fields => prefetch_value(&*self.tcp),
+            PrefetchStage::Buffers => self.tcp.prefetch_buffers(),
+        }
     }
 
     /// Returns the number of connections whose state is in memory.

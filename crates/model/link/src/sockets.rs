@@ -16,12 +16,18 @@ use crate::{
 };
 use rustc_hash::FxHashMap;
 use slotsim_state::Saveable;
-use slotsim_types::{CongestionControl, Nanos, NodeId, Priority, ProtocolTime};
+use slotsim_types::{
+    CongestionControl, Nanos, NodeId, PrefetchStage, Priority, ProtocolTime, prefetch_bytes, prefetch_value,
+};
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 /// The largest packet that a socket hands to its interface for segmentation.
 const MAX_PACKET_BYTES: u32 = 64 << 10;
+
+/// The root of the heap and its children, one of which has the next turn.
+const PREFETCHED_SOCKET_COUNT: usize = 3;
+const MAX_PREFETCHED_HEAP_BYTES: usize = 512;
 
 /// The real-world seconds after which a node closes an unused connection, under `tcp`.
 const IDLE_TIMEOUT_SECONDS: Nanos = 60;
@@ -29,9 +35,10 @@ const IDLE_TIMEOUT_SECONDS: Nanos = 60;
 /// The unsent messages of one node for which [`Topology::uses_socket_queue`]. `T` stands for a message.
 #[derive(Saveable)]
 pub struct SocketQueues<T> {
-    sockets: FxHashMap<ConnectionKey, Socket<T>>,
-    /// When each socket that has a message can send its next flight.
-    ready_times: BinaryHeap<Reverse<(ProtocolTime, u64, ConnectionKey)>>,
+    sockets: Vec<Socket<T>>,
+    socket_indices: FxHashMap<ConnectionKey, usize>,
+    /// When each socket that has a message can send its next flight, with its turn and its index.
+    ready_times: BinaryHeap<Reverse<(ProtocolTime, u64, usize)>>,
     /// Orders equal ready times.
     turn_count: u64,
     /// The earliest pending result of [`SocketQueues::take_wake_time`].
@@ -42,10 +49,13 @@ pub struct SocketQueues<T> {
 
 #[derive(Saveable)]
 struct Socket<T> {
+    key: ConnectionKey,
     connection: Connection<Algorithm>,
     /// A small control message needs no handshake, because a live node sends it as a datagram.
     has_handshake: bool,
-    messages: VecDeque<QueuedMessage<T>>,
+    /// Inline, so that a flight follows no pointer.
+    first_message: Option<QueuedMessage<T>>,
+    later_messages: VecDeque<QueuedMessage<T>>,
 }
 
 #[derive(Saveable)]
@@ -59,8 +69,8 @@ struct QueuedMessage<T> {
 
 impl<T> Default for SocketQueues<T> {
     fn default() -> SocketQueues<T> {
-        let (sockets, ready_times) = Default::default();
-        SocketQueues { sockets, ready_times, turn_count: 0, wake_time: None, sweep_count: 0 }
+        let (sockets, socket_indices, ready_times) = Default::default();
+        SocketQueues { sockets, socket_indices, ready_times, turn_count: 0, wake_time: None, sweep_count: 0 }
     }
 }
 
@@ -80,25 +90,28 @@ impl<T> SocketQueues<T> {
             self.close_idle_sockets(now);
         }
         let (key, from) = ((to, transmission.level as u32), transmission.from);
-        let socket = self.sockets.entry(key).or_insert_with(|| Socket::new(topology, from, to, now));
-        if socket.messages.is_empty() {
+        let index = *self.socket_indices.entry(key).or_insert_with(|| {
+            self.sockets.push(Socket::new(topology, from, key, now));
+            self.sockets.len() - 1
+        });
+        let socket = &mut self.sockets[index];
+        let message = QueuedMessage { transmission, impairment, expiry: now + topology.max_queue_delay, value };
+        if socket.first_message.is_some() {
+            socket.later_messages.push_back(message);
+        } else {
             let idle_time = now - socket.connection.sent_until;
             if topology.restarts_after_idle() && idle_time > IDLE_TIMEOUT_SECONDS * topology.get_second() {
-                *socket = Socket::new(topology, from, to, now);
+                *socket = Socket::new(topology, from, key, now);
             }
             socket.connection.advance_to(topology, now);
-            let needs_handshake = !transmission.is_sparse && !std::mem::replace(&mut socket.has_handshake, true);
+            let needs_handshake =
+                !message.transmission.is_sparse && !std::mem::replace(&mut socket.has_handshake, true);
             let handshake_time = if needs_handshake { socket.connection.round_trip_time } else { 0 };
             let ready_time = socket.connection.get_ready_time(now + handshake_time);
             self.turn_count += 1;
-            self.ready_times.push(Reverse((ready_time, self.turn_count, key)));
+            self.ready_times.push(Reverse((ready_time, self.turn_count, index)));
+            socket.first_message = Some(message);
         }
-        socket.messages.push_back(QueuedMessage {
-            transmission,
-            impairment,
-            expiry: now + topology.max_queue_delay,
-            value,
-        });
         Ok(())
     }
 
@@ -111,14 +124,19 @@ impl<T> SocketQueues<T> {
         now: ProtocolTime,
     ) -> Option<(NodeId, T, Result<ProtocolTime, DropCause>)> {
         self.wake_time.take_if(|time| *time <= now);
-        while let Some(&Reverse((ready_time, _, key))) = self.ready_times.peek().filter(|next| next.0.0 <= now) {
-            self.ready_times.pop();
-            let socket = self.sockets.get_mut(&key)?;
+        while let Some(&Reverse((ready_time, _, index))) = self.ready_times.peek().filter(|next| next.0.0 <= now) {
+            for &Reverse((.., index)) in self.ready_times.as_slice().iter().take(PREFETCHED_SOCKET_COUNT) {
+                prefetch_value(&self.sockets[index]);
+            }
+            let socket = &mut self.sockets[index];
             let result = socket.send_flight(topology, uplink, ready_time);
-            let finished = result.and_then(|result| Some((key.0, socket.messages.pop_front()?.value, result)));
-            if !socket.messages.is_empty() {
+            let finished = result.and_then(|result| Some((socket.key.0, socket.pop_value()?, result)));
+            if socket.first_message.is_some() {
                 self.turn_count += 1;
-                self.ready_times.push(Reverse((socket.connection.get_ready_time(ready_time), self.turn_count, key)));
+                *self.ready_times.peek_mut()? =
+                    Reverse((socket.connection.get_ready_time(ready_time), self.turn_count, index));
+            } else {
+                self.ready_times.pop();
             }
             if finished.is_some() {
                 return finished;
@@ -133,16 +151,33 @@ impl<T> SocketQueues<T> {
         self.wake_time.is_none_or(|time| ready_time < time).then(|| *self.wake_time.insert(ready_time))
     }
 
+    /// Starts loading what [`SocketQueues::pop_message`] reads first.
+    #[inline]
+    pub fn prefetch_state(&self, stage: PrefetchStage) {
+        let ready_times = self.ready_times.as_slice();
+        match stage {
+            PrefetchStage::Fields => prefetch_value(self),
+            PrefetchStage::Buffers => {
+                prefetch_bytes(ready_times, size_of_val(ready_times).min(MAX_PREFETCHED_HEAP_BYTES))
+            }
+        }
+    }
+
     /// Closes the idle sockets beyond the latest [`MAX_IDLE_CONNECTION_COUNT`].
     #[cold]
     fn close_idle_sockets(&mut self, now: ProtocolTime) {
-        let idle_sockets = self.sockets.iter().filter(|(_, it)| it.messages.is_empty() && it.connection.is_idle(now));
+        let idle_sockets = self.sockets.iter().filter(|it| it.first_message.is_none() && it.connection.is_idle(now));
         let mut ranks: Vec<_> =
-            idle_sockets.map(|(&key, socket)| (Reverse(socket.connection.sent_until), key)).collect();
+            idle_sockets.map(|socket| (Reverse(socket.connection.sent_until), socket.key)).collect();
         ranks.sort_unstable();
         for (_, key) in ranks.iter().skip(MAX_IDLE_CONNECTION_COUNT) {
-            self.sockets.remove(key);
+            self.socket_indices.remove(key);
         }
+        let old_keys = Vec::from_iter(self.sockets.iter().map(|socket| socket.key));
+        self.sockets.retain(|socket| self.socket_indices.contains_key(&socket.key));
+        self.socket_indices.extend(self.sockets.iter().map(|socket| socket.key).zip(0..));
+        let update_index = |Reverse((time, turn, index))| Reverse((time, turn, self.socket_indices[&old_keys[index]]));
+        self.ready_times = self.ready_times.drain().map(update_index).collect();
         self.sweep_count = 2 * self.sockets.len().max(MAX_IDLE_CONNECTION_COUNT);
     }
 }
@@ -155,14 +190,19 @@ fn get_max_flight_bytes(topology: &Topology, node: NodeId) -> u32 {
 }
 
 impl<T> Socket<T> {
-    fn new(topology: &Topology, from: NodeId, to: NodeId, now: ProtocolTime) -> Socket<T> {
+    fn new(topology: &Topology, from: NodeId, key: ConnectionKey, now: ProtocolTime) -> Socket<T> {
         let algorithm = match topology.congestion_control {
             CongestionControl::Bbr => Algorithm::new_bbr(),
             _ => Algorithm::new_cubic(topology.get_second()),
         };
         let connection =
-            Connection::new(topology.get_round_trip_time(from, to), now, topology.initial_window_bytes, algorithm);
-        Socket { connection, has_handshake: false, messages: VecDeque::new() }
+            Connection::new(topology.get_round_trip_time(from, key.0), now, topology.initial_window_bytes, algorithm);
+        Socket { key, connection, has_handshake: false, first_message: None, later_messages: VecDeque::new() }
+    }
+
+    /// Removes the first message, and returns its value.
+    fn pop_value(&mut self) -> Option<T> {
+        std::mem::replace(&mut self.first_message, self.later_messages.pop_front()).map(|message| message.value)
     }
 
     /// Sends one flight of the first message, and returns that message's result if it has no further one.
@@ -172,8 +212,8 @@ impl<T> Socket<T> {
         uplink: &mut Uplink,
         ready_time: ProtocolTime,
     ) -> Option<Result<ProtocolTime, DropCause>> {
-        let (connection, is_only_message) = (&mut self.connection, self.messages.len() == 1);
-        let QueuedMessage { transmission, impairment, expiry, .. } = self.messages.front_mut()?;
+        let (connection, is_only_message) = (&mut self.connection, self.later_messages.is_empty());
+        let QueuedMessage { transmission, impairment, expiry, .. } = self.first_message.as_mut()?;
         let start = uplink.backlog.find_start(transmission.level, ready_time);
         if start > std::mem::replace(expiry, ProtocolTime::MAX) {
             return Some(Err(DropCause::QueueFull));

@@ -41,6 +41,12 @@ impl TcpSender {
         self.connections.len()
     }
 
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        self.calendars.iter().for_each(Calendar::prefetch_intervals);
+        self.connections.prefetch_next_entries();
+    }
+
     /// Returns when the last byte of `message` arrives and when it leaves the uplink, or `None` if its first byte would
     /// wait longer than `max_queue_delay`. Until `control_finish`, messages that have no connection use the uplink.
     #[inline(never)]

@@ -7,13 +7,13 @@ use slotsim_scenario::FaultSchedule;
 use slotsim_state::Saveable;
 use slotsim_types::{
     BlockRef, Config, Input, MAX_HELD_BYTES, MAX_HELD_INPUT_COUNT, Message, Nanos, Node, NodeId, PayloadId,
-    ProtocolTime, derive_random, mix_bits,
+    PrefetchStage, ProtocolTime, derive_random, mix_bits,
 };
 
 /// An odd multiplier, 2^64 divided by the golden ratio, which spreads the counters of nearby start times.
 const EVENT_COUNTER_STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// What every event of a node uses, in three cache lines, so that all machines together occupy few memory pages.
+/// What every event of a node uses, in five cache lines, so that all machines together occupy few memory pages.
 /// `C` is [`crate::Storage::Contents`].
 #[derive(Saveable)]
 #[repr(C, align(64))]
@@ -217,6 +217,18 @@ impl<C> Machine<C> {
     pub(crate) fn draw_order(&mut self, class: EventClass) -> u64 {
         self.event_counter = self.event_counter.wrapping_add(1);
         class.get_order(mix_bits(self.event_counter))
+    }
+
+    /// See [`Uplink::prefetch_connections`].
+    #[inline]
+    pub fn prefetch_connections(&self, min_finish: ProtocolTime, stage: PrefetchStage) {
+        self.uplink.prefetch_connections(min_finish, stage);
+    }
+
+    /// Starts loading what an [`EventKind::UplinkTurn`] reads.
+    #[inline]
+    pub fn prefetch_sockets(&self, stage: PrefetchStage) {
+        self.cold.sockets.prefetch_state(stage);
     }
 
     /// Tells the node's wrappers the clock offset. It must follow loading.

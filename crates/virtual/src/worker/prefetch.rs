@@ -2,7 +2,7 @@
 
 use super::Worker;
 use crate::queue::EventKey;
-use slotsim_machine::Journal;
+use slotsim_machine::{EventKind, Journal, PendingEvent};
 use slotsim_types::{Announcement, Input, Message, PrefetchStage, Timer, prefetch_value};
 
 /// The visits that each stage loads together. A prefetch that misses the TLB stalls the processor, and the page walks
@@ -43,16 +43,24 @@ impl Worker<'_> {
 
     #[inline(always)]
     fn prefetch_nodes(&self, keys: &[EventKey], stage: PrefetchStage) {
-        let mut gossip_node_index = u32::MAX;
+        let (mut gossip_node_index, mut sending_node_index) = (u32::MAX, u32::MAX);
         for key in keys {
-            let (machine, input) =
-                (&self.machines[key.node_index as usize], &self.engine.schedule.peek_event(key).input);
+            let (machine, PendingEvent { input, kind }) =
+                (&self.machines[key.node_index as usize], self.engine.schedule.peek_event(key));
             match input {
+                Input::Flushed if matches!(kind, EventKind::UplinkTurn { .. }) => {
+                    if std::mem::replace(&mut sending_node_index, key.node_index) != key.node_index {
+                        machine.prefetch_sockets(stage);
+                    }
+                    continue;
+                }
                 Input::Message { message: Message::Attestation(_), .. } => continue,
                 Input::Message { message: Message::Gossip(_), .. } | Input::Timer(Timer::Gossip(_)) => {
                     if std::mem::replace(&mut gossip_node_index, key.node_index) == key.node_index {
                         continue;
                     }
+                    // A node that has forwarded the previous payload forwards this one too.
+                    machine.prefetch_connections(key.time - 2 * self.setup.model.config.timing.slot_duration, stage);
                 }
                 // The flush that a deadline or a prevote certificate starts mostly completes in the same visit.
                 Input::Flushed
