@@ -31,17 +31,23 @@ pub struct UploadQueue {
 
 impl UploadQueue {
     /// Moves the paced messages that the uplink cannot take yet from the outputs after `first_index` to the queue.
-    #[inline]
+    #[inline(always)]
     pub fn pace_outputs(&mut self, context: &mut Context, first_index: usize) {
         let (config, node) = (context.config, context.node);
-        if context.outputs[first_index..].iter().any(|output| find_pacing_start(config, node, output).is_some()) {
-            for output in context.outputs.split_off(first_index) {
-                match (find_pacing_start(config, node, &output), output) {
-                    (Some(pacing_start), Output::Send { to, message }) => {
-                        self.send_or_enqueue(context, to, message, pacing_start)
-                    }
-                    (_, output) => context.outputs.push(output),
+        let is_paced = |output| may_be_paced(config, output) && find_pacing_start(config, node, output).is_some();
+        if context.outputs[first_index..].iter().any(is_paced) {
+            self.move_paced_outputs(context, first_index);
+        }
+    }
+
+    #[inline(never)]
+    fn move_paced_outputs(&mut self, context: &mut Context, first_index: usize) {
+        for output in context.outputs.split_off(first_index) {
+            match (find_pacing_start(context.config, context.node, &output), output) {
+                (Some(pacing_start), Output::Send { to, message }) => {
+                    self.send_or_enqueue(context, to, message, pacing_start)
                 }
+                (_, output) => context.outputs.push(output),
             }
         }
     }
@@ -119,8 +125,14 @@ impl UploadQueue {
     }
 }
 
+/// A cheap condition that holds whenever [`find_pacing_start`] returns `Some`.
+#[inline(always)]
+fn may_be_paced(config: &Config, output: &Output) -> bool {
+    let Output::Send { to, .. } = output else { return false };
+    config.is_builder(*to) || matches!(config.gossip.mode, GossipMode::Whole) || config.has_builder_majority()
+}
+
 /// Returns the time up to which `output` may wait on the uplink of `node` without pacing, or `None` if it is never paced.
-#[inline]
 fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<NodeTime> {
     let Output::Send { to, message } = output else { return None };
     if config.gossip.is_unpaced && matches!(message, Message::Gossip(_) | Message::ProofGossip(_)) {
