@@ -140,14 +140,14 @@ impl<'a> Dispatcher<'a> {
             self.start_final_pass(Start::Guessed(draft, self.chain.clone()));
         }
         let end_index = self.started.start + plan.get_draft_lead();
-        let drafts =
-            Vec::from_iter(std::iter::from_fn(|| self.unstarted_drafts.pop_front_if(|it| it.start < end_index)));
-        if let Some(last) = drafts.last() {
-            self.forecast.predict_slots(self.simulator, self.simulator.get_boot_slot(last.start));
-        }
-        for segments in drafts {
-            let forecast =
-                self.forecast.extend_chain(&setup.protocol.genesis, self.simulator.get_boot_slot(segments.start));
+        while let Some(segments) = self.unstarted_drafts.pop_front_if(|it| it.start < end_index) {
+            let boot_slot = self.simulator.get_boot_slot(segments.start);
+            if !self.forecast.has_prediction(boot_slot) {
+                // Predicting holds up the checker and starts threads, so it covers many drafts at once.
+                let last_index = (segments.start + plan.get_draft_lead()).min(plan.get_segment_count() - 1);
+                self.forecast.predict_slots(self.simulator, self.simulator.get_boot_slot(last_index));
+            }
+            let forecast = self.forecast.extend_chain(&setup.protocol.genesis, boot_slot);
             _ = self.draft_tasks.send((segments, forecast));
         }
     }

@@ -26,6 +26,10 @@ pub struct Forecast {
 }
 
 impl Forecast {
+    pub fn has_prediction(&self, slot: Slot) -> bool {
+        slot.0 <= self.predictions.len() as u64
+    }
+
     /// Predicts the slots up to `last_slot` on all threads.
     pub fn predict_slots(&mut self, simulator: &Simulator, last_slot: Slot) {
         let slots = Vec::from_iter((self.predictions.len() as u64 + 1..=last_slot.0).map(Slot));

@@ -14,8 +14,11 @@ const MIN_SEGMENT_COUNT: usize = 64;
 /// Each slot is simulated twice, so fewer threads gain more by dividing the nodes.
 const MIN_THREAD_COUNT: usize = 8;
 
-/// Bounds the drafts that wait in memory.
-const MAX_DRAFT_SEGMENT_COUNT: usize = 16;
+/// A longer draft needs fewer warm-up slots for each segment, but delays the final passes behind it.
+const MAX_DRAFT_SEGMENT_COUNT: usize = 6;
+
+/// Bounds the drafted segments that wait in memory.
+const LEAD_SEGMENTS_PER_THREAD: usize = 16;
 
 /// Checkpoints by wall time would leave `explain` and `fork` a long replay. A run has about this many instead, and
 /// their interval is within this range of segments.
@@ -73,21 +76,24 @@ impl SegmentPlan {
         segment.is_multiple_of((self.get_segment_count() / CHECKPOINT_COUNT).clamp(min_interval, max_interval))
     }
 
-    /// Returns the most segments in one draft. One thread stays free for the final pass.
-    fn get_draft_length(&self) -> usize {
-        self.get_segment_count().div_ceil(self.thread_count - 1).min(MAX_DRAFT_SEGMENT_COUNT)
-    }
-
     /// Returns how many segments after the checker's a draft may start.
     pub fn get_draft_lead(&self) -> usize {
-        self.get_draft_length() * self.thread_count
+        LEAD_SEGMENTS_PER_THREAD * self.thread_count
     }
 
-    /// Returns the segments of each draft. The first two are short, so that they soon show whether the states converge.
+    /// Returns the segments of each draft. Their lengths rise at the start, so that they end one after another and the serial
+    /// checker works during the whole run. They fall at the end, so that all threads finish together.
     pub fn list_drafts(&self) -> Vec<Range<usize>> {
         // No segment starts from the end of the last one.
-        let (end, length) = (self.get_segment_count() - 1, self.get_draft_length());
-        [1..2, 2..3].into_iter().chain((3..end).step_by(length).map(|start| start..end.min(start + length))).collect()
+        let (mut drafts, mut start, end) = (Vec::new(), 1, self.get_segment_count() - 1);
+        while start < end {
+            let rising_length = 1 + drafts.len() * (MAX_DRAFT_SEGMENT_COUNT - 1) / self.thread_count;
+            let falling_length = (2 * (end - start)).div_ceil(self.thread_count);
+            let length = rising_length.min(falling_length).min(MAX_DRAFT_SEGMENT_COUNT);
+            drafts.push(start..start + length);
+            start += length;
+        }
+        drafts
     }
 
     /// Returns whether the rejections have cost so much that the rest of the run should do without segments. Each takes
