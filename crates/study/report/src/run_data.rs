@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::RawValue};
 use slotsim_results::{
     BatchReader, Findings, LIVE_ENGINE_NAME, Manifest, RECORDING_FILE, RowOutcome, RunDirectory, SCENARIO_FILE,
     SLOTS_CSV_FILE, SUMMARY_FILE, SaveTimes, SlotRow, SlotStatistics, Summary,
@@ -31,7 +31,7 @@ pub struct RunData {
     /// Of the rows, so that slots which never ran count in no total.
     statistics: SlotStatistics,
     /// The rows of `slots.csv` by column, which compresses better and parses faster than by row.
-    columns: BTreeMap<&'static str, Vec<Value>>,
+    columns: BTreeMap<&'static str, Box<RawValue>>,
     omitted_row_count: usize,
     /// The timelines that `slotsim explain` has stored, by slot.
     explanations: BTreeMap<u64, Value>,
@@ -126,10 +126,8 @@ impl RunData {
         }
         let fault_labels = batch_reader.get_fault_labels();
         let pending_faults = fault_labels.iter().take(MAX_ROW_COUNT.min(scenario.get_slot_count() as usize) + 1);
-        let mut columns = transpose_rows(&rows[..rows.len().min(MAX_ROW_COUNT)])?;
-        if !fault_labels.is_empty() {
-            replace_save_times(&mut columns, &rows, batch_reader);
-        }
+        let save_time_source = (!fault_labels.is_empty()).then_some(&*batch_reader);
+        let columns = transpose_rows(&rows[..rows.len().min(MAX_ROW_COUNT)], save_time_source)?;
         let convert_to_milliseconds = |time: Nanos| time as f64 / MILLISECOND as f64;
         Ok(RunData {
             manifest: directory.read_manifest()?,
@@ -177,32 +175,40 @@ fn replay_recording(directory: &RunDirectory) -> Result<(Summary, Vec<SlotRow>)>
 }
 
 /// The recording also has the saves for which a row did not wait; up to version 0.3.0, all after three slots.
-fn replace_save_times(columns: &mut BTreeMap<&'static str, Vec<Value>>, rows: &[SlotRow], batch_reader: &BatchReader) {
-    let get_save_times =
-        |row: &SlotRow| batch_reader.get_save_times(row.slot).filter(|_| row.outcome != RowOutcome::Unsaved);
-    let save_times: Vec<_> = rows.iter().take(MAX_ROW_COUNT).map(get_save_times).collect();
-    let mut set_column = |name, get_value: fn(SaveTimes) -> Value| {
-        columns.insert(name, save_times.iter().map(|times| times.map_or(Value::Null, get_value)).collect());
-    };
-    set_column("time_to_save_p50_ms", |times| json!(times.percentiles.p50));
-    set_column("time_to_save_p99_ms", |times| json!(times.percentiles.p99));
-    set_column("time_to_save_max_ms", |times| json!(times.percentiles.max));
-    set_column("save_count", |times| json!(times.percentiles.count));
-    set_column("next_slot_save_count", |times| json!(times.next_slot_count));
+fn replace_save_times(cells: &mut Value, row: &SlotRow, batch_reader: &BatchReader) {
+    let save_times = batch_reader.get_save_times(row.slot).filter(|_| row.outcome != RowOutcome::Unsaved);
+    let mut set_cell =
+        |name: &str, get_value: fn(SaveTimes) -> Value| cells[name] = save_times.map_or(Value::Null, get_value);
+    set_cell("time_to_save_p50_ms", |times| json!(times.percentiles.p50));
+    set_cell("time_to_save_p99_ms", |times| json!(times.percentiles.p99));
+    set_cell("time_to_save_max_ms", |times| json!(times.percentiles.max));
+    set_cell("save_count", |times| json!(times.percentiles.count));
+    set_cell("next_slot_save_count", |times| json!(times.next_slot_count));
 }
 
-fn transpose_rows(rows: &[SlotRow]) -> Result<BTreeMap<&'static str, Vec<Value>>> {
-    let mut columns: BTreeMap<_, _> = SlotRow::COLUMNS.iter().map(|&(name, _)| (name, Vec::new())).collect();
-    for row in rows {
+/// Returns each column as a JSON array, in text because a [`Value`] for each cell takes eight times the memory.
+fn transpose_rows(
+    rows: &[SlotRow],
+    save_time_source: Option<&BatchReader>,
+) -> Result<BTreeMap<&'static str, Box<RawValue>>> {
+    let count_names = ["save_count", "next_slot_save_count"].into_iter().filter(|_| save_time_source.is_some());
+    let names = SlotRow::COLUMNS.iter().map(|&(name, _)| name).chain(count_names);
+    let mut columns: BTreeMap<_, _> = names.map(|name| (name, b"[".to_vec())).collect();
+    for (index, row) in rows.iter().enumerate() {
         let mut cells = serde_json::to_value(row)?;
         for name in HASH_COLUMNS {
             if let Some(Value::String(hash)) = cells.get_mut(name) {
                 hash.truncate(HASH_PREFIX_LENGTH);
             }
         }
-        for (name, column) in &mut columns {
-            column.push(cells.get_mut(name).map_or(Value::Null, Value::take));
+        save_time_source.into_iter().for_each(|batch_reader| replace_save_times(&mut cells, row, batch_reader));
+        for (&name, column) in &mut columns {
+            column.extend((index > 0).then_some(b','));
+            serde_json::to_writer(column, &cells[name])?;
         }
     }
-    Ok(columns)
+    columns
+        .into_iter()
+        .map(|(name, column)| Ok((name, RawValue::from_string(String::from_utf8(column)? + "]")?)))
+        .collect()
 }
