@@ -40,7 +40,7 @@ impl Sender {
             pair_spread: 0.0,
             jitter: 0.0,
         };
-        let topology = Topology::new(&profile, &profile.assign_nodes(1, 20, 0), options);
+        let topology = Topology::new(&profile, &profile.assign_nodes(1, 600, 0), options);
         Sender { topology, uplink: Uplink::new(NodeId(0)), sockets: SocketQueues::default() }
     }
 
@@ -130,4 +130,14 @@ fn burst_that_overflows_the_router_is_retransmitted() {
         assert!((large_buffer_delay - unlimited_delay).abs() < MILLISECOND, "{algorithm:?}");
         assert!(small_buffer_delay > unlimited_delay + ROUND_TRIP_TIME, "{algorithm:?}");
     }
+}
+
+#[test]
+fn closing_idle_sockets_does_not_affect_one_with_a_queued_message() {
+    let mut sender = Sender::new(Cubic, 100, 0.0);
+    sender.measure_delays(0, &Vec::from_iter((1..512).map(|peer| (peer, 100))));
+    // The first of these opens the 512th socket, so the second closes idle ones.
+    let messages = [(512, 100_000), (513, 200_000), (512, 50_000)];
+    let expected = Sender::new(Cubic, 100, 0.0).measure_delays(10 * SECOND, &messages);
+    assert_eq!(sender.measure_delays(10 * SECOND, &messages), expected);
 }
