@@ -4,7 +4,11 @@
 //! A live run has a process for each node, whose memory those pages would multiply, so it keeps the system's allocator
 //! (`journal/decisions/virtual-engine-cpu-time.md`).
 
+#[cfg(target_os = "linux")]
 use mimalloc::MiMalloc;
+// Only Linux has transparent huge pages, so other systems keep their allocator.
+#[cfg(not(target_os = "linux"))]
+use std::alloc::System as MiMalloc;
 use std::{
     alloc::{GlobalAlloc, Layout, System},
     sync::atomic::{AtomicBool, Ordering},
@@ -34,9 +38,14 @@ impl SwitchableAllocator {
     }
 
     #[inline]
-    fn is_mimalloc_block(&self, block: *mut u8) -> bool {
-        // SAFETY: `mi_any_heap_contains` accepts any pointer, and does not dereference it.
-        self.is_mimalloc_enabled() && unsafe { mimalloc::sys::mi_any_heap_contains(block.cast()) }
+    fn is_mimalloc_block(&self, _block: *mut u8) -> bool {
+        cfg_select! {
+            target_os = "linux" => {
+                // SAFETY: `mi_any_heap_contains` accepts any pointer, and does not dereference it.
+                self.is_mimalloc_enabled() && unsafe { mimalloc::sys::mi_any_heap_contains(_block.cast()) }
+            }
+            _ => false,
+        }
     }
 }
 
@@ -77,7 +86,7 @@ unsafe impl GlobalAlloc for SwitchableAllocator {
     }
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
 
