@@ -21,7 +21,7 @@ No test or mutant was dropped. With one copy for the protocol tests, on a loaded
 |---|---|---|---|
 | Lints, release build, quickstart, test build | 478 | They ran one after another, beside the mutants. The quickstart and the Python lints use about one core. | All are parallel jobs. The mutants and the browser, which have the longest sequences, get the cores first. |
 | The `cli` tests | 482 | Tests on the wall clock and 12 tests with a common lock waited inside the 32 test threads. The longest tests came last in the alphabet. | nextest starts the longest first. The wall clock has a step of its own. The common lock dated from the wall clock, and is gone. |
-| The other test binaries | 400 | `cargo test` runs one binary at a time, and most wait for one long test. | nextest runs them together. |
+| The other test binaries | 400 | `cargo test` runs one binary at a time, and most wait for one long test. | Plain `cargo test` runs the short tests, and nextest runs the ignored ones together. |
 
 The process tests get a thread for every second core, and run beside no other job, because several have a failover timeout of 3 s. One nextest run for everything would be faster, but would put them beside simulations that use every core.
 
