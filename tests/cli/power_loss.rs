@@ -120,7 +120,7 @@ fn complete_run_passes_check_after_a_power_loss() {
 
 #[test]
 #[ignore = "needs root"]
-fn power_loss_erases_no_checked_slot_from_the_evidence_and_no_record_of_a_disk_fault() {
+fn power_loss_erases_no_checked_slot_from_the_recording_and_no_record_of_a_disk_fault() {
     // Of 10 validators, those with an odd index do not sync their event logs with their views.
     let fault = r#"faults = [{ kind = "crash", validators = "1", slots = "25-27", disk = "stale" }]"#;
     let workspace = Workspace::new(1000, fault);
@@ -204,9 +204,9 @@ fn failed_writeback_of_every_archive_loses_nothing_at_a_later_reboot() {
     workspace.wait_for_saved_slot(1, 20);
     let records = workspace.fetch_json(1, "/v1/slots?limit=20").unwrap();
     interrupt_run(&workspace, run);
-    let evidence = fs::read(workspace.get_path("out/evidence.bin")).unwrap();
+    let recording = fs::read(workspace.get_path("out/evidence.bin")).unwrap();
     disk.inject_power_loss(None);
-    assert!(fs::read(workspace.get_path("out/evidence.bin")).unwrap() == evidence);
+    assert!(fs::read(workspace.get_path("out/evidence.bin")).unwrap() == recording);
     let run = workspace.spawn("resume disk/out");
     workspace.wait_for_saved_slot(1, 1);
     assert_eq!(workspace.fetch_json(1, "/v1/slots?limit=20"), Some(records));

@@ -147,7 +147,7 @@ fn refusal_on_several_hosts_keeps_the_start_files_and_the_event_logs() {
 
 #[test]
 #[ignore = "needs eight cores for the wall clock"]
-fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_its_evidence_on_the_wall_clock() {
+fn run_of_an_early_version_resumes_after_a_power_loss_before_the_first_sync_of_its_recording_on_the_wall_clock() {
     let (_lock, workspace) = (reserve_cores(), extract_run("0.2.0", "live-interrupted"));
     fs::write(workspace.get_path("out/evidence.bin"), [0; 12]).unwrap();
     // A summary is written after a sync, so with one the zeros are damage.

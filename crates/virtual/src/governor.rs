@@ -6,7 +6,7 @@
 use cpu_time::ThreadTime;
 use std::time::{Duration, Instant};
 
-/// A worker that gets less than `MIN_CPU_SHARE` of a core for `SAMPLE_DURATION` ends the epoch.
+/// A worker that gets less than `MIN_CPU_SHARE` of a core for `SAMPLE_DURATION` ends the period.
 const MIN_CPU_SHARE: f64 = 0.7;
 const SAMPLE_DURATION: Duration = Duration::from_millis(60);
 
@@ -14,7 +14,7 @@ const SAMPLE_DURATION: Duration = Duration::from_millis(60);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(3200);
 
-/// Halves the thread count after an epoch with contention, and doubles it after one without.
+/// Halves the thread count after a period with contention, and doubles it after one without.
 pub struct ThreadGovernor {
     thread_count: usize,
     max_thread_count: usize,
@@ -30,7 +30,7 @@ impl ThreadGovernor {
         self.thread_count
     }
 
-    /// Returns the monitor of the calling thread for the current epoch.
+    /// Returns the monitor of the calling thread for the current period.
     pub fn create_monitor(&self) -> ContentionMonitor {
         let now = Instant::now();
         ContentionMonitor {
@@ -43,7 +43,7 @@ impl ThreadGovernor {
         }
     }
 
-    pub fn finish_epoch(&mut self, was_contended: bool, duration: Duration) {
+    pub fn finish_period(&mut self, was_contended: bool, duration: Duration) {
         let has_failed_quickly = was_contended && duration < 4 * SAMPLE_DURATION;
         let retry_interval = if has_failed_quickly { self.retry_interval * 2 } else { self.retry_interval * 3 / 4 };
         self.retry_interval = retry_interval.clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
@@ -64,7 +64,7 @@ pub struct ContentionMonitor {
 
 impl ContentionMonitor {
     /// Returns whether the thread count should change.
-    pub fn poll_epoch_end(&mut self) -> bool {
+    pub fn poll_period_end(&mut self) -> bool {
         let now = Instant::now();
         let elapsed = now - self.sample_start;
         if elapsed >= SAMPLE_DURATION {
@@ -92,7 +92,7 @@ mod tests {
     fn sheds_threads_under_contention_and_regains_them() {
         let mut governor = ThreadGovernor::new(6);
         let thread_counts = [true, true, true, false, false, false].map(|was_contended| {
-            governor.finish_epoch(was_contended, SAMPLE_DURATION);
+            governor.finish_period(was_contended, SAMPLE_DURATION);
             governor.get_thread_count()
         });
         assert_eq!(thread_counts, [3, 1, 1, 2, 4, 6]);
@@ -103,6 +103,6 @@ mod tests {
     fn monitor_reports_a_thread_that_does_not_run() {
         let mut monitor = ThreadGovernor::new(2).create_monitor();
         std::thread::sleep(2 * SAMPLE_DURATION);
-        assert!(monitor.poll_epoch_end() && monitor.is_contended);
+        assert!(monitor.poll_period_end() && monitor.is_contended);
     }
 }

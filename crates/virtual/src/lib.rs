@@ -137,7 +137,7 @@ pub fn create_run_backend(directory: &RunDirectory) -> Result<Arc<dyn Backend>> 
 /// Checks the five promises again from the recording in `directory`.
 pub fn check(directory: &RunDirectory) -> Result<Summary> {
     let backend = create_run_backend(directory)?;
-    let stores = Err("the virtual engine's disks end with its process; the run's own audit is in the evidence".into());
+    let stores = Err("the virtual engine's disks end with its process; the run's own audit is in the recording".into());
     Ok(slotsim_results::check_run(directory, backend, CheckSources { stores, scenario_text: None })?)
 }
 

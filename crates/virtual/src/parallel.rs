@@ -55,7 +55,7 @@ pub fn run_workers(
         channels.push((finished_receiver, spare_sender));
     }
     thread::scope(|scope| {
-        scope.spawn(move || run_epochs(lanes, governor, setup, lookahead));
+        scope.spawn(move || run_periods(lanes, governor, setup, lookahead));
         // Dropping the channels on return stops the workers.
         let channels = channels;
         // The workers have received a batch for each slot before `end_slot`.
@@ -83,8 +83,8 @@ pub fn run_workers(
     })
 }
 
-/// Simulates up to the last batch, in epochs that each have a fixed number of threads.
-fn run_epochs(mut lanes: Vec<Lane>, governor: &mut ThreadGovernor, setup: &Setup, lookahead: Nanos) {
+/// Simulates up to the last batch, in periods that each have a fixed number of threads.
+fn run_periods(mut lanes: Vec<Lane>, governor: &mut ThreadGovernor, setup: &Setup, lookahead: Nanos) {
     while !lanes[0].is_finished {
         let (exchange, started_at) = (Exchange::new(lanes.len()), Instant::now());
         let lanes_per_thread = lanes.len().div_ceil(governor.get_thread_count());
@@ -95,11 +95,11 @@ fn run_epochs(mut lanes: Vec<Lane>, governor: &mut ThreadGovernor, setup: &Setup
             threads.into_iter().map(|thread| thread.join().expect("a worker thread panicked")).collect()
         });
         let Some(contention_flags) = contention_flags.filter(|_| !lanes[0].is_finished) else { return };
-        governor.finish_epoch(contention_flags.contains(&true), started_at.elapsed());
+        governor.finish_period(contention_flags.contains(&true), started_at.elapsed());
     }
 }
 
-/// Simulates `lanes` for one epoch. Returns whether this thread lacked a core, or `None` if the checker ended the run.
+/// Simulates `lanes` for one period. Returns whether this thread lacked a core, or `None` if the checker ended the run.
 fn run_thread(
     lanes: &mut [Lane],
     exchange: &Exchange,
@@ -111,7 +111,7 @@ fn run_thread(
     let (mut round, mut is_stopping) = (0, false);
     while !lanes[0].is_finished && !is_stopping {
         round += 1;
-        let requests_stop = monitor.poll_epoch_end();
+        let requests_stop = monitor.poll_period_end();
         for lane in lanes.iter_mut() {
             let notice = Notice { next_time: lane.worker.get_next_window_start(), requests_stop };
             exchange.publish(lane.index, round, notice, &mut lane.worker.engine.outboxes);

@@ -6,7 +6,7 @@ use slotsim_types::{Nanos, NodeId};
 use std::cmp::Reverse;
 
 /// Larger clusters give a longer lookahead, but their nodes are busy at the same times, which unbalances the rounds.
-const MIN_CLUSTERS_PER_PARTITION: usize = 2;
+const MIN_CLUSTERS_PER_WORKER: usize = 2;
 
 /// Clusters must multiply the lookahead by this much to make up for that imbalance.
 const MIN_LOOKAHEAD_FACTOR: Nanos = 2;
@@ -16,19 +16,19 @@ const MIN_LOOKAHEAD_FACTOR: Nanos = 2;
 pub struct Location(u32);
 
 impl Location {
-    const PARTITION_BITS: u32 = MAX_WORKER_COUNT.ilog2();
+    const WORKER_BITS: u32 = MAX_WORKER_COUNT.ilog2();
 
     fn new(worker: u32, node_index: u32) -> Location {
-        Location(node_index << Location::PARTITION_BITS | worker)
+        Location(node_index << Location::WORKER_BITS | worker)
     }
 
     pub fn get_worker(self) -> u32 {
-        self.0 % (1 << Location::PARTITION_BITS)
+        self.0 % (1 << Location::WORKER_BITS)
     }
 
     /// Returns the index of the node in its worker.
     pub fn get_node_index(self) -> u32 {
-        self.0 >> Location::PARTITION_BITS
+        self.0 >> Location::WORKER_BITS
     }
 }
 
@@ -53,7 +53,7 @@ impl Placement {
         if worker_count <= 1 {
             return Placement::from_workers(topology, vec![nodes.collect()], Nanos::MAX);
         }
-        let max_cluster_size = node_count.div_ceil(worker_count * MIN_CLUSTERS_PER_PARTITION);
+        let max_cluster_size = node_count.div_ceil(worker_count * MIN_CLUSTERS_PER_WORKER);
         // The spanning tree takes quadratic time, so it starts with only the nodes that have the lowest latencies.
         let min_latency = topology.get_min_latency();
         let mut latency_limit = min_latency;
@@ -152,7 +152,7 @@ mod tests {
         let topology = scenario.get_topology();
         for (worker_count, has_clusters) in [(2, true), (5, true), (16, false), (24, false)] {
             let Placement { workers, lookahead, .. } = Placement::new(topology, worker_count);
-            let max_cluster_size = topology.get_node_count().div_ceil(worker_count * MIN_CLUSTERS_PER_PARTITION);
+            let max_cluster_size = topology.get_node_count().div_ceil(worker_count * MIN_CLUSTERS_PER_WORKER);
             let cluster_latency = join_clusters(topology, max_cluster_size, Nanos::MAX).unwrap().1;
             assert_eq!(lookahead, if has_clusters { cluster_latency } else { topology.get_min_latency() });
             for (index, nodes) in workers.iter().enumerate() {

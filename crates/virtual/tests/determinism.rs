@@ -189,7 +189,7 @@ fn interrupted_resume_keeps_the_earlier_results() {
 }
 
 #[test]
-fn check_fails_on_truncated_or_altered_evidence() {
+fn check_fails_on_truncated_or_altered_recording() {
     let (parent, scenario) = (tempfile::tempdir().unwrap(), create_scenario(7, 7, ""));
     let directory = create_directory(parent.path(), &scenario);
     run(&scenario, &directory, Default::default()).unwrap();

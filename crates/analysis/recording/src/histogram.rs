@@ -34,11 +34,6 @@ impl BinScale {
         ((1 << LINEAR_BITS) + ((exponent - LINEAR_BITS) << FRACTION_BITS) + fraction) as u16
     }
 
-    /// Rounds a time of either sign up to the resolution of the linear range.
-    pub fn round_time_up(self, time: Nanos) -> Nanos {
-        time + (-time).rem_euclid(self.bin_width)
-    }
-
     pub fn get_time(self, bin: u16) -> Nanos {
         let Some(index) = u32::from(bin).checked_sub(1 << LINEAR_BITS) else {
             return Nanos::from(bin) * self.bin_width;

@@ -6,16 +6,16 @@ use slotsim_results::{EventCollector, Measurement, Recorder};
 use slotsim_types::NodeId;
 use xxhash_rust::xxh3::xxh3_64;
 
-const MIN_PARTITION_NODE_COUNT: usize = 256;
-const MAX_PARTITION_COUNT: usize = 32;
+const MIN_GROUP_NODE_COUNT: usize = 256;
+const MAX_GROUP_COUNT: usize = 32;
 
-/// A node always belongs to one partition, because a collector keeps the order of each node's entries.
-struct Partition {
+/// A node always belongs to one group, because a collector keeps the order of each node's entries.
+struct NodeGroup {
     collector: EventCollector,
     entries: Vec<(NodeId, LogEntry)>,
 }
 
-impl Partition {
+impl NodeGroup {
     /// Returns the digest of the events.
     fn record_entries(&mut self) -> u64 {
         let (mut digest, mut bytes) = (0u64, Vec::new());
@@ -38,30 +38,30 @@ impl Partition {
 }
 
 pub struct EventSink {
-    partitions: Vec<Partition>,
+    groups: Vec<NodeGroup>,
     collector: EventCollector,
     digest: u64,
 }
 
 impl EventSink {
     pub fn new(recorder: &Recorder) -> EventSink {
-        let count = recorder.get_options().config.get_node_count() / MIN_PARTITION_NODE_COUNT;
-        let create_partition = |_| Partition { collector: recorder.create_collector(), entries: Vec::new() };
-        let partitions = (0..count.clamp(1, MAX_PARTITION_COUNT)).map(create_partition).collect();
-        EventSink { partitions, collector: recorder.create_collector(), digest: 0 }
+        let count = recorder.get_options().config.get_node_count() / MIN_GROUP_NODE_COUNT;
+        let create_group = |_| NodeGroup { collector: recorder.create_collector(), entries: Vec::new() };
+        let groups = (0..count.clamp(1, MAX_GROUP_COUNT)).map(create_group).collect();
+        EventSink { groups, collector: recorder.create_collector(), digest: 0 }
     }
 
     pub fn add_entry(&mut self, node: NodeId, entry: LogEntry) {
-        let index = node.as_usize() % self.partitions.len();
-        self.partitions[index].entries.push((node, entry));
+        let index = node.as_usize() % self.groups.len();
+        self.groups[index].entries.push((node, entry));
     }
 
     /// Returns the collector, which has every added entry.
     pub fn get_collector(&mut self) -> &mut EventCollector {
-        if self.partitions.iter().any(|partition| !partition.entries.is_empty()) {
-            let digests = self.partitions.par_iter_mut().map(Partition::record_entries);
+        if self.groups.iter().any(|group| !group.entries.is_empty()) {
+            let digests = self.groups.par_iter_mut().map(NodeGroup::record_entries);
             self.digest = self.digest.wrapping_add(digests.reduce(|| 0, u64::wrapping_add));
-            self.partitions.iter_mut().for_each(|partition| self.collector.merge_from(&mut partition.collector));
+            self.groups.iter_mut().for_each(|group| self.collector.merge_from(&mut group.collector));
         }
         &mut self.collector
     }

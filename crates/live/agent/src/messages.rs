@@ -96,7 +96,6 @@ pub type JoinResponse = Result<(Vec<JoinedHost>, Vec<usize>), String>;
 /// A call of the host's [`slotsim_checkpoint::PartStore`], which returns the result of that call.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum PartRequest {
-    List,
     ReadHeader(PartId),
     ReadObjects(PartId, Vec<Hash>),
     Begin(Vec<u8>),
@@ -106,7 +105,7 @@ pub enum PartRequest {
 
 impl PartRequest {
     pub fn is_read_only(&self) -> bool {
-        matches!(self, PartRequest::List | PartRequest::ReadHeader(_) | PartRequest::ReadObjects(..))
+        matches!(self, PartRequest::ReadHeader(_) | PartRequest::ReadObjects(..))
     }
 }
 

@@ -44,10 +44,6 @@ pub fn fetch_part(client: &mut Client, id: PartId, store: &PartStore) -> Result<
     Ok(copy_part(&RemotePart { client: client.into(), id }, store)?)
 }
 
-pub fn list_remote_parts(client: &mut Client) -> Result<Vec<PartId>> {
-    client.send_request(&Request::Part(PartRequest::List))
-}
-
 /// `notify_supervisor` gets the confirmation of each part that becomes durable.
 pub(crate) fn answer_part_request(
     store: &PartStore,
@@ -55,7 +51,6 @@ pub(crate) fn answer_part_request(
     notify_supervisor: impl FnOnce(Input),
 ) -> io::Result<Vec<u8>> {
     match request {
-        PartRequest::List => borsh::to_vec(&store.list_parts()),
         PartRequest::ReadHeader(id) => borsh::to_vec(&store.get_part(id).read_header()?),
         PartRequest::ReadObjects(id, hashes) => borsh::to_vec(&store.get_part(id).read_objects(&hashes)?),
         PartRequest::Begin(header) => borsh::to_vec(&store.begin_part(&header)?),

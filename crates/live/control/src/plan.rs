@@ -62,7 +62,7 @@ pub struct Plan {
     #[serde(default)]
     pub checkpoint_interval: Option<Duration>,
     pub is_overload_allowed: bool,
-    /// On one machine: the keys and the evidence may be incomplete, and no node has been started.
+    /// On one machine: the keys and the recording may be incomplete, and no node has been started.
     #[serde(default)]
     pub is_setup_pending: bool,
     pub is_stop_requested: bool,

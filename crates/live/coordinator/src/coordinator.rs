@@ -41,7 +41,7 @@ use crate::unstamped_run::RecordedRun;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How long hosts get to stop their nodes, after a failure has ended the run.
 const FAILED_STOP_TIMEOUT: Duration = Duration::from_secs(12);
-/// A run whose files are written, and whose evidence is open.
+/// A run whose files are written, and whose recording is open.
 pub struct OpenRun<'a> {
     pub directory: &'a RunDirectory,
     pub scenario: Scenario,

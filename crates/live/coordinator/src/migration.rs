@@ -1,4 +1,4 @@
-//! Migrates a run of version 0.2.0, which deleted expired shards without keeping a snapshot, and synced its evidence late.
+//! Migrates a run of version 0.2.0, which deleted expired shards without keeping a snapshot, and synced its recording late.
 
 use anyhow::Result;
 use slotsim_agent::audit::{LocalStores, ShardSearch, Stores};
@@ -11,8 +11,8 @@ use slotsim_types::{Bitmap, Slot};
 use crate::checking::create_backend;
 use crate::options::StartError;
 
-/// Returns whether a power loss has preceded the first sync of the evidence, which then holds only zeros.
-pub fn is_evidence_unwritten(directory: &RunDirectory) -> Result<bool> {
+/// Returns whether a power loss has preceded the first sync of the recording, which then holds only zeros.
+pub fn is_recording_unwritten(directory: &RunDirectory) -> Result<bool> {
     let (manifest, root) = (directory.read_manifest()?, directory.get_path());
     let is_first_start = manifest.resume_build_ids.is_empty() && !root.join(SUMMARY_FILE).exists();
     Ok(manifest.build_id.is_none()

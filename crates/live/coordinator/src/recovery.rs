@@ -273,7 +273,7 @@ impl Recovery {
         }
     }
 
-    /// The file must have a command before the evidence has its effects.
+    /// The file must have a command before the recording has its effects.
     fn apply_log(&self, log: Arc<AppliedLog>) -> Result<()> {
         let known_plan = self.plan.get_copy();
         let new_commands = log.fault_commands.strip_prefix(known_plan.fault_commands.as_slice());

@@ -24,7 +24,7 @@ use slotsim_types::{NodeId, ProtocolTime};
 use crate::checking::create_recorder_options;
 use crate::coordinator::OpenRun;
 use crate::disk_timeouts::start_disk_probe;
-use crate::migration::{is_evidence_unwritten, restore_builder_states};
+use crate::migration::{is_recording_unwritten, restore_builder_states};
 use crate::options::{Deployment, DeploymentChanges, Notification, RunOptions, StartError};
 use crate::remote::{
     Launch, Launcher, are_hosts_silent, describe_assignment, list_admitted_hosts, list_current_machines, release_hosts,
@@ -155,7 +155,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         secrets
             .and_then(|secrets| check_secrets(&self.genesis, self.plan.clock, &secrets, get_path))
             .map_err(StartError::from)?;
-        let recorder = self.read_evidence()?;
+        let recorder = self.read_recording()?;
         let time = HostState::read(&self.layout, 0).map_err(StartError::from)?.time.max(recorder.get_watermark());
         let (start_slot, root) = (config.get_slot_at(time) + 1, self.layout.get_root());
         let nodes = Vec::from_iter(iter_nodes(&config));
@@ -192,7 +192,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         // Before the start time is chosen, the hosts of the previous launcher may not all have started.
         let has_running_hosts = hosts.iter().any(|host| host.genesis_monotonic_time.is_some() || !has_launcher)
             && !hosts.iter().any(|host| host.is_exiting);
-        let recorder = self.read_evidence()?;
+        let recorder = self.read_recording()?;
         let launcher = if has_running_hosts {
             if changes.hosts.is_some() || changes.first_port.is_some() {
                 self.warn("the run's hosts are still running, so the options that start them are ignored");
@@ -286,11 +286,11 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
     }
 
     /// Returns a recorder that has written nothing yet. On several hosts it fails unless the results fit.
-    /// It changes no file unless [`is_evidence_unwritten`].
-    fn read_evidence(&self) -> Result<Recorder, StartError> {
+    /// It changes no file unless [`is_recording_unwritten`].
+    fn read_recording(&self) -> Result<Recorder, StartError> {
         let faults = SharedFaultSchedule::new(self.plan.create_fault_schedule(&self.scenario)?);
         let options = create_recorder_options(&self.scenario, &self.genesis, faults)?;
-        if is_evidence_unwritten(self.directory)? {
+        if is_recording_unwritten(self.directory)? {
             Recorder::create(self.directory, options.clone()).map_err(anyhow::Error::from)?;
         }
         let recorder = resume_recorder(self.directory, options)?;

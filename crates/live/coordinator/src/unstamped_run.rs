@@ -1,5 +1,5 @@
 //! Validates a run that predates the replicated log, before its first generation. Nobody has recorded the versions of its
-//! stores, so they are compared with the evidence and with each other.
+//! stores, so they are compared with the recording and with each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,7 +26,7 @@ pub struct RecordedRun {
 
 impl RecordedRun {
     pub fn read(directory: &RunDirectory, progress: &Progress) -> RecordedRun {
-        // `resume` writes the rows again from the evidence, so it does not need them.
+        // `resume` writes the rows again from the recording, so it does not need them.
         let rows = directory.read_rows().unwrap_or_default().into_iter().take(progress.saved_slot.0 as usize);
         let rows = rows.take_while(|row| row.outcome != RowOutcome::Unsaved && !progress.has_violation);
         RecordedRun {

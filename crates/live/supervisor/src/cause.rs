@@ -41,7 +41,7 @@ pub enum Cause {
     #[error(
         "{data} later than the run's log allows, so the log is an old copy; restore all files from one backup of the \
          stopped run",
-        data = if .0.is_empty() { "the evidence is".into() } else { format!("stores of {} are", format_hosts(.0)) }
+        data = if .0.is_empty() { "the recording is".into() } else { format!("stores of {} are", format_hosts(.0)) }
     )]
     OutdatedLog(BTreeSet<HostIndex>),
     #[error(

@@ -81,7 +81,7 @@ impl Assessment {
         Replica { settings, recorded_versions: own_records, failure_record, .. }: &Replica,
         state: &LogState,
         hosts: &BTreeMap<HostIndex, Arc<SealedHost>>,
-        &CoordinatorSettings { reached_time: evidence_time, ref declared_lost_hosts, ref replay, .. }: &CoordinatorSettings,
+        &CoordinatorSettings { reached_time: recording_time, ref declared_lost_hosts, ref replay, .. }: &CoordinatorSettings,
     ) -> Result<Assessment, Cause> {
         let is_common = |build: &String| hosts.values().flat_map(|host| &host.inventory.build).all(|it| it == build);
         let mut assessment = Assessment {
@@ -154,10 +154,10 @@ impl Assessment {
         let is_saved_slot_absent = assessment.restarted_hosts == assessment.members
             && previous_start_time.is_some()
             && settings.saved_time > reached_time;
-        if !hosts_past_bound.is_empty() || is_past_bound(evidence_time) || is_saved_slot_absent {
+        if !hosts_past_bound.is_empty() || is_past_bound(recording_time) || is_saved_slot_absent {
             return Err(Cause::OutdatedLog(hosts_past_bound));
         }
-        assessment.start_time = reached_time.max(evidence_time).map_or(ProtocolTime::ZERO, |time| time + 1);
+        assessment.start_time = reached_time.max(recording_time).map_or(ProtocolTime::ZERO, |time| time + 1);
         if assessment.start_time == ProtocolTime::ZERO {
             // No clock has run yet, so the hosts may still be creating the stores.
             assessment.remove_losses(|_, cause| cause == LossCause::Absent);

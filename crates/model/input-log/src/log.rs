@@ -45,9 +45,4 @@ impl InputLog {
     pub fn find_failure_time(&self) -> Option<ProtocolTime> {
         self.entries.iter().filter(|entry| entry.is_failure()).map(|entry| entry.time).min()
     }
-
-    /// Removes the entries from `time` on.
-    pub fn truncate_at(&mut self, time: ProtocolTime) {
-        self.entries.retain(|entry| entry.time < time);
-    }
 }

@@ -86,13 +86,11 @@ fn file_of_format_version_1_opens() {
 #[test]
 fn fault_command_applies_after_its_delay() {
     let scenario = Scenario::parse("test", "slots = 10", &Overrides::default(), &["view-merge"]).unwrap();
-    let mut log = InputLog { entries: create_entries() };
+    let log = InputLog { entries: create_entries() };
     let list_faults = |log: &InputLog, slot| {
         log.apply_to_scenario(&scenario).unwrap().get_fault_schedule().list_slot_faults(Slot(slot), None)
     };
     // Slot 5 starts at 6 s.
     assert_eq!([4, 5].map(|slot| list_faults(&log, slot)), [vec![], vec![FaultKind::Crash]]);
     assert_eq!(log.find_failure_time(), Some(ProtocolTime::from_nanos(3 * SECOND)));
-    log.truncate_at(ProtocolTime::from_nanos(2 * SECOND));
-    assert_eq!((list_faults(&log, 5), log.find_failure_time()), (vec![], None));
 }

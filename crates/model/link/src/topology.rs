@@ -196,10 +196,6 @@ impl Topology {
         self.link_indices.len()
     }
 
-    pub fn get_region_count(&self) -> usize {
-        self.region_count
-    }
-
     /// Returns whether the connections to a node take turns on its downlink. Otherwise the order is that of arrival.
     #[inline]
     pub fn has_fair_downlinks(&self) -> bool {
@@ -301,11 +297,6 @@ impl Topology {
     #[inline]
     pub fn get_download_time(&self, node: NodeId, byte_count: usize) -> Nanos {
         get_transmission_time(self.get_link(node).downlink_time_per_byte, byte_count) * self.tick
-    }
-
-    pub fn get_downlink_bits_per_second(&self, node: NodeId) -> u64 {
-        const SAMPLE_BYTE_COUNT: usize = 1 << 24;
-        8 * SAMPLE_BYTE_COUNT as u64 * SECOND as u64 / self.get_download_time(node, SAMPLE_BYTE_COUNT).max(1) as u64
     }
 
     /// A segment between two nodes is lost if 64 random bits are below the result. The path and its two links lose

@@ -1,4 +1,4 @@
-//! `--keep summary`: replaces the rows and the evidence of a run by its measurements of [`METRICS`].
+//! `--keep summary`: replaces the rows and the recording of a run by its measurements of [`METRICS`].
 
 use crate::{METRICS, metrics::Measurement};
 use anyhow::{Context, Result, ensure};

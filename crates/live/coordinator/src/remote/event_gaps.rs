@@ -38,7 +38,7 @@ pub struct EventGapFile {
 }
 
 impl EventGapFile {
-    /// Continues evidence that ends at `watermark`. A run that predates the replicated log has its gaps in another file.
+    /// Continues a recording that ends at `watermark`. A run that predates the replicated log has its gaps in another file.
     pub fn read_file(layout: &Layout, watermark: ProtocolTime) -> EventGapFile {
         let paths = [layout.get_event_gaps_path(), layout.get_flush_history_path()];
         let mut file: EventGapFile = paths.iter().find_map(|path| read_json(path).ok()?).unwrap_or_default();
@@ -62,7 +62,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn later_coordinator_continues_with_the_first_entry_that_its_evidence_lacks() {
+    fn later_coordinator_continues_with_the_first_entry_that_its_recording_lacks() {
         let directory = tempfile::tempdir().unwrap();
         let (layout, mut gaps) = (Layout::new(directory.path()).unwrap(), EventGaps::default());
         let read_event_end = |watermark| {
@@ -77,7 +77,7 @@ mod tests {
         for (end_time, watermark) in steps {
             assert_eq!(read_event_end(watermark), end_time.min(watermark));
         }
-        // The gaps after the evidence belong to no check that continues it.
+        // The gaps after the recording belong to no check that continues it.
         EventGapFile::read_file(&layout, ProtocolTime::from_nanos(20)).write_file(&layout).unwrap();
         assert_eq!([30, 40, 60].map(read_event_end), [30, 40, 60]);
     }

@@ -303,7 +303,7 @@ impl EventSource for RemoteEvents {
                 }
             }
         }
-        // This file must be ahead of the evidence.
+        // This file must be ahead of the recording.
         let hosts = self.buffers.read().iter().map(|buffer| buffer.lock().event_gaps.clone()).collect();
         EventGapFile { hosts }.write_file(&self.layout)?;
         Ok(has_later_entries)

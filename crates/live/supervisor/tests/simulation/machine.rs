@@ -81,7 +81,7 @@ pub struct Disk {
     pub stores: BTreeMap<NodeId, Store>,
     pub parts: BTreeMap<(CheckpointId, Party), Part>,
     pub joined_hosts: Vec<JoinedHost>,
-    pub evidence_time: Option<ProtocolTime>,
+    pub recording_time: Option<ProtocolTime>,
     pub saved_time: Option<ProtocolTime>,
     /// What the processes that used this disk have acted on. Only the checker reads it.
     pub knowledge: Knowledge,

@@ -65,7 +65,7 @@ fn sign_record(world: &mut World, hosts: &[usize], time: ProtocolTime) {
         world.checker.recoveries.flushed_heights.insert(node, height);
     }
     world.checker.check_publication(height, time);
-    for machine in world.machines.iter_mut().filter(|machine| machine.disk.evidence_time == Some(time)) {
+    for machine in world.machines.iter_mut().filter(|machine| machine.disk.recording_time == Some(time)) {
         machine.disk.saved_time = Some(time);
     }
     for &host in hosts {
@@ -143,7 +143,7 @@ fn begin_slot(world: &mut World) -> Option<(Vec<usize>, i64)> {
     }
     for (index, Machine { disk, process, .. }) in world.machines.iter_mut().enumerate() {
         if let Some(process) = process.as_mut().filter(|process| is_member(process)) {
-            (process.time, disk.evidence_time) = (time + 1, disk.evidence_time.max(Some(time)));
+            (process.time, disk.recording_time) = (time + 1, disk.recording_time.max(Some(time)));
             if index >= world.host_count && process.plan.as_ref().is_some_and(|plan| plan.id.time <= time) {
                 process.encoded_state = Some(0);
             }

@@ -342,7 +342,7 @@ fn foreign_run_directory_cannot_replace_an_input_that_was_committed_just_before_
 }
 
 #[test]
-fn evidence_alone_shows_that_every_log_and_store_is_an_old_copy() {
+fn recording_alone_shows_that_every_log_and_store_is_an_old_copy() {
     for mut world in start_runs_on_both_clocks() {
         let mut copies = world.copy_disks();
         assert_running(&mut world);

@@ -161,7 +161,7 @@ impl World {
                 lease_duration: TICK_INTERVAL * LEASE_TICKS as u32,
                 declared_lost_hosts,
                 surplus_hosts: BTreeSet::new(),
-                reached_time: machine.disk.evidence_time,
+                reached_time: machine.disk.recording_time,
                 replay: (!settings.is_wall_clock).then(|| ReplaySettings {
                     build: build.to_string(),
                     checkpoint_interval: TICK_INTERVAL * self.checkpoint_ticks,

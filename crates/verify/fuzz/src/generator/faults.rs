@@ -1,4 +1,4 @@
-//! The faults of one epoch. They overlap freely, and are limited only by the fault model of `docs/concepts/protocol.md`.
+//! The faults of one phase. They overlap freely, and are limited only by the fault model of `docs/concepts/protocol.md`.
 
 use super::{random::Random, settings::Settings, strategies::draw_strategy};
 use std::ops::RangeInclusive;
@@ -21,13 +21,13 @@ pub const BUILDER_KINDS: [&str; 11] = [
 pub const BLOCK_FAULT_KINDS: &[&str] = BUILDER_KINDS.split_last().unwrap().1;
 
 #[derive(Default)]
-pub struct Epoch {
+pub struct Phase {
     pub tables: String,
     /// The most slots by which a validator and a builder may have been ahead together.
     pub max_clock_lead_slots: u64,
 }
 
-impl Epoch {
+impl Phase {
     /// Only `byzantine` validators break the rules, and only `faulty` ones lose disk contents.
     pub fn draw(
         random: &mut Random,
@@ -35,13 +35,13 @@ impl Epoch {
         slots: RangeInclusive<u64>,
         byzantine: &[u32],
         faulty: &[u32],
-    ) -> Epoch {
-        let mut writer = EpochWriter { random, settings, slots, epoch: Epoch::default() };
-        // Each epoch omits some classes altogether, so that the others are not always hidden by a stalled chain.
-        writer.repeat_fault(70, 4, EpochWriter::add_builder_fault);
-        writer.repeat_fault(60, 4, EpochWriter::add_network_fault);
-        writer.repeat_fault(60, 3, EpochWriter::add_node_fault);
-        writer.repeat_fault(10, 1, EpochWriter::add_overload);
+    ) -> Phase {
+        let mut writer = PhaseWriter { random, settings, slots, phase: Phase::default() };
+        // Each phase omits some classes altogether, so that the others are not always hidden by a stalled chain.
+        writer.repeat_fault(70, 4, PhaseWriter::add_builder_fault);
+        writer.repeat_fault(60, 4, PhaseWriter::add_network_fault);
+        writer.repeat_fault(60, 3, PhaseWriter::add_node_fault);
+        writer.repeat_fault(10, 1, PhaseWriter::add_overload);
         if !byzantine.is_empty() {
             writer.repeat_fault(100, 4, |writer| writer.add_validator_fault(byzantine));
         }
@@ -53,28 +53,28 @@ impl Epoch {
             writer.repeat_fault(30, 1, |writer| writer.add_clock_step(950));
         } else {
             writer.repeat_fault(60, 2, |writer| writer.add_clock_step(4000));
-            writer.repeat_fault(50, 1, EpochWriter::add_long_clock_step);
+            writer.repeat_fault(50, 1, PhaseWriter::add_long_clock_step);
         }
         if settings.has_retention {
-            writer.repeat_fault(50, 2, EpochWriter::add_snapshot_fault);
-            writer.repeat_fault(80, 2, EpochWriter::add_state_loss);
+            writer.repeat_fault(50, 2, PhaseWriter::add_snapshot_fault);
+            writer.repeat_fault(80, 2, PhaseWriter::add_state_loss);
         }
         let mut random = writer.random.fork(&format!("slow clocks {}", writer.slots.start()));
-        let mut writer = EpochWriter { random: &mut random, ..writer };
+        let mut writer = PhaseWriter { random: &mut random, ..writer };
         if !faulty.is_empty() {
             writer.repeat_fault(25, 1, |writer| writer.add_slow_clock_attack(faulty));
         }
         if !byzantine.is_empty() {
             writer.repeat_fault(50, 3, |writer| writer.add_strategy(byzantine));
         }
-        writer.repeat_fault(20, 2, EpochWriter::add_late_proposer);
-        writer.repeat_fault(20, 2, EpochWriter::add_no_forward);
-        writer.repeat_fault(20, 2, EpochWriter::add_bandwidth_limit);
+        writer.repeat_fault(20, 2, PhaseWriter::add_late_proposer);
+        writer.repeat_fault(20, 2, PhaseWriter::add_no_forward);
+        writer.repeat_fault(20, 2, PhaseWriter::add_bandwidth_limit);
         if !has_disk_loss {
-            writer.repeat_fault(50, 1, EpochWriter::add_clock_drift);
+            writer.repeat_fault(50, 1, PhaseWriter::add_clock_drift);
         }
-        writer.repeat_fault(if settings.proof_system_count > 0 { 60 } else { 5 }, 3, EpochWriter::add_prover_outage);
-        writer.epoch
+        writer.repeat_fault(if settings.proof_system_count > 0 { 60 } else { 5 }, 3, PhaseWriter::add_prover_outage);
+        writer.phase
     }
 }
 
@@ -85,12 +85,12 @@ pub fn draw_builder_attack(
     slots: RangeInclusive<u64>,
     builders: &[u32],
 ) -> String {
-    let mut writer = EpochWriter { random, settings, slots, epoch: Epoch::default() };
+    let mut writer = PhaseWriter { random, settings, slots, phase: Phase::default() };
     writer.repeat_fault(100, 3, |writer| {
         let (kind, keys) = writer.draw_builder_fault(&BUILDER_KINDS, 0);
-        writer.epoch.tables += &format_fault(kind, writer.slots.clone(), &(keys + &format_nodes("builders", builders)));
+        writer.phase.tables += &format_fault(kind, writer.slots.clone(), &(keys + &format_nodes("builders", builders)));
     });
-    writer.epoch.tables
+    writer.phase.tables
 }
 
 /// Returns up to three builder faults of `kinds` in `percent` of `slots`, aimed for `hop_delay` thousandths of a slot on
@@ -104,7 +104,7 @@ pub fn draw_successor_attacks(
     kinds: &[&'static str],
 ) -> String {
     let omitting_builders = random.choose_subset(&settings.builders, settings.builders.len() - 1);
-    let mut writer = EpochWriter { random, settings, slots: slots.clone(), epoch: Epoch::default() };
+    let mut writer = PhaseWriter { random, settings, slots: slots.clone(), phase: Phase::default() };
     for slot in slots {
         writer.repeat_fault(percent, 3, |writer| {
             let lead = hop_delay * writer.random.draw_integer(0..=5);
@@ -115,20 +115,20 @@ pub fn draw_successor_attacks(
                 }
                 keys += &format_nodes("builders", &omitting_builders);
             }
-            writer.epoch.tables += &format_fault(kind, slot..=slot, &keys);
+            writer.phase.tables += &format_fault(kind, slot..=slot, &keys);
         });
     }
-    writer.epoch.tables
+    writer.phase.tables
 }
 
-struct EpochWriter<'a> {
+struct PhaseWriter<'a> {
     random: &'a mut Random,
     settings: &'a Settings,
     slots: RangeInclusive<u64>,
-    epoch: Epoch,
+    phase: Phase,
 }
 
-impl EpochWriter<'_> {
+impl PhaseWriter<'_> {
     /// With a probability of `percent`, calls `add_fault` between 1 and `max_count` times.
     fn repeat_fault(&mut self, percent: u64, max_count: u64, add_fault: impl Fn(&mut Self)) {
         if self.random.draw_boolean(percent) {
@@ -152,7 +152,7 @@ impl EpochWriter<'_> {
     /// Adds a fault that applies to whole slots.
     fn add_slot_fault(&mut self, kind: &str, keys: &str) {
         let (slots, percent) = (self.draw_slots(), self.random.choose_item(&[20, 50, 100, 100]));
-        self.epoch.tables += &format_fault(kind, slots, &format!("probability = \"{percent}%\"\n{keys}"));
+        self.phase.tables += &format_fault(kind, slots, &format!("probability = \"{percent}%\"\n{keys}"));
     }
 
     /// Adds a fault that starts at any instant, and may be brief or recur.
@@ -171,7 +171,7 @@ impl EpochWriter<'_> {
         if self.random.draw_boolean(30) && *slots.end() < last_slot {
             keys += &format!("duration = {}\n", self.draw_time(1..=999));
         }
-        self.epoch.tables += &format_fault(kind, slots, &keys);
+        self.phase.tables += &format_fault(kind, slots, &keys);
     }
 
     /// Returns the kind and the keys of a builder fault, which aims `lead` thousandths of a slot before the deadline.
@@ -217,7 +217,7 @@ impl EpochWriter<'_> {
     fn add_overload(&mut self) {
         let first_slot = self.random.draw_integer(self.slots.clone());
         let last_slot = (first_slot + 3).min(*self.slots.end());
-        self.epoch.tables +=
+        self.phase.tables +=
             &format!("\n[[payload.overrides]]\nslots = \"{first_slot}-{last_slot}\"\nsize = \"2MB\"\n");
     }
 
@@ -258,7 +258,7 @@ impl EpochWriter<'_> {
         self.add_timed_fault("bandwidth", &keys);
     }
 
-    /// The error stays within four slots, like that of a step, even if the drift lasts for the whole epoch.
+    /// The error stays within four slots, like that of a step, even if the drift lasts for the whole phase.
     fn add_clock_drift(&mut self) {
         let slot_count = self.slots.end() - self.slots.start() + 1;
         let permille = self.random.draw_integer(1..=(4000 / slot_count).min(500));
@@ -369,7 +369,7 @@ impl EpochWriter<'_> {
     fn add_clock_fault(&mut self, kind: &str, amount: u64, max_error: u64) {
         let sign = self.random.choose_item(&[-1, 1]);
         if sign > 0 {
-            self.epoch.max_clock_lead_slots += max_error.div_ceil(1000);
+            self.phase.max_clock_lead_slots += max_error.div_ceil(1000);
         }
         let keys = format!("{}amount = {}\n", self.draw_nodes(), self.settings.format_time(sign * amount as i64));
         self.add_timed_fault(kind, &keys);
@@ -382,9 +382,9 @@ impl EpochWriter<'_> {
         let lag = self.random.draw_integer(50..=190);
         let keys =
             format!("{}amount = {}\n", format_nodes("validators", faulty), self.settings.format_time(-(lag as i64)));
-        self.epoch.tables += &format_fault("clock-offset", slots.clone(), &keys);
+        self.phase.tables += &format_fault("clock-offset", slots.clone(), &keys);
         let keys = format!("release_at = {}\n", self.draw_time(deadline..=deadline + lag));
-        self.epoch.tables += &format_fault("withhold-proof", slots, &keys);
+        self.phase.tables += &format_fault("withhold-proof", slots, &keys);
     }
 
     /// Steps clocks by up to hours. If validators and a builder were that far ahead together, they could sign a block

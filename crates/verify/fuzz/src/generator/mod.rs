@@ -1,4 +1,4 @@
-//! Draws a case: the settings, then one to three epochs of faults, each followed by an interval that requires progress.
+//! Draws a case: the settings, then one to three phases of faults, each followed by an interval that requires progress.
 
 mod bounded;
 mod coalition;
@@ -11,7 +11,7 @@ mod strategies;
 
 use crate::requirement::Requirement;
 pub(crate) use faults::BLOCK_FAULT_KINDS;
-use faults::{Epoch, format_fault, format_nodes};
+use faults::{Phase, format_fault, format_nodes};
 use random::Random;
 use settings::Settings;
 use std::ops::RangeInclusive;
@@ -41,7 +41,7 @@ pub fn generate_case(seed: u64) -> String {
     } else if schedule.random.draw_boolean(12) && settings.get_max_down_count() > 0 {
         schedule.add_third_down();
     } else {
-        schedule.add_epochs();
+        schedule.add_phases();
     }
     // Pilot runs take longer than a case, and among builders of one speed their result selects no other winner.
     if schedule.random.fork("proving budget").draw_boolean(98) {
@@ -133,8 +133,8 @@ impl Schedule<'_> {
         self.add_fault_free_interval(GRACE_SLOTS);
     }
 
-    fn add_epochs(&mut self) {
-        // The Byzantine validators are the same in every epoch, and only the disk losses move.
+    fn add_phases(&mut self) {
+        // The Byzantine validators are the same in every phase, and only the disk losses move.
         let (validators, max_faulty_count) = (&self.settings.validators, self.settings.get_max_faulty_count());
         let byzantine_count =
             self.random.choose_item(&[0, 0, max_faulty_count / 2, max_faulty_count, max_faulty_count]);
@@ -153,10 +153,10 @@ impl Schedule<'_> {
             let slot_count = if self.random.draw_boolean(2) { 100..=200 } else { 6..=40 };
             let slot_count = self.random.draw_integer(slot_count);
             let slots = self.append_slots(slot_count);
-            let epoch = Epoch::draw(&mut self.random, self.settings, slots, &byzantine, &faulty);
-            self.tables += &epoch.tables;
+            let phase = Phase::draw(&mut self.random, self.settings, slots, &byzantine, &faulty);
+            self.tables += &phase.tables;
             // Blocks that were certified by clocks ahead stay the head until true time has passed them.
-            let grace_slots = GRACE_SLOTS + epoch.max_clock_lead_slots;
+            let grace_slots = GRACE_SLOTS + phase.max_clock_lead_slots;
             if self.random.draw_boolean(40) {
                 self.add_quorum_interval(&byzantine, &faulty, grace_slots);
             }
