@@ -3,7 +3,7 @@
 use super::Worker;
 use crate::queue::EventKey;
 use slotsim_machine::{EventKind, Journal, PendingEvent};
-use slotsim_types::{Announcement, Input, Message, PrefetchStage, Timer, prefetch_value};
+use slotsim_types::{Announcement, Input, Message, PrefetchStage, Timer, prefetch_line, prefetch_value};
 
 /// The visits that each stage loads together. A prefetch that misses the TLB stalls the processor, and the page walks
 /// of a batch overlap.
@@ -36,6 +36,7 @@ impl Worker<'_> {
         for key in get_keys(3) {
             prefetch_value(&self.machines[key.node_index as usize]);
             prefetch_value(self.engine.schedule.peek_event(key));
+            prefetch_line(&self.engine.sent_counts[key.node_index as usize]);
         }
         self.prefetch_nodes(get_keys(2), PrefetchStage::Fields);
         self.prefetch_nodes(get_keys(1), PrefetchStage::Buffers);

@@ -4,7 +4,8 @@ use super::forwarding::Forwarding;
 use slotsim_spec::{blocks, stalls, views::Arrivals};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Aggregate, Block, BlockRef, Config, Context, NodeId, NodeTime, PayloadId, Proof, ProofSystemMask, Slot, View, Write,
+    Aggregate, Block, BlockRef, Config, Context, NodeId, NodeTime, PayloadId, PrefetchStage, Proof, ProofSystemMask,
+    Slot, View, Write,
 };
 use std::sync::Arc;
 
@@ -117,6 +118,15 @@ impl BlockTree {
         slotsim_types::prefetch_vector(&self.entries);
     }
 
+    /// Starts loading the entry that the completion of a payload mostly changes.
+    #[inline]
+    pub fn prefetch_last_entry(&self, stage: PrefetchStage) {
+        match stage {
+            PrefetchStage::Fields => slotsim_types::prefetch_line(self),
+            PrefetchStage::Buffers => self.entries.last().into_iter().for_each(slotsim_types::prefetch_value),
+        }
+    }
+
     pub fn get_tip(&self) -> &Entry {
         &self.entries[0]
     }
@@ -131,7 +141,13 @@ impl BlockTree {
     }
 
     fn get_slot_range(&self, slot: Slot) -> std::ops::Range<usize> {
-        let start = self.entries.partition_point(|entry| entry.reference.slot < slot);
+        // Most lookups are for the latest block, and then read no entry but the last two.
+        let start = match &self.entries[..] {
+            [earlier @ .., previous, last] if previous.reference.slot < slot && slot <= last.reference.slot => {
+                earlier.len() + 1
+            }
+            entries => entries.partition_point(|entry| entry.reference.slot < slot),
+        };
         start..start + self.entries[start..].iter().take_while(|entry| entry.reference.slot == slot).count()
     }
 

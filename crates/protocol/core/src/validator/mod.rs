@@ -303,6 +303,7 @@ impl Node for Validator {
                 payloads.gossip.prefetch_state(input, stage);
                 prefetch_value(&payloads.results);
                 prefetch_value(&self.proposer);
+                chain.tree.prefetch_last_entry(stage);
             }
             (_, PrefetchStage::Fields) => prefetch_value(self),
             (Input::Flushed, PrefetchStage::Buffers) => {
@@ -314,6 +315,9 @@ impl Node for Validator {
                 payloads.gossip.prefetch_state(input, stage);
                 self.relay.prefetch_buffers();
                 self.custody.prefetch_buffers();
+                if matches!(input, Input::Timer(Timer::Deadline(_))) {
+                    self.snapshots.prefetch_buffers();
+                }
             }
         }
     }

@@ -102,6 +102,11 @@ impl SnapshotCustodian {
         self.held_shards.iter().any(|held| held.snapshot == *snapshot && held.durable_slot <= durable_slot)
     }
 
+    #[inline]
+    pub fn prefetch_buffers(&self) {
+        slotsim_types::prefetch_vector(&self.held_shards);
+    }
+
     pub fn serve_shard(&self, context: &mut Context, peer: NodeId, snapshot: PayloadId) {
         context.outputs.push(Output::Read { purpose: ReadPurpose::Serve(peer), read: Read::Shard(snapshot) });
     }
