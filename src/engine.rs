@@ -107,6 +107,7 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
 /// Like [`print_result`], and writes the report. A report that cannot be written does not change the exit status.
 pub fn finish_run(directory: &RunDirectory, result: Result<Summary>) -> Result<ExitCode> {
     let exit_code = print_result(directory, result)?;
+    ALLOCATOR.stop_retaining_free_memory();
     match slotsim_report::write_run_report(directory) {
         Ok(path) => println!("{:<14}{}", "report", path.display()),
         Err(error) => eprintln!("warning: cannot write the report: {error:#}"),

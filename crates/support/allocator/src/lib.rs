@@ -32,6 +32,16 @@ impl SwitchableAllocator {
         self.is_mimalloc_enabled.store(true, Ordering::Relaxed);
     }
 
+    /// Returns the free memory to the system, and from now on each large block when it is freed. By default mimalloc keeps
+    /// those for a second, which doubles the peak of a short phase that fills large vectors.
+    pub fn stop_retaining_free_memory(&self) {
+        #[cfg(target_os = "linux")]
+        if self.is_mimalloc_enabled() {
+            mimalloc::collect(true);
+            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+        }
+    }
+
     #[inline]
     fn is_mimalloc_enabled(&self) -> bool {
         self.is_mimalloc_enabled.load(Ordering::Relaxed)
@@ -105,6 +115,7 @@ mod tests {
                     assert_eq!(allocator.is_mimalloc_block(block), is_mimalloc_block, "size {size}");
                     assert_eq!((*block.add(size - 1), block.addr() % alignment), (7, 0), "size {size}");
                     allocator.dealloc(block, grown_layout);
+                    allocator.stop_retaining_free_memory();
                 }
             }
         }
