@@ -89,6 +89,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Virtual engine: 10,000 validators and long runs](decisions/virtual-engine-scale.md)
 - [Virtual engine: 100,000 validators, flat memory and the cost of CUBIC](decisions/virtual-engine-size.md)
 - [Virtual engine: a window for each node](decisions/virtual-engine-windows.md)
+- [Virtual engine: CPU time, memory and CUBIC in 0.6.0](decisions/virtual-engine-cpu-time.md)
 - [Virtual engine: segments of slots in parallel](decisions/parallel-segments.md)
 
 ### The live engine

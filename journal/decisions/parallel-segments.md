@@ -91,3 +91,29 @@ Many proofs near the deadline make the forecast wrong, and each retrieval of suc
 
 50,000 slots with output files, in three alternating runs on 32 cores: 1c8ea52a took 225, 217 and 233 s, and 8aecdd92 took 111, 115 and 120 s. That is 0.51 times as long,
 against a target of 0.25. The runs used about 2,900 CPU-seconds and 4.9 GB, and accepted 388 of 389 guesses.
+
+## Interleaved drafts
+
+Those 2,900 CPU-seconds fill 32 cores for 90 s, so about 25 s were idle. We had not counted the checker, whose 15 to 22 s seemed to fit. A profile of the first 1,340 slots of a run on 8 threads showed otherwise.
+
+| Part | Cost |
+|---|---|
+| The checker's thread | 1.0 ms a slot, or 5% of a pass, because it reads and frees what other threads wrote |
+| The forecast | 1.5 ms a slot, on all threads |
+| Saving, renaming and comparing states | No function among the first 40 |
+| Warm-up slots | 3% of the drafts, by count |
+
+Each thread began with one draft of 13 segments. They all ended together after half of the run, and until then the checker had almost nothing to read. In the second half,
+32 threads finished segments faster than it read them. We could not time schedules on the loaded machine, so we compared them in a small queueing model, with task times that vary by up to 20%.
+Its unit is one pass over a segment, about 3.3 s. The measured runs took 35 units.
+
+| Checker's time for a segment | Drafts of 13 | The same with 64 final passes in flight | Lengths that rise to 6 and fall at the end |
+|---|---|---|---|
+| 0.04 | 30.6 | Not run | 29.2 |
+| 0.05 | 34.0 | 34.0 | Not run |
+| 0.055 | 35.9 | Not run | 29.6 |
+
+We chose the last, although it has more than twice the warm-up slots. On 8 threads the model makes it 1 to 3% slower. A rejection costs about one unit, so we did not look for the cause of the single one.
+The boundary check is unchanged. [The allocator and the other changes](virtual-engine-cpu-time.md) shorten both passes.
+
+Two passes cannot take under 25 units on 32 threads. A quarter of 0.5.0's time is 56 s, and so needs under 17 ms a slot on each of 32 busy threads, with no idle time at all.
