@@ -37,6 +37,8 @@ pub(crate) struct ShardJob {
     pub payload: PayloadId,
     /// `result` is dropped once the faults have left too few validators for this long.
     pub timeout: Duration,
+    /// Whether a shard counts only if it matches the commitment of `payload`.
+    pub verifies_shards: bool,
     pub result: oneshot::Sender<CollectionResult>,
 }
 

@@ -7,7 +7,7 @@ use crate::{
     payload_cache::{RetrievalState, ShardJob},
 };
 use slotsim_core::CollectionResult;
-use slotsim_types::{Payload, PayloadId};
+use slotsim_types::{Fragment, Payload, PayloadId};
 use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -30,7 +30,7 @@ async fn retrieve_payload(
     id: PayloadId,
     state: &watch::Sender<RetrievalState>,
 ) -> ApiResult<Arc<Buffer>> {
-    let (buffers, backend) = (&shared.payloads.buffers, shared.options.backend.clone());
+    let (buffers, backend) = (&shared.payloads.buffers, &shared.options.backend);
     // A payload that the node holds does not wait for retrievals that need other nodes.
     if let Some(payload) = find_held_payload(shared, id).await {
         let copy_permit = buffers.acquire_copy_permit().await;
@@ -39,26 +39,33 @@ async fn retrieve_payload(
     let _permit = buffers.acquire_permit().await;
     state.send_replace(RetrievalState::Started);
     shared.counters.payload_retrievals.inc();
-    let ((result, receiver), timeout) = (oneshot::channel(), shared.get_payload_timeout());
-    shared.payloads.submit_job(ShardJob { payload: id, timeout, result });
-    let shards = match receiver.await {
-        Ok(CollectionResult::Complete(shards)) => shards,
-        Ok(CollectionResult::Unavailable) => {
-            return Err(create_unavailable_error(id, "too few validators hold a shard"));
+    // A rebuild verifies the whole payload against its commitment on another thread. The API's thread, which limits the
+    // rate of downloads, verifies single shards only to find a wrong one (journal/decisions/downloads.md).
+    for verifies_shards in [false, true] {
+        let shards = collect_shards(shared, id, verifies_shards).await?;
+        let (rebuild_permit, backend) = (buffers.acquire_rebuild_permit().await, backend.clone());
+        let rebuild = tokio::task::spawn_blocking(move || {
+            let encoded = backend.rebuild_payload(id, &shards)?;
+            Some((backend.get_payload_bytes(&encoded.get_payload()), rebuild_permit))
+        });
+        if let Some((bytes, _rebuild_permit)) = rebuild.await.expect("a rebuild does not panic") {
+            let copy_permit = buffers.acquire_copy_permit().await;
+            shared.has_rebuilt.store(true, Ordering::Relaxed);
+            shared.payloads.success_count.fetch_add(1, Ordering::Relaxed);
+            return Ok(buffers.insert_buffer(bytes, copy_permit));
         }
-        Err(_) => return Err(create_timeout_error(id, timeout)),
-    };
-    let rebuild_permit = buffers.acquire_rebuild_permit().await;
-    let rebuild = tokio::task::spawn_blocking(move || {
-        let encoded = backend.rebuild_payload(id, &shards)?;
-        Some((backend.get_payload_bytes(&encoded.get_payload()), rebuild_permit))
-    });
-    let (bytes, _rebuild_permit) = (rebuild.await.expect("a rebuild does not panic"))
-        .ok_or_else(|| create_unavailable_error(id, "its shards do not encode it"))?;
-    let copy_permit = buffers.acquire_copy_permit().await;
-    shared.has_rebuilt.store(true, Ordering::Relaxed);
-    shared.payloads.success_count.fetch_add(1, Ordering::Relaxed);
-    Ok(buffers.insert_buffer(bytes, copy_permit))
+    }
+    Err(create_unavailable_error(id, "its shards do not encode it"))
+}
+
+async fn collect_shards(shared: &Shared, id: PayloadId, verifies_shards: bool) -> ApiResult<Vec<Fragment>> {
+    let ((result, receiver), timeout) = (oneshot::channel(), shared.get_payload_timeout());
+    shared.payloads.submit_job(ShardJob { payload: id, timeout, verifies_shards, result });
+    match receiver.await {
+        Ok(CollectionResult::Complete(shards)) => Ok(shards),
+        Ok(CollectionResult::Unavailable) => Err(create_unavailable_error(id, "too few validators hold a shard")),
+        Err(_) => Err(create_timeout_error(id, timeout)),
+    }
 }
 
 /// Returns the payload if the node has it in memory, and it matches its commitment.

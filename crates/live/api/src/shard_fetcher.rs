@@ -137,6 +137,13 @@ impl ShardFetcher {
     }
 
     fn handle_response(&mut self, validator: NodeId, payload: PayloadId, response: ShardResponse) {
+        let verifies_shards = self.jobs.get(&payload).is_some_and(|running| running.job.verifies_shards);
+        let response = match response {
+            ShardResponse::Shard(shard) if verifies_shards && !self.shared.options.backend.verify_shard(&shard) => {
+                ShardResponse::Failure
+            }
+            response => response,
+        };
         let result = self.scheduler.handle_response(&self.shared.options.config, validator, &payload, response);
         if let Some(result) = result
             && let Some(job) = self.remove_job(&payload)

@@ -79,14 +79,15 @@ fn read_own_shard(shared: &Shared, payload: PayloadId) -> ShardAnswer {
     }
 }
 
-/// Gets and verifies the shards of `validator`, whose API is at `address`. Returns a response for each of `payloads`.
+/// Gets the shards of `validator`, whose API is at `address`. Returns a response for each of `payloads`, and does not
+/// verify the contents of a shard.
 pub(crate) async fn fetch_shards(
     shared: &Shared,
     validator: NodeId,
     address: SocketAddr,
     payloads: &[PayloadId],
 ) -> Vec<ShardResponse> {
-    let ApiOptions { config, node, backend, .. } = &shared.options;
+    let ApiOptions { config, node, .. } = &shared.options;
     let answers = if validator == *node {
         read_own_shards(shared, payloads)
     } else {
@@ -94,14 +95,12 @@ pub(crate) async fn fetch_shards(
         send_request(address, (config.chain_id, validator, payloads.into()), max_bytes).await.unwrap_or_default()
     };
     let mut answers = answers.into_iter();
-    let verify_answer = |&payload| match answers.next().flatten() {
+    let convert_answer = |&payload| match answers.next().flatten() {
         Some(None) => ShardResponse::Denial,
-        Some(Some(shard)) if (shard.payload, shard.index) == (payload, validator.0) && backend.verify_shard(&shard) => {
-            ShardResponse::Shard(shard)
-        }
+        Some(Some(shard)) if (shard.payload, shard.index) == (payload, validator.0) => ShardResponse::Shard(shard),
         _ => ShardResponse::Failure,
     };
-    payloads.iter().map(verify_answer).collect()
+    payloads.iter().map(convert_answer).collect()
 }
 
 async fn send_request(address: SocketAddr, names: ShardNames, max_bytes: usize) -> Option<Vec<ShardAnswer>> {

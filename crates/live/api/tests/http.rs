@@ -615,6 +615,22 @@ fn download_ignores_wrong_shards_and_fewer_denials_than_make_it_unavailable() {
 }
 
 #[test]
+fn download_verifies_each_shard_after_a_failed_rebuild() {
+    let node = TestNode::start(BUILDER);
+    node.publish_status(true, 10);
+    let (encoded, request_count) = (node.backend.encode_payload(&node.payload).unwrap(), AtomicI64::new(0));
+    node.validators.set_responses(node.payload.id, move |validator| match validator.0 {
+        0 | 1 => MockResponse::Denial,
+        // The first wrong shard fails a rebuild, and the second would fail another.
+        3 if request_count.fetch_add(1, Ordering::Relaxed) < 2 => {
+            MockResponse::Shard(Fragment { index: 3, ..encoded.get_shard(NodeId(0)) })
+        }
+        _ => MockResponse::Shard(encoded.get_shard(validator)),
+    });
+    node.assert_download(node.request_payload(&node.payload), &node.payload);
+}
+
+#[test]
 fn download_times_out_while_faults_leave_too_few_validators() {
     let time = Arc::new(AtomicI64::new(0));
     let node = TestNode::start_with(BUILDER, |options| {

@@ -43,7 +43,7 @@ pub struct ShardRequest {
 
 #[derive(Clone, Debug)]
 pub enum ShardResponse {
-    /// The caller has verified it.
+    /// The caller has verified it, or verifies the rebuilt payload and collects verified shards if that is wrong.
     Shard(Fragment),
     /// The validator says that it does not hold its shard.
     Denial,
