@@ -110,7 +110,7 @@ def run_clients(case: Case, tool_directory: Path, run_directory: Path, timeout_s
     command = [str(tool_directory / HISTORY_TOOL), "record", str(run_directory), "--history", str(history_path)]
     command += ["--clients", str(case.client_count), "--final-slot", str(case.slot_count)]
     command += ["--timeout", f"{timeout_seconds:.0f}s"]
-    command += [f"--phase-start={slots.start}" for slots in case.phases.values()]
+    command += [f"--phase-start={slots.start}" for slots in case.phases.values()] or ["--phase-start=2"]
     # No other child is reaped meanwhile, so the difference is the CPU time of the clients.
     start_cpu_seconds = get_child_cpu_seconds()
     with start_process(command, log_path) as process:

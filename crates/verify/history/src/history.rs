@@ -121,6 +121,22 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// Returns the name under which latencies are reported.
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Request::Status => "status",
+            Request::Latest | Request::Record { .. } | Request::Range { .. } => "records",
+            Request::Event { .. } => "event",
+            Request::Payload { .. } => "payload",
+            Request::Burst { .. } => "burst",
+            Request::Proof { .. } | Request::Certificate { .. } => "certificate",
+            Request::Submit(_) | Request::Receipt(_) | Request::Account { .. } => "transfer",
+            Request::Malformed { .. } => "malformed",
+        }
+    }
+}
+
 impl Response {
     /// Returns the saved slot of a status in which the node is caught up.
     pub fn get_caught_up_slot(&self) -> Option<u64> {

@@ -1,7 +1,7 @@
 //! The slot clock as clients saw it, latencies and finality stalls.
 
 use super::{History, Percentiles, Report, iter_operations, iter_sessions};
-use crate::{Entry, Genesis, Request, Response};
+use crate::{Entry, Genesis, Response};
 use std::{
     collections::{BTreeMap, HashMap},
     ops::RangeInclusive,
@@ -86,19 +86,6 @@ fn estimate_wall_clock(session: &[Entry], slot_duration_us: f64) -> Option<[(u64
     Some([start_us, end_us].map(|time_us| (time_us, (time_us as f64 - origin_us) / slot_duration_us)))
 }
 
-fn get_request_kind(request: &Request) -> &'static str {
-    match request {
-        Request::Status => "status",
-        Request::Latest | Request::Record { .. } | Request::Range { .. } => "records",
-        Request::Event { .. } => "event",
-        Request::Payload { .. } => "payload",
-        Request::Burst { .. } => "burst",
-        Request::Proof { .. } | Request::Certificate { .. } => "certificate",
-        Request::Submit(_) | Request::Receipt(_) | Request::Account { .. } => "transfer",
-        Request::Malformed { .. } => "malformed",
-    }
-}
-
 fn compute_percentiles(latencies_ms: BTreeMap<&str, Vec<f64>>) -> BTreeMap<&str, Percentiles> {
     latencies_ms.into_iter().filter_map(|(kind, samples)| Some((kind, Percentiles::compute(samples)?))).collect()
 }
@@ -110,7 +97,7 @@ pub fn measure_history(history: &History, phase_starts: &[u64], report: &mut Rep
     let mut first_receipt_times = HashMap::new();
     let (mut saved_slot, mut save_time) = (0, None);
     for operation in iter_operations(history.entries) {
-        let (kind, mut start_us) = (get_request_kind(&operation.request), operation.start_us);
+        let (kind, mut start_us) = (operation.request.get_kind(), operation.start_us);
         for record in operation.get_records() {
             let first_receipt_us = *first_receipt_times.entry(record.slot).or_insert(operation.end_us);
             if kind == "event" {

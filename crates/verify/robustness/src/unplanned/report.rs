@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use slotsim_history::{CheckOptions, Entry, Operation, Percentiles, Request, check_history};
+use slotsim_history::{CheckOptions, Entry, Percentiles, check_history};
 use slotsim_results::{SlotRow, Summary, UnplannedFailure, is_model_column};
 
 use super::Reaction;
@@ -32,10 +32,6 @@ impl Injection {
     fn get_outage_duration(&self) -> Duration {
         self.outage.end.saturating_sub(self.outage.start)
     }
-
-    fn contains_operation(&self, operation: &Operation) -> bool {
-        self.outage.contains(&Duration::from_micros(operation.start_us))
-    }
 }
 
 pub struct TrialReport {
@@ -46,24 +42,15 @@ pub struct TrialReport {
     /// The requirements that the run broke. None of them depends on the machine's speed.
     pub violations: Vec<String>,
     history: slotsim_history::Report,
-    /// The p99 of record and status requests outside all failures, and that of the remaining hosts during failovers.
-    p99_latencies_ms: Option<(f64, f64)>,
+    latencies: Latencies,
 }
 
 impl TrialReport {
     pub(super) fn new(summary: Summary, log: String, injections: Vec<Injection>, entries: &[Entry]) -> Result<Self> {
         let history = check_history(entries, &CheckOptions::default())?;
         let violations = [list_broken_promises(&summary), list_history_failures(&history)].concat();
-        let usual_p99 = compute_read_p99(entries, |operation| {
-            !injections.iter().any(|injection| injection.contains_operation(operation))
-        });
-        let failover_p99 = compute_read_p99(entries, |operation| {
-            injections.iter().filter(|injection| injection.contains_operation(operation)).any(|injection| {
-                let node = operation.node as usize;
-                matches!(&injection.reaction, Reaction::Failover { moved_nodes } if !moved_nodes.contains(&node))
-            })
-        });
-        Ok(TrialReport { summary, log, injections, violations, history, p99_latencies_ms: usual_p99.zip(failover_p99) })
+        let latencies = Latencies::new(entries, &injections);
+        Ok(TrialReport { summary, log, injections, violations, history, latencies })
     }
 
     pub(super) fn check_rows(&mut self, rows: &[SlotRow], reference: &[SlotRow], exit_status: i32) {
@@ -80,7 +67,7 @@ impl TrialReport {
         let slow_failovers = self.injections.iter().filter(|injection| {
             matches!(injection.reaction, Reaction::Failover { .. }) && injection.get_outage_duration() > max_duration
         });
-        let factor = self.p99_latencies_ms.map(|(usual_ms, failover_ms)| failover_ms / usual_ms);
+        let factor = self.latencies.compute_read_p99s().map(|(usual_ms, failover_ms)| failover_ms / usual_ms);
         let factor = factor.filter(|&factor| factor > MAX_FAILOVER_LATENCY_FACTOR);
         slow_failovers
             .map(|injection| format!("{} took longer than {max_duration:?}", injection.name))
@@ -97,23 +84,72 @@ impl fmt::Display for TrialReport {
             writeln!(formatter, "{name:<50} {slot:>10} {seconds:>10.1}")?;
         }
         write!(formatter, "{}", self.history)?;
-        if let Some((usual_ms, failover_ms)) = self.p99_latencies_ms {
+        if let Some((usual_ms, failover_ms)) = self.latencies.compute_read_p99s() {
             writeln!(formatter, "record and status p99: {usual_ms:.1} ms, and {failover_ms:.1} ms during failover")?;
+            write!(formatter, "{}", self.latencies)?;
         }
         self.violations.iter().try_for_each(|violation| writeln!(formatter, "FAIL: {violation}"))
     }
 }
 
-fn compute_read_p99(entries: &[Entry], is_selected: impl Fn(&Operation) -> bool) -> Option<f64> {
-    let latencies_ms = entries.iter().filter_map(|entry| {
-        let Entry::Operation(operation) = entry else { return None };
-        let is_read = matches!(
-            operation.request,
-            Request::Status | Request::Latest | Request::Record { .. } | Request::Range { .. }
-        );
-        (is_read && is_selected(operation)).then(|| operation.end_us.saturating_sub(operation.start_us) as f64 / 1000.0)
-    });
-    Some(Percentiles::compute(latencies_ms.collect())?.p99)
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    BeforeFailures,
+    /// Only the requests to nodes that did not move.
+    Failover,
+    /// Between and after the outages.
+    AfterFailures,
+}
+
+/// The kind, the phase and the milliseconds of each request that has a phase.
+struct Latencies(Vec<(&'static str, Phase, f64)>);
+
+impl Latencies {
+    fn new(entries: &[Entry], injections: &[Injection]) -> Latencies {
+        // The final audit saturates the clients' thread, which multiplies the latencies that they measure.
+        let audit_index = entries.iter().position(|entry| matches!(entry, Entry::FinalAudit { .. }));
+        let samples = entries.iter().enumerate().filter_map(|(index, entry)| {
+            let Entry::Operation(operation) = entry else { return None };
+            let start_time = Duration::from_micros(operation.start_us);
+            let phase = match injections.iter().find(|injection| injection.outage.contains(&start_time)) {
+                Some(Injection { reaction: Reaction::Failover { moved_nodes }, .. })
+                    if !moved_nodes.contains(&(operation.node as usize)) =>
+                {
+                    Phase::Failover
+                }
+                Some(_) => return None,
+                None if audit_index.is_some_and(|audit_index| index > audit_index) => return None,
+                None if injections.iter().all(|injection| start_time < injection.outage.start) => Phase::BeforeFailures,
+                None => Phase::AfterFailures,
+            };
+            let latency_ms = operation.end_us.saturating_sub(operation.start_us) as f64 / 1000.0;
+            Some((operation.request.get_kind(), phase, latency_ms))
+        });
+        Latencies(samples.collect())
+    }
+
+    fn compute_p99(&self, kinds: &[&str], phases: &[Phase]) -> Option<f64> {
+        let samples = self.0.iter().filter(|(kind, phase, _)| kinds.contains(kind) && phases.contains(phase));
+        Some(Percentiles::compute(samples.map(|&(_, _, latency_ms)| latency_ms).collect())?.p99)
+    }
+
+    /// Returns the p99 of record and status requests outside all outages, and that during failovers.
+    fn compute_read_p99s(&self) -> Option<(f64, f64)> {
+        let compute_p99 = |phases| self.compute_p99(&["records", "status"], phases);
+        compute_p99(&[Phase::BeforeFailures, Phase::AfterFailures]).zip(compute_p99(&[Phase::Failover]))
+    }
+}
+
+impl fmt::Display for Latencies {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(formatter, "p99, ms          before failover    after")?;
+        for kind in ["certificate", "payload", "records", "status", "transfer"] {
+            let [before, failover, after] = [Phase::BeforeFailures, Phase::Failover, Phase::AfterFailures]
+                .map(|phase| self.compute_p99(&[kind], &[phase]).map_or("-".into(), |p99| format!("{p99:.1}")));
+            writeln!(formatter, "  {kind:<12} {before:>8} {failover:>8} {after:>8}")?;
+        }
+        Ok(())
+    }
 }
 
 /// Describes the first column of each row that differs from the undisturbed run. A mark is such a difference.
@@ -146,9 +182,32 @@ fn list_unlisted_failures(injections: &[Injection], failures: &[UnplannedFailure
 
 #[cfg(test)]
 mod tests {
+    use slotsim_history::{Operation, Request, Response};
     use slotsim_results::FailureKind;
 
     use super::*;
+
+    #[test]
+    fn read_latencies_exclude_moved_nodes_and_the_final_audit() {
+        let create_entry = |node, start_seconds: u64, latency_ms: u64| {
+            let (start_us, request, response) = (start_seconds * 1_000_000, Request::Status, Response::TimedOut);
+            let end_us = start_us + 1000 * latency_ms;
+            Entry::Operation(Operation { client: 0, node, start_us, end_us, request, response })
+        };
+        let entries = [
+            create_entry(0, 5, 1),
+            create_entry(0, 15, 7),
+            create_entry(1, 16, 800),
+            create_entry(1, 25, 2),
+            Entry::FinalAudit { slot: 9 },
+            create_entry(0, 30, 900),
+        ];
+        let (reaction, outage) =
+            (Reaction::Failover { moved_nodes: [1].into() }, Duration::from_secs(10)..Duration::from_secs(20));
+        let latencies = Latencies::new(&entries, &[Injection { name: "destroy".into(), slot: 1, reaction, outage }]);
+        assert_eq!(latencies.compute_read_p99s(), Some((2.0, 7.0)));
+        assert!(latencies.to_string().contains("status            1.0      7.0      2.0\n"), "{latencies}");
+    }
 
     #[test]
     fn only_columns_that_measure_the_host_may_differ() {
