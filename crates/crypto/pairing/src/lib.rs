@@ -26,6 +26,14 @@ pub fn is_avx512_disabled() -> bool {
     *IS_DISABLED
 }
 
+/// Returns whether pairings use AVX-512 IFMA.
+pub fn is_ifma_used() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return ifma::is_supported();
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
 /// Calls the function of this name in `ifma` if the CPU supports it, and otherwise that in `portable`.
 macro_rules! dispatch {
     ($function:ident($($argument:expr),*)) => {{

@@ -1,4 +1,4 @@
-//! Estimates the wall time of a run. `journal/decisions/switch.md` compares the estimates with measurements.
+//! Estimates the wall time of a run. `journal/decisions/speed-0.6.0.md` compares the estimates with measurements.
 
 use std::time::Duration;
 
@@ -8,15 +8,17 @@ use slotsim_scenario::Scenario;
 use slotsim_switch::count_round_hops;
 use slotsim_types::{Config, Nanos, SECOND, Slot};
 
-/// The rounds of the protocol clock in a slot.
+/// The round trips that a slot takes on several hosts. It is twice the rounds, which covers the agents' time in them.
 const ROUND_COUNT: f64 = 55.0;
 /// The core time of a slot at 1,000 validators, idle time included, divided by the CPU time that the wall clock requires.
-const CORE_TIME_FACTOR: f64 = 0.7;
-/// That factor grows with this power of the validator count.
-const CORE_TIME_EXPONENT: f64 = 0.25;
+const CORE_TIME_FACTOR: f64 = 0.55;
+/// Above 1,000 validators, that factor grows with this power of the validator count.
+const CORE_TIME_EXPONENT: f64 = 0.5;
+/// The time of a slot on a processor with AVX-512 IFMA, divided by that on one without.
+const IFMA_TIME_FACTOR: f64 = 0.6;
 /// The part of a slot that more cores do not shorten: these seconds, and this share of the proving time.
-const SERIAL_SECONDS: f64 = 0.03;
-const SERIAL_PROVING_SHARE: f64 = 0.25;
+const SERIAL_SECONDS: f64 = 0.025;
+const SERIAL_PROVING_SHARE: f64 = 0.06;
 
 /// A host's work in one slot of the protocol clock, in slot lengths.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,7 +30,7 @@ pub struct SlotWork {
 impl SlotWork {
     pub fn new(config: &Config, cpu_seconds: f64, proving_seconds: f64) -> SlotWork {
         let slot_seconds = config.timing.slot_duration as f64 / SECOND as f64;
-        let factor = CORE_TIME_FACTOR * (f64::from(config.validator_count) / 1000.0).powf(CORE_TIME_EXPONENT);
+        let factor = CORE_TIME_FACTOR * (f64::from(config.validator_count) / 1000.0).max(1.0).powf(CORE_TIME_EXPONENT);
         SlotWork {
             core_time: factor * cpu_seconds / slot_seconds,
             serial_time: (SERIAL_SECONDS + SERIAL_PROVING_SHARE * proving_seconds) / slot_seconds,
@@ -36,7 +38,8 @@ impl SlotWork {
     }
 
     pub fn estimate_time_ratio(&self, core_count: f64) -> f64 {
-        self.core_time / core_count + self.serial_time
+        let processor_factor = if slotsim_pairing::is_ifma_used() { IFMA_TIME_FACTOR } else { 1.0 };
+        processor_factor * (self.core_time / core_count + self.serial_time)
     }
 }
 
