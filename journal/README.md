@@ -155,6 +155,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 
 - [The bugs of the unreleased work after 0.4.0](decisions/unreleased-fixes.md)
 - [The speed of 0.4.0 and 0.5.0](decisions/speed-0.5.0.md)
+- [The speed targets of 0.6.0](decisions/speed-0.6.0.md)
 - [The manual's figures for 0.5.0](decisions/figures-0.5.0.md)
 - [Runs at full size on 0.5.0](decisions/verification-0.5.0.md)
 - [The studies' figures for 0.6.0](decisions/figures-0.6.0.md)

@@ -50,6 +50,30 @@ Files have a checksum for each part, because the commitment is verified only bef
 - In one run of 0.2.0 at 200 Mbit/s, with a full drop-tail queue on the sending host, the kernel aborted one of 300 connections
   (`TCPAbortOnTimeout`). It did not recur in the other runs, and nothing in this design prevents it.
 
+## 300 payloads from a node of 1,000 validators
+
+The target is 800 Mbit/s. `burst-many` over loopback reached 479, 609 and 711 Mbit/s during `standard --clock fast` on [an idle machine](speed-0.6.0.md#method).
+A prototype then chose a variant by the node's index, and each of three runs measured the eight nodes in a random order. The times are the API thread's, as medians.
+
+| Variant | Mbit/s | CPU time (s) | Wait for a core (s) |
+|---|---|---|---|
+| Unchanged | 614, 656, 675 | 2.31 | 1.05 |
+| A hedge timeout of 2 s instead of 250 ms | 731, 734, 683 | 2.10 | 0.88 |
+| 16 connections instead of 64, and so larger batches | 792, 704, 797 | 1.91 | 0.82 |
+| Both | 749, 819, 826 | 1.85 | 0.79 |
+| **No verification of single shards** | 877, 769, 923 | 1.67 | 0.82 |
+| That with the longer hedge timeout | 845, 879, 849 | 1.67 | 0.84 |
+| That with 16 connections | 893, 952, 859 | 1.54 | 0.81 |
+| All three | 938, 883, 964 | 1.45 | 0.76 |
+
+The two times add up to about 90% of each burst, so that thread is the limit. We had suspected the hedge timeout, which also counts the wait for a connection. It is the smallest gain.
+
+A rebuild encodes the payload again and compares its commitment, so the verification of 334 shards only tells which one is wrong. A retrieval now skips it at first, and collects verified
+shards if its rebuild fails. No unverified byte reaches a client, and a wrong shard costs one more collection and rebuild.
+
+The other two changes were not kept. With 16 connections, a single download on a real network would wait for four times as many round trips. With the longer timeout, one stopped validator would delay it by 2 s.
+The next limit is the three threads of the rebuilds, which take about 13 ms of CPU time for each payload without GFNI.
+
 ## Timeouts on the protocol clock
 
 With the clock held for 10 s, the API answered `payload_unavailable` and the checker's probe recorded a failure, although the retrieval

@@ -65,7 +65,7 @@ On 100 hosts, the coordinator used a whole core of a 2-core machine, mostly in 1
 
 ## The estimate of the duration
 
-Its constants were fitted to the runs of [performance.md](../../docs/reference/performance.md). These runs came afterwards, on hosts of 8 cores, one each:
+Its first constants, which [0.6.0 replaced](speed-0.6.0.md#the-estimate-of-the-duration), were fitted to the runs of the manual at that time. These runs came afterwards, on hosts of 8 cores, one each:
 
 | Scenario | Hosts | Estimate a slot | Measured |
 |---|---|---|---|
