@@ -10,7 +10,11 @@
 1,760 a second there. Queries then waited in the listener's backlog for longer than their timeout of 200 ms. Each was answered although its node had left, and was asked again,
 so the backlog stayed full. The nodes' main threads waited in `connect` behind them.
 
-**Fix.** One asynchronous loop accepts the queries, and a pool of threads answers them. A query that waits for a decoding holds no thread, and gets its answer before the node's timeout.
-The set of unrebuilt nodes is copied for each decoding, and no longer for each query.
+**A first fix that failed.** One asynchronous loop accepted every query, and a pool of threads answered them. The losses then cost about 100 s each. But the slow `accept` had also been
+the only limit on open connections. A host that had half of its CPU time stolen ran out of its 20,000 descriptors and exited, and the run moved its nodes once more.
 
-**Test.** `queries_for_shards_share_their_threads`. The collapse itself needs thousands of nodes, so only the repeated trial shows it.
+**Fix.** The loop holds at most 96 connections, of which at most 64 wait for a decoding. Any further such query is told at once to ask again, and its node sleeps before it does. The service
+ends each wait itself, so a node abandons a query only after 2 s. The set of unrebuilt nodes is copied for each decoding, and no longer for each query.
+
+**Tests.** `queries_for_shards_share_their_threads` and `more_queries_than_connections_get_an_answer_while_a_decoding_waits`. Neither was run against the old code, and the second would pass there.
+The collapse needs thousands of nodes, so only the trials show it.

@@ -16,6 +16,8 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
+use std::thread;
+use std::time::Instant;
 
 #[derive(Debug)]
 pub struct RebuildClient {
@@ -54,7 +56,8 @@ impl RebuildClient {
     pub(crate) fn send_query<T: BorshDeserialize>(&self, query: &Query) -> io::Result<T> {
         let (mut stream, mut response) =
             (UnixStream::connect(self.directory.read_unlinked_path(QUERY_SOCKET_NAME)?)?, Vec::new());
-        stream.set_read_timeout(matches!(query, Query::Shard(..)).then_some(SHARD_TIMEOUT))?;
+        // The service ends the wait itself. A timeout near its own would fill its backlog with abandoned queries.
+        stream.set_read_timeout(matches!(query, Query::Shard(..)).then_some(10 * SHARD_TIMEOUT))?;
         stream.write_all(&borsh::to_vec(query)?)?;
         stream.shutdown(Shutdown::Write)?;
         stream.read_to_end(&mut response)?;
@@ -106,7 +109,12 @@ impl ArchiveBackup for NodeBackup {
     }
 
     fn fetch_shard(&self, payload: PayloadId) -> io::Result<Option<Fragment>> {
+        let retry_time = Instant::now() + SHARD_TIMEOUT / 2;
         let response: Option<_> = self.client.send_query(&Query::Shard(self.node, payload))?;
-        response.ok_or_else(|| io::ErrorKind::WouldBlock.into())
+        response.ok_or_else(|| {
+            // The node asks again at once.
+            thread::sleep(retry_time.saturating_duration_since(Instant::now()));
+            io::ErrorKind::WouldBlock.into()
+        })
     }
 }

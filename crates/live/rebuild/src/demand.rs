@@ -11,6 +11,8 @@ use tokio::sync::OwnedMutexGuard;
 const MAX_CACHE_BYTES: usize = 128 << 20;
 /// The most payloads that are decoded at a time.
 const LOCK_COUNT: usize = 8;
+/// Those of all locks take two thirds of the service's connections at most.
+const MAX_CALLERS_PER_LOCK: usize = 8;
 
 #[derive(Default)]
 struct Cache {
@@ -51,9 +53,11 @@ impl DemandDecoder {
         self.cache.lock().shards.get(&(payload, node)).cloned()
     }
 
-    /// Hold the guard during [`DemandDecoder::decode_shard`].
-    pub async fn lock_payload(&self, payload: PayloadId) -> OwnedMutexGuard<()> {
-        self.locks[payload.slot.0 as usize % LOCK_COUNT].clone().lock_owned().await
+    /// Hold the guard during [`DemandDecoder::decode_shard`]. Returns `None` at once if too many callers wait for the lock.
+    pub async fn lock_payload(&self, payload: PayloadId) -> Option<OwnedMutexGuard<()>> {
+        let lock = &self.locks[payload.slot.0 as usize % LOCK_COUNT];
+        // The holder and each waiter have a reference.
+        if Arc::strong_count(lock) > MAX_CALLERS_PER_LOCK { None } else { Some(lock.clone().lock_owned().await) }
     }
 
     /// Returns the shard of `node`, and keeps it and those of `unrebuilt_nodes` for [`DemandDecoder::find_shard`].

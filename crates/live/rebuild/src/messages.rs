@@ -15,7 +15,7 @@ pub const QUERY_SOCKET_NAME: &str = "query-socket-path";
 pub const FINGERPRINT_FILE_NAME: &str = "fingerprints";
 /// See [`crate::damage_flags`].
 pub const DAMAGE_FILE_NAME: &str = "damage-flags";
-/// After this time a node stops waiting for a shard, shows that it is not stuck, and asks again.
+/// After this time a query stops waiting for a shard, so that its node shows that it is not stuck, and asks again.
 pub const SHARD_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(BorshSerialize, BorshDeserialize)]

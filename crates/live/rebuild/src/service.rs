@@ -9,21 +9,21 @@ use anyhow::{Result, ensure};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use slotsim_store::{ArchiveExtent, ArchiveReport};
 use slotsim_types::{Bitmap, Fragment, NodeId, PayloadId};
-use std::future::pending;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{sleep, timeout};
 
 /// One response serves the longest read of a node.
 const MAX_BLOCK_COUNT: usize = 129;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
-/// It ends before the node's timeout, so that no abandoned query stays in the listener's backlog.
-const DECODE_WAIT_TIMEOUT: Duration = SHARD_TIMEOUT.checked_div(2).unwrap();
+/// Further connections wait in the listener's backlog, where they take no descriptor of the agent.
+const MAX_CONNECTION_COUNT: usize = 96;
 /// Times the number of hosts, so that a host's rate of requests is constant.
 const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -48,18 +48,24 @@ pub fn receive_reports(shared: &Shared) {
     }
 }
 
-/// Each connection carries one query. One that waits for a decoding holds no thread, because clients' downloads cause
-/// thousands of them, and the queries of a replay must not wait behind those.
+/// Each connection carries one query. Only some of them may wait for a decoding, because clients' downloads cause
+/// thousands of those, and the queries of a replay must not wait behind them.
 pub async fn serve_queries(shared: Arc<Shared>, listener: UnixListener) {
+    let connections = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     loop {
+        let permit = connections.clone().acquire_owned().await.expect("the semaphore stays open");
         match listener.accept().await {
-            Ok((stream, _)) => _ = tokio::spawn(serve_connection(shared.clone(), stream)),
+            Ok((stream, _)) => _ = tokio::spawn(serve_connection(shared.clone(), stream, permit)),
             Err(_) => sleep(ACCEPT_RETRY_INTERVAL).await,
         }
     }
 }
 
-async fn serve_connection(shared: Arc<Shared>, mut stream: UnixStream) -> io::Result<()> {
+async fn serve_connection(
+    shared: Arc<Shared>,
+    mut stream: UnixStream,
+    _permit: OwnedSemaphorePermit,
+) -> io::Result<()> {
     let mut request = Vec::new();
     stream.read_to_end(&mut request).await?;
     let response = match borsh::from_slice(&request)? {
@@ -128,27 +134,24 @@ fn filter_holders(shared: &Shared, state: &mut State, validators: &Bitmap, paylo
 
 /// See [`Query::Shard`].
 async fn fetch_shard(shared: Arc<Shared>, node: NodeId, payload: PayloadId) -> Result<Option<Option<Fragment>>> {
-    let (deadline, reader) = (Instant::now() + DECODE_WAIT_TIMEOUT, shared.clone());
+    let reader = shared.clone();
     let list_holders = move || filter_holders(&reader, &mut reader.lock_state(), &Bitmap::from_iter([node]), payload);
     if spawn_blocking(list_holders).await??.is_empty() {
         return Ok(Some(None));
     }
+    if let Some(shard) = shared.demand.find_shard(payload, node) {
+        return Ok(Some(Some(shard)));
+    }
     let wait_for_shard = async {
-        if let Some(shard) = shared.demand.find_shard(payload, node) {
-            return shard;
-        }
-        let guard = shared.demand.lock_payload(payload).await;
-        if let Some(shard) = shared.demand.find_shard(payload, node) {
-            return shard;
-        }
+        let guard = shared.demand.lock_payload(payload).await?;
         // The decoding continues after the timeout, and a later query finds its result.
-        match spawn_blocking(move || (decode_shard(&shared, node, payload), drop(guard))).await {
-            Ok((Some(shard), ())) => shard,
-            // The node asks again at once, so a failure also takes the whole timeout.
-            _ => pending().await,
-        }
+        let find_or_decode = move || {
+            let _guard = guard;
+            shared.demand.find_shard(payload, node).or_else(|| decode_shard(&shared, node, payload))
+        };
+        spawn_blocking(find_or_decode).await.ok()?
     };
-    Ok(timeout_at(deadline, wait_for_shard).await.ok().map(Some))
+    Ok(timeout(SHARD_TIMEOUT, wait_for_shard).await.ok().flatten().map(Some))
 }
 
 /// Records a shortage of shards in the state.

@@ -62,6 +62,22 @@ fn queries_for_shards_share_their_threads() {
 }
 
 #[test]
+fn more_queries_than_connections_get_an_answer_while_a_decoding_waits() {
+    let mut cluster = start_cluster(3000);
+    cluster.lose_host();
+    let (node, payload, network) = (LOST_NODES[2], cluster.chain[0].1.get_id(), cluster.network.clone());
+    let (reader, guard) = (cluster.stores[&node].get_reader(), network.response_lock.lock().unwrap());
+    let client = RebuildClient::connect(cluster.get_root(node)).unwrap();
+    std::thread::scope(|scope| {
+        let readers = Vec::from_iter((0..120).map(|_| scope.spawn(|| reader.read_shard(payload))));
+        assert!(client.is_replaying().unwrap());
+        assert!(readers.into_iter().all(|it| it.join().unwrap().unwrap_err().is_rebuild_pending()));
+    });
+    drop(guard);
+    wait_until("the shard is decoded", || reader.read_shard(payload).is_ok_and(|shard| shard.is_some()));
+}
+
+#[test]
 fn rebuild_waits_for_an_unreachable_host_while_the_store_restarts_and_is_audited() {
     let (mut cluster, node) = (start_cluster(3000), LOST_NODES[0]);
     let expected_files = cluster.read_files(node);
