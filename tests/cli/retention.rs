@@ -60,6 +60,7 @@ fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_sta
     let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&manifest_path).unwrap()).unwrap();
     manifest["build_id"].take();
     fs::write(manifest_path, manifest.to_string()).unwrap();
+    workspace.switch_to_other_build();
 
     let (state_path, hidden_path) = (workspace.get_path("out/audit-state.bin"), workspace.get_path("hidden"));
     fs::rename(&state_path, &hidden_path).unwrap();
