@@ -30,12 +30,19 @@ Each keeps its failures, workload, seed and expectations.
 |---|---|---|
 | `random_failures_*` | See above. | They have 450 slots again. |
 | `stall_of_every_node_or_of_the_disk_*` | The 6 s began at the first blocked sync, but the clock can run on after it. The recorded stall was then split, or shorter than 4 s. | The syncs stay blocked until the clock has stood for 6 s. |
-| `run_that_loses_too_many_hosts_stops_and_resumes` | The `--host-timeout` of 8 s, which causes the stop, also applied to the resumed run, where [a slow commit](../bugs/failover/lead-bound-not-committed.md) exceeded it. | `resume` gets the default timeout. |
+| `run_that_loses_too_many_hosts_stops_and_resumes` | The `--host-timeout` of 8 s, which causes the stop, also applied to the resumed run, where [a slow commit](../bugs/failover/lead-bound-not-committed.md) exceeded it. | None. The default timeout for `resume` was reverted, see below. |
 | `host_that_returns_to_its_original_directory_*` | A killed node has its ports until its last thread has ended. On the wall clock one thread has the policy `SCHED_IDLE`, so under load that can take longer than the 5 s that a host waits. We read this from the code, and did not reproduce it. | The test waits until no thread of the old node remains. |
 | Eight tests of `store_damage` | They wait for reports in wall time during 1,000 fast slots. | The runs have 100,000 slots, which they never reach. |
 | `chain_survives_resume_and_empty_builder_disks_*` | It assumed that a checkpoint had allowed a deletion by slot 44. It failed once under load. | It waits for the deletion, which must still precede slot 54. |
 | Four tests that need a run without a checkpoint | A slow run reached the interval of 20 s or 30 s. One failed under load. | The interval is one hour. |
 | `simultaneous_runs_do_not_collide_and_leave_no_process` | It failed once at a load of 700, probably because another process had reused a pid. | It compares the processes' start times. |
+
+A model that had not written these changes checked them by reading. They are as strict, with two exceptions, which it reverted.
+
+- The longer timeout for `resume` raised the limit of a failing fault test. The timeout now [counts a slow commit as progress](../bugs/failover/recovery-is-no-progress.md) instead.
+- `run_whose_shards_were_deleted_without_a_snapshot_*` had lost its switch to another build, without which it replays from genesis and tests no migration.
+
+The tests of `store_damage` now compare with a virtual run of the scenario instead of a fork. That is equal only because they have no logged input.
 
 ## Independent checks of two earlier changes
 

@@ -152,7 +152,7 @@ fn host_that_restarts_while_the_clock_waits_for_the_checker_does_not_hold_the_ch
         sleep(Duration::from_secs(3));
         cluster.kill_hosts(&[1])?;
         cluster.start_host(1)?;
-        cluster.resume_run("").map(|()| Reaction::Restart)
+        cluster.resume_run().map(|()| Reaction::Restart)
     };
     trial.inject_failure("restarts", 20, restart_both).unwrap();
     assert_trial_passes(trial);
@@ -270,7 +270,7 @@ fn run_that_loses_too_many_hosts_stops_and_resumes() {
         assert_ne!(cluster.open_run()?.read_manifest()?.state, RunState::Complete);
         cluster.kill_hosts(&[0])?;
         (0..4).try_for_each(|host| cluster.start_host(host))?;
-        cluster.resume_run("--host-timeout 2min").map(|()| Reaction::Restart)
+        cluster.resume_run().map(|()| Reaction::Restart)
     };
     trial.inject_failure("loss of two hosts", 20, lose_hosts).unwrap();
     assert_eq!(list_failed_nodes(&assert_trial_passes(trial).summary, FailureKind::HostLost), [0u32; 0]);

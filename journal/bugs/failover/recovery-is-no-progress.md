@@ -11,4 +11,8 @@ An attempt that is refused at the same step again makes no progress, so a refusa
 
 A host that keeps failing would repeat such steps forever. They therefore extend a wait to at most ten timeouts.
 
+**The first fix was not enough.** Four copies of the process test ran on one core of a machine at a load of 300. None passed, with or without that fix. Five of the eight named a wait
+for [the replicated log](lead-bound-not-committed.md); the causes of the others were not captured. The hosts' writes of that log now count as steps too, but only while the clock waits for no particular host,
+because a leader without a majority keeps writing. That overload was not repeated afterwards.
+
 **Test.** `recovery_whose_steps_together_exceed_the_timeout_continues` in the supervisor's simulation, and `steps_of_a_recovery_defer_the_timeout_up_to_a_limit`. The process test is unchanged.

@@ -88,6 +88,8 @@ pub struct HostState {
     pub rebuild_step_count: u64,
     /// Increases with each start of a generation or a node, and with each phase of a replay.
     pub recovery_step_count: u64,
+    /// Increases with each sync of the replicated log.
+    pub log_write_count: u64,
     /// The time and the node of each finding of real damage.
     pub damaged_stores: Vec<(ProtocolTime, NodeId)>,
     /// Why the run must stop.

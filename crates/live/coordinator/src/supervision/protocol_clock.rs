@@ -17,7 +17,7 @@ use crate::hosts::Hosts;
 use crate::options::Notification;
 
 const MAX_NAMED_CAUSE_COUNT: usize = 3;
-/// The steps of recoveries extend a wait to at most this many timeouts, because a host that keeps failing repeats them forever.
+/// The steps of recoveries and commits extend a wait to at most this many timeouts, because they can be repeated forever.
 const MAX_RECOVERY_TIMEOUT_COUNT: u32 = 10;
 
 /// A wait of the clock that is in progress.
@@ -42,8 +42,10 @@ pub struct StallMonitor {
     progress_timer: ChangeTimer<(ProtocolTime, Option<ProtocolTime>, u64, u64)>,
     /// Increases while the supervisor prepares a generation.
     supervisor_step_count: Arc<AtomicU64>,
-    /// Follows the steps of a recovery, on the coordinator and on the hosts.
-    recovery_timer: ChangeTimer<(u64, u64)>,
+    /// The hosts' writes of the replicated log, as of the last time at which the clock waited for no particular host.
+    log_write_count: u64,
+    /// Follows the steps of a recovery, on the coordinator and on the hosts, and `log_write_count`.
+    recovery_timer: ChangeTimer<[u64; 3]>,
     stall: Option<Stall>,
     recorded_damage: BTreeSet<(ProtocolTime, NodeId)>,
     /// The generation and the number of node exits when the clock last moved; `None` if it has waited for a replay since.
@@ -88,6 +90,7 @@ impl StallMonitor {
             checker_step_count,
             progress_timer: ChangeTimer::default(),
             supervisor_step_count,
+            log_write_count: 0,
             recovery_timer: ChangeTimer::default(),
             stall: None,
             recorded_damage: BTreeSet::new(),
@@ -131,8 +134,12 @@ impl StallMonitor {
         );
         let idle_duration = self.progress_timer.measure_age(progress, now);
         let host_step_count = states.iter().map(|state| state.recovery_step_count).sum();
-        let step_age =
-            self.recovery_timer.measure_age((self.supervisor_step_count.load(Ordering::Relaxed), host_step_count), now);
+        // A leader without a majority keeps writing too.
+        if matches!(wait, Some((None, _))) {
+            self.log_write_count = states.iter().map(|state| state.log_write_count).sum();
+        }
+        let step_counts = [self.supervisor_step_count.load(Ordering::Relaxed), host_step_count, self.log_write_count];
+        let step_age = self.recovery_timer.measure_age(step_counts, now);
         let Some((host, cause)) = wait else { return reactions };
         let has_timed_out =
             idle_duration.min(step_age).max(idle_duration / MAX_RECOVERY_TIMEOUT_COUNT) >= plan.host_timeout;
@@ -262,8 +269,11 @@ mod tests {
             let stops = [
                 find_stop(1, |second, it, _| it.supervisor_step_count.store(count_steps(second), Ordering::Relaxed)),
                 find_stop(1, |second, _, state| state.recovery_step_count = count_steps(second)),
+                find_stop(1, |second, _, state| state.log_write_count = count_steps(second)),
             ];
-            assert_eq!(stops.map(|stop| stop.unwrap().0), [expected; 2]);
+            assert_eq!(stops.map(|stop| stop.unwrap().0), [expected; 3]);
         }
+        let stop = find_stop(1, |second, _, state| (state.log_write_count, state.silent_peers) = (second, vec![0]));
+        assert_eq!(stop.unwrap().0, 120);
     }
 }

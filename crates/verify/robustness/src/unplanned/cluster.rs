@@ -214,10 +214,9 @@ impl Cluster {
         Ok(self.clock_hold.hold_at_slot(self.max_slot + CLOCK_LEAD_SLOTS)?)
     }
 
-    /// `options` are those of `slotsim resume`, separated by spaces.
-    pub fn resume_run(&mut self, options: &str) -> Result<()> {
+    pub fn resume_run(&mut self) -> Result<()> {
         self.allow_slot(0)?;
-        self.coordinator = Some(self.spawn_command(&format!("resume run {options}"), "coordinator.log")?);
+        self.coordinator = Some(self.spawn_command("resume run", "coordinator.log")?);
         Ok(())
     }
 

@@ -121,7 +121,7 @@ impl InjectionKind {
                 cluster.kill_hosts(&hosts)?;
                 sleep(short_duration);
                 hosts.iter().try_for_each(|&host| cluster.start_host(host))?;
-                cluster.resume_run("")?;
+                cluster.resume_run()?;
                 if kills_hosts || cluster.is_single_host() {
                     return Ok(Reaction::Restart);
                 }

@@ -144,6 +144,7 @@ impl Agent {
 
     pub(super) fn update_clock_state(&mut self, clock: &ProtocolClock) {
         self.state.reached_limit = self.find_reached_limit(clock);
+        self.state.log_write_count = self.context.supervisor.get_write_count();
         let reports = clock.switch.list_reports();
         let is_ready = |id: &NodeId| self.replay.is_none() && reports[id.as_usize()].is_some_and(|it| it.is_ready);
         self.record_repairs(self.nodes.keys().copied().filter(is_ready));
