@@ -161,3 +161,14 @@ A restart needs each store's recorded version, but a replay needs only its data 
 
 On the protocol clock, clients see a saved slot only once every host and the coordinator have it in their logs. No node waits for that.
 A restart needs a store in every quorum that has reached that slot, so it detects a snapshot whose versions nobody has recorded.
+
+## Histories of 0.6.0
+
+The million were not completed, for lack of CPU time. `SEEDS=0..320000` ran for both kinds of history, on the code from before the times got their own types.
+All 320,000 ordinary histories passed. Elastic seed 269164 [failed](../bugs/restored-copies/joined-host-is-not-asked.md), which ended its part of 10,000 seeds; the other 310,000 passed.
+
+| Histories | Count |
+|---|---|
+| Continued | 551,081 |
+| Refused | 50,528 |
+| Outside the fault model | 28,391 |

@@ -11,6 +11,7 @@
 - [`resume` from a copy that predates a failover failed and left hosts running](hosts-old-copy-before-failover.md)
 - [Hosts that restarted in turn without their stores were all admitted](hosts-rejoin-in-turn-without-stores.md)
 - [Hosts that had lost `nodes/` and `flush-positions/` were all admitted](hosts-rejoin-without-node-directories.md)
+- [After a restore of every voter's log, a host that had joined was not asked](joined-host-is-not-asked.md)
 - [A failover did not count restored stores as unrepaired](known-failover-ignores-restored-store.md)
 - [On the wall clock, an old copy and an empty host saved another chain](old-copy-and-empty-host-fork.md)
 - [Old copies of the voters passed beside a current host](old-voters-pass-beside-a-current-host.md)

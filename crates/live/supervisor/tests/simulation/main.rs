@@ -121,3 +121,10 @@ fn leaving_host_hands_over_its_last_node_after_a_failed_change() {
 fn restart_keeps_a_rebuilt_store_after_the_log_is_restored() {
     run_history(59_553, true);
 }
+
+/// Every voter's log is restored to before a generation with two new hosts. The adopted log has the join of both.
+#[test]
+#[should_panic(expected = "a host was not asked")]
+fn resume_asks_every_host_that_has_joined_in_the_adopted_log() {
+    run_elastic_history(269_164);
+}
