@@ -38,3 +38,37 @@ One machine of 32 cores can neither run these sizes at speed, nor lose a machine
 2. Do 30,000 validators start and run on 32 hosts, and do a node's memory and start-up time stay near those at 3,000?
 3. Does a run of 10,000 validators under 1,000 clients keep its rows while more hosts are lost and replaced than it started with, the network is cut,
    and the coordinator's machine is destroyed beside a standby?
+
+## Speed in the second trial
+
+40188894 on virtual machines of 8 cores with IFMA, with a round trip of at least 3 ms, and the coordinator on a machine of its own. **Other tenants took 4 to 73% of the
+CPU time that a machine asked for,** and a slot waits for the slowest host, so these times are upper bounds. Each row is one run unless it has two times.
+No run had a mismatch. The three runs of 10,000 or more validators have the `model_digest` of their virtual runs, and those of `standard` have one digest.
+
+| Scenario | Slots | Hosts | Guide's threads | Wall ms a slot | Core-seconds a slot: nodes, agents | Start-up | Private memory a node |
+|---|---|---|---|---|---|---|---|
+| `standard` | 300 | 1 | 1 | 596 | 2.7, 0.4 | 5.4 s | 2.2 MB |
+| `standard` | 300 | 4 | 1 | 724 | | | |
+| `standard` | 300 | 8 | 1 | 381, 345 | 3.6, 1.9 | 1.9 s | 2.4 MB |
+| 3,000, `sampling` | 300 | 3 | 1 | 1,044 | 7.8, 3.2 | 6.7 s | 1.4 MB |
+| 10,000, `sampling` | 300 | 16 | 4 | 1,882 | 31.9, 41.7 | 13.7 s | 1.1 MB |
+| 10,000, `full` | 100 | 16 | 2 | 1,433 | 31.2, 22.8 | 9.9 s | 1.4 MB |
+| 30,000, `sampling` | 300 | 32 | 2 | 4,505 | 114.4, 215.9 | 13.4 s | 1.1 MB |
+
+Every speed target is missed: 2.5 times for four hosts, 600 ms for 10,000 validators, 1,200 ms for 30,000, and real time for `full`. One of the four hosts had 73% of its time stolen,
+and made them slower than one host. A node's memory meets its target. The start-up at 30,000 is under 15 s but twice that at 3,000, against a target of 1.3 times, and
+a pilot run for the bids takes another 20 s before it.
+
+- **The guiding run is the serial limit at 30,000.** The agents used twice the nodes' CPU time, and a host gave up to 913 of its 8,015 grants a slot without the guide, which was behind. Every host
+  repeats the whole run. Computing it once, on a machine without nodes, and sending each host its own order would remove that. It was not built.
+- **Moves cost more than they gained there.** The slowest host handed over nodes three times, and each replay took about 70 s. A slot took 3 to 4.5 s both before and after them.
+- **One end is unexplained.** The first run of 3,000 validators had been stopping for over a minute when I destroyed its machines, without fetching its logs. The repetition stopped in 6 s.
+
+More threads did not help the guiding run, because they wait for each other by spinning while hundreds of nodes want the cores. `sched_yield` took a sixth of one host's samples.
+These are two alternating runs of 24 slots for each count, with 10,000 validators on 16 hosts. The run now takes a thread for each 5,000 nodes instead of each 2,500.
+
+| Threads | Wall ms a slot | The agents' core-seconds a slot |
+|---|---|---|
+| 1 | 1,924, 1,894 | 32.0, 33.2 |
+| 2 | 1,783, 1,862 | 35.1, 37.4 |
+| 4 | 2,038, 2,005 | 42.3, 46.7 |
