@@ -75,6 +75,47 @@ The same model read the changes to tests from c6545343 to 947e7f1b, and those of
 | c0c6d517: a test that counts queries catches `f5-query-count` | Weaker evidence for the rule | The case remains and passed a replay, but no test shows that the rule saves a slot. |
 | 244ff4e8: a faulty builder stops withholding once another builder's block is certified | Accepted | The fault is narrower, but a new test covers the collusion that it removes. `foreign-payload-withheld` is unchanged and passed a replay. |
 
+## A walkthrough of the manual
+
+A model that had written none of the code followed the manual in a fresh clone of d4a380ab, so these findings are model-labelled. Other jobs
+saturated the machine, and only CPU times are given. The first two steps used a release build from before that commit and before the manual was cut.
+
+| Step | Result |
+|---|---|
+| The README's `run` | 15 proven, 6 no-op and 1 empty slot. The files are where the README says. |
+| Steps 2 to 4 of the tutorial | 74 no-ops in 2.4 core-seconds, and the quoted sentence of `explain`. The sweep gives 20.8, 6.2, 1.33, 0.27 and 0.07%. The search gives (7.2 s, 7.4 s] in 4.7 core-minutes. |
+| `cargo install --locked --debug --git` with a `file:` URL | It installs in 44 core-minutes. `quickstart` has one `model_digest` on both engines and in the release build. `check`, `fault`, a transfer's submission, SIGTERM and `resume` behave as documented. |
+| `cargo package --no-verify` | 45 crates, 2.7 MB in all. Unpacked outside the workspace and patched in, they pass `cargo check` of the binary with the live engine. |
+| The tutorial's voting rule | In 100 slots, it loses 25 as `outcome-rejected`, and `view-merge` loses none. |
+| A strategy that never bids `proven` | Validators refuse its blocks, so no slot is saved, and no promise is violated. |
+| A fault that drops everything that a validator sends | With 3 of 10 validators, only a member's own slot is empty. With 4, all 8 slots of the fault are. |
+
+The last three were one unoptimized build with `--no-default-features`. Each took one new file, and two lines in one existing file, which makes six files.
+The fault also changes `docs/scenario.schema.json`, which a test compares, so it needs a seventh file that one command generates.
+
+About 25 small runs of the release build tested the manual's examples and limits, and all agreed with it. The manual names every column of `slots.csv`,
+every top-level field of that run's `summary.json` and every key of the schema.
+
+| Find in the manual | Change |
+|---|---|
+| The loop that waits for a replaced disk ended at once, while the validator was down, because `jq -e` of jq 1.6 exits with 0 on empty input. An operator who relied on it could erase more disks than a payload survives. | The loop compares the answer with `true`. In one run, the old loop ended without an answer, and the new one only with `ready`. |
+| The steps for a fault left out the schema and `register_kinds!`. Those for a strategy left out the module and `plan_shard_supply`. | They name them. |
+| The README's edited `standard` would run live, with 1,040 processes for 50,000 slots. | It passes `--engine virtual`. |
+| `quickstart` prints an empty slot and a missed attack, and nothing said that these are expected. | The README and the list of scenarios say so. |
+| The tutorial did not explain `is_next_slot`, or say that the search takes minutes. | It does. |
+| Hop, prover killer, record, strategy, real-world time and replay were not in the glossary. W was also a Brownian motion. | They are defined, and the motion is B. |
+
+The model also read most code changes from 40188894 to f6e70b83, without the mechanical 399c48d6, and ran none of their tests. It found no loss of data, wrong answer or empty test.
+Two suspicions were wrong. A bid of 30,900 gwei beside a median of 50,000,000 came from a builder with almost no chance to prove in time. `gossip-overload` with 20 validators
+seemed to hang before slot 1, but finished in 12 core-seconds.
+
+It left out these checks:
+
+- Builds with the profiles `release` and `quick`, the README's `cargo test`, and so the tutorial's ten minutes on two cores
+- The README's runs and sweep of `standard` at full size, the studies, and several machines
+- The new rule, strategy and fault on the live engine, and the test suite with them
+- A linked binary from the packaged crates, and the crate `allocator`, which came later and was only packaged
+
 ## Two crates beyond the planned layout
 
 `live/control` holds the files and types that the coordinator, the agent and the preflight all use. `live/replication` holds the thread, the file and the transport of the
