@@ -53,3 +53,11 @@ A model that had written neither change checked both.
 **8aecdd92, the test of a frozen view's sync.** The change was right, because the sync had moved to a thread. The test still shows which validators sync. It no longer shows that anything waits for the sync,
 although [the design](cost-of-storage.md) says that the node's next vote does on the protocol clock. `lock_on_a_later_block_is_flushed_only_after_the_sync_of_a_frozen_view` now shows that, and fails without the wait.
 The old test's last assertion cannot tell the order of the write and the sync any more, so its message no longer claims to. On the wall clock no vote waits for that sync, and none is promised to.
+
+## What has run
+
+The changed tests ran only at load averages of 260 to 780, where the clock rarely reaches a hold. That the tests also pass at their holds follows from reading them.
+That reading found one error: a disk stall waited for a sync without letting a held clock advance.
+
+Four trials reached the limit of 900 s that we had set for them, at about one slot a second: both `random_failures_*`, `overlapping_failures_*` and `killed_validators_restart_*`.
+The trial on six hosts was then in slot 260 of 450, and the others had injected all their failures.
