@@ -116,6 +116,89 @@ It left out these checks:
 - The new rule, strategy and fault on the live engine, and the test suite with them
 - A linked binary from the packaged crates, and the crate `allocator`, which came later and was only packaged
 
+## The last independent check
+
+A model that had written none of the code ran the scripts of known bugs, and repeated [the test of recovery](verification-of-replay.md#method) with that test's recorder and checker.
+The verdicts and causes here are model-labelled. No record showed a lost transfer or command, a changed record, an answer that went back in time, or a row that differed from the virtual run's.
+
+The release builds shared 32 cores with the full standard run, at a load average of 200 to 500. After the first 15 minutes they ran at idle priority, where one thread once got 17 s of CPU time in 660 s.
+The times therefore say nothing about the product.
+
+### The promises
+
+| Promise | Source | What the checker requires |
+|---|---|---|
+| Honest nodes report one post-state for a saved block. | Brief | All answers for a slot are equal, form a chain, and match `slots.csv`. |
+| No post-state lacks a valid, timely proof and an available payload. | Brief | Exactly the proven slots have a proof. Its own execution of the payloads gives every root. It verifies no signature, and timeliness only through equal rows. |
+| A proven payload stays retrievable. | Brief | It downloads them, and no answer is `payload_unavailable`, other bytes or a premature expiry. |
+| Clients see saved slots in order, without a gap, rollback or fork. | Brief | Event streams that switch nodes are consecutive. No node denies a slot that it has served. |
+| A restarted node catches up to the same states. | Brief | Its records, balances and receipts equal the checker's, and the run's own verdict holds. |
+| An unplanned failure changes no row, id or root. | Manual | The run exits with 0, is undisturbed, and has every model column of `fork --slot 1`. |
+| No acknowledged transfer or command is lost, and a refused one has no effect. | Manual | Each transfer is executed, replaced or behind a nonce gap, and never unknown. The logged commands match the exit statuses. |
+| No answer goes back in time, also after a move. | Design | Saved slots, account states, `run_time_ms` and generations never decrease. |
+| A host of an older generation publishes nothing new, and nodes show one lineage. | Design | Clients also ask former addresses. No generation begins in a published slot. |
+| Old, foreign and damaged data is rebuilt, or the run names the cause and stops. | Manual | The checks above hold after such failures. |
+| Hosts may join, leave or be lost, and so may the coordinator. A briefly full disk only costs time. | Manual | The checks above hold, and no process gives up. |
+| The run is back at its newest slot within 60 s. | Design | The clock is two slots further within 60 s of an episode's last failure. **This was missed 8 times under load.** |
+| A disturbed run keeps the five promises. | Manual | Every check of the clients' answers holds after power cuts without checkpoints. |
+
+The test did not measure the cost of checkpoints, or the clients' latency during a replay.
+
+### Overlapping failures
+
+| Commit | Runs | Failures | Overlapping | Operations | Acknowledged transfers | Accepted commands | Rows, all equal | Longest recovery |
+|---|---|---|---|---|---|---|---|---|
+| 40188894 | 2 with 1,000 validators on 5 hosts | 61 | 59 | 73,177 | 7,166 | 114 | 232 | 56.9 s |
+| 40188894 | 11 with 12 validators on 1 to 5 hosts | 204 | 195 | 157,588 | 3,468 | 357 | 526 | 126.8 s |
+
+Both large runs lost hosts with their disks, two of five in the first. Together they had 5 joins, 2 hosts that got SIGTERM, 10 power cuts and 5 signals to template processes, and payloads of 50 to 300 kB.
+The small runs added unequal stakes, sampling, several proof systems, foreign timelines and lost coordinators.
+
+- Eight of the 57 recoveries in the small runs took over 60 s. A slot without a failure then took about 10 s, and the two logs that were read show steady progress. Load is the likely cause, but these seeds were not repeated on an idle machine.
+- One `resume` was refused because a killed agent had not yet run to release its lock. The next one succeeded. The harness now waits for that exit.
+- A twelfth small run stopped, and is not counted. One of its hosts got a copy from another timeline with a third of the validators, which the supervisor refuses by design.
+  In a directed test, deleting those stores as the message advises let the run finish undisturbed.
+
+### Directed tests
+
+Reading the newest code suggested two gaps in the earlier trials. Neither hid a bug in 40188894.
+
+| Guess | Test | Result |
+|---|---|---|
+| A log rotation that only the host journal holds is lost in a power cut. Payloads far below `payload.max_size` had made rotations rare. | 23 power cuts with partial writeback in 3 runs, with a rotation every few slots. 15 also deleted every checkpoint. | Every answer was right. |
+| A resumed coordinator lacks the checker's state for some feature. The fuzzer kills only nodes. | 25 random mixes of features and faults, with 58 kills and 29 interruptions of the coordinator, and 30 kills of nodes | `slots.csv`, `summary.json` and `nodes.csv` equalled the virtual run's. |
+
+That comparison omits the host's measurements, ids and the checker's counts of examined items. It also omits the traffic and arrival times in `nodes.csv`, which begin at `first_measured_slot` after a kill of the coordinator.
+
+**Shared chain files were not tested under failures.** They need 128 nodes and over 4,200 slots, which the machine could not run in time.
+
+### The 140 scripts of known bugs
+
+On 40188894, 130 passed, including every script of the bugs that were open in 0.5.0 and needed a direct fix. One showed its bug, and nine stayed undecided.
+
+| Script | Result |
+|---|---|
+| `operator-resume-counts-disk-twice` | [The bug had returned](../bugs/preflight/resume-counts-journal-and-checkpoints-twice.md). A smaller script showed it in 2 of 2 runs, and passed without the kill. |
+| `hosts-wall-clock-cut-unmarked` | Both runs exited with 3 without a violation, and were disturbed from the slot of the cut. Each also lost one slot before the cut, as an overloaded wall clock does. |
+| `clients-executed-transfer-409`, `clients-full-mempool`, `hosts-node-crash-forgotten`, `known-down-relays-lose-slots`, `known-paused-node-memory`, `late-failover-marks-over-six-slots`, `operator-live-sweep-descriptor-leak`, `results-sweep-disk-estimate-exceeded` | They timed out, and prove nothing. |
+
+Thirteen of the 130 passed as adapted copies, with the same failure, workload and seed.
+
+| Script | Change |
+|---|---|
+| `history-unmarked-slot-changed-after-kill`, `hosts-lost-hosts-backdated`, `hosts-old-copy-before-failover` | They require exit status 0 and the virtual run's `model_digest`, which is stricter than a limit on marks. |
+| `hosts-failover-hangs-forever`, `hosts-old-copy-accepted` | They wait for the coordinator's state instead of removed keys of a plan. |
+| `history-node-exit-during-resume-ends-run` | It finds a forked node by its name. |
+| `clients-second-corruption` | The first answer may already be right, because damage is rebuilt on demand. |
+| `clients-pending-transfer-404` | It submits on 64 connections, because each 202 now waits for a commit. |
+| `operator-hot-copy-resume` | The copy omits a file that vanishes. |
+| `field-slurm-launcher-inherits-task-count`, `field-slurm-script-loses-results` | They follow the guide's new command. |
+| `long-sync-false-recovery-violation` | Its timeout is longer. |
+| `hosts-failover-evicts-healthy-host` | **Weaker:** it allows the design's 60 s instead of 20 s. The original missed 20 s twice under load, and chose the right host both times. |
+
+`hosts-old-copy-before-failover` passed in two of its three finished runs. In the third, `resume` exited with 2, because the excluded host had seen no coordinator within its `--linger` of 5 s.
+By the code, any host's failure ends a start until the coordinator has learned from the log that the host is excluded. That did not repeat.
+
 ## Two crates beyond the planned layout
 
 `live/control` holds the files and types that the coordinator, the agent and the preflight all use. `live/replication` holds the thread, the file and the transport of the
