@@ -71,6 +71,10 @@ The two times add up to about 90% of each burst, so that thread is the limit. We
 A rebuild encodes the payload again and compares its commitment, so the verification of 334 shards only tells which one is wrong. A retrieval now skips it at first, and collects verified
 shards if its rebuild fails. No unverified byte reaches a client, and a wrong shard costs one more collection and rebuild.
 
+**The target is narrowly missed.** In three later runs of b576393d, on another machine of that kind, validators 0, 1 and 2 served 696, 752 and 800, then 684, 827 and 807, and then
+779, 722 and 796 Mbit/s. The median is 779, and below the prototype's 877. The old version did not run on that machine. Validator 0 had the slowest burst in two of these runs, and it was
+also the prototype's unchanged node, so the table may overstate the gain of 34%. Its other three pairs of rows with and without the verification differ by 13 to 16%.
+
 The other two changes were not kept. With 16 connections, a single download on a real network would wait for four times as many round trips. With the longer timeout, one stopped validator would delay it by 2 s.
 The next limit is the three threads of the rebuilds, which take about 13 ms of CPU time for each payload without GFNI.
 

@@ -23,6 +23,18 @@ All five medians meet the target, two of them narrowly. The third pair with 100 
 **The CPU time misses its target of 0.6 without IFMA.** `standard` took 4.26 and 4.23 core-seconds a slot, and 4.68 in a run with much steal time, against
 [6.3](guided-schedule.md#against-050-on-an-idle-machine). [The profile](cpu-time-of-a-slot.md) has the attempts. We found no further change of 0.45 core-seconds that keeps each node's own verifications.
 
+## The guided schedule by itself
+
+Both rows are 100 slots of `standard` on b576393d, with `--schedule` as the only difference, and `wall_ms_per_slot` of their summaries. All six runs have one `model_digest`.
+
+| Schedule | ms a slot | Core-seconds a slot | Grants a slot |
+|---|---|---|---|
+| `conservative` | 425, 431, 399 | 5.71, 5.79, 5.52 | 21,700 |
+| `guided` | 179, 183, 193 | 4.18, 4.21, 4.37 | 2,940 |
+
+It takes 0.43 times the wall time and 0.74 times the CPU time. Without it, exact order would be slower than 0.5.0 despite every other change.
+The mapping, the journal, the scrub's budget and the parallel checker have no switch, and were not timed singly on an idle machine.
+
 ## The slowest slots
 
 The target for the p99 of slots without a fault is 2.5 times their median. The status is polled every 20 ms, which is the error of each value.
