@@ -117,3 +117,16 @@ We chose the last, although it has more than twice the warm-up slots. On 8 threa
 The boundary check is unchanged. [The allocator and the other changes](virtual-engine-cpu-time.md) shorten both passes.
 
 Two passes cannot take under 25 units on 32 threads. A quarter of 0.5.0's time is 56 s, and so needs under 17 ms a slot on each of 32 busy threads, with no idle time at all.
+
+### Result: no measured gain
+
+| 50,000 slots on 32 idle cores | Wall s | CPU s | Cores in use | Peak memory | Guesses |
+|---|---|---|---|---|---|
+| 8aecdd92, before | 111, 115, 120 | About 2,900 | 25 | 4.9 GB | 388 of 389 right |
+| b576393d, on another machine of the same kind | 113, 110, 131 | 3,238, 3,128, 3,620 | 28 to 29 | 3.3 to 3.9 GB | All 389 right |
+
+The two commits were not run alternately, and other tenants took 82 CPU-seconds of the last run. **The time is still about half that of 0.5.0, and the target of a quarter is missed.**
+
+The schedule did fill the idle time, but a pass became dearer: about 29 ms a slot, against 13 on one thread. We had predicted 80 s. The model's error is probably its constant task time:
+if the shared cache and memory are the limit, or two virtual cores share a physical one, each further busy thread slows the others. We did not confirm that.
+We kept the schedule for its lower memory. The next steps are to time 16 and 24 threads, and then either smaller nodes or the option with one pass.

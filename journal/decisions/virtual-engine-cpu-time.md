@@ -41,7 +41,7 @@ These are four runs of 150 slots, with the libraries chosen through the environm
 | mimalloc in every process | Not measured | A live node tunes and trims glibc's heap, and a thousand nodes cannot each have huge pages. |
 | **An allocator that switches to mimalloc when a command selects the virtual engine** | | Chosen. Finding a block's owner takes 0.2% of the samples. |
 
-The costs are 8 to 12 MB more memory in a small run, and about 80 lines with `unsafe`. The live engine's guiding run, `fuzz` and the tests of the library keep glibc, and get only the other 5%.
+The costs are more memory (8 to 12 MB in a small run, and about 35 MB with 1,000 validators) and about 80 lines with `unsafe`. The live engine's guiding run, `fuzz` and the tests of the library keep glibc, and get only the other 5%.
 mimalloc's C code failed in the cross build for macOS, which has no transparent huge pages, so it is built only on Linux.
 
 ## Not built
@@ -76,3 +76,17 @@ which ends alone, and so is not comparable with the earlier 2.7. **The target is
 
 The earlier entry expected lazy flights to remove most of CUBIC's events. They would not: it has 20,000 more events a slot, and about 15,000 of those remain
 if each chunk needs one for its last flight. They would also reorder simultaneous events under `bbr`. We did not build them.
+
+## On an idle machine
+
+`slotsim run standard --engine virtual --threads 1` at b576393d, with its checkpoints and its output on tmpfs. These figures decide the targets.
+
+| Run | 1c8ea52a | b576393d | Result |
+|---|---|---|---|
+| 1,000 slots, CPU s, alternating | 15.13, 13.17, 14.40 | 12.46, 13.66, 13.17 | **0.91 times, against a target of 0.75.** The ranges overlap. |
+| Their peak memory | 51 MB | 101 to 107 MB | Checkpoints had already raised it to about 68 MB in 400 slots. The rest is probably the allocator's. |
+| 300 slots, CPU s, `reno` and `cubic` | | 4.37, 4.09, 7.76 and 5.48, 5.28, 6.42 | **1.25 times, against 1.2.** The third pair shows how noisy the machine was. |
+| Peak memory with 7 validators and 3 builders at 2,000 and 32,000 slots, one run | 23 and 135 MB | 33 and 93 MB | 2.0 kB a slot instead of 3.7, **and not flat** |
+| CPU s of those two runs | 0.92 and 9.7 | 0.75 and 11.1 | The long one is slower than in 0.5.0. |
+
+The loaded machine had overstated the gain by about half, as we suspected for changes that avoid cache misses.
