@@ -9,7 +9,7 @@ use slotsim_types::Config;
 /// ```
 /// use slotsim_spec::views::Arrivals;
 /// use slotsim_spec::voting::{Ballot, Parameter, Unit, VotingRule};
-/// use slotsim_types::{Config, MILLISECOND};
+/// use slotsim_types::{Config, MILLISECOND, NodeTime};
 ///
 /// const PAYLOAD_DEADLINE: Parameter = Parameter { name: "payload_deadline", unit: Unit::Time, default_percent: 50 };
 ///
@@ -32,7 +32,8 @@ use slotsim_types::Config;
 /// }
 ///
 /// let mut config = Config::new_uniform(4, 1);
-/// let arrivals = Arrivals { payload: Some(700 * MILLISECOND), proof: Some(800 * MILLISECOND), ..Arrivals::default() };
+/// let [payload, proof] = [700, 800].map(|ms| Some(NodeTime::from_nanos(ms * MILLISECOND)));
+/// let arrivals = Arrivals { payload, proof, ..Arrivals::default() };
 /// assert!(!TwoDeadlines.is_timely(&config, arrivals));
 /// config.voting_rule.parameters.insert("payload_deadline".into(), 700 * MILLISECOND);
 /// assert!(TwoDeadlines.is_timely(&config, arrivals));
