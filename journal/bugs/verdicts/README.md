@@ -1,6 +1,7 @@
 # Bugs: verdicts
 
 - [A crash right after `equivocate` was reported as a rollback](byzantine-vote-implies-flush.md)
+- [`check` reached the rebuilder of another run](check-reaches-another-runs-rebuilder.md)
 - [A node at its connection limit violated availability](clients-connection-limit-verdict.md)
 - [After one answer, closed HTTP ports left availability holding](closed-ports-pass-availability.md)
 - [Failed connections were reported as refused requests](connection-failures-called-refusals.md)
