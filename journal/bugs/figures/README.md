@@ -30,6 +30,7 @@
 - [A voting rule with a payload deadline got the reason `payload-evicted`](rule-deadline-named-payload-evicted.md)
 - [A payload that was released late was called missing under sampling](sampled-late-payload-is-missing.md)
 - [Slots that slow clocks lose name a late message](slow-clocks-get-false-loss-cause.md)
+- [A stall that ended just before a replay was not listed](stall-before-a-replay-not-listed.md)
 - [A stall was blamed on absent builders although its slots had blocks](stall-cause-ignores-late-block.md)
 - [A trace omitted the messages of a node whose clock was slots off](trace-omits-messages-under-clock-offset.md)
 - [The `fault` column omits a builder's fault after a late proposal](unreleased-late-proposal-fault-label.md)

@@ -387,7 +387,11 @@ impl Coordinator<'_> {
                             Reaction::Notify(notification) => notify(notification),
                             // A wait that a replay ends is listed as the failure that has caused the replay.
                             Reaction::Record(..) if gate.get_open_generation().is_none() => {}
-                            Reaction::Record(time, measurement) => _ = measurement_sender.send((time, measurement)),
+                            Reaction::Record(time, measurement) => {
+                                *gate.unrecorded_stall_start.lock() = None;
+                                _ = measurement_sender.send((time, measurement));
+                            }
+                            Reaction::Stall(start) => *gate.unrecorded_stall_start.lock() = Some(start),
                             Reaction::Stop(_) if is_checking_shards => {}
                             Reaction::Stop(cause) => {
                                 let refusal =

@@ -147,6 +147,7 @@ impl EventFeed {
     /// Lists the failures that the generations of `plan` have replayed, unless `recorder` has them.
     pub fn record_failures(&self, plan: &Plan, recorder: &mut Recorder) -> slotsim_results::Result<()> {
         let (Some(log), (time, seen_at)) = (&plan.log, self.clock_reading) else { return Ok(()) };
+        let seen_at = self.gate.unrecorded_stall_start.lock().take().map_or(seen_at, |start| start.min(seen_at));
         let outage = (time.max(recorder.get_watermark()), seen_at.elapsed().as_nanos() as Nanos);
         let failures =
             list_replayed_failures(&log.lineage, recorder.get_generation_number(), outage, !plan.hosts.is_empty());

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use slotsim_control::host_state::HostState;
@@ -29,6 +29,9 @@ pub struct ReplayGate {
     interrupt: Arc<AtomicBool>,
     has_failed: AtomicBool,
     pub supervisor: OnceLock<SupervisorHandle>,
+    /// The start of a stall that nothing has recorded yet. The next replay includes it in its cost, also if the clock has
+    /// moved just before the gate closed.
+    pub unrecorded_stall_start: Mutex<Option<Instant>>,
 }
 
 impl ReplayGate {
@@ -46,6 +49,7 @@ impl ReplayGate {
             interrupt,
             has_failed,
             supervisor: OnceLock::new(),
+            unrecorded_stall_start: Mutex::default(),
         })
     }
 

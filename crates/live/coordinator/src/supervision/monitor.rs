@@ -1,5 +1,7 @@
 //! What the monitors of the two kinds of clock have in common.
 
+use std::time::Instant;
+
 use slotsim_control::host_state::HostState;
 use slotsim_control::plan::Plan;
 use slotsim_results::Measurement;
@@ -9,6 +11,8 @@ use crate::hosts::Hosts;
 use crate::options::Notification;
 
 pub enum Reaction {
+    /// The clock has stood since then, and no restart has happened meanwhile.
+    Stall(Instant),
     Notify(Notification),
     Record(ProtocolTime, Measurement),
     /// The run must stop for this cause.

@@ -148,6 +148,7 @@ impl StallMonitor {
         };
         let wall_duration = self.moved_at.elapsed();
         let stall = self.stall.get_or_insert(Stall { time, wall_duration, shown_cause: Default::default(), host });
+        reactions.extend((self.restart_counts == Some(restart_counts)).then_some(Reaction::Stall(self.moved_at)));
         if has_timed_out {
             let text = format!("the clock has waited longer than --host-timeout ({:?}) for {cause}", plan.host_timeout);
             reactions.push(Reaction::Stop(text));
@@ -235,6 +236,19 @@ mod tests {
             panic!("the stall is not recorded");
         };
         assert!(wall_time_lost >= 6 * slotsim_types::SECOND, "{wall_time_lost}");
+    }
+
+    #[test]
+    fn start_of_a_stall_is_reported_until_a_new_generation_begins() {
+        let (mut monitor, mut plan) = create_monitor();
+        let states = vec![HostState { wait_cause: Some("validator 1".into()), ..HostState::default() }; HOST_COUNT];
+        let moved_at = monitor.moved_at;
+        for (number, expected) in [(0, true), (1, false)] {
+            plan.generation.number = number;
+            let reactions =
+                monitor.follow_stall(&states, &plan, ProtocolTime::ZERO, MIN_STALL_DURATION, MIN_STALL_DURATION);
+            assert_eq!(reactions.iter().any(|it| matches!(it, Reaction::Stall(start) if *start == moved_at)), expected);
+        }
     }
 
     #[test]
