@@ -72,3 +72,25 @@ These are two alternating runs of 24 slots for each count, with 10,000 validator
 | 1 | 1,924, 1,894 | 32.0, 33.2 |
 | 2 | 1,783, 1,862 | 35.1, 37.4 |
 | 4 | 2,038, 2,005 | 42.3, 46.7 |
+
+## Losing machines under clients
+
+10,000 validators started on six of those hosts, beside a standby and a machine with 1,000 clients. A new machine ran `host --join` about 10 s after each loss, and nobody gave any other command.
+The build was 40188894 with the first fix of [the starved replay](../bugs/failover/downloads-starve-a-replay.md), which an earlier attempt had found. That attempt lost four hosts and its coordinator,
+and also ended with the virtual run's digest, but its clients were stopped after the third loss.
+
+The run of 130 slots took 48 minutes, **exited with 0, and has the `model_digest` of the virtual run.** It lost seven hosts by plan and one through that fix's bug.
+
+| Failure | Slot | Wall seconds lost |
+|---|---|---|
+| A host is destroyed | 6, 14, 23, 32, 41 | 114, 124, 132, 170, 137 |
+| The network is cut into halves for 20 s | 21 | 21 |
+| The coordinator is destroyed, and a host during the standby's replay | 27 | 249 together |
+| A host is destroyed, and its replacement runs out of descriptors | 53 | 217 together |
+
+Each figure includes the failover timeout of 30 s. The rest misses the goal of 60 s by up to 2.3 times for a single loss: a new host needs about 40 s to start 1,670 nodes, and then replays up to ten slots
+under the clients' load. A slot took about 2 s without the clients and 5 to 10 s with them, because each of their downloads opens 3,334 connections. Another 101 stalls of 2 to 20 s cost 466 s.
+
+The clients' history has 1,210,742 operations. Agreement, validity, order, recovery and transfers hold in it. Its availability is incomplete, because I stopped its final audit before it had retrieved every payload.
+The audit had raised the nodes' memory from about 2 MB to 11 MB each, which left a host of 2,400 nodes 1 GB of its 32. I did not find which request does that, and the preflight does not count it.
+Over the whole run, 34,205 requests timed out after 15 s. The p99 was 703 ms for a status, 844 ms for records, 383 ms for a transfer and 14.5 s for a payload.
