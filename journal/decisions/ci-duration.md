@@ -27,3 +27,4 @@ The process tests get a thread for every second core, and run beside no other jo
 
 **Plain `cargo test`** is to take 10 minutes on two cores, where the `cli` tests alone had taken 22. We ignored 181 further tests by their shortest times in earlier logs:
 library tests from about 7 s on, tests of the virtual engine from about 5 s on, and most live runs over 3 s. About 40 such live runs remain, spread over the files of `tests/cli`. `.ci/run` runs every ignored test.
+One run of a4c8686c then took 512 s without its build, on two cores of a machine whose other 30 were busy. The `cli` tests took 256 s of that. One doctest did not compile, which 46d05524 fixes.

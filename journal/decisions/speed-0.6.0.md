@@ -74,6 +74,21 @@ Every row equalled the virtual run's. Record and status requests to the other ho
 **The trial's limit on latency could not fail.** It compared those values with a usual p99 of 930 to 1,340 ms. That came from the final audit, in which the clients' one thread
 reads every record from every node. The usual p99 now ends where the audit begins.
 
+Three more trials ran a4c8686c with that fix, for 300 slots and 90 extra ones, on 30 cores while tests used the other two. They took 41.2, 47.6 and 42.9 s until the next saved slot, and kept every row.
+Each cell has the p99 in ms for seeds 1, 2 and 3.
+
+| Request | Before | During the failover | After |
+|---|---|---|---|
+| Status | 62, 52, 45 | 22, 20, 21 | 140, 57, 50 |
+| Records | 53, 51, 44 | 21, 25, 24 | 144, 58, 50 |
+| Certificate or proof | 47, 48, 44 | 18, 21, 26 | 155, 58, 46 |
+| Transfer | 78, 88, 62 | 18, 43, 16 | 89, 70, 65 |
+| Payload | 325, 322, 329 | 470, 365, 432 | 530, 357, 358 |
+
+Reads stay within twice their usual p99. They are faster during a failover, probably because the clock stands still for the 30 s of the timeout, and the cores are idle. The 11 to 18 s of the replay
+were not measured apart from that time. Payloads are the worst, at up to 1.45 times their earlier p99 meanwhile, and nothing was changed for them. We did not find out why seed 1 was slower afterwards.
+The clients' one thread also verifies the responses, so these values include its delays.
+
 ## The estimate of the duration
 
 The constants of 0.5.0 printed 3 h 42 min for a standard run that proceeded at the rate of 1 h 34 min. They predated the guided schedule and ignored the processor. We fitted them again
@@ -92,3 +107,10 @@ to the first four rows, and took the factor of 0.6 for IFMA from the fifth. The 
 | `ten-thousand.toml` | 16 x 8 | 780 | 975 | 1,070 |
 
 The estimates for several hosts are calculated with a round trip of 2 ms, and the new one for eight hosts is a fifth too low. The factor for IFMA also covers whatever else is faster on that newer processor.
+
+Later runs on hosts with up to 61% steal time took about twice their estimates: 1.9 s a slot with 10,000 validators on 16 hosts, and 4.5 s against 2.5 with 30,000 on 32.
+
+## Not measured
+
+- `standard` did not run against 91a193b. That commit has only the wall clock, so its slot takes at least 1,200 ms, and 185 ms is at most 0.15 times that.
+- No idle machine had IFMA, so the targets of 0.45 times the wall time and 0.6 times the CPU time have no alternating runs on such a processor.
