@@ -94,3 +94,6 @@ under the clients' load. A slot took about 2 s without the clients and 5 to 10 s
 The clients' history has 1,210,742 operations. Agreement, validity, order, recovery and transfers hold in it. Its availability is incomplete, because I stopped its final audit before it had retrieved every payload.
 The audit had raised the nodes' memory from about 2 MB to 11 MB each, which left a host of 2,400 nodes 1 GB of its 32. I did not find which request does that, and the preflight does not count it.
 Over the whole run, 34,205 requests timed out after 15 s. The p99 was 703 ms for a status, 844 ms for records, 383 ms for a transfer and 14.5 s for a payload.
+
+A shorter trial checked the second fix, on c8bb5d42: 40 slots on five hosts under 1,000 clients, with one host lost and replaced by the machine that had run out of descriptors. The loss cost 150 s for 2,008 nodes.
+The run exited with 0 and has the virtual run's digest. Its history of 237,458 operations has no violation, and no final audit.
