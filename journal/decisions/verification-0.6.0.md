@@ -122,7 +122,7 @@ A model that had written none of the code ran the scripts of known bugs, and rep
 The verdicts and causes here are model-labelled. No record showed a lost transfer or command, a changed record, an answer that went back in time, or a row that differed from the virtual run's.
 
 The release builds shared 32 cores with the full standard run, at a load average of 200 to 500. After the first 15 minutes they ran at idle priority, where one thread once got 17 s of CPU time in 660 s.
-The times therefore say nothing about the product.
+The runs of c8bb5d42 and 008ecf2b had four cores, at a load average of 20 to 150. The times therefore say nothing about the product.
 
 ### The promises
 
@@ -139,7 +139,7 @@ The times therefore say nothing about the product.
 | A host of an older generation publishes nothing new, and nodes show one lineage. | Design | Clients also ask former addresses. No generation begins in a published slot. |
 | Old, foreign and damaged data is rebuilt, or the run names the cause and stops. | Manual | The checks above hold after such failures. |
 | Hosts may join, leave or be lost, and so may the coordinator. A briefly full disk only costs time. | Manual | The checks above hold, and no process gives up. |
-| The run is back at its newest slot within 60 s. | Design | The clock is two slots further within 60 s of an episode's last failure. **This was missed 8 times under load.** |
+| The run is back at its newest slot within 60 s. | Design | The clock is two slots further within 60 s of an episode's last failure. **40188894 missed this 8 times under load.** |
 | A disturbed run keeps the five promises. | Manual | Every check of the clients' answers holds after power cuts without checkpoints. |
 
 The test did not measure the cost of checkpoints, or the clients' latency during a replay.
@@ -150,11 +150,16 @@ The test did not measure the cost of checkpoints, or the clients' latency during
 |---|---|---|---|---|---|---|---|---|
 | 40188894 | 2 with 1,000 validators on 5 hosts | 61 | 59 | 73,177 | 7,166 | 114 | 232 | 56.9 s |
 | 40188894 | 11 with 12 validators on 1 to 5 hosts | 204 | 195 | 157,588 | 3,468 | 357 | 526 | 126.8 s |
+| c8bb5d42 | 11 with 12 validators on 1 to 5 hosts | 246 | 219 | 93,227 | 4,468 | 387 | 528 | 29.8 s |
+| 008ecf2b | 7 with 12 validators on 1 to 5 hosts | 147 | 141 | 50,595 | 2,325 | 262 | 336 | 44.0 s |
 
 Both large runs lost hosts with their disks, two of five in the first. Together they had 5 joins, 2 hosts that got SIGTERM, 10 power cuts and 5 signals to template processes, and payloads of 50 to 300 kB.
 The small runs added unequal stakes, sampling, several proof systems, foreign timelines and lost coordinators.
+Those of the two later commits passed every check, and lost hosts eight times while clients downloaded payloads. **No commit after 40188894 was checked with 1,000 validators.**
 
-- Eight of the 57 recoveries in the small runs took over 60 s. A slot without a failure then took about 10 s, and the two logs that were read show steady progress. Load is the likely cause, but these seeds were not repeated on an idle machine.
+These remarks concern 40188894:
+
+- Eight of the 57 recoveries in the small runs took over 60 s. A slot without a failure then took about 10 s, and the two logs that were read show steady progress. Load is the likely cause. Four of those seven seeds ran again on c8bb5d42 with less load, and recovered within 30 s.
 - One `resume` was refused because a killed agent had not yet run to release its lock. The next one succeeded. The harness now waits for that exit.
 - A twelfth small run stopped, and is not counted. One of its hosts got a copy from another timeline with a third of the validators, which the supervisor refuses by design.
   In a directed test, deleting those stores as the message advises let the run finish undisturbed.
@@ -170,17 +175,22 @@ Reading the newest code suggested two gaps in the earlier trials. Neither hid a 
 
 That comparison omits the host's measurements, ids and the checker's counts of examined items. It also omits the traffic and arrival times in `nodes.csv`, which begin at `first_measured_slot` after a kill of the coordinator.
 
+The model also read 27d20afd, 94268943 and 008ecf2b, and found no mistake.
+
 **Shared chain files were not tested under failures.** They need 128 nodes and over 4,200 slots, which the machine could not run in time.
 
 ### The 140 scripts of known bugs
 
-On 40188894, 130 passed, including every script of the bugs that were open in 0.5.0 and needed a direct fix. One showed its bug, and nine stayed undecided.
+On 40188894, 130 passed, including every script of the bugs that were open in 0.5.0 and needed a direct fix. One showed its bug, and load left nine undecided.
+Those ten ran again on c8bb5d42, where eight passed. The 130 were not repeated there.
 
-| Script | Result |
-|---|---|
-| `operator-resume-counts-disk-twice` | [The bug had returned](../bugs/preflight/resume-counts-journal-and-checkpoints-twice.md). A smaller script showed it in 2 of 2 runs, and passed without the kill. |
-| `hosts-wall-clock-cut-unmarked` | Both runs exited with 3 without a violation, and were disturbed from the slot of the cut. Each also lost one slot before the cut, as an overloaded wall clock does. |
-| `clients-executed-transfer-409`, `clients-full-mempool`, `hosts-node-crash-forgotten`, `known-down-relays-lose-slots`, `known-paused-node-memory`, `late-failover-marks-over-six-slots`, `operator-live-sweep-descriptor-leak`, `results-sweep-disk-estimate-exceeded` | They timed out, and prove nothing. |
+| Script | On 40188894 | On c8bb5d42 |
+|---|---|---|
+| `operator-resume-counts-disk-twice` | [The bug had returned](../bugs/preflight/resume-counts-journal-and-checkpoints-twice.md). A smaller script showed it in 2 of 2 runs, and passed without the kill. | Both scripts passed. |
+| `hosts-wall-clock-cut-unmarked`, adapted to require exit status 3, no violation and a disturbance that covers every lost slot | Two runs each lost one slot before the cut, as an overloaded wall clock does. | It passed. |
+| `clients-executed-transfer-409`, `clients-full-mempool` | The sequential clients were too slow. | They passed with 64 concurrent requests to a builder. The first needed a connection for each request, after one run had ended with a broken pipe. |
+| `hosts-node-crash-forgotten`, `known-down-relays-lose-slots`, `known-paused-node-memory`, `results-sweep-disk-estimate-exceeded` | They timed out. | They passed with longer timeouts. |
+| `late-failover-marks-over-six-slots`, `operator-live-sweep-descriptor-leak` | They timed out. | **They did not finish, and prove nothing.** The first had reached slot 4,618, and its failure is in slot 6,000. |
 
 Thirteen of the 130 passed as adapted copies, with the same failure, workload and seed.
 
