@@ -123,6 +123,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [The protocol clock on several hosts](decisions/multi-host-clock.md)
 - [Resuming a run whose hosts have all stopped](decisions/multi-host-resume.md)
 - [The guided schedule on real machines](decisions/many-machines.md)
+- [The first attempt at the full live run](decisions/full-live-run.md)
 - [The channel between hosts](decisions/host-channel.md)
 - [Hosts that join, leave or are slow](decisions/changing-hosts.md)
 - [Unplanned failures](decisions/unplanned-failures.md)
