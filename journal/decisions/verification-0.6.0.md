@@ -213,3 +213,14 @@ By the code, any host's failure ends a start until the coordinator has learned f
 
 `live/control` holds the files and types that the coordinator, the agent and the preflight all use. `live/replication` holds the thread, the file and the transport of the
 replicated log, so that `live/supervisor` has no I/O.
+
+## The last runs of 008ecf2b
+
+`standard` with `crash` of 33% of the validators exits with 0 for 50,000 virtual slots, and all five promises hold. So does `standard` with a retention of 1,000 slots, without a restart.
+
+The fuzzer had 20 minutes on a busy machine, so its counts are far below the 1,000 live and 200,000 virtual seeds that were planned. **Two seeds failed. Neither has a known cause or a test.**
+
+| Engine | Seeds in finished batches | Failure |
+|---|---|---|
+| Virtual | 5,000 from 620,000,000 on, and part of one more batch | Seed 620003200 aborted the process under `ulimit -v` of 16 GB, and its message was lost. Alone it had not ended after 40 s, nor after 30 s on 40188894. I suspect unbounded memory. |
+| Live | 140 from 630,000,000 on, in six ranges | Seed 630000006 ended incomplete after a killed node, because "the audit was waiting for a replay". It passed three repetitions, so it is probably a race. |
