@@ -1,8 +1,12 @@
 //! The directory of a host, which on several machines may be absent or left over from another run.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use nix::unistd::Uid;
 use slotsim_control::host_state::HostState;
 use slotsim_control::layout::{Layout, create_directory, sync_path};
 use slotsim_node::Genesis;
@@ -29,6 +33,22 @@ pub fn has_other_run(layout: &Layout, genesis: &Genesis, host_index: usize) -> R
     Ok(true)
 }
 
+/// Fails if `path`, which will hold the nodes' keys, belongs to another user than `user` or root. It may be a symbolic link.
+pub fn check_directory_owner(path: &Path, user: Uid) -> Result<()> {
+    for result in [fs::symlink_metadata(path), fs::metadata(path)] {
+        let owner = match result {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            result => Uid::from_raw(result.with_context(|| format!("cannot stat {}", path.display()))?.uid()),
+        };
+        ensure!(
+            owner == user || owner.is_root(),
+            "{} belongs to user {owner}, and this process runs as user {user}; pass another directory",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
 /// Creates the directory if it is absent, and keeps other host processes out of it until the result is dropped.
 pub fn lock_directory(layout: &Layout, host_index: usize) -> Result<fs::File> {
     let path = layout.get_host_directory(host_index);
@@ -49,4 +69,26 @@ pub fn remove_other_run(layout: &Layout, host_index: usize) -> Result<()> {
     ];
     paths.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?;
     sync_path(root)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[ignore = "needs root"]
+    fn directory_or_link_of_another_user_is_refused() {
+        let parent = tempfile::tempdir().unwrap();
+        let [own, foreign, own_link, foreign_link] = ["a", "b", "c", "d"].map(|name| parent.path().join(name));
+        check_directory_owner(&own, Uid::effective()).unwrap();
+        [&own, &foreign].iter().for_each(|path| fs::create_dir(path).unwrap());
+        std::os::unix::fs::symlink(&foreign, &own_link).unwrap();
+        std::os::unix::fs::symlink(&own, &foreign_link).unwrap();
+        [&foreign, &foreign_link].iter().for_each(|path| std::os::unix::fs::lchown(path, Some(61_002), None).unwrap());
+        check_directory_owner(&own, Uid::effective()).unwrap();
+        for path in [foreign, own_link, foreign_link] {
+            let error = check_directory_owner(&path, Uid::effective()).unwrap_err();
+            assert!(error.to_string().contains("belongs to user 61002"), "{error}");
+        }
+    }
 }

@@ -8,6 +8,7 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::unistd::Uid;
 use parking_lot::Mutex;
 use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
@@ -22,7 +23,7 @@ use slotsim_preflight::{DiskRequirement, Preflight, wait_for_disk_space};
 
 use super::UnstampedData;
 use super::agent::AgentEvent;
-use super::directory::{has_other_run, lock_directory, remove_other_run};
+use super::directory::{check_directory_owner, has_other_run, lock_directory, remove_other_run};
 use super::join::{join_run, send_join_requests};
 use super::migration::read_latest_proofs;
 use super::process::HostProcess;
@@ -82,7 +83,9 @@ pub fn run_cluster_host(
     if listener.is_some() {
         eprintln!("host {host_index}: it has joined the run");
     }
-    Layout::new_uncreated(&get_host_root(parent_directory, host_index))
+    let root = get_host_root(parent_directory, host_index);
+    check_directory_owner(&root, Uid::effective())
+        .and_then(|()| Layout::new_uncreated(&root))
         .and_then(|layout| run_host(&bundle, (host_index, listener), layout, linger_time))
         .inspect_err(|error| report_failure(&bundle.cluster, host_index, error))
         .with_context(|| format!("on host {host_index}"))?;
@@ -186,6 +189,8 @@ fn run_host(
     if plan.generation.number == 0 && plan.checked_time == ProtocolTime::ZERO {
         lock_directory(&layout, host_index)?;
     }
+    // Another user may have created the directory while the host waited.
+    check_directory_owner(layout.get_root(), Uid::effective())?;
     wait_for_ports(list_node_ports(bundle, &plan, host_index));
     host.state.estimated_time_ratio = preflight.estimate_time_ratio();
     let unstamped_data = UnstampedData::read(&layout, config, &plan, host_index)?;
