@@ -56,6 +56,7 @@ fn main() -> Result<()> {
     let get_directories =
         |node| layouts.each_ref().map(|layout| layout.get_node_arguments(&config, node).data_directory);
     lost_nodes.iter().try_for_each(|&node| mark_unrebuilt(&get_directories(node)[1]))?;
+    let slots = Vec::from_iter(slots.into_iter().map(|(slot, _)| slot));
     measure_step("count the shards", || check_shard_counts(&config, &*hosts, &slots))?;
     measure_step("rebuild", || {
         rebuilder.finish_replay();

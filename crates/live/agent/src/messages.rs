@@ -68,7 +68,8 @@ pub enum Request {
     },
     /// Returns the highest such `Slot`.
     ReleasedSlot,
-    /// Returns a `Vec<Slot>` with the slots of which any of `nodes` holds a shard in the checkpoint of `part`.
+    /// Returns a `Vec<(Slot, usize)>` with the slots of which any of `nodes` holds a shard in the checkpoint of `part`, and
+    /// the stake of their spare shards.
     HeldSlots {
         part: PartId,
         nodes: Bitmap,

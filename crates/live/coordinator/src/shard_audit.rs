@@ -1,6 +1,6 @@
 //! Tells the supervisor whether the stores that remain after a loss have enough shards.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use slotsim_agent::rebuild_hosts::{RunHosts, open_host_files};
 use slotsim_checkpoint::{PartId, PartStore};
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::layout::Layout;
-use slotsim_rebuild::{check_shard_counts, list_unexpired_slots};
+use slotsim_rebuild::{check_rebuild_counts, check_shard_counts, list_unexpired_slots};
 use slotsim_supervisor::{HostIndex, Party, ShardQuery};
 use slotsim_types::{Bitmap, Config, NodeId, Slot};
 
@@ -35,17 +35,22 @@ impl ShardAudit<'_> {
 
     /// Fails unless the lost stores of `query` can be rebuilt.
     pub fn check_rebuild(&self, query: &ShardQuery) -> Result<()> {
-        let (nodes, mut slots) = (Bitmap::from_iter(query.lost_nodes.iter().copied()), BTreeSet::new());
+        let (nodes, mut spare_stakes) = (Bitmap::from_iter(query.lost_nodes.iter().copied()), BTreeMap::new());
         for (&owner, sources) in query.sources.iter().filter(|(owner, _)| **owner != Party::Coordinator) {
             let get_index = |party: &Party| if let Party::Host(index) = *party { Some(index) } else { None };
             let host_index = sources.iter().find_map(get_index).context("no host has a part of the checkpoint")?;
             let result = self.list_held_slots(host_index, create_part_id(query.checkpoint, owner), nodes.clone());
-            slots.extend(result.with_context(|| format!("the checkpoint on host {host_index} cannot be read"))?);
+            // A host has only the spare shards of the parts from which it takes nodes.
+            for (slot, stake) in
+                result.with_context(|| format!("the checkpoint on host {host_index} cannot be read"))?
+            {
+                spare_stakes.entry(slot).and_modify(|it| *it = stake.min(*it)).or_insert(stake);
+            }
         }
-        check_shard_counts(self.config, &self.connect_hosts(&query.holders, &query.node_hosts), &Vec::from_iter(slots))
+        check_rebuild_counts(self.config, &self.connect_hosts(&query.holders, &query.node_hosts), &spare_stakes)
     }
 
-    fn list_held_slots(&self, host_index: HostIndex, part: PartId, nodes: Bitmap) -> Result<Vec<Slot>> {
+    fn list_held_slots(&self, host_index: HostIndex, part: PartId, nodes: Bitmap) -> Result<Vec<(Slot, usize)>> {
         let Some(cluster) = self.cluster else {
             let store = PartStore::new(&self.layout.get_host_directory(host_index), compute_identity(self.config)?);
             return HostPart::read(&store, part)?.catalog.list_held_slots(self.config, &nodes);

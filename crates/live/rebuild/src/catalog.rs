@@ -1,6 +1,7 @@
 //! What the archives of a host's nodes hold, with each distinct chain entry once.
 
 use crate::entry_file::{EntryFile, Location};
+use crate::spare_files::{SpareFile, list_spare_holders};
 use anyhow::Result;
 use bytes::Bytes;
 use slotsim_state::{ChunkedVec, Environment, Saveable, SavedState};
@@ -90,6 +91,27 @@ impl CatalogIndex {
         let ((block_slot, entry), (_, child)) = (entries.next()?, entries.next()?);
         let is_in_custody = slot >= config.get_custody_start(archive.tip_slot, archive.snapshot_slot);
         (block_slot == slot && child.is_parent_proven && is_in_custody).then_some(entry)
+    }
+
+    /// Returns for each slot up to `last_slot` the stake of the validators that have saved it and do not lack its shard.
+    pub fn sum_held_stake(&self, config: &Config, last_slot: Slot) -> Vec<usize> {
+        let mut stakes = vec![0; last_slot.0 as usize + 1];
+        let validators = self.nodes.iter().filter(|(node, _)| config.is_validator(**node));
+        for (&node, archive) in validators.clone().filter(|(_, archive)| archive.tip_slot > Slot::GENESIS) {
+            stakes[last_slot.min(archive.tip_slot - 1).0 as usize] += config.get_stake(node);
+        }
+        (1..stakes.len()).rev().for_each(|index| stakes[index - 1] += stakes[index]);
+        for (&node, archive) in validators {
+            let missing_slots = archive.missing_slots.range(..archive.tip_slot.min(last_slot + 1));
+            missing_slots.for_each(|slot| stakes[slot.0 as usize] -= config.get_stake(node));
+        }
+        stakes
+    }
+
+    /// Returns the slots of which any node holds a shard, with their blocks.
+    pub fn list_held_entries(&self, config: &Config) -> Vec<(Slot, Entry)> {
+        let find_entry = |slot| Some((slot, self.nodes.keys().find_map(|&it| self.find_held_entry(config, it, slot))?));
+        (0..self.variants.len() as u64).map(Slot).filter_map(find_entry).collect()
     }
 }
 
@@ -186,11 +208,12 @@ impl Catalog {
             file_name: self.file.name.clone(),
             file_length,
             file_hash: self.file.hasher.digest(),
+            spare_files: Vec::new(),
         })
     }
 }
 
-/// A host's catalog at a checkpoint, which must also hold the file of [`SavedCatalog::get_file_length`].
+/// A host's catalog at a checkpoint, which must also hold the files of [`SavedCatalog::list_file_lengths`].
 #[derive(Clone, Saveable)]
 pub struct SavedCatalog {
     root: Bytes,
@@ -198,6 +221,7 @@ pub struct SavedCatalog {
     pub(crate) file_name: String,
     pub(crate) file_length: u64,
     pub(crate) file_hash: u64,
+    pub(crate) spare_files: Vec<SpareFile>,
 }
 
 impl SavedCatalog {
@@ -206,17 +230,25 @@ impl SavedCatalog {
         (self.file_name.clone(), self.file_length)
     }
 
+    /// Returns that file, and the files of the spare shards.
+    pub fn list_file_lengths(&self) -> Vec<(String, u64)> {
+        let spare_files = self.spare_files.iter().map(|file| (file.get_name(), file.length));
+        [self.get_file_length()].into_iter().chain(spare_files).collect()
+    }
+
     pub(crate) fn load_index(&self) -> Result<CatalogIndex> {
         let state = SavedState { root: self.root.clone(), shared_values: self.shared_values.clone() };
         Ok(state.load_root(&Environment::default())?)
     }
 
-    /// Returns the slots of which any of `nodes` holds a shard.
-    pub fn list_held_slots(&self, config: &Config, nodes: &Bitmap) -> Result<Vec<Slot>> {
-        let mut index = self.load_index()?;
+    /// Returns the slots of which any of `nodes` holds a shard, each with the stake of those nodes' spare shards.
+    pub fn list_held_slots(&self, config: &Config, nodes: &Bitmap) -> Result<Vec<(Slot, usize)>> {
+        let (mut index, spare_holders) = (self.load_index()?, list_spare_holders(&self.spare_files));
         index.nodes.retain(|&node, _| nodes.contains(node));
-        let is_held =
-            |&slot: &Slot| index.nodes.keys().any(|&node| index.find_held_entry(config, node, slot).is_some());
-        Ok((0..index.variants.len() as u64).map(Slot).filter(is_held).collect())
+        let sum_spare_stake = |slot| {
+            let holders = spare_holders.get(&slot).into_iter().flat_map(Bitmap::iter);
+            holders.filter(|&node| nodes.contains(node)).map(|node| config.get_stake(node)).sum()
+        };
+        Ok(index.list_held_entries(config).into_iter().map(|(slot, _)| (slot, sum_spare_stake(slot))).collect())
     }
 }

@@ -11,13 +11,23 @@ use slotsim_types::{Bitmap, Config, Fragment, NodeId, PayloadId, Slot};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+/// The files of a store in which a request looks for shards.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum ShardSources {
+    Archive,
+    /// What the node itself can serve.
+    ArchiveAndLogs,
+    /// Also the archives from before the disk faults that a replay repeats.
+    All,
+}
+
 /// Concerns some nodes of the host that gets it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum HostRequest {
     /// Returns a `Vec<Vec<Fragment>>` with at most the given number of shards of each payload.
-    ReadShards { payloads: Vec<(PayloadId, usize)>, includes_logs: bool },
+    ReadShards { payloads: Vec<(PayloadId, usize)>, sources: ShardSources },
     /// Returns a `Vec<usize>` with the number of holders of each of the increasing `slots`. It reads no archived shard.
-    CountHolders { slots: Vec<Slot>, includes_logs: bool },
+    CountHolders { slots: Vec<Slot>, sources: ShardSources },
     /// Returns a `Vec<(Slot, bool)>` with some of the blocks that follow the one of `after_slot`, and whether each proves its
     /// parent.
     ListBlocks { after_slot: Slot },
@@ -27,14 +37,16 @@ pub enum HostRequest {
     HasUnrebuiltStore,
     /// Returns the slots that the host's validators have in custody, now or in a checkpoint.
     ListCustodyWindows,
+    /// Returns a `Vec<usize>` with the stake that holds a shard of each slot up to `last_slot`, according to the catalog.
+    SumHeldStake { last_slot: Slot },
 }
 
 impl HostRequest {
     /// Returns whether a count of shards needs it, which precedes the admission of a host.
     pub fn is_validation(&self) -> bool {
-        !matches!(
+        matches!(
             self,
-            HostRequest::ReadShards { .. } | HostRequest::HasUnrebuiltStore | HostRequest::ListCustodyWindows
+            HostRequest::CountHolders { .. } | HostRequest::ListBlocks { .. } | HostRequest::FindCustodyStart
         )
     }
 }
@@ -66,51 +78,71 @@ impl HostFiles {
     /// Returns the response in Borsh's encoding.
     pub fn answer_request(&self, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>> {
         Ok(match request {
-            HostRequest::ReadShards { payloads, includes_logs } => {
-                borsh::to_vec(&self.read_shards(nodes, payloads, *includes_logs)?)
+            HostRequest::ReadShards { payloads, sources } => {
+                borsh::to_vec(&self.read_shards(nodes, payloads, *sources)?)
             }
-            HostRequest::CountHolders { slots, includes_logs } => {
-                borsh::to_vec(&self.count_holders(nodes, slots, *includes_logs)?)
-            }
+            HostRequest::CountHolders { slots, sources } => borsh::to_vec(&self.count_holders(nodes, slots, *sources)?),
             HostRequest::ListBlocks { after_slot } => borsh::to_vec(&self.list_blocks(nodes, *after_slot)?),
             HostRequest::FindCustodyStart => borsh::to_vec(&self.find_custody_start(nodes)?),
             HostRequest::ListCustodyWindows => borsh::to_vec(
                 &RebuildClient::connect(&self.run_directory)?.send_query::<CustodyWindows>(&Query::CustodyWindows)?,
+            ),
+            HostRequest::SumHeldStake { last_slot } => borsh::to_vec(
+                &RebuildClient::connect(&self.run_directory)?
+                    .send_query::<Vec<usize>>(&Query::HeldStake(*last_slot))?,
             ),
             HostRequest::HasUnrebuiltStore => borsh::to_vec(&nodes.iter().any(|node| self.is_unrebuilt(node))),
         }?)
     }
 
     /// A shard moves from the log to the archive, so callers read the log first.
-    fn list_logged_shards(&self, node: NodeId, includes_logs: bool) -> Result<Vec<Fragment>> {
-        Ok(if includes_logs { self.open_archive(node).list_logged_shards()? } else { Vec::new() })
+    fn list_logged_shards(&self, node: NodeId, sources: ShardSources) -> Result<Vec<Fragment>> {
+        Ok(if sources == ShardSources::Archive { Vec::new() } else { self.open_archive(node).list_logged_shards()? })
+    }
+
+    /// A shard moves from the archive to an undo directory, so callers read the archive first.
+    fn open_undo_archives(&self, node: NodeId, sources: ShardSources) -> Result<Vec<ArchiveFiles>> {
+        Ok(if sources == ShardSources::All { self.open_archive(node).open_undo_archives()? } else { Vec::new() })
+    }
+
+    /// Returns the shard of `node` that a disk fault has destroyed since the last checkpoint.
+    pub(crate) fn find_undo_shard(&self, node: NodeId, payload: PayloadId) -> Result<Option<Fragment>> {
+        let mut archives = self.open_archive(node).open_undo_archives()?;
+        Ok(archives.iter_mut().find_map(|archive| archive.read_shard(payload).transpose()).transpose()?)
     }
 
     fn read_shards(
         &self,
         nodes: &Bitmap,
         payloads: &[(PayloadId, usize)],
-        includes_logs: bool,
+        sources: ShardSources,
     ) -> Result<Vec<Vec<Fragment>>> {
         let mut lists = vec![Vec::new(); payloads.len()];
         for node in nodes.iter() {
-            let (logged_shards, mut archive) = (self.list_logged_shards(node, includes_logs)?, self.open_archive(node));
+            let (logged_shards, mut archive) = (self.list_logged_shards(node, sources)?, self.open_archive(node));
             for (shards, &(payload, _)) in lists.iter_mut().zip(payloads).filter(|(shards, it)| shards.len() < it.1) {
                 let find_logged = || logged_shards.iter().find(|shard| shard.payload == payload).cloned();
                 // The other validators' shards may suffice, so only the last search needs every store to be readable.
-                let result =
-                    archive.read_shard(payload).or_else(|error| if includes_logs { Err(error) } else { Ok(None) });
-                shards.extend(result?.or_else(find_logged));
+                let result = archive
+                    .read_shard(payload)
+                    .or_else(|error| if sources == ShardSources::Archive { Ok(None) } else { Err(error) });
+                shards.extend(match result?.or_else(find_logged) {
+                    None if sources == ShardSources::All => self.find_undo_shard(node, payload)?,
+                    shard => shard,
+                });
             }
         }
         Ok(lists)
     }
 
-    fn count_holders(&self, nodes: &Bitmap, slots: &[Slot], includes_logs: bool) -> Result<Vec<usize>> {
+    fn count_holders(&self, nodes: &Bitmap, slots: &[Slot], sources: ShardSources) -> Result<Vec<usize>> {
         let mut counts = vec![0; slots.len()];
         for node in nodes.iter() {
-            let logged_shards = self.list_logged_shards(node, includes_logs)?;
+            let logged_shards = self.list_logged_shards(node, sources)?;
             let mut flags = self.open_archive(node).read_shard_index(slots)?;
+            for mut archive in self.open_undo_archives(node, sources)? {
+                flags.iter_mut().zip(archive.read_shard_index(slots)?).for_each(|(flag, is_held)| *flag |= is_held);
+            }
             let indices = logged_shards.iter().filter_map(|shard| slots.binary_search(&shard.payload.slot).ok());
             indices.for_each(|index| flags[index] = true);
             counts

@@ -2,7 +2,8 @@
 //!
 //! Nodes hold the same blocks with different certificates, so no peer can supply a node's chain. Each host therefore keeps a
 //! *catalog*: every distinct chain entry of its nodes, and which entries and shards each node holds. A checkpoint includes it.
-//! Shards are decoded from the files of the other validators, whether those are up or down.
+//! Shards are decoded from the files of the other validators, whether those are up or down. If the other hosts have too
+//! few shards of a payload, a host adds *spare shards* from its own stores to its checkpoint.
 //!
 //! - [`Rebuilder`] runs in a host's agent. It keeps the catalog, answers reads, and writes the files in the background.
 //! - [`RebuildClient`] connects a node's store, or the checker's audit, to it.
@@ -25,12 +26,14 @@ mod rebuilder;
 mod retention;
 mod service;
 mod shared;
+mod spare_files;
+mod spare_selection;
 mod writer;
 
 pub use catalog::SavedCatalog;
 pub use client::RebuildClient;
-pub use count::{check_shard_counts, list_unexpired_slots};
-pub use host_files::{HostFiles, HostRequest};
+pub use count::{check_rebuild_counts, check_shard_counts, list_unexpired_slots};
+pub use host_files::{HostFiles, HostRequest, ShardSources};
 pub use hosts::{Hosts, ShardShortage};
 pub use marker::{is_unrebuilt, mark_unrebuilt};
 pub use rebuilder::{CatalogPart, Rebuilder};

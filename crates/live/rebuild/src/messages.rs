@@ -36,4 +36,6 @@ pub enum Query {
     CustodyWindows,
     /// Returns a `bool` for the slots from the first to the second.
     AreShardsRetained(Slot, Slot),
+    /// Returns a `Vec<usize>` with the stake of the host's validators that hold a shard of each slot up to this one.
+    HeldStake(Slot),
 }

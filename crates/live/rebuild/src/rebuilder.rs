@@ -9,6 +9,8 @@ use crate::hosts::Hosts;
 use crate::messages::{DAMAGE_FILE_NAME, DIRECTORY_NAME, FINGERPRINT_FILE_NAME, QUERY_SOCKET_NAME, REPORT_SOCKET_NAME};
 use crate::service::{poll_custody_windows, receive_reports, serve_queries};
 use crate::shared::{Backlog, Shared, State};
+use crate::spare_files::SpareFiles;
+use crate::spare_selection::update_spare_files;
 use crate::writer::run_writer;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -34,6 +36,7 @@ pub struct Rebuilder {
     backend: Arc<RealBackend>,
     run_directory: PathBuf,
     catalog_hasher: Mutex<PrefixHasher>,
+    spare_files: Arc<SpareFiles>,
 }
 
 /// The name differs in each `epoch`, because a checkpoint's encoder remembers the hashes of a file by its name.
@@ -73,7 +76,8 @@ impl Rebuilder {
         if shared.files.config.custody_retention_slots.is_some() {
             create_thread("windows").spawn(move || poll_custody_windows(&poller))?;
         }
-        Ok(Rebuilder { shared, backend, run_directory: run_directory.into(), catalog_hasher: Mutex::default() })
+        let (catalog_hasher, spare_files) = (Mutex::default(), Arc::new(SpareFiles::new(run_directory)));
+        Ok(Rebuilder { shared, backend, run_directory: run_directory.into(), catalog_hasher, spare_files })
     }
 
     /// Replaces the catalog by what the stores of `nodes` hold, which restart from their disks.
@@ -107,8 +111,8 @@ impl Rebuilder {
     /// Gives each of `nodes` an empty archive, and forgets the other nodes.
     fn reset_state(&self, state: &mut State, hosts: Arc<dyn Hosts>, nodes: &[NodeId]) -> io::Result<()> {
         (state.backlog, state.shortage, state.wait_cause, state.is_replaying) = (Backlog::default(), None, None, true);
-        state.decoder =
-            Some(Decoder { config: self.shared.files.config.clone(), backend: self.backend.clone(), hosts });
+        let (config, spare_files) = (self.shared.files.config.clone(), self.spare_files.clone());
+        state.decoder = Some(Decoder { config, backend: self.backend.clone(), hosts, spare_files });
         if state.catalog.file.is_damaged {
             state.catalog.file = create_entry_file(&self.run_directory, state.epoch)?;
             state.catalog.index = CatalogIndex::default();
@@ -123,6 +127,13 @@ impl Rebuilder {
         let State { catalog, retention, .. } = &mut *self.shared.lock_state();
         retention.add_checkpoint(time, &self.shared.files.config, &catalog.index);
         catalog.save_state()
+    }
+
+    /// Adds to `catalog` the shards that a rebuild of this host's stores would not find on the other hosts.
+    pub fn add_spare_shards(&self, catalog: &mut SavedCatalog) -> Result<()> {
+        let index = catalog.load_index()?;
+        catalog.spare_files = update_spare_files(&self.shared, &self.spare_files, &index)?;
+        Ok(())
     }
 
     /// Lets retention delete the shards that only a replay from before `oldest_time` would need.
@@ -167,6 +178,7 @@ impl Rebuilder {
             state.catalog.import_archives(index, |location| {
                 if let Some(file) = &mut file { file } else { file.insert(open_file()?) }.read_entry(location)
             })?;
+            self.spare_files.import_files(&catalog.spare_files, &import_directory, restore_files)?;
             fs::remove_dir_all(&import_directory)?;
         }
         // Any checkpoint that completes from now on replaces this one.

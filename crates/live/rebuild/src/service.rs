@@ -96,6 +96,9 @@ fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
         Query::AreShardsRetained(first_slot, last_slot) => {
             borsh::to_vec(&shared.lock_state().retention.is_in_custody(first_slot, last_slot))
         }
+        Query::HeldStake(last_slot) => {
+            borsh::to_vec(&shared.lock_state().catalog.index.sum_held_stake(&shared.files.config, last_slot))
+        }
         Query::IsReplaying => borsh::to_vec(&shared.lock_state().is_replaying),
     }?)
 }

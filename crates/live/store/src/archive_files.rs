@@ -8,6 +8,7 @@ use crate::{
     layout::Layout,
     reader::Reader,
     table_kind::TableKind,
+    undo::iter_undo_directories,
 };
 use slotsim_types::{Config, Fragment, NodeId, PayloadId, Slot};
 use std::{path::Path, sync::Arc};
@@ -18,6 +19,12 @@ pub struct ArchiveFiles(Archive);
 impl ArchiveFiles {
     pub fn open(directory: &Path, config: Arc<Config>, node: NodeId) -> ArchiveFiles {
         ArchiveFiles(Archive::new(&Layout::new(directory, config, node)))
+    }
+
+    /// Opens the archives that the store keeps from before its recent disk faults. They must not be written.
+    pub fn open_undo_archives(&self) -> Result<Vec<ArchiveFiles>> {
+        let open_archive = |path| ArchiveFiles(Archive::new(&self.0.layout.with_undo_directory(path)));
+        Ok(iter_undo_directories(&self.0.layout.directory)?.map(open_archive).collect())
     }
 
     /// Returns the first block above `slot`; `None` at the tip or at a hole.

@@ -129,6 +129,8 @@ pub(crate) struct Layout {
     pub external_paths: ExternalPaths,
     /// Gets the archive's writes during a replay.
     pub overlay: Option<Overlay>,
+    /// Replaces `directory` for the tables outside a replay.
+    undo_directory: Option<PathBuf>,
 }
 
 impl Layout {
@@ -152,6 +154,7 @@ impl Layout {
             snapshot_slot: AtomicU64::new(0),
             external_paths,
             overlay: None,
+            undo_directory: None,
         })
     }
 
@@ -161,8 +164,14 @@ impl Layout {
         Arc::new(Layout { overlay: Some(overlay), ..Arc::into_inner(layout).expect("a new layout has one owner") })
     }
 
+    /// Returns a layout whose tables read the files in `path`.
+    pub fn with_undo_directory(&self, path: PathBuf) -> Arc<Layout> {
+        let layout = Layout::new(&self.directory, self.config.clone(), self.node);
+        Arc::new(Layout { undo_directory: Some(path), ..Arc::into_inner(layout).expect("a new layout has one owner") })
+    }
+
     pub fn get_undo_directory(&self) -> Option<&Path> {
-        self.overlay.as_ref()?.undo_directory.as_deref()
+        self.undo_directory.as_deref().or_else(|| self.overlay.as_ref()?.undo_directory.as_deref())
     }
 
     /// Returns the lowest slot whose shard the checker may still read. An absent or corrupt file means that it has read none.

@@ -167,10 +167,11 @@ impl Table {
         let (mut flags, slots_per_file) = (Vec::with_capacity(slots.len()), self.slots_per_file);
         for slots in slots.chunk_by(|slot, next| slot.0 / slots_per_file == next.0 / slots_per_file) {
             let (mut index, mut file_length) = (vec![[0; INDEX_ENTRY_BYTES as usize]; slots_per_file as usize], 0);
-            if let Some(OpenFile { file, path, .. }) = self.open_file(slots[0], false)? {
+            if let Some(OpenFile { file, path, index_file, .. }) = self.open_file(slots[0], false)? {
                 file_length = file.get_length().add_context("stat", path)?;
                 if file_length >= HEADER_BYTES + slots_per_file * INDEX_ENTRY_BYTES {
-                    read_range(file, index.as_flattened_mut(), HEADER_BYTES).add_context("read", path)?;
+                    let index_file = index_file.as_ref().unwrap_or(file);
+                    read_range(index_file, index.as_flattened_mut(), HEADER_BYTES).add_context("read", path)?;
                 }
             }
             flags.extend(slots.iter().map(|slot| {

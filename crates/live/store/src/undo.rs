@@ -61,9 +61,15 @@ pub fn discard_undo_data(directory: &Path, time: ProtocolTime) -> Result<()> {
     Ok(())
 }
 
+/// Iterates over the complete undo directories of the store in `directory`.
+pub(crate) fn iter_undo_directories(directory: &Path) -> Result<impl Iterator<Item = PathBuf> + use<>> {
+    let paths = list_directory(directory)?.into_iter();
+    Ok(paths.filter(|path| path.extension().is_none() && parse_undo_time(path).is_some()))
+}
+
 /// Returns the undo directory of the first disk fault at or after `time`.
 pub(crate) fn find_undo_directory(directory: &Path, time: ProtocolTime) -> Result<Option<PathBuf>> {
-    let paths = list_directory(directory)?.into_iter().filter(|path| path.extension().is_none());
+    let paths = iter_undo_directories(directory)?;
     Ok(paths.filter(|path| parse_undo_time(path) >= Some(time)).min_by_key(|path| parse_undo_time(path)))
 }
 

@@ -42,17 +42,18 @@ impl JobContext {
     }
 
     /// Makes `part` and what it refers to durable, and copies it to its other holders.
-    pub fn store_part(&self, plan: &CheckpointPlan, part: HostPart, token: &CancellationToken) -> Result<()> {
+    pub fn store_part(&self, plan: &CheckpointPlan, mut part: HostPart, token: &CancellationToken) -> Result<()> {
         part.nodes.par_iter().try_for_each(|(&node, _)| {
             sync_checkpoint(&self.layout.get_node_arguments(&self.config, node).data_directory)
         })?;
+        self.get_rebuilder()?.add_spare_shards(&mut part.catalog)?;
         let (owner, state) = (Party::Host(self.host_index), SavedState::new(&part));
         let HostPart { nodes, catalog, .. } = part;
         drop(nodes);
         let (identity, previous_encoder) = (compute_identity(&self.config)?, self.part_encoder.lock().take());
         let mut encoder = previous_encoder.unwrap_or_else(|| PartEncoder::new(self.layout.get_root(), identity));
         let hashed_length = encoder.get_hashed_length(&catalog.get_file_length().0);
-        let result = encoder.encode_part(create_part_id(plan.id, owner), state, vec![catalog.get_file_length()]);
+        let result = encoder.encode_part(create_part_id(plan.id, owner), state, catalog.list_file_lengths());
         let rebuilder = self.get_rebuilder()?;
         rebuilder.verify_catalog(&catalog, hashed_length)?;
         let part = &result?;

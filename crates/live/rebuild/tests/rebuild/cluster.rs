@@ -3,7 +3,9 @@
 use crate::common::{create_aggregate, create_child, create_genesis};
 use anyhow::{Result, ensure};
 use slotsim_backend::RealBackend;
-use slotsim_rebuild::{CatalogPart, HostFiles, HostRequest, Hosts, RebuildClient, Rebuilder, mark_unrebuilt};
+use slotsim_rebuild::{
+    CatalogPart, HostFiles, HostRequest, Hosts, RebuildClient, Rebuilder, SavedCatalog, mark_unrebuilt,
+};
 use slotsim_store::{ExternalPaths, Reader, Store, StoreError};
 use slotsim_types::*;
 use std::collections::{BTreeMap, HashSet};
@@ -157,16 +159,28 @@ impl Cluster {
         (0..7).for_each(|index| self.commit_blocks(NodeId(index), slots.clone()));
     }
 
+    pub fn save_catalog(&self, host_index: usize) -> SavedCatalog {
+        let mut catalog = self.rebuilders[host_index].save_catalog(ProtocolTime::from_nanos(1)).unwrap();
+        self.rebuilders[host_index].add_spare_shards(&mut catalog).unwrap();
+        catalog
+    }
+
     /// Takes a checkpoint, loses host 2, and starts to replay its nodes on host 0.
     pub fn lose_host(&mut self) {
         let catalogs =
             [0, 2].map(|host_index| self.rebuilders[host_index].save_catalog(ProtocolTime::from_nanos(1)).unwrap());
+        self.lose_host_at_checkpoint(&catalogs);
+    }
+
+    /// `catalogs` are those of hosts 0 and 2.
+    pub fn lose_host_at_checkpoint(&mut self, catalogs: &[SavedCatalog; 2]) {
         let checkpoints = LOST_NODES
             .map(|node| self.stores.remove(&node).unwrap().save_checkpoint(ProtocolTime::from_nanos(1)).unwrap());
         LOST_NODES.iter().for_each(|node| self.node_hosts[node.as_usize()] = 0);
-        let name = catalogs[1].get_file_length().0;
-        let restore_files =
-            |target: &Path| fs::copy(self.directories[2].path().join(&name), target.join(&name)).map(drop);
+        let restore_files = |target: &Path| {
+            let copy_file = |(name, _)| fs::copy(self.directories[2].path().join(&name), target.join(&name)).map(drop);
+            catalogs[1].list_file_lengths().into_iter().try_for_each(copy_file)
+        };
         let parts = catalogs.each_ref().map(|catalog| CatalogPart { catalog, restore_files: &restore_files });
         self.rebuilders[0].start_replay(self.create_hosts(0..7), &self.list_nodes(0), &parts).unwrap();
         fs::remove_dir_all(&self.directories[2]).unwrap();

@@ -3,9 +3,12 @@
 mod cluster;
 #[path = "../../../store/tests/common/mod.rs"]
 mod common;
+mod spare_shards;
 
 use cluster::{Cluster, LOST_NODES, wait_until};
-use slotsim_rebuild::{HostRequest, RebuildClient, check_shard_counts, is_unrebuilt, list_unexpired_slots};
+use slotsim_rebuild::{
+    HostRequest, RebuildClient, ShardSources, check_shard_counts, is_unrebuilt, list_unexpired_slots,
+};
 use slotsim_store::{DiskFault, apply_disk_fault};
 use slotsim_types::*;
 use std::fs;
@@ -251,6 +254,7 @@ fn retention_keeps_only_the_expired_shards_that_a_lagging_store_needs() {
         .unwrap()
         .list_held_slots(&cluster.config, &Bitmap::from_iter(LOST_NODES))
         .unwrap();
+    let slots = Vec::from_iter(slots.into_iter().map(|(slot, _)| slot));
     assert_eq!([1, 24, 58].map(|slot| slots.contains(&Slot(slot))), [true, false, true]);
     check_shard_counts(&cluster.config, &*cluster.create_hosts(0..4), &slots).unwrap();
 
@@ -286,7 +290,7 @@ fn count_reads_the_index_and_no_shard() {
         text.split_whitespace().nth(1).unwrap().parse().unwrap()
     };
     let cluster = start_cluster(100_000);
-    let request = HostRequest::CountHolders { slots: (1..=50).map(Slot).collect(), includes_logs: false };
+    let request = HostRequest::CountHolders { slots: (1..=50).map(Slot).collect(), sources: ShardSources::Archive };
     let initial_count = read_byte_count();
     let response = cluster.create_hosts(0..7).send_request(0, &Bitmap::from_iter([NODE]), &request).unwrap();
     let byte_count = read_byte_count() - initial_count;
