@@ -128,7 +128,9 @@ impl ProofReceiver {
                 }
             }
             (ProofTimer::GossipHeartbeat, Some(gossip)) => gossip.handle_heartbeat(context),
-            (ProofTimer::GossipRepair, Some(gossip)) => gossip.handle_repair_timer(context, slot),
+            (ProofTimer::GossipRepair { commitment_prefix }, Some(gossip)) => {
+                gossip.handle_repair_timer(context, slot, commitment_prefix)
+            }
             _ => proofs::handle_timer(context, groups, chain, timer, slot),
         }
     }

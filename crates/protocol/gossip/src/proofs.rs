@@ -120,12 +120,9 @@ impl ProofGossip {
         self.call_router(context, |router, context| router.handle_timer(context, GossipTimer::Heartbeat));
     }
 
-    pub fn handle_repair_timer(&mut self, context: &mut Context, slot: Slot) {
-        let ids: Vec<_> = self.messages.iter().map(|&(id, _)| id).filter(|id| id.slot == slot).collect();
-        for id in ids {
-            let timer = crate::router::get_repair_timer(&id);
-            self.call_router(context, |router, context| router.handle_timer(context, timer));
-        }
+    pub fn handle_repair_timer(&mut self, context: &mut Context, slot: Slot, commitment_prefix: u32) {
+        let timer = GossipTimer::Repair { slot, commitment_prefix };
+        self.call_router(context, |router, context| router.handle_timer(context, timer));
     }
 
     /// See [`PayloadGossip::prune`].
@@ -152,8 +149,8 @@ impl ProofGossip {
                 Output::SetTimer { at, timer: Timer::Gossip(GossipTimer::Heartbeat) } => {
                     context.set_timer(at, Timer::Proof(ProofTimer::GossipHeartbeat, Slot::GENESIS))
                 }
-                Output::SetTimer { at, timer: Timer::Gossip(GossipTimer::Repair { slot, .. }) } => {
-                    context.set_timer(at, Timer::Proof(ProofTimer::GossipRepair, slot))
+                Output::SetTimer { at, timer: Timer::Gossip(GossipTimer::Repair { slot, commitment_prefix }) } => {
+                    context.set_timer(at, Timer::Proof(ProofTimer::GossipRepair { commitment_prefix }, slot))
                 }
                 Output::Report(_) => {}
                 output => context.outputs.push(output),

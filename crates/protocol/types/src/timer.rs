@@ -46,5 +46,8 @@ pub enum ProofTimer {
     /// The oldest pending verification has ended. This timer and the next have no slot.
     Verification,
     GossipHeartbeat,
-    GossipRepair,
+    /// [`GossipTimer::Repair`] of one proof. The blocks and the proof systems of a slot differ in `commitment_prefix`.
+    GossipRepair {
+        commitment_prefix: u32,
+    },
 }
