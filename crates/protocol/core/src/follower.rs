@@ -5,15 +5,15 @@ use crate::demand::{self, RequestedSlots};
 use crate::early_proof_chunks::EarlyProofChunks;
 use crate::head_query::HeadQuery;
 use crate::payloads::{Payloads, Requester};
-use crate::periodic_timer::set_periodic_timer;
+use crate::periodic_timer::TimerSequence;
 use crate::proof_receiver::{ProofInput, ProofReceiver};
 use crate::{Protocol, proofs};
 use slotsim_gossip::{Completion, PayloadGossip};
 use slotsim_spec::recovery;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Announcement, Context, Event, Expiry, Input, Message, NodeId, NodeTime, Output, Read, ReadPurpose, ReadResult,
-    Slot, StatementKind, Status, StoredState, Timer,
+    Announcement, Context, Event, Expiry, Input, Message, Nanos, NodeId, NodeTime, Output, Read, ReadPurpose,
+    ReadResult, Slot, StatementKind, Status, StoredState, Timer,
 };
 use std::sync::Arc;
 
@@ -33,8 +33,7 @@ pub struct Follower {
     stored_lease_slot: Slot,
     /// R3: present from a restart until the visible tip has reached the heads of the validators.
     head_query: Option<Box<HeadQuery>>,
-    /// The slot of the pending deadline timer.
-    deadline_slot: Slot,
+    deadline_timers: TimerSequence,
     pub requested_observations: RequestedSlots,
 }
 
@@ -50,7 +49,7 @@ impl Follower {
             restart_slot: None,
             stored_lease_slot: Slot::GENESIS,
             head_query: None,
-            deadline_slot: Slot::GENESIS,
+            deadline_timers: TimerSequence::default(),
             requested_observations: RequestedSlots::default(),
         }
     }
@@ -135,13 +134,16 @@ impl Follower {
     /// The next observation deadline derives from the clock, so the sequence follows a clock that steps.
     fn schedule_next_deadline(&mut self, context: &mut Context) {
         let slot = context.get_slot();
-        self.deadline_slot = if context.now < context.config.get_observation_deadline(slot) { slot } else { slot + 1 };
-        self.set_deadline_timer(context);
+        let slot = if context.now < context.config.get_observation_deadline(slot) { slot } else { slot + 1 };
+        let deadline = context.config.get_observation_deadline(slot);
+        self.deadline_timers.set_timer(context, slot, deadline, Timer::Deadline(slot));
+        demand::set_timer(context, slot);
     }
 
-    pub fn set_deadline_timer(&self, context: &mut Context) {
-        let slot = self.deadline_slot;
-        set_periodic_timer(context, context.config.get_observation_deadline(slot), Timer::Deadline(slot));
+    pub fn handle_clock_step(&mut self, context: &mut Context, step: Nanos) {
+        let slot = self.deadline_timers.get_slot();
+        let deadline = context.config.get_observation_deadline(slot);
+        self.deadline_timers.handle_clock_step(context, step, deadline, Timer::Deadline(slot));
         demand::set_timer(context, slot);
     }
 
@@ -162,9 +164,9 @@ impl Follower {
         }
     }
 
-    /// Returns false for a timer that was set again after a clock step, and whose other copy has been handled.
-    pub fn is_deadline_pending(&self, slot: Slot) -> bool {
-        slot == self.deadline_slot
+    /// See [`TimerSequence::accept_timer`].
+    pub fn accept_deadline_timer(&mut self, now: NodeTime, slot: Slot) -> bool {
+        self.deadline_timers.accept_timer(now, slot)
     }
 
     /// Returns the next change of the chain, after starting or ending the transfers that it concerns.

@@ -138,12 +138,12 @@ impl Node for Builder {
                 self.executor.start(context, follower, stored.and_then(|stored| stored.snapshot));
                 self.bidder.handle_timer(context);
             }
-            Input::ClockStepped(_) => {
-                follower.set_deadline_timer(context);
-                self.bidder.set_timer(context);
+            Input::ClockStepped(step) => {
+                follower.handle_clock_step(context, step);
+                self.bidder.handle_clock_step(context, step);
             }
-            Input::Timer(Timer::Bid(slot)) if !self.bidder.is_timer_pending(slot) => return,
-            Input::Timer(Timer::Deadline(slot)) if !follower.is_deadline_pending(slot) => return,
+            Input::Timer(Timer::Bid(slot)) if !self.bidder.accept_timer(context.now, slot) => return,
+            Input::Timer(Timer::Deadline(slot)) if !follower.accept_deadline_timer(context.now, slot) => return,
             Input::Timer(Timer::Bid(_)) => self.bidder.handle_timer(context),
             Input::Timer(Timer::Deadline(slot)) => {
                 head_certificate::send_to_candidates(context, &follower.chain, slot);

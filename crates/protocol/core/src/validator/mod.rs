@@ -20,7 +20,7 @@ use crate::uploads::UploadQueue;
 use crate::{Protocol, proofs, shard_relay};
 use slotsim_state::{LoadResult, Loader, Saveable, Saver};
 use slotsim_types::{
-    Announcement, Context, Expiry, Input, Message, Node, NodeId, NodeTime, Payload, PayloadId, PrefetchStage,
+    Announcement, Context, Expiry, Input, Message, Nanos, Node, NodeId, NodeTime, Payload, PayloadId, PrefetchStage,
     ReadPurpose, ReadResult, RepairMessage, SavedNode, Slot, Status, Timer, prefetch_value,
 };
 use std::sync::Arc;
@@ -158,7 +158,7 @@ impl Validator {
 
     fn handle_timer(&mut self, context: &mut Context, timer: Timer) {
         match timer {
-            Timer::Deadline(slot) if !self.follower.is_deadline_pending(slot) => return,
+            Timer::Deadline(slot) if !self.follower.accept_deadline_timer(context.now, slot) => return,
             Timer::Deadline(slot) => self.handle_deadline(context, slot),
             Timer::Batch(timer_id) => return self.relay.handle_batch_timer(context, &self.follower.chain, timer_id),
             Timer::Broadcast(id) => return self.proposer.handle_broadcast_timer(context, &self.follower, id),
@@ -207,8 +207,8 @@ impl Validator {
     }
 
     /// Sets every timer again that stands for a reading of the clock. A redundant `SlotStart` has no effect.
-    fn handle_clock_step(&mut self, context: &mut Context) {
-        self.follower.set_deadline_timer(context);
+    fn handle_clock_step(&mut self, context: &mut Context, step: Nanos) {
+        self.follower.handle_clock_step(context, step);
         let next_slot = context.get_slot() + 1;
         for slot in self.proposer.iter_duty_slots().filter(|&slot| slot > next_slot).chain([next_slot]) {
             context.set_timer(context.config.get_slot_start(slot), Timer::SlotStart(slot));
@@ -261,7 +261,7 @@ impl Node for Validator {
             Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
             Input::Timer(Timer::Uploads) => return self.uploads.handle_timer(context),
             Input::Timer(timer) => self.handle_timer(context, timer),
-            Input::ClockStepped(_) => self.handle_clock_step(context),
+            Input::ClockStepped(step) => self.handle_clock_step(context, step),
             Input::Flushed => {
                 for statement in self.follower.chain.handle_flushed(context) {
                     self.relay.send_attestation(context, &self.follower, statement);

@@ -144,3 +144,34 @@ fn wiped_node_whose_clock_lags_by_a_slot_repeats_nothing() {
     assert_no_repeated_vote(&cluster, NodeId(2));
     assert_agreement(&cluster, &list_nodes(&cluster), 10);
 }
+
+/// Returns the timers that `node` handles in ten slots before genesis, after `step_count` slots in which its clock has each
+/// of `offsets` in turn, plus a drift.
+fn count_timers_after_steps(node: NodeId, offsets: &[Nanos], step_count: u64) -> usize {
+    let mut cluster = create_cluster(4, 1);
+    let config = cluster.protocol.config.clone();
+    for slot in 3..3 + step_count {
+        for (tenth, offset) in (1..).zip(offsets) {
+            cluster.run_until(config.get_slot_start(Slot(slot)) + tenth * config.timing.slot_duration / 10);
+            cluster.set_clock_offset(node, offset + slot as Nanos * MILLISECOND);
+        }
+    }
+    cluster.run_until_slot(step_count + 6);
+    cluster.hosts[node.as_usize()].timer_count = 0;
+    cluster.run_until_slot(step_count + 16);
+    cluster.hosts[node.as_usize()].timer_count
+}
+
+#[test]
+fn clock_steps_before_genesis_leave_one_sequence_of_each_timer() {
+    for node in [NodeId(0), NodeId(4)] {
+        for offsets in [&[-7200 * SECOND][..], &[0, -7200 * SECOND]] {
+            let [initial_count, timer_count] =
+                [1, 40].map(|step_count| count_timers_after_steps(node, offsets, step_count));
+            assert!(
+                (10..initial_count + 10).contains(&timer_count),
+                "node {node}, {offsets:?}: {initial_count} grew to {timer_count}"
+            );
+        }
+    }
+}
