@@ -26,6 +26,7 @@ mod hosts;
 mod input;
 mod inspect;
 mod interruption;
+mod io_errors;
 mod locking;
 mod power_loss;
 mod repair;

@@ -79,6 +79,7 @@ pub trait Stores: Send + Sync {
     fn forget_failed_reads(&self) {}
 
     /// Declares that no further slot will record the loss of a host, so that a read of a newly lost one is abandoned.
+    /// A shard that the files lack then counts only once it has been rebuilt.
     fn start_final_audit(&self) {}
 
     /// Allows reads to use every core of this machine. It is off while nodes run there on the wall clock.
@@ -98,6 +99,8 @@ pub struct LocalStores {
     audited_slot_paths: BTreeSet<PathBuf>,
     retention_slot_count: Option<u64>,
     is_parallel: AtomicBool,
+    /// A rebuild that fails later can then no longer stop the run.
+    is_final_audit: AtomicBool,
     /// The error of the first read that was abandoned.
     failure: Mutex<Option<String>>,
 }
@@ -120,6 +123,7 @@ impl LocalStores {
             audited_slot_paths: iter_nodes(config).map(|node| get_layout(node).get_audited_slot_path()).collect(),
             retention_slot_count: config.custody_retention_slots,
             is_parallel: AtomicBool::new(true),
+            is_final_audit: AtomicBool::new(false),
             failure: Mutex::default(),
         }
     }
@@ -138,6 +142,7 @@ impl LocalStores {
             audited_slot_paths: self.audited_slot_paths.clone(),
             retention_slot_count: self.retention_slot_count,
             is_parallel: self.is_parallel.load(Ordering::Relaxed).into(),
+            is_final_audit: self.is_final_audit.load(Ordering::Relaxed).into(),
             failure: Mutex::default(),
         }
     }
@@ -186,7 +191,11 @@ impl LocalStores {
         let (node, _) = directories.max_by_key(|(_, directory)| is_unrebuilt(directory))?;
         self.read_required_store(node, |_| {
             let client = self.connect_rebuilder(node)?;
-            anyhow::Ok(client.map(|client| client.filter_holders(validators.clone(), payload)).transpose()?)
+            let send_query = match self.is_final_audit.load(Ordering::Relaxed) {
+                true => RebuildClient::restore_shards,
+                false => RebuildClient::filter_holders,
+            };
+            anyhow::Ok(client.map(|client| send_query(&client, validators.clone(), payload)).transpose()?)
         })
     }
 
@@ -288,6 +297,10 @@ impl Stores for LocalStores {
 
     fn forget_failed_reads(&self) {
         *self.failure.lock() = None;
+    }
+
+    fn start_final_audit(&self) {
+        self.is_final_audit.store(true, Ordering::Relaxed);
     }
 
     fn set_parallel(&self, is_parallel: bool) {

@@ -128,6 +128,13 @@ impl DataService {
         self.report.lock().state.generation.is_some()
     }
 
+    /// The nodes may stop at the end of the run before the plan has the request for that.
+    fn has_run_ended(&self) -> bool {
+        let is_stopped = self.report.lock().state.phase == HostPhase::Stopped;
+        let plan = self.plan.lock();
+        !plan.is_interrupted && (plan.is_stop_requested || is_stopped)
+    }
+
     fn create_status(&self, plan: &Plan) -> HostStatus {
         HostStatus {
             process_id: self.process_id,
@@ -231,6 +238,9 @@ impl DataService {
         let is_validation = matches!(&request, Request::Rebuild { request, .. } if request.is_validation());
         ensure!(is_validation || self.is_admitted(), "no generation has admitted the host yet");
         let stores = self.stores.create_handle();
+        if self.has_run_ended() {
+            stores.start_final_audit();
+        }
         let response = match request {
             Request::Chain { node, after_slot, limit } => {
                 borsh::to_vec(&stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?

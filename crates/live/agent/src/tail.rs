@@ -1,6 +1,7 @@
 //! Feeds the nodes' event logs to the checker, in bounded steps.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use backon::BlockingRetryable;
@@ -23,6 +24,8 @@ struct NodeLog {
     end_time: ProtocolTime,
     /// The entries that were read end with an outage of the node, so it writes none before its next start.
     is_down: bool,
+    /// The reader has passed a gap after `end_time`, which it reports only once.
+    gap_path: Option<PathBuf>,
 }
 
 impl NodeLog {
@@ -73,9 +76,12 @@ impl NodeLog {
     /// Appends the next entries to `pending`, and returns whether there were any. Fails if the log of a node that may
     /// be running stays unreadable, because the checker would take that for silence.
     fn read_entries(&mut self, is_replayable: bool) -> Result<bool, EventLogError> {
-        let read = || match self.reader.read_entries(READ_ENTRY_LIMIT) {
-            Err(EventLogError::Missing { .. }) if self.is_down => Ok(Vec::new()),
-            result => result,
+        let read = || match self.gap_path.take() {
+            Some(path) => Err(EventLogError::Discontinuity { path }),
+            None => match self.reader.read_entries(READ_ENTRY_LIMIT) {
+                Err(EventLogError::Missing { .. }) if self.is_down => Ok(Vec::new()),
+                result => result,
+            },
         };
         let is_transient = |error: &_| matches!(error, EventLogError::Io { .. } | EventLogError::Missing { .. });
         let entries = match read.retry(READ_RETRIES).when(is_transient).call() {
@@ -84,6 +90,10 @@ impl NodeLog {
                     time: self.end_time,
                     item: LogItem::Measurement(Measurement::NodeUnobserved(self.node)),
                 }]
+            }
+            Err(EventLogError::Discontinuity { path }) => {
+                self.gap_path = Some(path.clone());
+                return Err(EventLogError::Discontinuity { path });
             }
             result => result?,
         };
@@ -141,8 +151,14 @@ impl LogTail {
             let is_complete = replay_start.is_some_and(|time| time <= watermark);
             let reader =
                 if is_complete { EventLogReader::open_near(path, watermark) } else { EventLogReader::new(path) };
-            let mut log =
-                NodeLog { node, reader, pending: VecDeque::new(), end_time: ProtocolTime::ZERO, is_down: false };
+            let mut log = NodeLog {
+                node,
+                reader,
+                pending: VecDeque::new(),
+                end_time: ProtocolTime::ZERO,
+                is_down: false,
+                gap_path: None,
+            };
             if is_complete {
                 log.consume_until(watermark, drop)?;
             } else {
@@ -286,5 +302,27 @@ mod tests {
                 ]
             );
         }
+    }
+
+    #[test]
+    fn gap_fails_every_read_until_no_replay_can_fill_it() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1));
+        let layout = Layout::new(directory.path()).unwrap();
+        std::fs::create_dir_all(layout.get_node_directory(&config, NODE)).unwrap();
+        let (path, time) = (layout.get_node_arguments(&config, NODE).event_log, ProtocolTime::from_nanos(10));
+        let mut log = EventLogWriter::open(&path).unwrap();
+        log.append_entry(&create_start(time));
+        log.write_frames().unwrap();
+        let mut tail = LogTail::open(&layout, &config, [NODE].into_iter(), ProtocolTime::ZERO, None).unwrap();
+        tail.consume_until(time + 1, |_, _| {}).unwrap();
+        std::fs::write(&path, "").unwrap();
+        tail.replayable_after = Some(ProtocolTime::ZERO);
+        for _ in 0..2 {
+            assert!(is_log_damaged(&tail.read_until(WATERMARK).unwrap_err()));
+        }
+        let mut entries = Vec::new();
+        tail.replayable_after = None;
+        tail.consume_until(WATERMARK, |_, entry| entries.push(entry)).unwrap();
+        assert_eq!(entries, [create_entry(time, Measurement::NodeUnobserved)]);
     }
 }

@@ -1041,7 +1041,7 @@ fn transfer_is_unknown_only_after_a_read_barrier_that_started_after_the_request(
 #[test]
 fn response_follows_a_sync_of_the_host_journal_unless_only_the_published_slot_has_changed() {
     let (directory, owner) = (tempfile::tempdir().unwrap(), HostJournal::create(1).unwrap());
-    owner.create_file(&directory.path().join("journal"), 7, 4096).unwrap();
+    owner.create_file(&directory.path().join("journal"), 7, 4096, 0).unwrap();
     let journal = Arc::new(HostJournal::open(&owner.get_table_path(), 0).unwrap());
     let node = TestNode::start_with(BUILDER, |options| options.journal = Some(journal.clone()));
     let append_record = || journal.write_record(journal.reserve_record(0).unwrap(), &[]).unwrap();

@@ -47,11 +47,14 @@ impl HostJournal {
     }
 
     /// Replaces the file at `path` with an empty journal for `capacity` bytes of records. `id` must be random.
-    pub fn create_file(&self, path: &Path, id: u64, capacity: u64) -> io::Result<()> {
+    /// Everything before the protocol time `start_time` must be durable.
+    pub fn create_file(&self, path: &Path, id: u64, capacity: u64, start_time: i64) -> io::Result<()> {
         let counters = self.table.get_counters();
         counters.id.store(id, SeqCst);
         counters.capacity.store(capacity.next_multiple_of(PAGE_BYTES), SeqCst);
-        let (header, temporary_path) = (self.get_header(), path.with_added_extension("tmp"));
+        *self.durable_time.lock() = start_time;
+        let header = Header { durable_time: start_time, ..self.get_header() };
+        let temporary_path = path.with_added_extension("tmp");
         let file = retry_while_full(|| {
             let file = File::create(&temporary_path)?;
             // Overwriting written blocks changes no metadata, and single pages keep a sync from writing large folios.
@@ -234,6 +237,8 @@ mod tests {
     use super::*;
     use crate::JournalContents;
 
+    const START_TIME: i64 = 1200;
+
     struct Host {
         directory: tempfile::TempDir,
         owner: HostJournal,
@@ -242,7 +247,7 @@ mod tests {
     impl Host {
         fn new() -> Host {
             let (directory, owner) = (tempfile::tempdir().unwrap(), HostJournal::create(2).unwrap());
-            owner.create_file(&directory.path().join("journal"), 7, PAGE_BYTES).unwrap();
+            owner.create_file(&directory.path().join("journal"), 7, PAGE_BYTES, START_TIME).unwrap();
             Host { directory, owner }
         }
 
@@ -257,6 +262,12 @@ mod tests {
 
     fn append_record(writer: &HostJournal, payload: &[u8]) -> Option<Ticket> {
         Some(writer.write_record(writer.reserve_record(payload.len())?, payload).unwrap())
+    }
+
+    /// A replay appends no record, so nothing syncs a later header until it ends.
+    #[test]
+    fn new_file_has_its_start_time() {
+        assert_eq!(Host::new().read_contents().durable_time, START_TIME);
     }
 
     #[test]

@@ -30,10 +30,11 @@ pub struct RebuildClient {
 impl RebuildClient {
     /// Fails unless a [`Rebuilder`](crate::Rebuilder) runs in `run_directory`.
     pub fn connect(run_directory: &Path) -> io::Result<RebuildClient> {
-        let (directory, reports) =
-            (SocketDirectory::open(&run_directory.join(DIRECTORY_NAME))?, UnixDatagram::unbound()?);
-        reports.connect(directory.read_unlinked_path(REPORT_SOCKET_NAME)?)?;
-        let open_file = |name| File::open(run_directory.join(DIRECTORY_NAME).join(name));
+        let path = run_directory.join(DIRECTORY_NAME);
+        let (directory, reports) = (SocketDirectory::open(&path).map_err(add_file_name(""))?, UnixDatagram::unbound()?);
+        (directory.read_unlinked_path(REPORT_SOCKET_NAME).and_then(|socket_path| reports.connect(socket_path)))
+            .map_err(add_file_name(REPORT_SOCKET_NAME))?;
+        let open_file = |name| File::open(path.join(name)).map_err(add_file_name(name));
         let (fingerprints, damage_flags) = (open_file(FINGERPRINT_FILE_NAME)?, open_file(DAMAGE_FILE_NAME)?);
         Ok(RebuildClient { directory, reports, fingerprints, damage_flags })
     }
@@ -48,14 +49,19 @@ impl RebuildClient {
         self.send_query(&Query::Holders(validators, payload))
     }
 
+    /// Like [`RebuildClient::filter_holders`], but it returns only the validators whose shards it has rebuilt.
+    pub fn restore_shards(&self, validators: Bitmap, payload: PayloadId) -> io::Result<Bitmap> {
+        self.send_query(&Query::RestoreShards(validators, payload))
+    }
+
     /// Returns whether the catalog is behind the published slots.
     pub fn is_replaying(&self) -> io::Result<bool> {
         self.send_query(&Query::IsReplaying)
     }
 
     pub(crate) fn send_query<T: BorshDeserialize>(&self, query: &Query) -> io::Result<T> {
-        let (mut stream, mut response) =
-            (UnixStream::connect(self.directory.read_unlinked_path(QUERY_SOCKET_NAME)?)?, Vec::new());
+        let stream = self.directory.read_unlinked_path(QUERY_SOCKET_NAME).and_then(UnixStream::connect);
+        let (mut stream, mut response) = (stream.map_err(add_file_name(QUERY_SOCKET_NAME))?, Vec::new());
         // The service ends the wait itself. A timeout near its own would fill its backlog with abandoned queries.
         stream.set_read_timeout(matches!(query, Query::Shard(..)).then_some(10 * SHARD_TIMEOUT))?;
         stream.write_all(&borsh::to_vec(query)?)?;
@@ -63,6 +69,10 @@ impl RebuildClient {
         stream.read_to_end(&mut response)?;
         borsh::from_slice(&borsh::from_slice::<Result<Vec<u8>, String>>(&response)?.map_err(io::Error::other)?)
     }
+}
+
+fn add_file_name(name: &str) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("cannot open {DIRECTORY_NAME}/{name}: {error}"))
 }
 
 #[derive(Debug)]

@@ -30,6 +30,8 @@ pub enum Query {
     Shard(NodeId, PayloadId),
     /// Returns a `Bitmap` of those validators that hold their shard although their files seem to lack it.
     Holders(Bitmap, PayloadId),
+    /// Like `Holders`, after it has rebuilt their shards. It returns none if too few shards remain for that.
+    RestoreShards(Bitmap, PayloadId),
     /// Returns a `bool`.
     IsReplaying,
     /// Returns the host's `CustodyWindows`.

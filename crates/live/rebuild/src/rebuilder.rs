@@ -21,7 +21,10 @@ use slotsim_types::{NodeId, ProtocolTime, Slot};
 use std::os::unix::net::{UnixDatagram, UnixListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io, thread};
+
+const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The catalog in one host's part of a checkpoint.
 pub struct CatalogPart<'a> {
@@ -212,6 +215,15 @@ impl Rebuilder {
     pub fn is_complete(&self) -> bool {
         let state = self.shared.lock_state();
         !state.is_replaying && !state.backlog.has_writes()
+    }
+
+    /// Returns once the rebuild is complete, or a step of it has failed.
+    pub fn wait_for_writes(&self) {
+        let is_writing =
+            |state: &State| !state.is_replaying && state.backlog.has_writes() && state.wait_cause.is_none();
+        while is_writing(&self.shared.lock_state()) {
+            thread::sleep(WRITE_POLL_INTERVAL);
+        }
     }
 
     /// Returns whether any host may still need this host's shards. Until then, neither a fault nor retention may delete any.

@@ -5,6 +5,7 @@ use crate::hosts::{ShardShortage, query_all_hosts};
 use crate::messages::{Query, SHARD_TIMEOUT};
 use crate::retention::CustodyWindows;
 use crate::shared::{Shared, State};
+use crate::writer::rebuild_slot;
 use anyhow::{Result, ensure};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use slotsim_store::{ArchiveExtent, ArchiveReport};
@@ -88,6 +89,7 @@ fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
         Query::Holders(validators, payload) => {
             borsh::to_vec(&filter_holders(shared, &mut shared.lock_state(), &validators, payload)?)
         }
+        Query::RestoreShards(validators, payload) => borsh::to_vec(&restore_shards(shared, &validators, payload)?),
         Query::CustodyWindows => {
             let state = shared.lock_state();
             ensure!(state.decoder.is_some() && !state.is_replaying, "the host is recovering");
@@ -121,6 +123,27 @@ fn set_extent(shared: &Shared, node: NodeId, extent: ArchiveExtent) -> Result<()
 
 /// Returns those of `validators` that hold their shard of `payload`, and has their files verified.
 fn filter_holders(shared: &Shared, state: &mut State, validators: &Bitmap, payload: PayloadId) -> Result<Bitmap> {
+    let holders = list_catalog_holders(shared, state, validators, payload)?;
+    for node in holders.iter() {
+        state.apply_report(node, ArchiveReport::Suspect(payload.slot));
+        shared.backlog_condition.notify_one();
+    }
+    Ok(holders)
+}
+
+/// See [`Query::RestoreShards`].
+fn restore_shards(shared: &Shared, validators: &Bitmap, payload: PayloadId) -> Result<Bitmap> {
+    let holders = list_catalog_holders(shared, &mut shared.lock_state(), validators, payload)?;
+    if holders.is_empty() {
+        return Ok(holders);
+    }
+    match rebuild_slot(shared, &holders.iter().collect(), payload.slot) {
+        Err(error) if error.is::<ShardShortage>() => Ok(Bitmap::default()),
+        result => result.map(|()| holders),
+    }
+}
+
+fn list_catalog_holders(shared: &Shared, state: &mut State, validators: &Bitmap, payload: PayloadId) -> Result<Bitmap> {
     let mut holders = Bitmap::default();
     for node in validators.iter() {
         if let Some(entry) = state.catalog.index.find_held_entry(&shared.files.config, node, payload.slot)
@@ -128,8 +151,6 @@ fn filter_holders(shared: &Shared, state: &mut State, validators: &Bitmap, paylo
             && state.catalog.read_block(entry)?.block.get_payload_id() == payload
         {
             holders.insert(node);
-            state.apply_report(node, ArchiveReport::Suspect(payload.slot));
-            shared.backlog_condition.notify_one();
         }
     }
     Ok(holders)

@@ -43,6 +43,21 @@ pub fn run_writer(shared: &Shared) {
     }
 }
 
+/// Writes what the files of `nodes` lack in `slot`, without waiting for the background thread.
+pub fn rebuild_slot(shared: &Shared, nodes: &BTreeSet<NodeId>, slot: Slot) -> Result<()> {
+    let state = shared.lock_state();
+    ensure!(!state.is_replaying, "the host is recovering");
+    let step = Step { shared, epoch: state.epoch, decoder: state.get_decoder() };
+    // The background thread syncs its own nodes.
+    let intact_nodes = nodes - &state.backlog.incomplete_nodes;
+    drop(state);
+    if step.rebuild_slots(nodes, slot.0..slot.0 + 1)? {
+        intact_nodes.iter().try_for_each(|&node| shared.files.open_archive(node).sync_files())?;
+        step.lock_state()?.damaged_nodes.extend(intact_nodes);
+    }
+    Ok(())
+}
+
 /// The nodes keep the other half of the cores.
 fn create_pool() -> Result<ThreadPool> {
     let thread_count = thread::available_parallelism()?.get().div_ceil(2);

@@ -60,15 +60,37 @@ struct Queue {
 /// Dropping it completes the queued jobs and joins the thread.
 pub(crate) struct Maintenance {
     queue: Arc<Queue>,
-    thread: Option<JoinHandle<()>>,
+    thread: Option<JoinHandle<PeriodicScrub>>,
 }
 
 impl Maintenance {
     pub fn start(layout: &Arc<Layout>, monitor: &Arc<Monitor>, flusher: &Flusher) -> Result<Maintenance> {
-        let queue = Arc::new(Queue::default());
         let periodic_scrub = PeriodicScrub::new(layout.config.get_node_count());
         // The nodes of a host scrub in different slots.
-        queue.jobs.lock().scrub_countdown = (1 + u64::from(layout.node.0) % periodic_scrub.get_step_interval()) as i64;
+        let scrub_countdown = (1 + u64::from(layout.node.0) % periodic_scrub.get_step_interval()) as i64;
+        Maintenance::start_thread(layout, monitor, flusher, (periodic_scrub, scrub_countdown))
+    }
+
+    /// Completes the queued jobs and cancels a full scrub. The periodic scrub continues at its position.
+    pub fn restart_thread(&mut self, layout: &Arc<Layout>, monitor: &Arc<Monitor>, flusher: &Flusher) -> Result<()> {
+        let periodic_scrub = self.join_thread().unwrap_or_else(|| PeriodicScrub::new(layout.config.get_node_count()));
+        let scrub_countdown = self.queue.jobs.lock().scrub_countdown;
+        *self = Maintenance::start_thread(layout, monitor, flusher, (periodic_scrub, scrub_countdown))?;
+        Ok(())
+    }
+
+    fn join_thread(&mut self) -> Option<PeriodicScrub> {
+        self.update_jobs(|jobs| jobs.is_stopping = true);
+        Some(self.thread.take()?.join().expect("the maintenance thread does not panic"))
+    }
+
+    fn start_thread(
+        layout: &Arc<Layout>,
+        monitor: &Arc<Monitor>,
+        flusher: &Flusher,
+        (periodic_scrub, scrub_countdown): (PeriodicScrub, i64),
+    ) -> Result<Maintenance> {
+        let queue = Arc::new(Queue { jobs: Jobs { scrub_countdown, ..Jobs::default() }.into(), ..Queue::default() });
         let mut worker = Worker {
             layout: layout.clone(),
             monitor: monitor.clone(),
@@ -79,7 +101,10 @@ impl Maintenance {
             next_full_scrub_time: Instant::now(),
         };
         let flusher = flusher.clone();
-        let run = move || worker.run_jobs().unwrap_or_else(|error| flusher.record_failure(&error));
+        let run = move || {
+            worker.run_jobs().unwrap_or_else(|error| flusher.record_failure(&error));
+            worker.periodic_scrub
+        };
         let thread = thread::Builder::new().name("store".into()).spawn(run);
         Ok(Maintenance { queue, thread: Some(thread.add_context("start the thread for", &layout.directory)?) })
     }
@@ -121,10 +146,7 @@ impl Maintenance {
 
 impl Drop for Maintenance {
     fn drop(&mut self) {
-        self.update_jobs(|jobs| jobs.is_stopping = true);
-        if let Some(thread) = self.thread.take() {
-            thread.join().expect("the maintenance thread does not panic");
-        }
+        self.join_thread();
     }
 }
 

@@ -1,6 +1,7 @@
 //! Reads how far a store has come, without changing it.
 
 use crate::{
+    bad_sector::read_file,
     error::Result,
     layout::Layout,
     log::{StorePosition, read_rotations},
@@ -8,16 +9,16 @@ use crate::{
     table_kind::TableKind,
 };
 use slotsim_types::{Config, NodeId, Slot, Write};
-use std::{fs, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 /// The highest slots in the write-ahead log and the file names of a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoreProgress {
     pub tip_slot: Slot,
     pub lock_slot: Slot,
-    /// False if the log is absent, unreadable or corrupt, so that the node may have reached higher slots.
+    /// False if the log is absent or corrupt, so that the node may have reached higher slots.
     pub is_intact: bool,
-    /// `None` if the log is absent or unreadable.
+    /// `None` if the log is absent.
     pub log_end: Option<StorePosition>,
     /// The highest slot in the name of an archive or snapshot file.
     pub file_slot: Slot,
@@ -25,14 +26,14 @@ pub struct StoreProgress {
     pub generation: Option<RunGeneration>,
 }
 
-/// Reads the store of `node` in `directory`. It fails only for a store that the node would refuse to open.
+/// Reads the store of `node` in `directory`. It fails if a read fails, and for a store that the node would refuse to open.
 pub fn read_store_progress(directory: &Path, config: &Arc<Config>, node: NodeId) -> Result<StoreProgress> {
     let layout = Layout::new(directory, config.clone(), node);
-    layout.check_identity(&fs::read(layout.get_identity_path()).unwrap_or_default())?;
-    let rotations = Vec::from_iter(read_rotations(&layout).into_iter().flatten().map(|(_, rotation)| rotation));
+    layout.check_identity(&read_file(&layout.get_identity_path())?.unwrap_or_default())?;
+    let rotations = read_rotations(&layout)?.map(|(_, rotation)| rotation);
     let log_end = rotations.last().and_then(|rotation| rotation.get_end().to_store_position());
     let parse_slot = |path: &Path| TableKind::ALL.iter().find_map(|kind| kind.parse_first_slot(path));
-    let file_slot = layout.list_files().iter().flatten().filter_map(|path| parse_slot(path)).max().unwrap_or_default();
+    let file_slot = layout.list_files()?.iter().filter_map(|path| parse_slot(path)).max().unwrap_or_default();
     let mut progress = StoreProgress { log_end, file_slot, ..StoreProgress::default() };
     for rotation in rotations {
         if let Some(state) = rotation.checkpoint {

@@ -120,12 +120,19 @@ impl Store {
         sync_path(&directory.join(".."))?;
         recovery.state.report_extent(&layout)?;
         let mut store = Store::start(recovery, flusher, lock)?;
-        store.maintenance.request_full_scrub();
-        let tip_slot = store.state.get_tip_slot();
-        let unverified_slot = tip_slot - VERIFIED_SHARD_SLOTS;
-        store.is_custody_verified = unverified_slot == Slot::GENESIS || !layout.has_custody(unverified_slot, tip_slot);
+        // The recovery of a store with a backup reads no shard.
+        store.start_full_scrub(if layout.get_backup().is_some() { 0 } else { VERIFIED_SHARD_SLOTS });
         let recovered = store.get_recovered();
         Ok((store, recovered))
+    }
+
+    /// The caller has verified the shards of the last `verified_slot_count` slots.
+    fn start_full_scrub(&mut self, verified_slot_count: u64) {
+        self.maintenance.request_full_scrub();
+        let tip_slot = self.state.get_tip_slot();
+        let unverified_slot = tip_slot - verified_slot_count;
+        self.is_custody_verified =
+            unverified_slot == Slot::GENESIS || !self.archive.layout.has_custody(unverified_slot, tip_slot);
     }
 
     fn start(recovery: Recovery, flusher: Flusher, lock: File) -> Result<Store> {

@@ -4,7 +4,7 @@
 //! deletes no shard from there on. An *undo directory* preserves the archive from before the disk fault at its time.
 
 use crate::{
-    bad_sector::read_range,
+    bad_sector::{SectorReader, read_range},
     error::{IoContext, Result, allow_missing},
     layout::{Layout, MARKER_FILE_PREFIX, delete_file, list_directory, open_writable, sync_path},
     table_kind::{TableKind, get_base_path},
@@ -105,8 +105,29 @@ fn preserve_file(source: &Path, data_start: u64, directory: &Path) -> io::Result
     let (file, target) = (File::open(source)?, directory.join(source.file_name().unwrap_or_default()));
     let mut index = vec![0; file.metadata()?.len().min(data_start) as usize];
     read_range(&file, &mut index, 0)?;
-    fs::hard_link(source, &target)?;
-    allow_missing(fs::hard_link(get_base_path(source), get_base_path(&target)))?;
+    link_or_copy_file(source, &target)?;
+    allow_missing(link_or_copy_file(&get_base_path(source), &get_base_path(&target)))?;
     let mut index_file = File::create(get_index_path(&target))?;
     index_file.write_all(&index).and_then(|()| index_file.sync_data())
+}
+
+/// Some file systems, such as exFAT and many SMB mounts, have no hard links.
+fn link_or_copy_file(source: &Path, target: &Path) -> io::Result<()> {
+    fs::hard_link(source, target).or_else(|_| {
+        let (mut source_file, mut target_file) = (SectorReader(File::open(source)?), File::create_new(target)?);
+        io::copy(&mut source_file, &mut target_file).and_then(|_| target_file.sync_data())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_that_cannot_be_linked_is_copied() {
+        // No link crosses file systems.
+        let (source, directory) = (Path::new("/proc/version"), tempfile::tempdir().unwrap());
+        preserve_file(source, 0, directory.path()).unwrap();
+        assert_eq!(fs::read(directory.path().join("version")).unwrap(), fs::read(source).unwrap());
+    }
 }

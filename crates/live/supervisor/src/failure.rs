@@ -12,7 +12,7 @@ const MAX_KILL_COUNT: u32 = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
-    /// A signal from outside or an I/O error has ended the node.
+    /// A signal from outside has ended the node, or its store needs a replay. The log also has each `NodeFailed` as this.
     #[error("node {0} was killed")]
     NodeKilled(NodeId),
     #[error("node {0} timed out")]
@@ -28,6 +28,10 @@ pub enum Failure {
     /// The nodes may have handled inputs after the watermark in a wrong order.
     #[error("the guiding run differs")]
     ScheduleMismatch,
+    /// An error such as a failed read or bind has ended the node. A restart from the disks would meet it too, so it never
+    /// rules out a replay. The host stops the run if it lasts.
+    #[error("node {0} failed")]
+    NodeFailed(NodeId),
 }
 
 #[derive(Default)]
@@ -44,13 +48,33 @@ impl FailureRecord {
         if std::mem::replace(&mut self.bound, bound) != bound {
             self.counts.clear();
         }
-        if self.failures.insert(failure.clone()) {
+        if let Failure::NodeFailed(node) = failure {
+            self.failures.insert(Failure::NodeKilled(node));
+        } else if self.failures.insert(failure.clone()) {
             let limit = if matches!(failure, Failure::NodeCrashed(_)) { MAX_CRASH_COUNT } else { MAX_KILL_COUNT };
             let count = self.counts.entry(failure.clone()).or_default();
             *count += 1;
             if *count >= limit {
                 self.failures.insert(Failure::ReplayFailed(format!("{failure} {count} times in a row")));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_kills_rule_out_the_replay_and_repeated_errors_do_not() {
+        for (failure, expected) in [(Failure::NodeKilled(NodeId(1)), true), (Failure::NodeFailed(NodeId(1)), false)] {
+            let mut record = FailureRecord::default();
+            for _ in 0..MAX_KILL_COUNT {
+                record.failures.clear();
+                record.record_failure(failure.clone(), ProtocolTime::ZERO);
+            }
+            assert!(record.failures.contains(&Failure::NodeKilled(NodeId(1))));
+            assert_eq!(record.failures.iter().any(|it| matches!(it, Failure::ReplayFailed(_))), expected);
         }
     }
 }

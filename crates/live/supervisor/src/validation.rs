@@ -239,8 +239,11 @@ impl Assessment {
             match failure {
                 Failure::ReplayDiffers(details) => return Err(RestartCause::ReplayDiffers(details.clone())),
                 Failure::ReplayFailed(details) => return Err(RestartCause::ReplayFailed(details.clone())),
-                Failure::NodeKilled(_) | Failure::NodeHung(_) | Failure::NodeCrashed(_) | Failure::ScheduleMismatch => {
-                }
+                Failure::NodeKilled(_)
+                | Failure::NodeFailed(_)
+                | Failure::NodeHung(_)
+                | Failure::NodeCrashed(_)
+                | Failure::ScheduleMismatch => {}
             }
         }
         state.checkpoint.clone().ok_or(RestartCause::NoCheckpoint)

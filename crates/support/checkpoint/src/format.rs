@@ -55,12 +55,25 @@ pub(crate) fn read_header<T: Saveable>(file: &mut impl Read, identity: &Identity
     let mut bytes = read_frame(file)?;
     require(bytes.starts_with(identity), "the checkpoint belongs to another build or run")?;
     let state = SavedState::from_bytes(bytes.split_off(identity.len()));
-    state.and_then(|state| state.load_root(&Environment::default())).map_err(io::Error::other)
+    state.and_then(|state| state.load_root(&Environment::default())).map_err(create_decoding_error)
 }
 
 pub(crate) fn read_object(file: &mut impl Read, hash: Hash) -> io::Result<Bytes> {
     let bytes = read_frame(file)?;
     require(blake3::hash(&bytes) == hash, "an object does not match its name").map(|()| bytes)
+}
+
+/// Returns `None` if `result` shows that a file is absent or damaged. After any other error the file may be intact.
+pub fn discard_damage<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    match result {
+        Err(error) if matches!(error.kind(), NotFound | InvalidData | UnexpectedEof) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) fn create_decoding_error(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
 }
 
 pub(crate) fn require(condition: bool, message: &str) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use crate::format::{
     FilePrefix, Hash, Header, Identity, MIN_OBJECT_BYTES, encode_frame, encode_header, get_checkpoint_path,
-    get_object_directory, get_object_path, list_checkpoint_slots, require,
+    get_object_directory, get_object_path, list_checkpoint_slots, read_object, require,
 };
 use slotsim_files::{Durability, replace_file};
 use slotsim_state::SavedState;
@@ -23,7 +23,7 @@ pub struct CheckpointWriter {
     max_total_bytes: u64,
     /// The slot and the objects of each checkpoint, in the order of the slots.
     checkpoints: Vec<(u64, Vec<Hash>)>,
-    /// The objects that this writer wrote. It replaces any other that it needs, which may be damaged.
+    /// The objects that this writer wrote. It replaces any other that it needs, which may not be durable.
     written_objects: HashSet<Hash>,
     /// For each output file, the hasher that has read it up to the latest checkpoint.
     file_hashers: HashMap<String, blake3::Hasher>,
@@ -96,7 +96,7 @@ impl CheckpointWriter {
     fn write_object(&mut self, bytes: &[u8]) -> io::Result<Hash> {
         let hash = blake3::hash(bytes).into();
         let path = get_object_path(&self.run_directory, hash);
-        if !(self.written_objects.contains(&hash) && path.exists()) {
+        if !(self.written_objects.contains(&hash) && verify_object(&path, hash)) {
             replace_file(&path, &encode_frame(bytes)?, Durability::Synced)?;
             self.written_objects.insert(hash);
         }
@@ -141,4 +141,8 @@ impl CheckpointWriter {
 
 fn list_objects(header: &Header) -> Vec<Hash> {
     header.objects.iter().map(|&(_, hash)| hash).collect()
+}
+
+fn verify_object(path: &Path, hash: Hash) -> bool {
+    File::open(path).and_then(|mut file| read_object(&mut file, hash)).is_ok()
 }

@@ -113,6 +113,18 @@ fn new_writer_replaces_damaged_objects_and_removes_later_checkpoints() {
 }
 
 #[test]
+fn writer_replaces_its_own_damaged_objects() {
+    let run = tempfile::tempdir().unwrap();
+    let mut writer = CheckpointWriter::new(run.path(), IDENTITY, 0, u64::MAX);
+    write_checkpoints(run.path(), &mut writer, 1..=5);
+    for entry in fs::read_dir(run.path().join("checkpoints/objects")).unwrap() {
+        fs::write(entry.unwrap().path(), "damaged").unwrap();
+    }
+    write_checkpoints(run.path(), &mut writer, 6..=6);
+    assert_eq!(list_usable_slots(run.path(), IDENTITY).first(), Some(&6));
+}
+
+#[test]
 fn size_limit_leaves_evenly_spaced_checkpoints() {
     let directory = tempfile::tempdir().unwrap();
     let mut writer = CheckpointWriter::new(directory.path(), IDENTITY, 0, 125_000);

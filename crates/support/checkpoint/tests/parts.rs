@@ -64,9 +64,9 @@ fn damaged_part_is_not_loaded_and_the_next_copy_repairs_it() {
         let mut bytes = fs::read(&path).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(&path, bytes).unwrap();
-        assert!(!store.is_part_intact(create_id(1)) && store.read_state(create_id(1)).is_err(), "{path:?}");
+        assert!(!store.verify_part(create_id(1)).unwrap() && store.read_state(create_id(1)).is_err(), "{path:?}");
         store.write_part(&encode_part(1)).unwrap();
-        assert!(store.is_part_intact(create_id(1)), "{path:?}");
+        assert!(store.verify_part(create_id(1)).unwrap(), "{path:?}");
     }
 }
 
@@ -108,4 +108,26 @@ fn append_only_file_adds_only_its_new_objects_and_is_restored_to_its_length() {
         store.restore_files(create_id(time), target.path()).unwrap();
         assert!(fs::read(target.path().join("evidence")).unwrap() == contents[..length]);
     }
+}
+
+#[test]
+fn new_part_replaces_the_damaged_objects_that_it_shares_with_an_earlier_one() {
+    let (directory, store) = create_store(&[1]);
+    list_files(&directory).iter().for_each(|path| fs::write(path, "damaged").unwrap());
+    store.write_part(&encode_part(2)).unwrap();
+    assert!(store.read_state(create_id(2)).is_ok_and(|state| state == create_state(2)));
+}
+
+#[test]
+fn part_that_cannot_be_read_is_neither_damaged_nor_deleted() {
+    let (directory, store) = create_store(&[1]);
+    let [path, moved_path] =
+        [format!("checkpoints/{}.part", create_id(1)), "header".into()].map(|it| directory.path().join(it));
+    fs::rename(&path, &moved_path).unwrap();
+    // Every access to a link to itself fails with `ELOOP`.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    store.retain_parts(|_| true).unwrap_err();
+    store.verify_part(create_id(1)).unwrap_err();
+    fs::rename(&moved_path, &path).unwrap();
+    assert!(store.read_state(create_id(1)).unwrap() == create_state(1));
 }

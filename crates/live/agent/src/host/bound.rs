@@ -31,9 +31,12 @@ pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, fi
             let compute_bound = |time: ProtocolTime| get_slot_end(time + slot_duration / 2);
             let bound = match &clock {
                 // During a replay the table already reads its end, and a failed replay must not have raised the bound.
-                Some(clock) => compute_bound(clock.switch.read_scheduler(|scheduler| scheduler.get_input_time()))
-                    .max(get_slot_end(table.get_awaited_bound()))
-                    .min(final_time.max(table.get_checker_limit()).max(table.get_time())),
+                // A host without nodes also promises that end at once, so only the time that all hosts have reached counts.
+                Some(clock) => {
+                    compute_bound(clock.switch.read_scheduler(|scheduler| scheduler.get_permitted_time() + 1))
+                        .max(get_slot_end(table.get_awaited_bound()))
+                        .min(final_time.max(table.get_checker_limit()).max(table.get_time()))
+                }
                 None => compute_bound(table.get_time()),
             };
             if requested_bound.replace(bound) != Some(bound) {

@@ -21,6 +21,7 @@ use slotsim_types::{Nanos, NodeId, ProtocolTime, Slot};
 
 use super::clock::ProtocolClock;
 use super::directory::lock_directory;
+use super::io_errors::{discard_invalid_data, retry_io_errors};
 use super::jobs::JobContext;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -47,7 +48,7 @@ impl JobContext {
             return Ok(None);
         }
         let _lock = lock_directory(&self.layout, self.host_index)?;
-        let contents = File::open(&path).and_then(|file| JournalContents::read(SectorReader(file)));
+        let contents = retry_io_errors(|| Ok(JournalContents::read(SectorReader(File::open(&path)?))?));
         let contents = contents.with_context(|| format!("cannot read {}", path.display()))?;
         contents
             .iter()
@@ -70,8 +71,7 @@ impl JobContext {
         let (path, id) = (self.get_journal_path(), u64::from_le_bytes(generate_random_bytes()?));
         // The logs now have its flushes, and the disk may lack space for two journals.
         _ = fs::remove_file(&path);
-        (journal.create_file(&path, id, select_journal_capacity(&self.config, host_count)))
-            .and_then(|()| journal.write_durable_time(start_time.as_nanos()))
+        (journal.create_file(&path, id, select_journal_capacity(&self.config, host_count), start_time.as_nanos()))
             .with_context(|| format!("cannot create {}", path.display()))?;
         let (context, committed_journal) = (self.clone(), journal.clone());
         thread::spawn(move || {
@@ -88,9 +88,10 @@ impl JobContext {
     fn finish_journal_recovery(&self, durable_time: ProtocolTime) -> Result<()> {
         let directories = self.list_store_directories();
         let read_tip_slot = |(&node, path): (&NodeId, &PathBuf)| {
-            Some((node, read_store_progress(path, &self.config, node).ok()?.tip_slot))
+            let result = retry_io_errors(|| Ok(read_store_progress(path, &self.config, node)?));
+            Some(discard_invalid_data(result).transpose()?.map(|progress| (node, progress.tip_slot)))
         };
-        let tip_slots: BTreeMap<_, _> = directories.par_iter().filter_map(read_tip_slot).collect();
+        let tip_slots: BTreeMap<_, _> = directories.par_iter().filter_map(read_tip_slot).collect::<Result<_>>()?;
         let host_tip_slot = tip_slots.values().copied().max().unwrap_or_default();
         directories.par_iter().try_for_each(|(&node, directory)| {
             // The node syncs its log again when it starts, and fails alone.

@@ -11,6 +11,7 @@ mod clock;
 mod directory;
 mod guide;
 mod inventory;
+mod io_errors;
 mod jobs;
 mod join;
 mod journal;

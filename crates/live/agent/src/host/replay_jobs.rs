@@ -1,11 +1,12 @@
 //! The blocking steps of a replay: verifying the checkpoint, fetching its parts, and preparing and committing the stores.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use slotsim_control::layout::is_caused_by_full_disk;
+use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, discard_damage};
 use slotsim_node::{NodePart, ReplayOutcome};
 use slotsim_rebuild::{CatalogPart, mark_unrebuilt};
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction};
@@ -15,6 +16,7 @@ use slotsim_switch::Switch;
 use slotsim_types::NodeId;
 use slotsim_virtual::GuideState;
 
+use super::io_errors::{discard_invalid_data, is_io_error, retry_io_errors};
 use super::jobs::JobContext;
 use crate::host_part::HostPart;
 use crate::part_transfer::{create_part_id, fetch_part};
@@ -29,11 +31,29 @@ pub enum Preparation {
 }
 
 impl JobContext {
-    /// Answers [`slotsim_supervisor::Output::VerifyCheckpoint`].
-    pub fn verify_checkpoint(&self, generation: GenerationId, checkpoint: &Checkpoint, nodes: BTreeSet<NodeId>) {
-        let owners = checkpoint.digests.keys().copied();
-        let intact_parts = BTreeSet::from_iter(owners.filter(|&owner| self.has_part(checkpoint, owner)));
-        let own_part = HostPart::read(&self.parts, create_part_id(checkpoint.id, Party::Host(self.host_index))).ok();
+    /// Answers [`slotsim_supervisor::Output::VerifyCheckpoint`]. It fails without an answer if a file stays unreadable,
+    /// because the supervisor would give up what may be intact.
+    pub fn verify_checkpoint(
+        &self,
+        generation: GenerationId,
+        checkpoint: &Checkpoint,
+        nodes: BTreeSet<NodeId>,
+    ) -> Result<()> {
+        let mut intact_parts = BTreeSet::new();
+        for &owner in checkpoint.digests.keys() {
+            let host_count = self.bundle.as_ref().map_or(0, |bundle| bundle.cluster.list_host_addresses().len());
+            let hosts = BTreeSet::from_iter((0..host_count).map(Party::Host));
+            // A copy replaces the unreadable files, as those with a bad sector.
+            let is_intact = retry_io_errors(|| self.has_part(checkpoint, owner))
+                .or_else(|error| self.copy_part(checkpoint, owner, Some(&hosts)).then_some(true).ok_or(error))?;
+            intact_parts.extend(is_intact.then_some(owner));
+        }
+        let own_party = Party::Host(self.host_index);
+        let read_own_part = || HostPart::read(&self.parts, create_part_id(checkpoint.id, own_party));
+        let own_part = match intact_parts.contains(&own_party) {
+            true => discard_invalid_data(retry_io_errors(read_own_part))?,
+            false => None,
+        };
         let can_rewind = |node: NodeId| {
             let directory = self.layout.get_node_arguments(&self.config, node).data_directory;
             match own_part.as_ref().and_then(|part| part.nodes.get(&node)?.load_store_checkpoint().ok()) {
@@ -42,24 +62,40 @@ impl JobContext {
                 None => list_checkpoint_times(&directory).map(|times| times.contains(&checkpoint.id.time)),
             }
         };
-        let mismatched_nodes = nodes.into_par_iter().filter(|&node| !can_rewind(node).unwrap_or(false)).collect();
+        let find_mismatch = |node| {
+            let result = discard_invalid_data(retry_io_errors(|| Ok(can_rewind(node)?)));
+            result.map(|can_rewind| (can_rewind != Some(true)).then_some(node)).transpose()
+        };
+        let mismatched_nodes = nodes.into_par_iter().filter_map(find_mismatch).collect::<Result<_>>()?;
         self.supervisor.send_input(Input::CheckpointVerified { generation, intact_parts, mismatched_nodes });
+        Ok(())
     }
 
-    /// The coordinator's part grows with the run, so only its fetch verifies its objects.
-    fn has_part(&self, checkpoint: &Checkpoint, owner: Party) -> bool {
+    /// The coordinator's part grows with the run, so a recovery verifies its objects only if it fetches them.
+    fn has_part(&self, checkpoint: &Checkpoint, owner: Party) -> Result<bool> {
         let id = create_part_id(checkpoint.id, owner);
-        self.parts.read_digest(id).is_ok_and(|digest| checkpoint.digests.get(&owner) == Some(&digest))
-            && (owner == Party::Coordinator || self.parts.is_part_intact(id))
+        let verify_part = || -> io::Result<bool> {
+            let digest = discard_damage(self.parts.read_digest(id))?;
+            Ok(digest.is_some_and(|digest| checkpoint.digests.get(&owner) == Some(&digest))
+                && (owner == Party::Coordinator || self.parts.verify_part(id)?))
+        };
+        let directory = self.layout.get_host_directory(self.host_index).join(CHECKPOINT_DIRECTORY);
+        verify_part().with_context(|| format!("cannot read the part {id} in {}", directory.display()))
+    }
+
+    /// Returns whether one of `sources` has supplied the part of `owner`.
+    fn copy_part(&self, checkpoint: &Checkpoint, owner: Party, sources: Option<&BTreeSet<Party>>) -> bool {
+        self.iter_peer_clients(sources).any(|mut client| {
+            fetch_part(&mut client, create_part_id(checkpoint.id, owner), &self.parts).is_ok()
+                && self.has_part(checkpoint, owner).unwrap_or(false)
+        })
     }
 
     /// Returns whether this host has the part of `owner` afterwards.
     pub fn fetch_missing_part(&self, replay: &Replay, owner: Party) -> bool {
-        let (id, sources) = (create_part_id(replay.checkpoint.id, owner), replay.sources.get(&owner));
+        let sources = replay.sources.get(&owner);
         sources.is_some_and(|parties| parties.contains(&Party::Host(self.host_index)))
-            || self.iter_peer_clients(sources).any(|mut client| {
-                fetch_part(&mut client, id, &self.parts).is_ok() && self.has_part(&replay.checkpoint, owner)
-            })
+            || self.copy_part(&replay.checkpoint, owner, sources)
     }
 
     /// Prepares the replay with which `lineage` ends. `stopped_nodes`, which include the lost ones, are among `nodes`.
@@ -80,8 +116,7 @@ impl JobContext {
                     guide_state = guide_state.or(part.guide_state);
                     catalogs.push((part.catalog, move |directory: &Path| self.parts.restore_files(id, directory)));
                 }
-                Err(_) if !self.has_part(&replay.checkpoint, owner) => return Ok(Preparation::PartUnavailable),
-                Err(error) => return Ok(Preparation::Failed(Failure::ReplayFailed(format!("{error:#}")))),
+                Err(error) => return self.classify_error(error, &replay.checkpoint, &owners),
             }
         }
         let catalogs =
@@ -89,13 +124,7 @@ impl JobContext {
         if let Err(error) =
             self.get_rebuilder()?.start_replay(self.connect_hosts(&lineage.node_hosts), nodes, &catalogs)
         {
-            if is_caused_by_full_disk(&error) {
-                return Err(error);
-            }
-            if !catalogs.is_empty() && !owners.iter().all(|&owner| self.has_part(&replay.checkpoint, owner)) {
-                return Ok(Preparation::PartUnavailable);
-            }
-            return Ok(Preparation::Failed(Failure::ReplayFailed(format!("{error:#}"))));
+            return self.classify_error(error, &replay.checkpoint, &owners);
         }
         self.isolate_moved_nodes(lineage)?;
         self.write_node_files(stopped_nodes)?;
@@ -111,6 +140,25 @@ impl JobContext {
             self.stores.adopt_store(node, generation.id, loss.is_some() || replay.outdated_nodes.contains(&node))
         })?;
         Ok(Preparation::Ready(parts, guide_state))
+    }
+
+    /// Only intact parts of `owners` that cannot be decoded rule out the replay. An I/O error stays an error.
+    fn classify_error(
+        &self,
+        error: anyhow::Error,
+        checkpoint: &Checkpoint,
+        owners: &BTreeSet<Party>,
+    ) -> Result<Preparation> {
+        for &owner in owners.iter().filter(|_| checkpoint.id != CheckpointId::GENESIS) {
+            if !self.has_part(checkpoint, owner)? {
+                return Ok(Preparation::PartUnavailable);
+            }
+        }
+        if is_io_error(&error) {
+            Err(error)
+        } else {
+            Ok(Preparation::Failed(Failure::ReplayFailed(format!("{error:#}"))))
+        }
     }
 
     /// Makes the replayed stores of `nodes` durable. Only the replay has applied the disk modes of `restarts`. Returns

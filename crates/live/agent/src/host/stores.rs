@@ -1,6 +1,7 @@
 //! The versions of a host's stores. Each store has a stamp with the generation in which a host took it over.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ use slotsim_store::{
 };
 use slotsim_supervisor::{GenerationId, LossCause, StoreReport, StoreVersion, StoreVersions};
 use slotsim_types::{Config, NodeId};
+
+use super::io_errors::{discard_invalid_data, retry_io_errors};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Stamp {
@@ -69,8 +72,17 @@ impl HostedStores {
         self.layout.get_node_arguments(&self.config, node).data_directory
     }
 
-    fn has_files(&self, node: NodeId) -> bool {
-        fs::read_dir(self.get_directory(node)).is_ok_and(|mut entries| entries.next().is_some())
+    /// An absent directory has no entries.
+    fn list_entries(&self, node: NodeId) -> Result<Vec<fs::DirEntry>> {
+        let directory = self.get_directory(node);
+        match fs::read_dir(&directory).and_then(Iterator::collect) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            result => result.with_context(|| format!("cannot list {}", directory.display())),
+        }
+    }
+
+    fn has_files(&self, node: NodeId) -> Result<bool> {
+        Ok(!self.list_entries(node)?.is_empty())
     }
 
     /// The name has the generation's number, so that a restore over a later timeline leaves the stamp of that in place,
@@ -79,17 +91,16 @@ impl HostedStores {
         self.get_directory(node).join(format!("{STAMP_FILE_PREFIX}{number}.json"))
     }
 
-    fn iter_stamp_numbers(&self, node: NodeId) -> impl Iterator<Item = u64> {
-        let entries = fs::read_dir(self.get_directory(node)).into_iter().flatten().flatten();
-        entries.filter_map(|entry| {
+    fn iter_stamp_numbers(&self, node: NodeId) -> Result<impl Iterator<Item = u64>> {
+        Ok(self.list_entries(node)?.into_iter().filter_map(|entry| {
             entry.file_name().to_str()?.strip_prefix(STAMP_FILE_PREFIX)?.strip_suffix(".json")?.parse().ok()
-        })
+        }))
     }
 
     /// An absent or corrupt stamp is older than any other.
-    fn read_stamp(&self, node: NodeId) -> Stamp {
-        let number = self.iter_stamp_numbers(node).max();
-        number.and_then(|number| read_json(&self.get_stamp_path(node, number)).ok()?).unwrap_or_default()
+    fn read_stamp(&self, node: NodeId) -> Result<Stamp> {
+        let Some(number) = self.iter_stamp_numbers(node)?.max() else { return Ok(Stamp::default()) };
+        Ok(discard_invalid_data(read_json(&self.get_stamp_path(node, number)))?.flatten().unwrap_or_default())
     }
 
     fn read_flush_position(&self, node: NodeId) -> Option<(u64, u64)> {
@@ -114,7 +125,7 @@ impl HostedStores {
         let inherited_generation = read_store_progress(&directory, &self.config, node)?.generation;
         let stamp = Stamp { inherited_generation, ..stamp };
         write_checked_json(&self.get_stamp_path(node, stamp.generation.number), &stamp, Durability::Synced)?;
-        for number in self.iter_stamp_numbers(node).filter(|&number| number != stamp.generation.number) {
+        for number in self.iter_stamp_numbers(node)?.filter(|&number| number != stamp.generation.number) {
             let path = self.get_stamp_path(node, number);
             fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
         }
@@ -132,9 +143,19 @@ impl HostedStores {
         Ok(())
     }
 
-    /// Reads a store that no process has open; `None` if it is absent. Fails for the store of another node or run.
+    /// Reads a store that no process has open; `None` if it is absent. Fails for the store of another node or run, and
+    /// if it stays unreadable.
     pub fn read_store(&self, node: NodeId) -> Result<Option<(StoreReport, StoreProgress)>> {
-        let (arguments, stamp) = (self.layout.get_node_arguments(&self.config, node), self.read_stamp(node));
+        retry_io_errors(|| self.read_store_once(node))
+    }
+
+    /// Like [`HostedStores::read_store`], but the store of another node or run counts as absent.
+    pub fn read_report(&self, node: NodeId) -> Result<Option<StoreReport>> {
+        Ok(discard_invalid_data(self.read_store(node))?.flatten().map(|(report, _)| report))
+    }
+
+    fn read_store_once(&self, node: NodeId) -> Result<Option<(StoreReport, StoreProgress)>> {
+        let (arguments, stamp) = (self.layout.get_node_arguments(&self.config, node), self.read_stamp(node)?);
         let (directory, paths) = (
             &arguments.data_directory,
             ExternalPaths { journal: self.journal.clone(), ..arguments.get_external_store_paths() },
@@ -147,9 +168,9 @@ impl HostedStores {
         (report.tip_slot, report.lock_slot) = (progress.tip_slot, progress.lock_slot);
         if !stamp.is_unrepaired {
             report.is_damaged = (progress.log_end.is_some() && !progress.is_intact)
-                || has_lost_flushed_data(directory, self.config.clone(), node, paths).unwrap_or(true);
+                || has_lost_flushed_data(directory, self.config.clone(), node, paths)?;
         }
-        Ok(self.has_files(node).then_some((report, progress)))
+        Ok(self.has_files(node)?.then_some((report, progress)))
     }
 
     /// Returns what this process knows of a store that it has stamped.
@@ -180,17 +201,17 @@ impl HostedStores {
         iter_nodes(&self.config).filter_map(read_version).collect()
     }
 
-    pub fn has_stamp(&self, node: NodeId) -> bool {
-        self.iter_stamp_numbers(node).next().is_some()
+    pub fn has_stamp(&self, node: NodeId) -> Result<bool> {
+        Ok(self.iter_stamp_numbers(node)?.next().is_some())
     }
 
-    pub fn read_generation(&self, node: NodeId) -> GenerationId {
-        self.read_store(node).ok().flatten().map(|(report, _)| report.version.generation).unwrap_or_default()
+    pub fn read_generation(&self, node: NodeId) -> Result<GenerationId> {
+        Ok(self.read_report(node)?.map(|report| report.version.generation).unwrap_or_default())
     }
 
     /// Stamps a store that has passed the validation.
     pub fn adopt_store(&self, node: NodeId, generation: GenerationId, is_unrepaired: bool) -> Result<()> {
-        let (_guard, stamp) = (self.stores[node.as_usize()].write_lock.lock(), self.read_stamp(node));
+        let (_guard, stamp) = (self.stores[node.as_usize()].write_lock.lock(), self.read_stamp(node)?);
         self.write_stamp(node, Stamp { generation, is_unrepaired: is_unrepaired || stamp.is_unrepaired, ..stamp })
     }
 
@@ -204,7 +225,7 @@ impl HostedStores {
     /// Records that the node was ready, unless its store has lost data since `version`.
     pub fn mark_repaired(&self, node: NodeId, version: StoreVersion) -> Result<()> {
         let _guard = self.stores[node.as_usize()].write_lock.lock();
-        let stamp = self.read_stamp(node);
+        let stamp = self.read_stamp(node)?;
         let is_unchanged = |report: StoreReport| report.is_unrepaired && is_same_incarnation(report.version, version);
         if self.get_report(node).is_some_and(is_unchanged) && is_unchanged(stamp.create_report()) {
             self.write_stamp(node, Stamp { is_unrepaired: false, ..stamp })?;
@@ -215,7 +236,7 @@ impl HostedStores {
     /// Renames a lost store if it may hold blocks of another timeline. One that was stamped in `adopted_in`, the generation
     /// in which its host last took it over, only lacks data, and its node repairs it.
     pub fn isolate_store(&self, node: NodeId, cause: LossCause, adopted_in: GenerationId) -> Result<()> {
-        let generation = self.read_generation(node);
+        let generation = self.read_generation(node)?;
         let is_own = self.get_report(node).is_some_and(|report| report.version.generation == generation);
         match is_own || (cause != LossCause::Foreign && generation >= adopted_in) {
             true => Ok(()),
@@ -229,7 +250,7 @@ impl HostedStores {
             !entry.file_name().to_string_lossy().starts_with(STAMP_FILE_PREFIX)
                 && !entry.metadata().is_ok_and(|metadata| metadata.len() == 0)
         };
-        if !fs::read_dir(self.get_directory(node)).into_iter().flatten().flatten().any(has_data) {
+        if !self.list_entries(node)?.into_iter().any(has_data) {
             return Ok(());
         }
         let (source, (role, index)) = (self.get_directory(node), get_role_and_index(&self.config, node));
@@ -326,9 +347,22 @@ mod tests {
     fn store_has_the_generation_of_its_log_unless_its_stamp_inherited_that() {
         let ((_root, stores), [next, foreign]) = (create_stores(), [5, 6].map(|id| GenerationId { number: 3, id }));
         stores.adopt_store(NODE, next, false).unwrap();
-        assert_eq!(stores.read_generation(NODE), next);
+        assert_eq!(stores.read_generation(NODE).unwrap(), next);
         flush_write(&stores, foreign);
-        assert_eq!(stores.read_generation(NODE), foreign);
+        assert_eq!(stores.read_generation(NODE).unwrap(), foreign);
+    }
+
+    #[test]
+    fn unreadable_file_is_an_error_and_no_loss() {
+        for name in [format!("{STAMP_FILE_PREFIX}{}.json", GENERATION.number), "log-0".into()] {
+            let (_root, stores) = create_stores();
+            let path = stores.get_directory(NODE).join(&name);
+            fs::remove_file(&path).unwrap();
+            // Every access to a link to itself fails with `ELOOP`.
+            std::os::unix::fs::symlink(&name, path).unwrap();
+            let error = discard_invalid_data(stores.read_store_once(NODE)).unwrap_err();
+            assert!(error.to_string().contains(&name), "{error}");
+        }
     }
 
     #[test]
@@ -349,7 +383,7 @@ mod tests {
             let (_root, stores) = create_stores();
             let stores = HostedStores::new(stores.layout, stores.config, None);
             stores.isolate_store(NODE, cause, GenerationId { number, ..GENERATION }).unwrap();
-            assert_eq!(stores.has_files(NODE), expected, "{cause}, generation {number}");
+            assert_eq!(stores.has_files(NODE).unwrap(), expected, "{cause}, generation {number}");
             assert_eq!(stores.get_directory(NODE).with_extension("lost-1").exists(), !expected);
         }
     }

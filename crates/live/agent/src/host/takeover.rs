@@ -34,20 +34,21 @@ pub struct Takeover<'a> {
 impl Takeover<'_> {
     /// Returns why a generation has declared the store of `node` lost, unless a host has applied that. Also returns the
     /// generation in which this host had taken the store over.
-    fn find_loss(&self, node: NodeId) -> Option<(LossCause, GenerationId)> {
+    fn find_loss(&self, node: NodeId) -> Result<Option<(LossCause, GenerationId)>> {
         let (mut generations, JobContext { stores, host_index, .. }) =
             (self.lineage.generations.iter().rev(), self.context);
-        let (lost_in, cause) = generations.find_map(|(it, restart)| Some((it.id, *restart.losses.get(&node)?)))?;
+        let loss = generations.find_map(|(it, restart)| Some((it.id, *restart.losses.get(&node)?)));
+        let Some((lost_in, cause)) = loss else { return Ok(None) };
         let stamped_in =
-            stores.get_report(node).map_or_else(|| stores.read_generation(node), |it| it.version.generation);
+            stores.get_report(node).map_or_else(|| stores.read_generation(node), |it| Ok(it.version.generation))?;
         let is_applied = stamped_in >= lost_in && self.lineage.generations.iter().any(|(it, _)| it.id == stamped_in);
         let adoption = generations.find(|(_, restart)| restart.restarted_hosts.contains(host_index));
-        (!is_applied).then(|| (cause, adoption.map(|(generation, _)| generation.id).unwrap_or_default()))
+        Ok((!is_applied).then(|| (cause, adoption.map(|(generation, _)| generation.id).unwrap_or_default())))
     }
 
     /// Applies the loss of the store of `node`, which is down, if it has one.
     pub fn apply_loss(&self, node: NodeId, time: ProtocolTime) -> Result<()> {
-        let Some((cause, adopted_in)) = self.find_loss(node) else { return Ok(()) };
+        let Some((cause, adopted_in)) = self.find_loss(node)? else { return Ok(()) };
         self.context.log_measurements(node, time, [Measurement::DiskLost(node)])?;
         self.context.stores.isolate_store(node, cause, adopted_in)?;
         self.context.stores.mark_unrepaired(node, self.generation)
@@ -86,7 +87,8 @@ impl Takeover<'_> {
         let log_end_time = resident_nodes
             .map(|&node| self.close_event_log(node))
             .try_reduce(|| ProtocolTime::ZERO, |a, b| Ok(a.max(b)))?;
-        let has_intact_store = nodes.iter().any(|&node| self.find_loss(node).is_none());
+        let has_intact_store =
+            nodes.iter().map(|&node| self.find_loss(node)).collect::<Result<Vec<_>>>()?.contains(&None);
         nodes.par_iter().try_for_each(|&node| {
             let host = Some(find_previous_host(node).unwrap_or(context.host_index) as u32);
             let (time, kind, host) = match interruption {
@@ -96,7 +98,7 @@ impl Takeover<'_> {
                         if has_intact_store { log_end_time.min(self.start_time - 1) } else { self.start_time - 1 };
                     (end_time.max(min_time), FailureKind::Resume, None)
                 }
-                Interruption::HostFailure if self.find_loss(node).is_some() => {
+                Interruption::HostFailure if self.find_loss(node)?.is_some() => {
                     (self.start_time, FailureKind::HostLost, host)
                 }
                 Interruption::HostFailure => (self.start_time, FailureKind::HostRestart, host),
@@ -106,7 +108,7 @@ impl Takeover<'_> {
             context.log_measurements(node, time, [Measurement::NodeDown(node)])?;
             self.apply_loss(node, time)?;
             // Nothing has recorded the version of a store without a stamp, so only its start shows whether it is an old copy.
-            let replacement = (!context.stores.has_stamp(node)).then_some(Measurement::DiskReplaced(node));
+            let replacement = (!context.stores.has_stamp(node)?).then_some(Measurement::DiskReplaced(node));
             context.log_measurements(node, time, [failure].into_iter().chain(replacement))?;
             adopt_store(&node)
         })

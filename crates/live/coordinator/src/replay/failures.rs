@@ -32,7 +32,9 @@ pub fn list_replayed_failures(
         let restarted_nodes = iter_nodes(start.restarted_hosts.clone())
             .filter(|node| previous.coordinator == generation.coordinator && !start.losses.contains_key(node));
         let failed_nodes = start.failures.iter().filter_map(|failure| match *failure {
-            Failure::NodeKilled(node) | Failure::NodeCrashed(node) => Some((FailureKind::NodeExit, node)),
+            Failure::NodeKilled(node) | Failure::NodeFailed(node) | Failure::NodeCrashed(node) => {
+                Some((FailureKind::NodeExit, node))
+            }
             Failure::NodeHung(node) => Some((FailureKind::NodeTimeout, node)),
             Failure::ReplayDiffers(_) | Failure::ReplayFailed(_) | Failure::ScheduleMismatch => None,
         });

@@ -2,6 +2,7 @@
 
 use super::codec::EntryCodec;
 use super::{EventLogError, EventLogReader, EventLogWriter, FrameDecoder, LogEntry, LogItem, create_empty_frame};
+use slotsim_results::Measurement;
 use slotsim_store::read_range;
 use slotsim_types::{Event, ProtocolTime, Slot, StatementKind};
 use std::fs::File;
@@ -92,7 +93,8 @@ impl LogSuffix {
 }
 
 /// Durably cuts the log at `path` at the first event from `time` on that reports a record which the node's store lacks,
-/// or that shows a block to be final which no store of the host has.
+/// or that shows a block to be final which no store of the host has. The events before a [`Measurement::DiskLost`] stay,
+/// because the tips say nothing about the disk on which those depended.
 pub fn remove_uncommitted_events(
     path: &Path,
     time: ProtocolTime,
@@ -107,8 +109,10 @@ pub fn remove_uncommitted_events(
         _ => false,
     };
     let suffix = LogSuffix::read_file(path, time)?;
-    let Some(index) = suffix.entries.iter().position(is_uncommitted) else { return Ok(()) };
-    let mut writer = suffix.replace_entries(&suffix.entries[..index])?;
+    let is_disk_loss = |entry: &LogEntry| matches!(entry.item, LogItem::Measurement(Measurement::DiskLost(_)));
+    let start = suffix.entries.iter().rposition(is_disk_loss).unwrap_or_default();
+    let Some(offset) = suffix.entries[start..].iter().position(is_uncommitted) else { return Ok(()) };
+    let mut writer = suffix.replace_entries(&suffix.entries[..start + offset])?;
     writer.request_sync();
     writer.write_frames()
 }
@@ -116,7 +120,7 @@ pub fn remove_uncommitted_events(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_types::{Block, Config, Digest, Record};
+    use slotsim_types::{Block, Config, Digest, NodeId, Record};
 
     #[test]
     fn log_is_cut_at_the_first_record_that_is_neither_durable_nor_committed_by_its_own_node() {
@@ -135,5 +139,19 @@ mod tests {
             remove_uncommitted_events(&path, ProtocolTime::from_nanos(durable_time), Slot(tip_slot), Slot(8)).unwrap();
             assert_eq!(EventLogReader::new(&path).read_entries(usize::MAX).unwrap(), entries[..expected_count]);
         }
+    }
+
+    #[test]
+    fn records_of_a_disk_that_was_lost_afterwards_are_not_cut() {
+        let config = Config::new_uniform(4, 1);
+        let block = Block::new_genesis(&config, Digest::default());
+        let record = LogItem::Event(Event::Saved(Box::new(Record::derive(&config, Slot(3), &block, &block))));
+        let items = [record.clone(), LogItem::Measurement(Measurement::DiskLost(NodeId(0))), record];
+        let entries = items.map(|item| LogEntry { time: ProtocolTime::ZERO, item });
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("events");
+        LogSuffix::read_file(&path, ProtocolTime::ZERO).unwrap().replace_entries(&entries).unwrap();
+        remove_uncommitted_events(&path, ProtocolTime::MIN, Slot::GENESIS, Slot(8)).unwrap();
+        assert_eq!(EventLogReader::new(&path).read_entries(usize::MAX).unwrap(), entries[..2]);
     }
 }

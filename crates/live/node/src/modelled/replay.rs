@@ -101,6 +101,9 @@ impl<'a> ModelDriver<'a> {
         if let Some(log) = process.replayed_log.take() {
             log.check_completeness()?;
             connection.report_wait()?;
+            if slotsim_rebuild::is_unrebuilt(&process.arguments.data_directory) {
+                store.skip_full_scrub();
+            }
             store.finish_replay(process.arguments.generation)?;
             process.log = log.write_file()?;
         }

@@ -119,6 +119,23 @@ fn rebuild_names_the_payload_of_which_too_few_shards_remain() {
 }
 
 #[test]
+fn final_audit_counts_an_absent_shard_only_once_it_is_rebuilt() {
+    for (damaged_count, expected_count) in [(4, 2), (5, 0)] {
+        let cluster = start_cluster(3000);
+        for node in (0..damaged_count).map(NodeId) {
+            for name in [SHARD_FILE, "log-0", "log-1"] {
+                fs::remove_file(cluster.get_directory(node).join(name)).unwrap();
+            }
+        }
+        let (nodes, payload) = (Bitmap::from_iter(cluster.list_nodes(0)), cluster.chain[0].1.get_id());
+        let client = RebuildClient::connect(cluster.get_root(NODE)).unwrap();
+        assert_eq!(client.restore_shards(nodes, payload).unwrap().iter().count(), expected_count);
+        let reader = slotsim_store::Reader::open(&cluster.get_directory(NODE), cluster.config.clone(), NODE);
+        assert_eq!(reader.read_shard(payload).unwrap().is_some(), expected_count > 0);
+    }
+}
+
+#[test]
 fn read_of_a_shard_that_only_the_replay_has_written_is_no_shortage() {
     let (mut cluster, node) = (start_cluster(3000), LOST_NODES[0]);
     cluster.lose_host();
@@ -166,6 +183,18 @@ fn scrub_has_damage_rebuilt_that_no_read_finds() {
     });
     wait_for_rebuild(&cluster);
     assert_eq!(cluster.read_files(NODE), expected_files);
+}
+
+#[test]
+fn short_store_with_a_damaged_shard_is_not_verified_at_its_opening() {
+    let mut cluster = start_cluster(3000);
+    // Two openings leave no shard in the log.
+    for _ in 0..3 {
+        cluster.stores.remove(&NODE);
+        _ = fs::remove_file(cluster.get_directory(NODE).join(SHARD_FILE));
+        cluster.open_store(NODE);
+    }
+    assert!(!cluster.stores[&NODE].is_custody_verified());
 }
 
 #[test]

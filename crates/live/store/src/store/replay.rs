@@ -9,7 +9,6 @@ use crate::{
     error::{IoContext, Result, StoreError},
     layout::{ExternalPaths, Layout, delete_file, sync_path},
     loss::delete_loss,
-    maintenance::Maintenance,
     overlay::{BaseExtent, Overlay},
     recovery::{Recovery, rewrite_unsynced_files},
     removal::Removal,
@@ -32,6 +31,8 @@ pub(super) struct Replay {
     may_reset_count: bool,
     /// The time of the first replayed disk fault.
     damage_time: Option<ProtocolTime>,
+    /// The files have not had a full scrub since the store was opened or damaged.
+    needs_scrub: bool,
 }
 
 impl Store {
@@ -75,6 +76,7 @@ impl Store {
     /// its [readers](Store::get_reader) keep everything.
     pub fn rewind(&mut self, checkpoint: Option<&StoreCheckpoint>) -> Result<()> {
         let (layout, genesis) = (self.get_durable_layout().clone(), StoreCheckpoint::default());
+        let needs_scrub = !self.is_custody_verified || self.replay.as_ref().is_some_and(|replay| replay.needs_scrub);
         self.restart_maintenance()?;
         checkpoint.iter().try_for_each(|checkpoint| checkpoint.create_marker(&layout))?;
         let (is_genesis, checkpoint) = (checkpoint.is_none(), checkpoint.unwrap_or(&genesis));
@@ -96,14 +98,20 @@ impl Store {
             Some(replay) => (replay.durable_archive, replay.durable_history),
             None => (archive, history),
         };
-        self.replay =
-            Some(Replay { durable_archive, durable_history, is_verified: false, may_reset_count, damage_time: None });
+        self.replay = Some(Replay {
+            durable_archive,
+            durable_history,
+            is_verified: false,
+            may_reset_count,
+            damage_time: None,
+            needs_scrub,
+        });
 
         self.state = checkpoint.state.clone();
         self.snapshot = checkpoint.snapshot.clone().map(BuilderSnapshot::Encoded);
         self.snapshot_custody = checkpoint.snapshot_custody.clone();
         self.staged_commits = checkpoint.staged_commits.clone();
-        // Real damage is repaired outside the model, so the node gets no findings and need not wait for a scrub.
+        // Real damage is repaired outside the model, so the replay gets no findings and does not wait for a scrub.
         (self.lost_snapshot, self.loss_description, self.lost_shard_slot) = (None, None, None);
         (self.staged_snapshot_slot, self.found_shards, self.is_custody_verified) =
             (Default::default(), Vec::new(), true);
@@ -116,6 +124,11 @@ impl Store {
     /// Lets the replay replace the durable store, whatever that has written since the checkpoint.
     pub fn skip_replay_comparison(&mut self) {
         self.get_replay().durable_history = None;
+    }
+
+    /// Lets the replay end without a full scrub, because a rebuild verifies every file.
+    pub fn skip_full_scrub(&mut self) {
+        self.get_replay().needs_scrub = false;
     }
 
     /// Replays the disk fault at `time`, after [`Store::discard_staged_commits`].
@@ -140,7 +153,12 @@ impl Store {
         let layout = self.get_durable_layout().clone();
         self.ensure_verified()?;
         self.state.generation = generation;
-        self.write_replayed_store(&layout).inspect_err(|error| self.flusher.record_failure(error))
+        let needs_scrub = self.get_replay().needs_scrub;
+        self.write_replayed_store(&layout).inspect_err(|error| self.flusher.record_failure(error))?;
+        if needs_scrub {
+            self.start_full_scrub(0);
+        }
+        Ok(())
     }
 
     /// Additions precede the new log, and removals follow it, so an interruption leaves one of the two stores whole.
@@ -183,7 +201,8 @@ impl Store {
 
     /// Completes the background writes, and cancels a full scrub.
     fn restart_maintenance(&mut self) -> Result<()> {
-        self.maintenance = Maintenance::start(self.get_durable_layout(), &self.monitor, &self.flusher)?;
+        let layout = self.get_durable_layout().clone();
+        self.maintenance.restart_thread(&layout, &self.monitor, &self.flusher)?;
         self.flusher.ensure_writable()
     }
 

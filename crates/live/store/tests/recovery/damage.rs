@@ -126,3 +126,34 @@ fn corrupt_snapshot_certificate_is_restored_and_hides_no_lost_shard() {
     assert_eq!(wait_for_damage(&mut store), [Damage::Shard(certificate.snapshot)]);
     assert_eq!(store.get_reader().read_snapshot_custody().unwrap().certificate, Some(certificate));
 }
+
+#[test]
+fn replay_neither_replaces_nor_cancels_the_scrub_after_an_opening() {
+    for is_new_process in [true, false] {
+        let disk = Disk::new(None);
+        let payload = disk.write_proven_history(300, 1_000_000)[20].get_payload_id();
+        // Two openings leave no shard in the log.
+        disk.open_store();
+        let checkpoint = disk.open_store().0.save_checkpoint(ProtocolTime::ZERO).unwrap();
+        disk.corrupt_first_occurrence("shards-0000000000", &payload.commitment.0);
+        let (directory, paths) = (disk.directory.path(), ExternalPaths::default());
+        let mut store = match is_new_process {
+            true => Store::open_for_replay(directory, disk.config.clone(), NODE, paths, Some(&checkpoint)).unwrap(),
+            false => disk.open_store().0,
+        };
+        store.rewind(Some(&checkpoint)).unwrap();
+        store.finish_replay(None).unwrap();
+        assert!(!store.is_custody_verified(), "is_new_process: {is_new_process}");
+        assert_eq!(collect_damage(&mut store), [Damage::Shard(payload)]);
+    }
+}
+
+#[test]
+fn unreadable_log_is_an_error_and_no_empty_store() {
+    let disk = Disk::new(None);
+    disk.write_proven_history(3, 1000);
+    fs::remove_file(disk.get_path("log-0")).unwrap();
+    // Every access to a link to itself fails with `ELOOP`.
+    std::os::unix::fs::symlink("log-0", disk.get_path("log-0")).unwrap();
+    slotsim_store::read_store_progress(disk.directory.path(), &disk.config, NODE).unwrap_err();
+}

@@ -18,7 +18,7 @@ struct Host {
 impl Host {
     fn new(capacity: u64) -> Host {
         let (disk, journal) = (Disk::new(None), HostJournal::create(NODE_COUNT as usize).unwrap());
-        journal.create_file(&disk.get_path("journal"), 7, capacity).unwrap();
+        journal.create_file(&disk.get_path("journal"), 7, capacity, 0).unwrap();
         let directories =
             (0..NODE_COUNT).map(|index| (NodeId(index as u32), disk.get_path(&index.to_string()))).collect();
         Host { disk, journal, directories }
@@ -46,7 +46,7 @@ impl Host {
         let contents = JournalContents::read(&files[&self.disk.get_path("journal")][..]).unwrap().unwrap();
         apply_journal(&contents, &self.disk.config, &self.directories).unwrap();
         self.journal = HostJournal::create(NODE_COUNT as usize).unwrap();
-        self.journal.create_file(&self.disk.get_path("journal"), 8, PAGE_BYTES as u64).unwrap();
+        self.journal.create_file(&self.disk.get_path("journal"), 8, PAGE_BYTES as u64, 0).unwrap();
         let stores = self.open_stores();
         assert_eq!(stores.iter().find_map(Store::get_loss_description), None);
         let numbers = Vec::from_iter(stores.iter().map(|store| store.get_recovered().working_set.safety.lease_slot.0));

@@ -4,8 +4,8 @@ use super::copy::{PartSource, PartTarget, copy_part};
 use super::encoder::EncodedPart;
 use super::header::{PartHeader, PartId};
 use crate::format::{
-    CHECKPOINT_DIRECTORY, Hash, Identity, get_object_directory, get_object_path, read_frame, read_header, read_object,
-    require,
+    CHECKPOINT_DIRECTORY, Hash, Identity, create_decoding_error, discard_damage, get_object_directory, get_object_path,
+    read_frame, read_header, read_object, require,
 };
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -40,9 +40,14 @@ pub struct StoredPart<'a> {
     id: PartId,
 }
 
-fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-    entries.map(|entry| entry.path()).filter(|path| path.is_file()).collect()
+/// An absent `directory` has none.
+fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in discard_damage(fs::read_dir(directory))?.into_iter().flatten() {
+        let entry = entry?;
+        paths.extend((!entry.file_type()?.is_dir()).then(|| entry.path()));
+    }
+    Ok(paths)
 }
 
 impl PartStore {
@@ -67,7 +72,7 @@ impl PartStore {
             let id = self.read_header_file(&path).ok()?.id;
             (path == self.get_header_path(id, COMMITTED_EXTENSION)).then_some(id)
         };
-        let mut ids = Vec::from_iter(list_files(&self.get_directory()).into_iter().filter_map(read_id));
+        let mut ids = Vec::from_iter(list_files(&self.get_directory()).into_iter().flatten().filter_map(read_id));
         ids.sort_unstable();
         ids
     }
@@ -77,17 +82,17 @@ impl PartStore {
         Ok(blake3::hash(&self.get_part(id).read_header()?).into())
     }
 
-    /// Reads every object of the part.
-    pub fn is_part_intact(&self, id: PartId) -> bool {
-        let count_damaged = |header: PartHeader| {
-            header.list_objects().into_par_iter().filter(|&hash| self.read_object(hash).is_err()).count()
+    /// Returns whether every object of the part is intact. Fails if a file cannot be read.
+    pub fn verify_part(&self, id: PartId) -> io::Result<bool> {
+        let read_objects = |header: PartHeader| {
+            header.list_objects().into_par_iter().try_for_each(|hash| self.read_object(hash).map(drop))
         };
-        self.read_part_header(id).is_ok_and(|header| count_damaged(header) == 0)
+        Ok(discard_damage(self.read_part_header(id).and_then(read_objects))?.is_some())
     }
 
     pub fn read_state(&self, id: PartId) -> io::Result<SavedState> {
         let header = self.read_part_header(id)?;
-        let mut state = SavedState::from_bytes(self.read_value(&header.state)?).map_err(io::Error::other)?;
+        let mut state = SavedState::from_bytes(self.read_value(&header.state)?).map_err(create_decoding_error)?;
         let values = header.large_values.par_iter().map(|(index, hashes)| Ok((*index, self.read_value(hashes)?)));
         for (index, value) in values.collect::<io::Result<Vec<_>>>()? {
             state.shared_values[index] = value;
@@ -111,7 +116,7 @@ impl PartStore {
     /// Deletes the other parts, those of other builds and runs, and every object that no remaining part names.
     pub fn retain_parts(&self, is_kept: impl Fn(PartId) -> bool) -> io::Result<()> {
         let (_guard, mut used_objects) = (self.deletion_lock.write(), HashSet::new());
-        for path in list_files(&self.get_directory()) {
+        for path in list_files(&self.get_directory())? {
             // A failed read, unlike an invalid header, does not show that the part is useless.
             match read_header::<PartHeader>(&mut &fs::read(&path)?[..], &self.identity) {
                 Ok(header) if is_kept(header.id) => used_objects.extend(header.list_objects()),
@@ -120,7 +125,7 @@ impl PartStore {
         }
         self.intact_objects.lock().retain(|hash| used_objects.contains(hash));
         let used_paths: HashSet<_> = used_objects.into_iter().map(|hash| self.get_object_path(hash)).collect();
-        let paths = list_files(&get_object_directory(&self.parent_directory));
+        let paths = list_files(&get_object_directory(&self.parent_directory))?;
         paths.into_iter().filter(|path| !used_paths.contains(path)).try_for_each(fs::remove_file)
     }
 
@@ -145,7 +150,6 @@ impl PartStore {
         require(header.id == id, "the file name differs from the part's id").map(|()| header)
     }
 
-    /// After a failure, the next part with this object writes it again.
     fn read_object(&self, hash: Hash) -> io::Result<Bytes> {
         let result = File::open(self.get_object_path(hash)).and_then(|mut file| read_object(&mut file, hash));
         let mut intact_objects = self.intact_objects.lock();
@@ -157,6 +161,7 @@ impl PartStore {
         Ok(hashes.par_iter().map(|&hash| self.read_object(hash)).collect::<io::Result<Vec<_>>>()?.concat().into())
     }
 
+    /// It reads only the objects that [`PartTarget::begin_part`] has not verified and that were not written since.
     fn list_missing_objects(&self, header: &PartHeader) -> Vec<Hash> {
         let is_missing = |&hash: &Hash| {
             let is_known = self.intact_objects.lock().contains(&hash);
@@ -183,7 +188,8 @@ impl PartTarget for PartStore {
         let (header, _guard) = (read_header::<PartHeader>(&mut &frame[..], &self.identity)?, self.deletion_lock.read());
         DirBuilder::new().recursive(true).mode(0o700).create(get_object_directory(&self.parent_directory))?;
         replace_file(&self.get_header_path(header.id, PENDING_EXTENSION), frame, Durability::Unsynced)?;
-        Ok(self.list_missing_objects(&header))
+        // An object may have been damaged since its last use, and no later part would then be loadable.
+        Ok(header.list_objects().into_par_iter().filter(|&hash| self.read_object(hash).is_err()).collect())
     }
 
     fn write_objects(&self, objects: Vec<Vec<u8>>) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! The agent's reaction to the end of a node's process.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -18,6 +19,25 @@ use crate::host::node::{ExitCause, NodeState, RestartBlocker};
 const MAX_FAILURE_COUNT: u32 = 5;
 /// Each exit after the first delays the next start by this much more, up to [`MAX_FAILURE_COUNT`] times.
 const RESTART_DELAY_STEP: Duration = Duration::from_millis(250);
+
+/// On the protocol clock the run stops when a node has exited with this many errors, without progress of the check.
+const MAX_ERROR_EXIT_COUNT: u32 = 16;
+
+/// The exits with an error since the checker's limit last changed. The clock itself also advances in a replay that fails.
+#[derive(Default)]
+pub(super) struct ErrorExits {
+    checker_limit: ProtocolTime,
+    counts: BTreeMap<NodeId, u32>,
+}
+
+impl ErrorExits {
+    fn count_exit(&mut self, node: NodeId, checker_limit: ProtocolTime) -> u32 {
+        if std::mem::replace(&mut self.checker_limit, checker_limit) != checker_limit {
+            self.counts.clear();
+        }
+        *self.counts.entry(node).and_modify(|count| *count += 1).or_insert(1)
+    }
+}
 
 impl Agent {
     /// Handles the exit of a node's process, if it has exited.
@@ -66,7 +86,8 @@ impl Agent {
             stderr => format!("{role} {index} ended unexpectedly in slot {slot} ({status}): {stderr}"),
         };
         // Only a restart repairs a corrupt chain.
-        let stays_down = context.clock.is_none() && status.code() != Some(CORRUPT_CHAIN_EXIT_STATUS.into());
+        let has_corrupt_chain = status.code() == Some(CORRUPT_CHAIN_EXIT_STATUS.into());
+        let stays_down = context.clock.is_none() && !has_corrupt_chain;
         let has_taken_part = self.plan.genesis_monotonic_time.is_some() || is_stopping;
         if has_taken_part && context.clock.is_none() {
             node.restart_blocker = stays_down.then_some(RestartBlocker::UnexpectedExit);
@@ -82,14 +103,22 @@ impl Agent {
         if !has_taken_part {
             (self.state.phase, self.startup_deadline) =
                 (HostPhase::Starting, self.stopwatch.read_time() + STARTUP_TIMEOUT);
-        } else if context.clock.is_some() && !is_stopping {
-            self.report_failure(match cause {
+        } else if let Some(clock) = context.clock.as_ref().filter(|_| !is_stopping) {
+            let failure = match cause {
                 _ if has_timed_out => Failure::NodeHung(id),
                 ExitCause::Defect => Failure::NodeCrashed(id),
                 ExitCause::ReplayMismatch => Failure::ReplayDiffers(description.clone()),
                 ExitCause::InvalidCheckpoint => Failure::ReplayFailed(description.clone()),
+                ExitCause::Error if !has_corrupt_chain => Failure::NodeFailed(id),
                 _ => Failure::NodeKilled(id),
-            });
+            };
+            if failure == Failure::NodeFailed(id)
+                && self.error_exits.count_exit(id, clock.table.get_checker_limit()) >= MAX_ERROR_EXIT_COUNT
+            {
+                self.state.stop_cause =
+                    Some(format!("a node has failed {MAX_ERROR_EXIT_COUNT} times in a row: {description}"));
+            }
+            self.report_failure(failure);
         }
         if has_failed_repeatedly && !stays_down {
             self.state.stop_cause =

@@ -16,6 +16,7 @@ use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use super::{Agent, AgentEvent, PendingFence, ReplayPhase, STARTUP_TIMEOUT};
 use crate::host::bound::start_bound_requests;
 use crate::host::inventory::read_stores;
+use crate::host::io_errors::retry_io_errors;
 use crate::host::migration::{read_latest_proofs, record_expired_shards, restore_views};
 use crate::host::node::{HostedNode, NodeState, RestartBlocker};
 use crate::host::takeover::{Interruption, Takeover};
@@ -38,8 +39,11 @@ impl Agent {
                 self.pending_fence = Some(PendingFence { generation, must_stop_nodes });
             }
             Output::VerifyCheckpoint { generation, checkpoint, nodes } => {
-                let context = self.context.clone();
-                thread::spawn(move || context.verify_checkpoint(generation, &checkpoint, nodes));
+                let (context, events) = (self.context.clone(), self.event_sender.clone());
+                thread::spawn(move || {
+                    let error = context.verify_checkpoint(generation, &checkpoint, nodes).err()?;
+                    events.send(AgentEvent::CheckpointUnreadable(error.context("cannot verify the checkpoint"))).ok()
+                });
             }
             Output::TakeCheckpoint(plan) if !self.is_halted => self.plan_checkpoint(plan),
             Output::CheckpointComplete(checkpoint) if self.state.generation.is_some() => {
@@ -89,7 +93,7 @@ impl Agent {
         // A restart from the disks may lose a slot that is not published.
         self.clock_reading.reset_saved_slot();
         let mut stores = match self.state.generation {
-            Some(_) => self.list_store_reports(),
+            Some(_) => self.list_store_reports()?,
             None => {
                 self.context.check_directory()?;
                 self.context.apply_previous_journal()?;
@@ -102,7 +106,7 @@ impl Agent {
         for (&node, store) in &mut stores {
             let directory = self.context.layout.get_node_arguments(&self.context.config, node).data_directory;
             store.is_rebuilding = is_unrebuilt(&directory);
-            store.checkpoint_time = list_checkpoint_times(&directory).ok().and_then(|times| times.into_iter().max());
+            store.checkpoint_time = retry_io_errors(|| Ok(list_checkpoint_times(&directory)?))?.into_iter().max();
         }
         let is_wall_clock_running = self.has_clock_started && self.context.clock.is_none();
         let clock_time = self.plan.get_time().filter(|&time| is_wall_clock_running && time >= ProtocolTime::ZERO);
@@ -113,11 +117,11 @@ impl Agent {
     }
 
     /// An operator can replace the store of a node that is down, so those are read again.
-    fn list_store_reports(&self) -> BTreeMap<NodeId, StoreReport> {
+    fn list_store_reports(&self) -> Result<BTreeMap<NodeId, StoreReport>> {
         let stores = &self.context.stores;
         let get_report = |node: &HostedNode| match node.state {
-            NodeState::Down => stores.read_store(node.id).ok().flatten().map(|(report, _)| (node.id, report)),
-            _ => stores.get_report(node.id).map(|report| (node.id, report)),
+            NodeState::Down => stores.read_report(node.id).transpose().map(|report| Ok((node.id, report?))),
+            _ => stores.get_report(node.id).map(|report| Ok((node.id, report))),
         };
         self.nodes.values().filter_map(get_report).collect()
     }
@@ -184,7 +188,8 @@ impl Agent {
         if is_admission {
             let proofs =
                 [read_latest_proofs(&context.layout, &context.config), self.plan.latest_proofs.clone()].concat();
-            let is_unstamped = |&node: &NodeId| context.stores.read_generation(node) == GenerationId::default();
+            let is_unstamped =
+                |&node: &NodeId| context.stores.read_generation(node).is_ok_and(|it| it == GenerationId::default());
             let nodes = new_nodes.iter().copied().filter(|node| !proofs.is_empty() && !start.losses.contains_key(node));
             restore_views(&context.layout, &context.config, &Vec::from_iter(nodes.filter(is_unstamped)), &proofs)?;
             if context.clock.is_some() {

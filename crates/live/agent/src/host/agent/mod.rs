@@ -63,6 +63,7 @@ pub enum AgentEvent {
     ReadinessPolled(Vec<(NodeId, u64)>),
     /// The job has held the clock for this long.
     NodesSaved(CheckpointId, Duration),
+    CheckpointUnreadable(anyhow::Error),
     ReplayPrepared(Result<Preparation>),
     ReplayFinished(GenerationId, Result<Option<BTreeMap<NodeId, ReplayOutcome>>>),
     ChildChanged,
@@ -135,6 +136,7 @@ pub struct Agent {
     /// `None` on the conservative schedule, and while the clock is halted.
     guide: Option<Guide>,
     failure_counts: BTreeMap<NodeId, FailureCount>,
+    error_exits: exits::ErrorExits,
     complete_checkpoint: CheckpointId,
     /// The checkpoint from which this host has last asked for a replay because too few shards remained.
     shortage_checkpoint: Option<CheckpointId>,
@@ -204,6 +206,7 @@ impl Agent {
             replay: None,
             guide: None,
             failure_counts: BTreeMap::new(),
+            error_exits: Default::default(),
             complete_checkpoint: CheckpointId::GENESIS,
             shortage_checkpoint: None,
             planned_checkpoint: None,
@@ -281,6 +284,8 @@ impl Agent {
                 self.update_stopped_nodes();
             }
         }
+        // The final audit may have found damage.
+        self.context.rebuilder.get().filter(|_| self.plan.is_complete).inspect(|it| it.wait_for_writes());
         Ok(())
     }
 
@@ -409,6 +414,7 @@ impl Agent {
                 self.saving_checkpoint.take_if(|saving| *saving == id);
                 self.total_saving_duration += duration;
             }
+            AgentEvent::CheckpointUnreadable(error) => self.handle_unreadable_checkpoint(error)?,
             AgentEvent::ReplayPrepared(result) => self.handle_preparation(result.context("cannot prepare the replay")?),
             AgentEvent::ReplayFinished(generation, result) => self.end_replay(generation, result?)?,
             AgentEvent::Supervisor(output) => self.handle_supervisor_output(output)?,

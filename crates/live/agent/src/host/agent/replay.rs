@@ -13,6 +13,7 @@ use slotsim_types::{NodeId, ProtocolTime};
 
 use super::{ActiveReplay, Agent, AgentEvent, ReplayPhase};
 use crate::host::clock::ProtocolClock;
+use crate::host::io_errors::retry_io_errors;
 use crate::host::node::HostedNode;
 use crate::host::replay_jobs::Preparation;
 
@@ -69,7 +70,8 @@ impl Agent {
                 let (lineage, nodes) = (std::mem::take(lineage), list_nodes(&self.nodes));
                 *phase = ReplayPhase::Preparing;
                 thread::spawn(move || {
-                    let result = retry_step_while_full(|| context.prepare_replay(&lineage, &nodes, &stopped_nodes));
+                    let prepare_replay = || context.prepare_replay(&lineage, &nodes, &stopped_nodes);
+                    let result = retry_io_errors(|| retry_step_while_full(prepare_replay));
                     _ = events.send(AgentEvent::ReplayPrepared(result));
                     let replay = lineage.generations.last().and_then(|(_, start)| start.get_replay())?;
                     let held_parts =
@@ -92,6 +94,15 @@ impl Agent {
             }
             _ => {}
         }
+    }
+
+    /// Stops the run. The exit of this host would instead make the others continue without its copies of the parts.
+    pub(super) fn handle_unreadable_checkpoint(&mut self, error: anyhow::Error) -> Result<()> {
+        if self.state.phase != HostPhase::Running {
+            return Err(error);
+        }
+        (self.state.stop_cause, self.is_report_due) = (Some(format!("{error:#}")), true);
+        Ok(())
     }
 
     pub(super) fn handle_preparation(&mut self, preparation: Preparation) {

@@ -1,0 +1,17 @@
+# One damaged checkpoint object made every later checkpoint unusable
+
+**Found by** an independent test of storage, by a model.
+
+**Symptom.** A bit flipped in a file of `checkpoints/objects`. Five checkpoints later a node was killed, and the run was disturbed.
+
+**Cause.** Checkpoints share objects by their hash. For an object that the process had once written or read, a new checkpoint only tested
+that its file exists.
+
+**Fix.** Each new part reads and verifies every object that it shares, and writes a damaged one again. So does the writer of a run
+directory's checkpoints, which the virtual engine uses too.
+
+**Cost.** A host reads its whole part and its copies at each checkpoint, in the background, and these grow with the run. A scrub with a
+budget would be cheaper, but it would leave checkpoints that count as complete and cannot be loaded.
+
+**Tests.** `new_part_replaces_the_damaged_objects_that_it_shares_with_an_earlier_one` and `writer_replaces_its_own_damaged_objects`. Both
+failed without the fix.
