@@ -29,4 +29,3 @@ With five systems that fail in 15% of the slots, the no-ops for k = 1 to 5 were 
 
 - Nodes that each hold fewer than k proofs do not pool them.
 - A node that lacks one of k proofs requests all k.
-- The pilot runs release all proofs at once, so the builders' budget is slightly too low where the systems finish far apart.

@@ -39,6 +39,7 @@ fn get_pilot_outcome(row: &SlotRow, deadline_ms: f64) -> PilotOutcome {
             .is_some_and(|(release_ms, arrival_ms)| arrival_ms <= release_ms.midpoint(deadline_ms))
     });
     match (row.outcome, row.reason) {
+        (RowOutcome::Proven, Reason::SplitView) => PilotOutcome::ProvenAfterSplit,
         (RowOutcome::Proven, _) if has_margin => PilotOutcome::Proven,
         (RowOutcome::Proven, _) => PilotOutcome::NarrowlyProven,
         (RowOutcome::Noop, Reason::PayloadLate | Reason::PayloadMissing) => PilotOutcome::PayloadLate,

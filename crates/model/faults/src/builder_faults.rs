@@ -58,6 +58,15 @@ pub struct BuilderFaults {
     pub released_shard_count: Option<usize>,
     /// A coalition has chosen the builder to win the slot. The workload applies it.
     pub bids_whole_value: bool,
+    /// `secret-proof`: the builder's coalition times the proof. Its layer applies it.
+    pub has_secret_proof: bool,
+}
+
+impl BuilderFaults {
+    /// Returns whether a fault decides when the proof is released, which leaves a `rational` builder no option.
+    pub fn decides_proof_release(&self) -> bool {
+        self.withhold_proof.is_some() || self.split_view.is_some() || self.vanish.is_some() || self.has_secret_proof
+    }
 }
 
 /// A payload or proof that only some validators get on schedule.

@@ -29,7 +29,7 @@ pub trait Fault: Any + Debug + Send + Sync {
         None
     }
 
-    /// Returns whether a builder of the coalition bids the whole value of each block that the coalition attacks.
+    /// Returns whether a builder of the coalition outbids every other builder in each slot that the coalition attacks.
     fn outbids_others(&self) -> bool {
         false
     }

@@ -37,6 +37,8 @@ pub struct Resolver<'a> {
     pub seed: u64,
     /// For how many slots a kind that sets `varies_by_slot` has applied without a break.
     pub consecutive_slot_count: u64,
+    /// The clock offset from which those slots continue, if a fork has changed the fault while it applied.
+    pub inherited_clock_offset: Nanos,
     pub(crate) kind_name: &'static str,
     pub(crate) parameters: &'a BTreeMap<String, toml::Value>,
     /// The entry's `validators` and `builders`.

@@ -1,13 +1,14 @@
-//! Measures the proving budget and the late payloads in pilot runs, so that a builder's chance is the share of such blocks
-//! that are proven (`journal/decisions/pilot-runs.md`).
+//! Measures the proving budget, the late payloads and the decision time in pilot runs, so that a builder's chance is the share
+//! of such blocks that are proven (`journal/decisions/pilot-runs.md`).
 
+use crate::economics::{ProvingBudget, limit_decision_time};
 use crate::periods::{append_period, list_periods};
 use crate::settings::{CostOverride, LatePayloadSettings, ProvingBudgetSettings, SizeOverride};
-use crate::{Scenario, Settings};
-use slotsim_types::{Digest, Slot};
+use crate::{FaultSettings, Scenario, Settings};
+use slotsim_types::{Digest, Nanos, Slot};
 use slotsim_values::distribution::Distribution;
 use slotsim_values::selection::IndexRanges;
-use slotsim_values::units::{Share, Size, SlotTime};
+use slotsim_values::units::{Duration, Share, Size, SlotTime};
 use std::f64::consts::FRAC_PI_2;
 
 /// The slots of the pilot that every run has. It tests whether the run's largest payload can be late.
@@ -31,6 +32,10 @@ const FULL_LENGTH_VALIDATOR_COUNT: f64 = 1024.0;
 /// A run of this many slots has pilots of the maximum length, which add about a tenth to its cost.
 const FULL_LENGTH_SLOT_COUNT: f64 = 2000.0;
 
+/// The default decision time precedes the mean of the latest successful release by at least this share of the delivery
+/// time. The pilots are too short to show the tail that packet loss gives that time.
+const MIN_DECISION_MARGIN: f64 = 0.25;
+
 #[derive(Clone, Copy)]
 struct PilotLength {
     min: usize,
@@ -49,8 +54,10 @@ impl PilotLength {
 #[derive(Clone, Copy)]
 struct PilotBlock {
     payload_bytes: u32,
-    /// A share of the slot.
+    /// A share of the slot, like `decision_time`. It is the time of the system that completes the proof.
     proving_time: f64,
+    /// The time until which the builder holds every proof that it has computed.
+    decision_time: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +65,8 @@ pub enum PilotOutcome {
     Proven,
     /// The block was proven, but the delivery of its payload or its proof took more than half of the time until the deadline.
     NarrowlyProven,
+    /// The block was proven, although less than a quorum had its proof in time.
+    ProvenAfterSplit,
     ProofLate,
     PayloadLate,
     Empty,
@@ -65,13 +74,13 @@ pub enum PilotOutcome {
 
 impl PilotOutcome {
     fn is_proven(&self) -> bool {
-        matches!(self, PilotOutcome::Proven | PilotOutcome::NarrowlyProven)
+        matches!(self, PilotOutcome::Proven | PilotOutcome::NarrowlyProven | PilotOutcome::ProvenAfterSplit)
     }
 }
 
 impl Scenario {
-    /// Returns this scenario with `economics.proving_budget` set wherever the bids depend on it. `run_pilot` returns the
-    /// outcome of each slot of a scenario.
+    /// Returns this scenario with `economics.proving_budget` and `economics.decision_time` set wherever the builders depend
+    /// on them. `run_pilot` returns the outcome of each slot of a scenario.
     pub fn calibrate_bids<E>(
         &self,
         mut run_pilot: impl FnMut(&Scenario) -> Result<Vec<PilotOutcome>, E>,
@@ -82,7 +91,12 @@ impl Scenario {
                 let is_sole_period = self.get_settings().before.is_empty();
                 let period = if is_sole_period { self.clone() } else { resolve_variant(settings.clone()) };
                 settings.economics.proving_budget = measure_budget(&period, &mut run_pilot)?;
-                has_measured |= settings.economics.proving_budget.is_some();
+                if settings.economics.proving_budget.is_some() {
+                    has_measured = true;
+                    if settings.economics.decision_time.is_none() {
+                        settings.economics.decision_time = measure_decision_time(&period, &mut run_pilot)?;
+                    }
+                }
             }
             calibrated = Some(append_period(calibrated, first_slot, settings));
             first_slot = end_slot;
@@ -108,18 +122,23 @@ fn measure_budget<E>(
         (scenario.get_settings(), scenario.create_workload(&scenario.create_shared_fault_schedule()));
     let mut run_blocks = |blocks: &[PilotBlock]| run_pilot(&create_pilot(settings, blocks));
     let sizes = Vec::from_iter((1..=settings.slots).map(|slot| workload.get_payload_bytes(Slot(slot))));
-    let (min_time, max_time) = workload.compute_relevant_budgets(settings.slots);
+    let (economics, (min_time, max_time)) =
+        (workload.get_economics(), workload.compute_relevant_budgets(settings.slots));
     // The estimate ignores packet loss and most links, on which the time of a large proof depends.
     let are_proofs_certain = scenario.create_config(Digest::default()).has_small_proofs()
-        && workload.get_proving_budget().compute_proof_probability(max_time, 0.0) == 1.0;
-    let [min_time, max_time] = [min_time, max_time].map(|time| time / settings.timing.slot.0 as f64);
+        && economics.proving_budget.compute_proof_probability(max_time, 0.0) == 1.0
+        && (!economics.has_rational_builder() || economics.release_probability == 1.0);
+    let [min_time, max_time, decision_time] =
+        [min_time, max_time, economics.decision_time as f64].map(|time| time / settings.timing.slot.0 as f64);
+    let decision_time = economics.has_rational_builder().then_some(decision_time);
 
     let largest_block = PilotBlock {
         payload_bytes: sizes.iter().copied().max().unwrap_or(0),
         proving_time: if are_proofs_certain { max_time } else { 0.0 },
+        decision_time: decision_time.filter(|_| are_proofs_certain),
     };
     let mut outcomes = run_blocks(&vec![largest_block; SCREENING_SLOT_COUNT.resolve_count(settings)])?;
-    if outcomes.iter().all(PilotOutcome::is_proven) && outcomes.contains(&PilotOutcome::NarrowlyProven) {
+    if outcomes.iter().all(PilotOutcome::is_proven) && outcomes.iter().any(|&it| it != PilotOutcome::Proven) {
         outcomes = run_blocks(&vec![largest_block; LONG_SCREENING_SLOT_COUNT.resolve_count(settings)])?;
     }
     let are_payloads_certain = outcomes.iter().all(PilotOutcome::is_proven);
@@ -128,15 +147,57 @@ fn measure_budget<E>(
     }
     let late_payloads =
         if are_payloads_certain { None } else { measure_late_payloads(settings, &sizes, &mut run_blocks)? };
-    let (mean, deviation) = measure_threshold(settings, &sizes, (min_time, max_time), &mut run_blocks)?;
+    // A rational builder may release its proof at any time up to the deadline.
+    let relevant_times = (min_time, if decision_time.is_some() { 1.0 } else { max_time });
+    let create_block = |slot, proving_time| PilotBlock {
+        payload_bytes: workload.get_payload_bytes(slot),
+        proving_time,
+        decision_time: None,
+    };
+    let (mean, deviation) = measure_threshold(settings, create_block, relevant_times, &mut run_blocks)?;
     Ok(Some(ProvingBudgetSettings { mean: convert_share(mean), deviation: convert_share(deviation), late_payloads }))
 }
 
-/// Returns the result of [`estimate_threshold`] for a run with the payloads `sizes`, and proving times from `min_time` to
-/// `max_time`. Times are shares of the slot.
+/// Returns the latest time until which a rational builder of `scenario` can hold its proofs and still reach a quorum; `None`
+/// without such a builder. It differs from the budget, because the proofs of all systems then leave at once.
+fn measure_decision_time<E>(
+    scenario: &Scenario,
+    run_pilot: &mut impl FnMut(&Scenario) -> Result<Vec<PilotOutcome>, E>,
+) -> Result<Option<SlotTime>, E> {
+    let (settings, config) = (scenario.get_settings(), scenario.create_config(Digest::default()));
+    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
+    if !workload.get_economics().has_rational_builder() {
+        return Ok(None);
+    }
+    let slot_duration = config.timing.slot_duration as f64;
+    let create_block = |slot, time: f64| PilotBlock {
+        payload_bytes: workload.get_payload_bytes(slot),
+        proving_time: time.min(workload.compute_min_proving_time(slot) / slot_duration),
+        decision_time: Some(time),
+    };
+    // A split view leaves the outcome to the next proposer.
+    let require_quorum =
+        |outcome| if outcome == PilotOutcome::ProvenAfterSplit { PilotOutcome::ProofLate } else { outcome };
+    let run_blocks = &mut |blocks: &[PilotBlock]| {
+        Ok(run_pilot(&create_pilot(settings, blocks))?.into_iter().map(require_quorum).collect())
+    };
+    let (mean, deviation) = measure_threshold(settings, create_block, (0.0, 1.0), run_blocks)?;
+    let budget = ProvingBudget { mean: mean * slot_duration, deviation: deviation * slot_duration };
+    let min_margin = MIN_DECISION_MARGIN * (config.timing.observation_deadline as f64 - budget.mean);
+    let mut time = budget.get_certain_time().min(budget.mean - min_margin) as Nanos;
+    // The estimate holds for a small proof wherever the budget is not measured, so a measurement only makes it earlier.
+    if config.has_small_proofs() {
+        time = time.min(workload.get_economics().decision_time);
+    }
+    let time = limit_decision_time(&config.timing, config.timing.round_to_tick(time));
+    Ok(Some(SlotTime::Duration(Duration(time))))
+}
+
+/// Returns the result of [`estimate_threshold`] for the blocks that `create_block` makes from a slot of the run and a time.
+/// Only the times from `min_time` to `max_time` matter. Times are shares of the slot.
 fn measure_threshold<E>(
     settings: &Settings,
-    sizes: &[u32],
+    create_block: impl Fn(Slot, f64) -> PilotBlock,
     (min_time, max_time): (f64, f64),
     run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
 ) -> Result<(f64, f64), E> {
@@ -145,9 +206,9 @@ fn measure_threshold<E>(
     let (mut start, mut end, mut mean, mut deviation) = (0.0, 1.0, 0.0, 0.0);
     for slot_count in BUDGET_SLOT_COUNTS.map(|length| length.resolve_count(settings)) {
         let step = (end - start) / slot_count as f64;
-        let create_block =
-            |(index, &payload_bytes)| PilotBlock { payload_bytes, proving_time: start + (index as f64 + 0.5) * step };
-        let blocks = Vec::from_iter(sizes.iter().cycle().take(slot_count).enumerate().map(create_block));
+        let slots = (1..=settings.slots).cycle().take(slot_count).enumerate();
+        let blocks =
+            Vec::from_iter(slots.map(|(index, slot)| create_block(Slot(slot), start + (index as f64 + 0.5) * step)));
         (mean, deviation) = estimate_threshold(&run_blocks(&blocks)?, start, step);
         // A few trials can hide the deviation, which grows with the time of a proof's delivery.
         let margin = (2.5 * deviation).max((deadline - mean).abs() / 2.0) + 1.5 * step;
@@ -177,7 +238,7 @@ fn measure_late_payloads<E>(
         sample_indices.push(pilot_sizes.len());
         pilot_sizes.push(sizes[index]);
     }
-    let create_block = |&payload_bytes| PilotBlock { payload_bytes, proving_time: 0.0 };
+    let create_block = |&payload_bytes| PilotBlock { payload_bytes, proving_time: 0.0, decision_time: None };
     let outcomes = run_blocks(&Vec::from_iter(pilot_sizes.iter().map(create_block)))?;
     Ok(estimate_late_payloads(sample_indices.into_iter().map(|index| (pilot_sizes[index], outcomes[index])).collect()))
 }
@@ -204,11 +265,16 @@ fn convert_share(share: f64) -> SlotTime {
     SlotTime::Share(Share((share.min(1.0) * Share::ONE.0 as f64) as u64))
 }
 
-/// Returns a run without faults that has one slot for each of `blocks`.
+/// Returns a run that has one slot for each of `blocks`, and none of the faults of `settings`.
 fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
     let slots = blocks.len() as u64;
-    let mut pilot =
-        Settings { slots, extra_slots: 2, faults: Vec::new(), trace: None, transactions: None, ..settings.clone() };
+    let create_hold = |(slot, block): (u64, &PilotBlock)| {
+        let (slot, release_at) = (slot as i64, convert_share(block.decision_time?).to_string());
+        let table = toml::toml! { kind = "withhold-proof" slots = slot release_at = release_at };
+        Some(table.try_into::<FaultSettings>().expect("the keys are those of `withhold-proof`"))
+    };
+    let faults = (1..).zip(blocks).filter_map(create_hold).collect();
+    let mut pilot = Settings { slots, extra_slots: 2, faults, trace: None, transactions: None, ..settings.clone() };
     let create_overrides = |(slot, block): (u64, &PilotBlock)| {
         let slots = IndexRanges::from_range(slot..=slot);
         (
@@ -220,11 +286,8 @@ fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
     (pilot.builders.speeds, pilot.builders.strategies, pilot.prover.estimate_error) = Default::default();
     pilot.economics.proving_budget =
         Some(ProvingBudgetSettings { mean: convert_share(1.0), deviation: convert_share(0.0), late_payloads: None });
-    for system in &mut pilot.prover.systems {
-        (system.cost_factor, system.cost_sigma) = (1.0, 0.0);
-    }
     pilot.virtual_engine.real_backend = false;
-    resolve_variant(pilot)
+    resolve_variant(pilot).with_threshold_costs()
 }
 
 /// Returns the mean and the standard deviation of the proving time above which the blocks of a pilot run are no-ops.

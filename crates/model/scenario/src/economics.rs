@@ -2,7 +2,9 @@
 //! (`docs/concepts/economics.md`, `journal/decisions/economics.md`). Amounts are in gwei.
 
 use crate::settings::{LatePayloadSettings, Settings, Strategy};
-use slotsim_types::{BidBasis, Config, GossipMode, INITIAL_WINDOW_BYTES, NOOP_UNIT, Nanos, Slot, derive_random};
+use slotsim_types::{
+    BidBasis, Config, GossipMode, INITIAL_WINDOW_BYTES, NOOP_UNIT, Nanos, Slot, Timing, derive_random,
+};
 use slotsim_values::distribution::{convert_to_lognormal, convert_to_normal};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
 use slotsim_values::selection::{NodeGroup, NodeSet, SelectionScope};
@@ -27,7 +29,7 @@ const MIN_PROOF_PROBABILITY: f64 = 0.001;
 /// measured in journal/bugs/figures/results-too-slow-builder-still-wins.md.
 const ANNOUNCED_HOP_ROUND_TRIP_COUNT: Nanos = 3;
 
-/// No draw of the estimate's error is expected beyond this many standard deviations.
+/// No draw of the estimate's error or of the budget is expected beyond this many standard deviations.
 const MAX_ERROR_DEVIATIONS: f64 = 4.0;
 
 const DEFAULT_SAFETY_MARGIN: Share = Share::from_percent(20);
@@ -63,6 +65,11 @@ impl ProvingBudget {
         let probability = libm::erfc(excess / SQRT_2) / 2.0;
         (probability / MIN_PROOF_PROBABILITY).round() * MIN_PROOF_PROBABILITY
     }
+
+    /// Returns the latest time of a release that is certain to be in time. It may be negative.
+    pub fn get_certain_time(self) -> f64 {
+        self.mean - MAX_ERROR_DEVIATIONS * self.deviation
+    }
 }
 
 /// The validated `[economics]` table and `builders.strategies`.
@@ -81,6 +88,8 @@ pub(crate) struct Economics {
     late_payloads: Option<LatePayloadSettings>,
     /// The offset in a slot at which a rational builder decides.
     pub decision_time: Nanos,
+    /// The chance that a proof which is released at `decision_time` is in time.
+    pub release_probability: f64,
     /// Indexed by builder.
     pub strategies: Vec<Strategy>,
 }
@@ -109,13 +118,17 @@ impl Economics {
         if let Some(late_payloads) = late_payloads {
             check_share("proving_budget.late_payloads.probability", late_payloads.probability, Share::ONE)?;
         }
-        let decision_time = match economics.decision_time {
+        let (decision_time, release_probability) = match economics.decision_time {
             Some(time) => {
                 let range = Duration(0)..=Duration(timing.observation_deadline);
-                check_range("economics.decision_time", time.to_duration(timing.slot_duration), range)?.0
+                let time = check_range("economics.decision_time", time.to_duration(timing.slot_duration), range)?.0;
+                (time, proving_budget.compute_proof_probability(time as f64, 0.0))
             }
-            // The builder's bid for the next slot must be able to carry the proof.
-            None => release_time.min(timing.slot_duration - timing.bid_cutoff),
+            // `calibration` sets the time whenever it measures the budget.
+            None => {
+                let believed_time = economics.proving_budget.map_or(f64::MAX, |_| proving_budget.get_certain_time());
+                (limit_decision_time(timing, release_time.min(believed_time as Nanos)), 1.0)
+            }
         };
         let safety_margin = settings.builders.safety_margin.unwrap_or(DEFAULT_SAFETY_MARGIN);
         let estimate_error = settings.prover.estimate_error.unwrap_or(0.0);
@@ -139,8 +152,13 @@ impl Economics {
                 .as_f64(),
             late_payloads,
             decision_time,
+            release_probability,
             strategies: resolve_strategies(settings, scope)?,
         })
+    }
+
+    pub fn has_rational_builder(&self) -> bool {
+        self.strategies.contains(&Strategy::Rational)
     }
 
     /// Returns the share of the bid that a no-op costs on top of the bid.
@@ -202,6 +220,7 @@ impl Economics {
     /// fastest builder.
     pub fn compute_break_even_share(
         &self,
+        strategy: Strategy,
         proving_time: f64,
         min_proving_time: f64,
         payload_bytes: u32,
@@ -210,11 +229,18 @@ impl Economics {
         let late_payloads = self.late_payloads.filter(|late| u64::from(payload_bytes) >= late.min_size.0);
         let payload_probability = late_payloads.map_or(1.0, |late| 1.0 - late.probability.as_f64());
         let min_probability = MIN_PROOF_PROBABILITY * (min_proving_time / proving_time.max(1.0));
-        let probability = (payload_probability
-            * self.proving_budget.compute_proof_probability(proving_time, self.estimate_error))
-        .max(min_probability);
+        let mut proof_probability = self.proving_budget.compute_proof_probability(proving_time, self.estimate_error);
+        if strategy == Strategy::Rational {
+            proof_probability = proof_probability.min(self.release_probability);
+        }
+        let probability = (payload_probability * proof_probability).max(min_probability);
         probability / (1.0 + (1.0 - probability) * self.get_noop_penalty(basis).as_f64())
     }
+}
+
+/// Returns the latest valid decision time up to `time`. The builder's bid for the next slot must be able to carry the proof.
+pub(crate) fn limit_decision_time(timing: &Timing, time: Nanos) -> Nanos {
+    time.min(timing.observation_deadline).min(timing.slot_duration - timing.bid_cutoff).max(0)
 }
 
 /// Estimates the time from a proof's release until nearly every validator has it.

@@ -25,7 +25,8 @@ impl Scenario {
             }
             if slot < end_slot {
                 let slots = settings.slots.max(self.get_slot_count());
-                let text = toml::to_string(&Settings { slots, ..settings.clone() }).expect("`settings` were validated");
+                let whole_run = Settings { slots, trace: self.get_settings().trace.clone(), ..settings.clone() };
+                let text = toml::to_string(&whole_run).expect("`settings` were validated");
                 let parse_text = |overrides, is_new_run| {
                     Scenario::parse_with_cache("fork", &text, overrides, voting_rules, files, is_new_run)
                 };

@@ -2,6 +2,7 @@
 
 use crate::data_files::embed_data_files;
 use crate::protocol::check_removed_settings;
+use crate::settings::EarlierSettings;
 use crate::{BUILTIN_SCENARIOS, FileCache, Scenario, ScenarioError, Settings, find_builtin_scenario};
 use slotsim_values::error::{SettingError, describe_unknown_name};
 use slotsim_values::selection::IndexRanges;
@@ -183,12 +184,20 @@ fn is_empty_table((key, value): (&String, &Value)) -> bool {
     key != "trace" && value.as_table().is_some_and(|table| table.iter().all(is_empty_table))
 }
 
-/// Removes whatever is scheduled beyond `settings.slots`, and lists the faults among that.
+/// Removes whatever is scheduled beyond `settings.slots`, and lists the faults and the forks among that.
 fn drop_later_slots(settings: &mut Settings, original_slot_count: u64) {
     if let Some(earlier) = settings.before.last_mut() {
         earlier.slots.get_or_insert(original_slot_count);
     }
     let slot_count = settings.slots;
+    let has_changes = |entry: &&EarlierSettings| {
+        **entry != EarlierSettings { slot: entry.slot, slots: entry.slots, ..EarlierSettings::default() }
+    };
+    for entry in settings.before.iter().filter(has_changes) {
+        if (slot_count + 1..=original_slot_count).contains(&entry.slot) {
+            settings.dropped_faults.push(format!("the changed settings from slot {}", entry.slot));
+        }
+    }
     let truncate_slots =
         |slots: &mut IndexRanges| slots.truncate(slot_count).map(|truncated| *slots = truncated).is_some();
     settings.payload.overrides.retain_mut(|entry| truncate_slots(&mut entry.slots));

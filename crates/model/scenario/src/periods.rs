@@ -24,6 +24,7 @@ const CHANGEABLE_KEYS: [&str; 15] = [
 ];
 
 /// Returns the settings of each period of constant settings, without `before`, and the slot that follows the period.
+/// Only the last one has the trace.
 pub(crate) fn list_periods(settings: &Settings) -> Vec<(u64, Settings)> {
     let last_period = (u64::MAX, settings.clone());
     let periods = std::iter::successors(Some(last_period), |(_, settings)| find_earlier_settings(settings));
@@ -46,6 +47,8 @@ pub(crate) fn find_earlier_settings(settings: &Settings) -> Option<(u64, Setting
         workload: workload.unwrap_or(later.workload),
         economics: economics.unwrap_or(later.economics),
         faults: faults.unwrap_or(later.faults),
+        // It belongs to the whole run, and may name slots beyond the length of an earlier period.
+        trace: None,
         ..later
     };
     Some((slot, earlier))

@@ -79,32 +79,42 @@ fn resolve_system(
 #[derive(Clone, Debug)]
 pub(crate) struct SystemFactors {
     seed: u64,
-    systems: Vec<ProofSystemSettings>,
+    /// Each with its index and its wire size. They are sorted by name, so that no draw depends on their order in the file.
+    systems: Vec<(ProofSystemSettings, u8, u32)>,
     correlation: f64,
     threshold: usize,
+    /// Whether the factors of each slot are divided by that of the system that completes the proof.
+    is_normalized: bool,
 }
 
 impl SystemFactors {
     /// Returns `None` without `prover.systems`.
-    pub fn new(settings: &Settings, config: &Config) -> Option<SystemFactors> {
+    pub fn new(settings: &Settings, config: &Config, is_normalized: bool) -> Option<SystemFactors> {
+        let proofs = config.proof_systems.as_ref()?;
+        let systems = settings.prover.systems.iter().zip(0..).zip(&proofs.systems);
+        let mut systems =
+            Vec::from_iter(systems.map(|((system, index), resolved)| (system.clone(), index, resolved.wire_bytes)));
+        systems.sort_by(|left, right| left.0.name.cmp(&right.0.name));
         Some(SystemFactors {
             seed: settings.seed,
-            systems: settings.prover.systems.clone(),
+            systems,
             correlation: settings.prover.correlation.unwrap_or(0.0),
-            threshold: config.proof_systems.as_ref()?.threshold.into(),
+            threshold: proofs.threshold.into(),
+            is_normalized,
         })
     }
 
-    /// Returns the factor and the index of each system, by increasing factor.
+    /// Returns the factor and the index of each system, by increasing factor, and then by increasing wire size.
     pub fn draw_factors(&self, slot: Slot) -> Vec<(f64, u8)> {
         let draw_normal = |counters: &[u64]| convert_to_normal(derive_random(self.seed, "proof-system", counters));
         let common_part = libm::sqrt(self.correlation) * draw_normal(&[slot.0]);
-        let mut factors = Vec::from_iter(self.systems.iter().zip(0..).map(|(system, index)| {
-            let normal = common_part + libm::sqrt(1.0 - self.correlation) * draw_normal(&[slot.0, u64::from(index)]);
-            (system.cost_factor * libm::exp(system.cost_sigma * normal), index)
+        let mut factors = Vec::from_iter(self.systems.iter().zip(0..).map(|((system, index, wire_bytes), rank)| {
+            let normal = common_part + libm::sqrt(1.0 - self.correlation) * draw_normal(&[slot.0, rank]);
+            (system.cost_factor * libm::exp(system.cost_sigma * normal), *index, *wire_bytes)
         }));
-        factors.sort_by(|left, right| left.0.total_cmp(&right.0));
-        factors
+        factors.sort_by(|left, right| left.0.total_cmp(&right.0).then(left.2.cmp(&right.2)));
+        let divisor = if self.is_normalized { factors[self.threshold - 1].0 } else { 1.0 };
+        factors.into_iter().map(|(factor, index, _)| (factor / divisor, index)).collect()
     }
 
     /// Returns the factor of the system that completes the proof if none fails.

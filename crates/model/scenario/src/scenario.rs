@@ -3,6 +3,7 @@
 use crate::data_files::embed_data_files;
 use crate::economics::Economics;
 use crate::periods::{check_changes, find_earlier_settings};
+use crate::proof_systems::SystemFactors;
 use crate::settings::{FORMAT_VERSION, Settings, TraceSettings};
 use crate::workload::{SlotDistributions, get_size_distribution, get_win_shares, resolve_workload};
 use crate::{FaultSchedule, FileCache, ScenarioError, ScenarioWorkload, SharedFaultSchedule, network, protocol};
@@ -28,6 +29,8 @@ pub struct Scenario {
     faults: Arc<FaultSchedule>,
     trace_filter: Option<TraceFilter>,
     max_clock_skew: Nanos,
+    /// Whether a block's cost is the proving time of the system that completes its proof, as in a pilot run.
+    has_threshold_costs: bool,
     /// The slot of the last `[[before]]` entry, and the scenario before it.
     earlier: Option<(Slot, Arc<Scenario>)>,
 }
@@ -96,6 +99,7 @@ impl Scenario {
             topology,
             distributions,
             max_clock_skew,
+            has_threshold_costs: false,
             earlier,
         })
     }
@@ -110,7 +114,7 @@ impl Scenario {
             (format!("before.{}", earlier.before.len()), earlier.before.last().map_or(1, |entry| entry.slot + 1));
         let scenario = check_range("slot", slot, min_slot..=earlier.slots + 1)
             .and_then(|_| check_changes(&earlier, settings))
-            .and_then(|()| Scenario::resolve_settings(Settings { trace: None, ..earlier }, voting_rules, false));
+            .and_then(|()| Scenario::resolve_settings(earlier, voting_rules, false));
         Ok(Some((Slot(slot), Arc::new(scenario.map_err(|error| error.prefix_key(key))?))))
     }
 
@@ -183,7 +187,7 @@ impl Scenario {
         let earlier = self.earlier.as_ref().map(|(slot, scenario)| (*slot, Box::new(scenario.create_workload(faults))));
         ScenarioWorkload::new(
             &self.settings,
-            &self.config,
+            SystemFactors::new(&self.settings, &self.config, self.has_threshold_costs),
             self.distributions.clone(),
             self.economics.clone(),
             faults.clone(),
@@ -209,6 +213,12 @@ impl Scenario {
     /// Returns this scenario with the settings and the bids of `other`, which differs only in `economics`.
     pub(crate) fn with_economics_of(&self, other: Scenario) -> Scenario {
         Scenario { settings: other.settings, economics: other.economics, earlier: other.earlier, ..self.clone() }
+    }
+
+    /// Returns this scenario with each block's cost as the proving time of the system that completes its proof. The other
+    /// systems keep their times relative to that one.
+    pub(crate) fn with_threshold_costs(self) -> Scenario {
+        Scenario { has_threshold_costs: true, ..self }
     }
 
     /// Returns this scenario with another trace. Unlike a `[trace]` table, `filter` may select slot 0 and extra slots.

@@ -600,6 +600,15 @@ impl Settings {
         Duration((REAL_WORLD_SLOT.0 as f64 / self.get_speedup()).round() as Nanos)
     }
 
+    /// Returns whether the times under the dotted `key` are physical: their form `3s/12s` follows the speedup, not the slot.
+    pub fn has_physical_times(key: &str) -> bool {
+        match key.split('.').collect::<Vec<_>>()[..] {
+            ["before", _, ref table_key @ ..] => Settings::has_physical_times(&table_key.join(".")),
+            ["prover", ..] | ["timing", "clock_skew"] | ["faults", _, "cost"] => true,
+            _ => false,
+        }
+    }
+
     pub(crate) fn resolve_physical_time(&self, time: SlotTime) -> Duration {
         time.to_physical_duration(self.timing.slot.0, self.get_scaled_real_world_slot())
     }

@@ -1,13 +1,13 @@
 //! The builders' bids, payload sizes and proving costs. Every draw depends only on the seed and the slot.
 
 use crate::data_files::{WorkloadRow, parse_workload_rows};
-use crate::economics::{Economics, ProvingBudget};
+use crate::economics::Economics;
 use crate::proof_systems::SystemFactors;
 use crate::settings::{RowOrder, Settings, Strategy};
-use crate::{BuilderFaults, InjectedCost, SharedFaultSchedule};
+use crate::{InjectedCost, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
 use slotsim_types::{
-    BidBasis, BidPlan, Config, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random,
+    BidBasis, BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random,
 };
 use slotsim_values::distribution::{Distribution, RandomDistribution, Sampler, convert_to_uniform, find_median};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
@@ -104,7 +104,7 @@ impl ScenarioWorkload {
     /// `distributions` is the result of [`resolve_workload`] for `settings`.
     pub(crate) fn new(
         settings: &Settings,
-        config: &Config,
+        system_factors: Option<SystemFactors>,
         distributions: Arc<SlotDistributions>,
         economics: Arc<Economics>,
         faults: SharedFaultSchedule,
@@ -122,7 +122,7 @@ impl ScenarioWorkload {
             max_payload_size: settings.payload.max_size,
             transaction_size: settings.transactions.as_ref().map(|transactions| transactions.size),
             speeds: settings.builders.speeds.clone(),
-            system_factors: SystemFactors::new(settings, config),
+            system_factors,
             max_speed: (0..settings.builders.count as usize)
                 .map(|index| get_listed_speed(&settings.builders.speeds, index))
                 .fold(0.0, f64::max),
@@ -222,18 +222,22 @@ impl ScenarioWorkload {
     /// Each builder draws an exponential variable whose rate is its win share, and a lower draw bids more. So among builders
     /// with equal chances of a proof each bids highest with exactly its share, also while others are down.
     fn get_bid_value(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> u64 {
+        if self.faults.load().get_builder_faults(slot, builder).bids_whole_value {
+            // No bid exceeds the value of its block, but another builder may offer a larger block.
+            let builders = (self.validator_count..).take(self.win_shares.len()).map(NodeId);
+            return builders.map(|builder| self.get_fitted_value(slot, builder, basis)).fold(0, u64::max);
+        }
         let builder_index = self.get_builder_index(builder);
         let uniform = convert_to_uniform(derive_random(self.seed, "bid", &[slot.0, builder_index as u64]));
         let draw = -libm::log(uniform) / self.win_shares[builder_index];
         let mut bid_share = MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw);
-        let kept_share = self.get_kept_share(slot, builder, basis);
-        if self.faults.load().get_builder_faults(slot, builder).bids_whole_value {
-            bid_share = 1.0;
-        } else if self.economics.strategies[builder_index] != Strategy::Naive {
-            let min_proving_time = self.draw_threshold_cost(slot) / self.max_speed;
+        let (kept_share, strategy) =
+            (self.get_kept_share(slot, builder, basis), self.economics.strategies[builder_index]);
+        if strategy != Strategy::Naive {
             bid_share *= self.economics.compute_break_even_share(
+                strategy,
                 kept_share * self.estimate_proving_time(slot, builder),
-                kept_share * min_proving_time,
+                kept_share * self.compute_min_proving_time(slot),
                 self.get_kept_bytes(slot, kept_share),
                 basis,
             );
@@ -259,8 +263,13 @@ impl ScenarioWorkload {
         self.economics.compute_relevant_budgets(min_cost / self.max_speed, max_cost / speeds.fold(f64::MAX, f64::min))
     }
 
-    pub(crate) fn get_proving_budget(&self) -> ProvingBudget {
-        self.economics.proving_budget
+    /// Returns the time in which the fastest builder completes the proof of a whole block of `slot`.
+    pub(crate) fn compute_min_proving_time(&self, slot: Slot) -> f64 {
+        self.draw_threshold_cost(slot) / self.max_speed
+    }
+
+    pub(crate) fn get_economics(&self) -> &Economics {
+        &self.economics
     }
 
     fn get_speed(&self, builder: NodeId) -> f64 {
@@ -306,12 +315,12 @@ impl Workload for ScenarioWorkload {
         working_systems.map(|(factor, index)| ((factor * proving_time) as Nanos, index)).collect()
     }
 
-    /// An injected fault of the block takes precedence over the builder's strategy.
+    /// A fault that decides the release of the proof takes precedence over the builder's strategy.
     fn find_proof_option(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> Option<ProofOption> {
         let period = self.select_period(slot);
         let economics = &period.economics;
         let has_option = economics.strategies[period.get_builder_index(builder)] == Strategy::Rational
-            && period.faults.load().get_builder_faults(slot, builder) == BuilderFaults::default();
+            && !period.faults.load().get_builder_faults(slot, builder).decides_proof_release();
         has_option.then(|| {
             let (block_value, bid_value) =
                 (period.get_fitted_value(slot, builder, basis), period.get_bid_value(slot, builder, basis));

@@ -20,10 +20,8 @@ use slotsim_types::{
     Aggregate, Announcement, Bid, BidBasis, BlockRef, Context, Event, Input, Message, Nanos, Node, NodeId, Output,
     Payload, PayloadId, Proof, SavedNode, Slot, Snapshot, Status, Timer, Workload,
 };
-use std::{collections::BTreeMap, sync::Arc};
-
-/// The most unsaved faulty blocks that a wrapper tracks. It forgets the oldest first.
-const MAX_FAULTY_BLOCK_COUNT: usize = 64;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// A block of this builder. A field is `None` if the builder publishes that item honestly.
 #[derive(Saveable)]
@@ -45,6 +43,7 @@ pub struct BuilderWrapper {
 
 #[derive(Default, Saveable)]
 struct FaultState {
+    /// Every unsaved one, because the honest builder may serve a block of any age during a stall.
     faulty_blocks: BTreeMap<Slot, FaultyBlock>,
     /// The payloads of the bids for the latest slot.
     bid_payloads: Vec<PayloadId>,
@@ -61,6 +60,13 @@ struct FaultState {
 enum Publication {
     Payload(Slot, Option<PayloadId>),
     Proof(Slot),
+}
+
+impl Publication {
+    fn get_slot(self) -> Slot {
+        let (Publication::Payload(slot, _) | Publication::Proof(slot)) = self;
+        slot
+    }
 }
 
 fn classify_output(output: &Output) -> Option<Publication> {
@@ -93,9 +99,8 @@ impl BuilderWrapper {
             Output::Prove { .. }
                 | Output::Report(Event::ProofOverdue(_) | Event::PayloadPublished(_))
                 | Output::Send { message: Message::Bid(_) | Message::Snapshot(_), .. }
-        ) || classify_output(output).is_some_and(|(Publication::Payload(slot, _) | Publication::Proof(slot))| {
-            self.state.faulty_blocks.contains_key(&slot)
-        })
+        ) || classify_output(output)
+            .is_some_and(|publication| self.state.faulty_blocks.contains_key(&publication.get_slot()))
     }
 
     fn rewrite_output(&mut self, context: &mut Context, output: Output) {
@@ -166,9 +171,6 @@ impl BuilderWrapper {
             self.state
                 .faulty_blocks
                 .insert(block.slot, FaultyBlock { blocks, payloads, payload_release, proof_release });
-            if self.state.faulty_blocks.len() > MAX_FAULTY_BLOCK_COUNT {
-                self.state.faulty_blocks.pop_first();
-            }
         }
     }
 
@@ -229,7 +231,7 @@ impl Node for BuilderWrapper {
             } => self.handle_certificate(context, certificate),
             Input::Timer(Timer::Deadline(_)) if !self.state.faulty_blocks.is_empty() => {
                 let saved_slot = self.honest_node.get_status().saved_slot;
-                self.state.faulty_blocks.retain(|&slot, _| slot > saved_slot);
+                self.state.faulty_blocks = self.state.faulty_blocks.split_off(&(saved_slot + 1));
             }
             _ => {}
         }
@@ -241,10 +243,13 @@ impl Node for BuilderWrapper {
         let Some(offset) = context.outputs[start..].iter().position(|output| self.needs_rewrite(output)) else {
             return;
         };
-        for output in context.outputs.split_off(start + offset) {
+        let outputs = context.outputs.split_off(start + offset);
+        let slots = BTreeSet::from_iter(outputs.iter().filter_map(classify_output).map(Publication::get_slot));
+        for output in outputs {
             self.rewrite_output(context, output);
         }
-        for block in self.state.faulty_blocks.values_mut() {
+        for slot in slots {
+            let Some(block) = self.state.faulty_blocks.get_mut(&slot) else { continue };
             if let Some(release) = &mut block.payload_release {
                 release.send_chunks(context, &mut *self.honest_node);
                 release.log.report_changes(context);

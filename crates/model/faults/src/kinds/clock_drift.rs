@@ -21,7 +21,7 @@ impl Fault for ClockDrift {
     fn resolve_keys(resolver: &Resolver) -> SettingResult<Self> {
         let (amount, limit) = (resolver.resolve_time_amount(&AMOUNT)?, resolver.config.timing.slot_duration / 2);
         check_range(AMOUNT.name, Duration(amount), Duration(-limit)..=Duration(limit))?;
-        Ok(ClockDrift { offset: amount * resolver.consecutive_slot_count as Nanos })
+        Ok(ClockDrift { offset: resolver.inherited_clock_offset + amount * resolver.consecutive_slot_count as Nanos })
     }
 
     fn change_node_condition(&self, condition: &mut NodeCondition, sign: i64) {

@@ -2,9 +2,9 @@
 
 use super::{FaultSettings, timing::FaultTiming};
 use crate::resolver::{FaultContext, Resolver};
-use crate::{FaultKind, definition::Scope, fault::Fault};
+use crate::{FaultKind, definition::Scope, fault::Fault, node_condition::NodeCondition};
 use slotsim_link::{NetworkEffect, NetworkRule};
-use slotsim_types::{NodeId, ProtocolTime, Slot};
+use slotsim_types::{Nanos, NodeId, ProtocolTime, Slot};
 use slotsim_values::error::{SettingError, SettingResult};
 use slotsim_values::selection::{NodeGroup, NodeSet, SelectionScope};
 use std::{ops::Range, sync::Arc};
@@ -22,6 +22,8 @@ pub(super) struct FaultEntry {
     pub has_nodes: bool,
     /// [`FaultContext::median_cost`] of the settings that list the fault, which a fork may change.
     median_cost: f64,
+    /// The offset that a `clock-drift` had reached when a fork replaced it with this entry.
+    pub inherited_clock_offset: Nanos,
 }
 
 /// A fault with the nodes of one draw.
@@ -61,7 +63,16 @@ impl FaultEntry {
             Scope::Network => settings.groups.iter().flatten().any(NodeGroup::is_random),
         };
         let (settings, median_cost) = (Arc::new(settings), context.median_cost);
-        let mut entry = FaultEntry { kind, scope, timing, settings, is_redrawn, has_nodes: true, median_cost };
+        let mut entry = FaultEntry {
+            kind,
+            scope,
+            timing,
+            settings,
+            is_redrawn,
+            has_nodes: true,
+            median_cost,
+            inherited_clock_offset: 0,
+        };
         let effect = entry.resolve_effect(context, 0)?;
         entry.has_nodes = match effect.fault.get_network_rule() {
             Some(NetworkRule { effect: NetworkEffect::Loss { parts_per_billion: 0 }, .. }) => false,
@@ -128,6 +139,10 @@ impl FaultEntry {
                 true => timing.count_consecutive_slots(slot).max(1),
                 false => 1,
             },
+            inherited_clock_offset: match self.inherited_clock_offset != 0 && timing.has_window_across_fork(slot) {
+                true => self.inherited_clock_offset,
+                false => 0,
+            },
             kind_name: self.kind.into(),
             parameters: &settings.parameters.0,
             nodes: NodeGroup::new(&settings.validators, &settings.builders),
@@ -147,6 +162,28 @@ impl FaultEntry {
         };
         let members = fault.get_coalition().map(|coalition| coalition.members.clone());
         Ok(Effect { fault, nodes: seed.map(|seed| resolver.select_nodes(seed)).transpose()?.or(members) })
+    }
+
+    /// Continues the offset of the one of `earlier_drifts` that this `clock-drift` replaces at its fork, and removes that one.
+    /// It is in progress at the fork, and has the same first slot or the same nodes.
+    pub fn inherit_clock_offset(&mut self, earlier_drifts: &mut Vec<&FaultEntry>, context: &FaultContext) {
+        let fork_slot = Slot(self.timing.configured_slots.start);
+        let resolve_last_effect = |fault: &FaultEntry| fault.resolve_effect(context, (fork_slot - 1).0).ok();
+        let nodes = resolve_last_effect(self).and_then(|effect| effect.nodes);
+        let find_replaced = |(index, earlier): (usize, &&FaultEntry)| {
+            let end_time = earlier.get_active_times(fork_slot - 1)?.end;
+            let effect = resolve_last_effect(earlier)?;
+            (end_time == context.config.get_slot_start(fork_slot)
+                && (earlier.timing.seed == self.timing.seed || effect.nodes == nodes))
+                .then_some((index, effect))
+        };
+        let candidates = earlier_drifts.iter().enumerate().filter_map(find_replaced);
+        if let Some((index, effect)) = candidates.min_by_key(|(_, effect)| effect.nodes != nodes) {
+            let mut condition = NodeCondition::default();
+            effect.fault.change_node_condition(&mut condition, 1);
+            self.inherited_clock_offset = condition.clock_offset;
+            earlier_drifts.remove(index);
+        }
     }
 
     /// Returns whether a fork leaves `earlier` as it is, by listing this fault.

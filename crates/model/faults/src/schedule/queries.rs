@@ -67,10 +67,20 @@ impl FaultSchedule {
     /// Makes this schedule equal `earlier` before `slot`.
     fn prepend_schedule(&mut self, slot: Slot, earlier: &FaultSchedule) {
         let mut removed_faults = earlier.faults.clone();
+        let mut changed_faults = Vec::new();
         for fault in &mut self.faults {
-            let index = removed_faults.iter().position(|earlier| fault.is_continuation_of(earlier));
-            fault.timing.configured_slots.start =
-                index.map_or(slot.0, |index| removed_faults.remove(index).timing.configured_slots.start);
+            if let Some(index) = removed_faults.iter().position(|earlier| fault.is_continuation_of(earlier)) {
+                let FaultEntry { timing, inherited_clock_offset, .. } = removed_faults.remove(index);
+                fault.timing.configured_slots.start = timing.configured_slots.start;
+                fault.inherited_clock_offset = inherited_clock_offset;
+            } else {
+                fault.timing.configured_slots.start = slot.0;
+                changed_faults.push(fault);
+            }
+        }
+        let mut drifts = Vec::from_iter(removed_faults.iter().filter(|fault| fault.kind == FaultKind::ClockDrift));
+        for fault in changed_faults.into_iter().filter(|fault| fault.kind == FaultKind::ClockDrift) {
+            fault.inherit_clock_offset(&mut drifts, &self.context);
         }
         for FaultEntry { timing, .. } in &mut removed_faults {
             timing.configured_slots.end = timing.configured_slots.end.min(slot.0).min(self.context.slot_count + 1);
@@ -158,11 +168,12 @@ impl FaultSchedule {
     /// Returns the faults of the block that `builder` bids for `slot`. They take effect if the bid wins.
     pub fn get_builder_faults(&self, slot: Slot, builder: NodeId) -> BuilderFaults {
         let mut result = BuilderFaults::default();
-        for (_, effect) in self.iter_node_effects(&self.resolve_slot(slot), builder) {
+        for (kind, effect) in self.iter_node_effects(&self.resolve_slot(slot), builder) {
             effect.fault.change_block(&mut result, slot);
             let coalition = effect.fault.get_coalition().filter(|_| effect.fault.outbids_others());
-            result.bids_whole_value |=
-                coalition.is_some_and(|it| it.choose_builder(self.get_config(), slot) == Some(builder));
+            let is_chosen = coalition.is_some_and(|it| it.choose_builder(self.get_config(), slot) == Some(builder));
+            result.bids_whole_value |= is_chosen;
+            result.has_secret_proof |= is_chosen && kind == FaultKind::SecretProof;
         }
         result
     }

@@ -108,6 +108,11 @@ impl FaultTiming {
             .map_or(0, |first_slot| (slot.0 + 1).saturating_sub(first_slot.max(min_slot)))
     }
 
+    /// Returns whether the window that contains `slot` started before the fork that added the fault.
+    pub fn has_window_across_fork(&self, slot: Slot) -> bool {
+        self.find_window_start(slot, u64::MAX).is_some_and(|first_slot| first_slot < self.configured_slots.start)
+    }
+
     /// Returns an upper bound on [`Self::count_consecutive_slots`] before `end_slot`.
     pub fn get_max_window_length(&self, end_slot: Slot) -> u64 {
         let get_length = |range: &RangeInclusive<u64>| (range.end() + 1).min(end_slot.0).saturating_sub(*range.start());

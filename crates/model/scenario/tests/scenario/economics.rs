@@ -89,7 +89,7 @@ fn exercised_options_avoid_more_loss_than_their_penalties() {
 }
 
 #[test]
-fn only_a_rational_builder_without_a_fault_has_an_option() {
+fn only_a_rational_builder_whose_faults_leave_the_release_open_has_an_option() {
     let text = format!("{RATIONAL}economics.decision_time = '50%'\nfaults = [{{ kind = 'vanish', slots = 2 }}]");
     let workload = create_workload(&parse_scenario(&text));
     let find_time =

@@ -1,7 +1,10 @@
 //! `Scenario::fork_at` and `[[before]]`.
 
-use slotsim_scenario::{FaultChange, FaultCommand, FileCache, NodeActionCursor, Overrides, Scenario, ScenarioError};
+use slotsim_scenario::{
+    FaultChange, FaultCommand, FileCache, NodeActionCursor, Overrides, PilotOutcome, Scenario, ScenarioError,
+};
 use slotsim_types::{BidPlan, MILLISECOND, Nanos, NodeId, ProtocolTime, Slot, Workload};
+use std::convert::Infallible;
 
 const RULES: &[&str] = &["view-merge", "frozen-only"];
 const SLOT_DURATION: Nanos = 1200 * MILLISECOND;
@@ -120,5 +123,53 @@ fn refuses_fixed_keys_and_invalid_slots() {
     ] {
         let error = parse_text(&format!("{TEXT}before = [{entries}]"), &[]).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn longer_fork_that_traces_a_new_slot_can_be_calibrated() {
+    let fork = fork_scenario(&parse_text(TEXT, &[]).unwrap(), 61, &["slots=90", "trace.slots=80"]).unwrap();
+    let shorter_fork = fork_scenario(&fork, 30, &["slots=85"]).unwrap();
+    for scenario in [fork, shorter_fork] {
+        let run_pilot = |pilot: &Scenario| Ok(vec![PilotOutcome::ProofLate; pilot.get_slot_count() as usize]);
+        let Ok(calibrated) = scenario.calibrate_bids::<Infallible>(run_pilot);
+        assert_eq!(calibrated.get_settings().trace.as_ref().unwrap().slots, Some("80".parse().unwrap()));
+    }
+}
+
+#[test]
+fn clock_drift_continues_from_its_offset_at_the_fork() {
+    let source = parse_text(TEXT, &["faults=[{kind='clock-drift',validators='0-1',slots='10-30',amount='20ms'}]"]);
+    let source = source.unwrap();
+    let list_offsets = |scenario: &Scenario| {
+        [19, 20, 30, 35].map(|slot| {
+            let time = ProtocolTime::from_nanos(slot * SLOT_DURATION);
+            scenario.get_fault_schedule().get_local_faults(NodeId(0), time).clock_offset / MILLISECOND
+        })
+    };
+    for (assignment, expected) in [
+        ("faults.0.slots=10-35", [200, 220, 420, 520]),
+        ("faults.0.slots=15-35", [200, 220, 420, 520]),
+        ("faults.0.validators=0-2", [200, 220, 420, 0]),
+        ("faults.0.amount=-10ms", [200, 190, 90, 0]),
+        ("faults.0.slots=20-35", [200, 20, 220, 320]),
+    ] {
+        let fork = fork_scenario(&source, 20, &[assignment]).unwrap();
+        assert_eq!(list_offsets(&fork), expected, "{assignment}");
+        assert_eq!(list_offsets(&fork_scenario(&fork, 25, &["prover.cost=1s"]).unwrap()), expected, "{assignment}");
+    }
+    let added = fork_scenario(
+        &parse_text(TEXT, &[]).unwrap(),
+        20,
+        &["faults=[{kind='clock-drift',validators='0-1',amount='20ms'}]"],
+    );
+    assert_eq!(list_offsets(&added.unwrap()), [0, 20, 220, 320]);
+}
+
+#[test]
+fn truncation_lists_the_changes_of_a_later_fork_as_dropped() {
+    let fork = fork_scenario(&parse_text("slots = 60", &[]).unwrap(), 31, &["prover.cost=1s"]).unwrap();
+    for (slot_count, expected) in [(30, &["the changed settings from slot 31"][..]), (31, &[])] {
+        assert_eq!(fork.clone().truncate_slots(slot_count, RULES).unwrap().get_settings().dropped_faults, expected);
     }
 }
