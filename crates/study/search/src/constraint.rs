@@ -32,6 +32,18 @@ impl Constraint {
         }
     }
 
+    /// Each limit of the interval holds with the probability `quantile`. That of a count also allows for runs that differ
+    /// by one event, and are so rare that `samples` can lack them.
+    pub(crate) fn estimate_mean(&self, samples: &[Sample], quantile: f64) -> Option<Estimate> {
+        let estimate = self.metric.estimate_mean_at(samples, quantile)?;
+        if !self.metric.is_count() {
+            return Some(estimate);
+        }
+        let unobserved_share = 1.0 - (1.0 - quantile).powf(1.0 / estimate.run_count as f64);
+        let (low, high) = estimate.interval.unwrap_or((estimate.mean, estimate.mean));
+        Some(Estimate { interval: Some(((low - unobserved_share).max(0.0), high + unobserved_share)), ..estimate })
+    }
+
     /// Returns a verdict if one of `samples` is censored. The mean can then be any value above that of the lower limits.
     pub(crate) fn judge_unknown_samples(&self, samples: &[Sample], quantile: f64) -> Option<Verdict> {
         samples.iter().find(|sample| matches!(sample, Sample::Censored { .. }))?;
@@ -39,7 +51,7 @@ impl Constraint {
             Sample::Censored { lower_limit } => Sample::Figure(lower_limit),
             _ => sample,
         });
-        let estimate = self.metric.estimate_mean_at(&Vec::from_iter(limits), quantile);
+        let estimate = self.estimate_mean(&Vec::from_iter(limits), quantile);
         Some(match (self.judge_estimate(estimate), self.is_lower_bound()) {
             (verdict @ Verdict::Satisfied, true) | (verdict @ Verdict::Failed, false) => verdict,
             _ => Verdict::Undecided,
@@ -77,6 +89,10 @@ impl FromStr for Constraint {
             !metric.is_rate() || (threshold > 0.0 && threshold < 100.0),
             "no number of slots can confirm the threshold {threshold}%; expected a percentage above 0 and below 100"
         );
+        anyhow::ensure!(
+            !metric.is_count() || threshold > 0.0,
+            "no number of runs can confirm the threshold {threshold}; expected a mean count above 0, such as 0.5"
+        );
         Ok(Constraint { metric, operator, threshold })
     }
 }
@@ -106,6 +122,7 @@ mod tests {
             ("noops<1", "unknown metric `noops`"),
             ("proof_p99_ms<1s", "the unit of proof_p99_ms is ms"),
             ("noop_percent<=0", "above 0"),
+            ("violation_count<=0", "a mean count above 0"),
         ] {
             let output = text.parse::<Constraint>().map_or_else(|error| error.to_string(), |parsed| parsed.to_string());
             assert!(output.contains(expected), "{text}: {output}");

@@ -19,6 +19,8 @@ const FIRST_SEED_COUNT: u64 = 16;
 const SEED_COUNT_FACTOR: u64 = 3;
 /// By default a value gets enough seeds for this many events at the threshold, which resolves a rate to about 25%.
 const DEFAULT_EVENT_COUNT: f64 = 240.0;
+/// Runs without any event exclude only a rate at which more than this many are expected.
+const MIN_EVENT_COUNT: f64 = 29.5;
 pub const MAX_SEED_COUNT: u64 = 10_000;
 
 #[derive(Clone, Copy)]
@@ -26,6 +28,7 @@ pub struct LimitPlan {
     pub constraint: Constraint,
     pub value_count: usize,
     pub slot_count: u64,
+    pub validator_count: u32,
     /// The most runs of one value; `None` derives it from the threshold.
     pub max_seed_count: Option<u64>,
 }
@@ -84,8 +87,11 @@ pub fn find_limit(evaluator: &mut impl Evaluator, plan: LimitPlan) -> Result<Lim
 impl LimitPlan {
     pub fn get_max_seed_count(&self) -> u64 {
         let Constraint { metric, threshold, .. } = self.constraint;
-        let events_per_run = threshold.min(100.0 - threshold) / 100.0 * self.slot_count as f64;
-        let seed_count = if metric.is_rate() { (DEFAULT_EVENT_COUNT / events_per_run).round() as u64 } else { 0 };
+        let trial_count = self.slot_count * u64::from(metric.count_slot_trials(self.validator_count));
+        let events_per_run = threshold.min(100.0 - threshold) / 100.0 * trial_count as f64;
+        let is_resolvable = events_per_run * MAX_SEED_COUNT as f64 >= MIN_EVENT_COUNT;
+        let seed_count =
+            if metric.is_rate() && is_resolvable { (DEFAULT_EVENT_COUNT / events_per_run).round() as u64 } else { 0 };
         self.max_seed_count.unwrap_or(seed_count.clamp(FIRST_SEED_COUNT * SEED_COUNT_FACTOR, MAX_SEED_COUNT))
     }
 
@@ -116,7 +122,7 @@ fn explore_values(evaluator: &mut impl Evaluator, plan: LimitPlan) -> Result<Ran
             let seed_offsets = 0..EXPLORATION_SEED_COUNT;
             let trials = Trials { phase: Phase::Exploration, points: vec![vec![index]], slot_count, seed_offsets };
             let samples = &evaluator.run_trials(trials)?[0];
-            estimate = constraint.metric.estimate_mean_at(samples, EXPLORATION_QUANTILE);
+            estimate = constraint.estimate_mean(samples, EXPLORATION_QUANTILE);
             verdict = constraint
                 .judge_unknown_samples(samples, EXPLORATION_QUANTILE)
                 .unwrap_or(constraint.judge_estimate(estimate));
@@ -169,7 +175,7 @@ fn confirm_values(
         let results = evaluator.run_trials(Trials { phase: Phase::Confirmation, points, slot_count, seed_offsets })?;
         pending.values_mut().zip(results).for_each(|(samples, new_samples)| samples.extend(new_samples));
         pending.retain(|&index, samples| {
-            let estimate = constraint.metric.estimate_mean_at(samples, quantile);
+            let estimate = constraint.estimate_mean(samples, quantile);
             let verdict =
                 constraint.judge_unknown_samples(samples, quantile).unwrap_or(constraint.judge_estimate(estimate));
             confirmations.insert(index, Confirmation { verdict, run_count: samples.len(), estimate });

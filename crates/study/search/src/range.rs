@@ -52,10 +52,15 @@ impl FromStr for Variable {
 }
 
 impl ValueRange {
-    /// Returns the values in ascending order, as text for `--set`. `slot_ms` converts a share of the slot that is mixed
-    /// with a duration. `is_valid` tells whether the key accepts a value, and so whether it accepts fractions.
-    pub(crate) fn list_labels(&self, slot_ms: f64, is_valid: impl Fn(&str) -> bool) -> Result<Vec<String>> {
-        let (prefix, numbers, suffix) = self.parse_numbers(slot_ms)?;
+    /// Returns the values in ascending order, as text for `--set`. `slot_ms` and `speedup` convert times in mixed
+    /// units. `is_valid` tells whether the key accepts a value, and so whether it accepts fractions.
+    pub(crate) fn list_labels(
+        &self,
+        slot_ms: f64,
+        speedup: f64,
+        is_valid: impl Fn(&str) -> bool,
+    ) -> Result<Vec<String>> {
+        let (prefix, numbers, suffix) = self.parse_numbers(slot_ms, speedup)?;
         let (low, high) = (numbers[0], numbers[1]);
         ensure!(low < high, "LOW `{}` is not below HIGH `{}`", self.texts[0], self.texts[1]);
         // After a selector such as `random:`, an integer is a count of nodes and a decimal number is a share.
@@ -90,7 +95,7 @@ impl ValueRange {
     }
 
     /// Returns `texts` as numbers between a common prefix and suffix.
-    fn parse_numbers(&self, slot_ms: f64) -> Result<(&str, Vec<f64>, String)> {
+    fn parse_numbers(&self, slot_ms: f64, speedup: f64) -> Result<(&str, Vec<f64>, String)> {
         let parts = (self.texts.iter())
             .map(|text| split_number(text).with_context(|| format!("`{text}` has no number; expected LOW..HIGH")))
             .collect::<Result<Vec<_>>>()?;
@@ -102,12 +107,13 @@ impl ValueRange {
         }
         let axis = Axis { key: self.key.clone(), labels: nonzero_parts().map(|(_, text)| text.clone()).collect() };
         let has_units = nonzero_parts().all(|(part, _)| !part.2.is_empty());
-        let Some(unit) = AxisType::from_axis(&axis).unit.filter(|_| has_units) else {
+        let axis_type = AxisType::from_axis(&axis);
+        let Some(unit) = axis_type.unit.filter(|_| has_units) else {
             bail!("`{}` are not quantities of one kind; give each its unit, as in 25%..75%", self.texts.join("`, `"));
         };
         Ok((
             "",
-            self.texts.iter().map(|text| unit.parse_value(text, slot_ms).unwrap_or(0.0)).collect(),
+            self.texts.iter().map(|text| axis_type.parse_label(text, slot_ms, speedup).unwrap_or(0.0)).collect(),
             unit.to_string(),
         ))
     }
@@ -135,7 +141,7 @@ mod tests {
     fn describe_range(text: &str) -> String {
         let Ok(Variable::Range(range)) = text.parse() else { panic!("{text} is not a range") };
         let is_valid = |label: &str| range.key != "validators.count" || !label.contains('.');
-        match range.list_labels(1200.0, is_valid) {
+        match range.list_labels(1200.0, 10.0, is_valid) {
             Ok(labels) => format!("{} {} .. {} ({})", labels[0], labels[1], labels[labels.len() - 1], labels.len()),
             Err(error) => error.to_string(),
         }

@@ -129,7 +129,14 @@ impl Search {
 
     fn search_limit(&self, evaluator: &mut EngineEvaluator, constraint: Constraint) -> Result<Answer> {
         let (values, slot_count) = (&self.space.dimensions[0].values, self.space.slot_count);
-        let plan = LimitPlan { constraint, value_count: values.len(), slot_count, max_seed_count: self.seed_count };
+        let validator_count = self.space.create_scenario(&[0], slot_count, 0)?.get_settings().validators.count;
+        let plan = LimitPlan {
+            constraint,
+            value_count: values.len(),
+            slot_count,
+            validator_count,
+            max_seed_count: self.seed_count,
+        };
         let limit = find_limit(evaluator, plan)?;
         let get_label = |index: usize| &values[index].label;
         let confirmations = limit.confirmations.iter().map(

@@ -85,7 +85,9 @@ impl Space {
                     let assignment = [format!("{key}={label}")];
                     variants.iter().any(|variant| self.load_scenario(&[variant, &assignment[..]].concat(), 0).is_ok())
                 };
-                let labels = range.list_labels(slot_ms, is_valid).with_context(|| format!("in the range of {key}"))?;
+                let labels = range
+                    .list_labels(slot_ms, settings.get_speedup(), is_valid)
+                    .with_context(|| format!("in the range of {key}"))?;
                 format!("{key}={}", labels.join(",")).parse()
             }
         }
@@ -122,10 +124,20 @@ impl Space {
 fn get_cut_inputs(settings: &Settings) -> impl PartialEq {
     let scheduled_faults = settings.faults.iter().filter(|fault| fault.slots.is_some());
     let schedules: Vec<_> = scheduled_faults.map(|fault| (&fault.slots, fault.every, fault.until)).collect();
-    let override_counts = (settings.payload.overrides.len(), settings.prover.overrides.len());
     let timed_faults = settings.faults.iter().filter(|fault| fault.slots.is_none() && fault.duration.is_some());
     let initial_occurrences: Vec<_> = timed_faults.map(has_initial_occurrence).collect();
-    (schedules, initial_occurrences, override_counts, settings.workload.table.is_some(), settings.workload.order)
+    (schedules, initial_occurrences, needs_every_slot(settings))
+}
+
+/// Returns whether the first slots differ from the later ones by something other than the last period's faults: by their
+/// rows, their overrides, a fork, or a backlog or a penalty that accumulates.
+fn needs_every_slot(settings: &Settings) -> bool {
+    (settings.workload.table.is_some() && settings.workload.order == RowOrder::Sequence)
+        || !settings.payload.overrides.is_empty()
+        || !settings.prover.overrides.is_empty()
+        || !settings.before.is_empty()
+        || settings.transactions.is_some()
+        || settings.protocol.noop_target.is_some()
 }
 
 /// Returns whether `fault` has a `duration` and no `slots`, and is drawn in most slots. Consecutive slots are one
@@ -136,8 +148,7 @@ fn has_initial_occurrence(fault: &FaultSettings) -> bool {
 
 /// Returns a run length in which every fault and every workload row has the same share of the slots as in the whole scenario.
 fn choose_slot_count(settings: &Settings) -> u64 {
-    let has_sequence = settings.workload.table.is_some() && settings.workload.order == RowOrder::Sequence;
-    if has_sequence || !settings.payload.overrides.is_empty() || !settings.prover.overrides.is_empty() {
+    if needs_every_slot(settings) {
         return settings.slots;
     }
     let is_representative = |slot_count: &u64| {
@@ -216,6 +227,26 @@ mod tests {
             let assignments = [&format!("slots={slot_count}"), "faults=[{kind='vanish',slots='1-400',every=1000}]"];
             assert_eq!(create_space("standard", &assignments, None, &[]).unwrap().slot_count, expected);
         }
+    }
+
+    #[test]
+    fn settings_that_depend_on_the_run_length_prevent_the_cut() {
+        for (assignment, variable) in [
+            ("before=[{slot=1001,prover.cost='50ms'}]", "protocol.sample_count=4,8"),
+            ("transactions.rate=100", "builders.count=2,3"),
+            ("protocol.noop_target='1%'", "builders.count=2,3"),
+            ("seed=1", "protocol.noop_target=1%,2%"),
+        ] {
+            let space = create_space("standard", &["faults=[]", assignment], None, &[variable]);
+            assert_eq!(space.unwrap().slot_count, 50_000, "{assignment} {variable}");
+        }
+    }
+
+    #[test]
+    fn range_of_costs_in_mixed_units_follows_the_speedup() {
+        let assignments = ["timing.slot=6s", "timing.speedup=1"];
+        let space = create_space("quickstart", &assignments, None, &["prover.cost=500ms..5s/12s:4500ms"]).unwrap();
+        assert_eq!([0, 1].map(|index| space.list_labels(&[index]).remove(0)), ["500ms", "5000ms"]);
     }
 
     #[test]

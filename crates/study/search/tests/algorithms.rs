@@ -57,7 +57,7 @@ fn search_limit(crossing: f64, step_factor: f64, noise: Noise, seed: u64) -> (Op
     let compute_rate = |point: &[usize]| 0.001 * step_factor.powf(crossing - point[0] as f64);
     let mut series = Series { compute_rate, noise, seed, slot_count: 0 };
     let constraint = "noop_percent<0.1".parse().unwrap();
-    let plan = LimitPlan { constraint, value_count: 70, slot_count: 5000, max_seed_count: None };
+    let plan = LimitPlan { constraint, value_count: 70, slot_count: 5000, validator_count: 4, max_seed_count: None };
     let limit = find_limit(&mut series, plan).unwrap();
     (limit.get_failed_index(), limit.get_satisfied_index(), series.slot_count)
 }
@@ -173,8 +173,13 @@ fn unknown_percentile_decides_only_thresholds_below_its_lower_limit() {
         ("proof_p99_ms>19.5", exact_limit, (Some(19), Some(20))),
         ("proof_p99_ms<0", exact_limit, (Some(59), None)),
     ] {
-        let plan =
-            LimitPlan { constraint: text.parse().unwrap(), value_count: 60, slot_count: 30, max_seed_count: None };
+        let plan = LimitPlan {
+            constraint: text.parse().unwrap(),
+            value_count: 60,
+            slot_count: 30,
+            validator_count: 4,
+            max_seed_count: None,
+        };
         let limit = find_limit(&mut UnknownTail(get_lower_limit), plan).unwrap();
         assert_eq!((limit.get_failed_index(), limit.get_satisfied_index()), expected, "{text}");
         assert!(limit.confirmations.values().all(|confirmation| confirmation.run_count == 16));
@@ -184,8 +189,13 @@ fn unknown_percentile_decides_only_thresholds_below_its_lower_limit() {
         ("proof_p99_ms>47.5", zero_limit, None),
         ("proof_p99_ms>=500", exact_limit, None),
     ] {
-        let plan =
-            LimitPlan { constraint: text.parse().unwrap(), value_count: 60, slot_count: 30, max_seed_count: None };
+        let plan = LimitPlan {
+            constraint: text.parse().unwrap(),
+            value_count: 60,
+            slot_count: 30,
+            validator_count: 4,
+            max_seed_count: None,
+        };
         let limit = find_limit(&mut UnknownTail(get_lower_limit), plan).unwrap();
         assert_eq!(limit.get_satisfied_index(), expected, "{text}");
         assert!(limit.get_failed_index().is_some_and(|index| index < 20), "{text}: {limit:?}");
@@ -205,7 +215,7 @@ impl Evaluator for ReversedTail {
 #[test]
 fn unknown_percentile_fails_no_upper_bound_above_its_lower_limit() {
     let constraint = "proof_p99_ms<500".parse().unwrap();
-    let plan = LimitPlan { constraint, value_count: 60, slot_count: 30, max_seed_count: None };
+    let plan = LimitPlan { constraint, value_count: 60, slot_count: 30, validator_count: 4, max_seed_count: None };
     let limit = find_limit(&mut ReversedTail(UnknownTail(|index| index as f64)), plan).unwrap();
     assert_eq!((limit.get_failed_index(), limit.get_satisfied_index()), (None, Some(40)));
 }

@@ -39,14 +39,24 @@ pub struct RateSample {
 impl RateSample {
     /// `events` has one entry for each slot, in order. Returns `None` if it is empty.
     pub fn from_events(events: &[bool]) -> Option<RateSample> {
-        let count_events = |events: &[bool]| events.iter().filter(|&&is_event| is_event).count() as f64;
-        let (event_count, slot_count) = (count_events(events), events.len());
-        let (rate, batch_count) = (event_count / slot_count as f64, BATCH_COUNT.min(slot_count));
+        let sample = RateSample::from_counts(events, 1)?;
+        let rarer_value = 2 * sample.event_count <= sample.slot_count;
+        let adjacent_pair_count = events.windows(2).filter(|pair| *pair == [rarer_value; 2]).count() as u64;
+        Some(RateSample { adjacent_pair_count, ..sample })
+    }
+
+    /// `counts` has the events among the `trial_count` trials of each slot, in order. The result counts every trial as a
+    /// slot. Returns `None` if `counts` is empty.
+    pub(crate) fn from_counts<T: Copy + Into<u64>>(counts: &[T], trial_count: u32) -> Option<RateSample> {
+        let count_events = |counts: &[T]| counts.iter().map(|&count| count.into()).sum::<u64>() as f64;
+        let count_trials = |counts: &[T]| counts.len() * trial_count as usize;
+        let (event_count, slot_count) = (count_events(counts), count_trials(counts));
+        let (rate, batch_count) = (event_count / slot_count as f64, BATCH_COUNT.min(counts.len()));
         let get_squared_residual = |index: usize| {
-            let batch = &events[index * slot_count / batch_count..(index + 1) * slot_count / batch_count];
-            (count_events(batch) - rate * batch.len() as f64).powi(2)
+            let batch = &counts[index * counts.len() / batch_count..(index + 1) * counts.len() / batch_count];
+            (count_events(batch) - rate * count_trials(batch) as f64).powi(2)
         };
-        let dispersion = if rate > 0.0 && rate < 1.0 {
+        let dispersion = if rate > 0.0 && rate < 1.0 && batch_count > 1 {
             let variance = (0..batch_count).map(get_squared_residual).sum::<f64>() / (1.0 - 1.0 / batch_count as f64);
             variance / (event_count * (1.0 - rate))
         } else {
@@ -56,7 +66,7 @@ impl RateSample {
             event_count: event_count as u64,
             slot_count: slot_count as u64,
             dispersion,
-            adjacent_pair_count: events.windows(2).filter(|pair| *pair == [rate <= 0.5; 2]).count() as u64,
+            adjacent_pair_count: 0,
         })
     }
 

@@ -27,6 +27,10 @@ enum Source {
     Rows(fn(&SlotRow) -> Option<bool>),
     /// The percentage of slots in a set.
     Slots(fn(&Summary) -> Option<&SlotSet>),
+    /// The percentage of the validators that each row counts, among the rows that do not give `None`.
+    Validators(fn(&SlotRow) -> Option<u32>),
+    /// A whole number; `None` if the run has no such value.
+    Count(fn(&Summary) -> Option<f64>),
     /// A figure within a range; `None` if the run has no such value.
     Figure(fn(&Summary) -> Option<f64>, RangeInclusive<f64>),
     /// The percentile with this percentage of one kind of arrivals.
@@ -134,9 +138,18 @@ impl Metric {
         })
     }
 
-    /// Returns whether this is a percentage of slots.
+    /// Returns whether this is a percentage of slots, or of the validators in them.
     pub fn is_rate(&self) -> bool {
-        matches!(self.source, Source::Rows(_) | Source::Slots(_))
+        matches!(self.source, Source::Rows(_) | Source::Slots(_) | Source::Validators(_))
+    }
+
+    pub fn is_count(&self) -> bool {
+        matches!(self.source, Source::Count(_))
+    }
+
+    /// Returns the most events of a rate that one slot of a run with `validator_count` validators can have.
+    pub fn count_slot_trials(&self, validator_count: u32) -> u32 {
+        if matches!(self.source, Source::Validators(_)) { validator_count } else { 1 }
     }
 
     pub fn sample_run(&self, summary: &Summary, rows: &[SlotRow]) -> Option<Sample> {
@@ -163,7 +176,12 @@ impl Metric {
         match self.source {
             Source::Rows(classify_row) => measure_rows(classify_row, rows),
             Source::Slots(get_slots) => measure_slot_set(get_slots(summary)?, rows),
-            Source::Figure(compute_value, _) => {
+            Source::Validators(get_count) => {
+                let counts = Vec::from_iter(rows.iter().filter(|row| !row.is_marked()).filter_map(get_count));
+                let rate = RateSample::from_counts(&counts, summary.validator_count)?;
+                Some(Measurement { sample: Sample::Rate(rate), events: None })
+            }
+            Source::Figure(compute_value, _) | Source::Count(compute_value) => {
                 Some(Measurement { sample: Sample::Figure(compute_value(summary)?), events: None })
             }
             Source::Arrivals(get_arrivals, percent) => {
@@ -233,9 +251,13 @@ impl Metric {
         let range = match &self.source {
             Source::Figure(_, range) | Source::Total(_, range) => Some(range.clone()),
             Source::Amount(_) => Some(f64::NEG_INFINITY..=f64::INFINITY),
-            Source::Arrivals(..) | Source::RowSum(_) => Some(0.0..=f64::INFINITY),
+            Source::Arrivals(..) | Source::RowSum(_) | Source::Count(_) => Some(0.0..=f64::INFINITY),
             Source::RowMean(_) => Some(0.0..=100.0),
-            Source::Rows(_) | Source::Slots(_) => None,
+            // A run that 0.6.0 has reduced holds only the percentage.
+            Source::Validators(_) if samples.clone().any(|sample| matches!(sample, Sample::Figure(_))) => {
+                Some(0.0..=100.0)
+            }
+            Source::Rows(_) | Source::Slots(_) | Source::Validators(_) => None,
         };
         if let Some(range) = range {
             let values: Vec<_> = samples.map(Sample::get_value).collect();
@@ -300,6 +322,15 @@ const fn define_metric(
     Metric { name, title, unit, source: Source::Figure(compute_value, 0.0..=f64::INFINITY) }
 }
 
+const fn define_count(
+    name: &'static str,
+    title: &'static str,
+    unit: &'static str,
+    count_events: fn(&Summary) -> Option<f64>,
+) -> Metric {
+    Metric { name, title, unit, source: Source::Count(count_events) }
+}
+
 const fn define_arrival_percentile(
     name: &'static str,
     title: &'static str,
@@ -354,18 +385,18 @@ pub const METRICS: &[Metric] = &[
         unit: "% of such slots",
         source: Source::Rows(|row| (!row.fault.is_empty()).then_some(row.outcome == RowOutcome::Proven)),
     },
-    define_metric("violation_count", "Promise violations", "count", |run| {
+    define_count("violation_count", "Promise violations", "count", |run| {
         Some(run.promises.iter().map(|(_, promise)| promise.violation_count as f64).sum())
     }),
-    define_metric("lost_payload_count", "Lost payloads", "count", |run| {
+    define_count("lost_payload_count", "Lost payloads", "count", |run| {
         (run.format_version >= 2).then_some(run.lost_payload_count as f64)
     }),
-    define_metric("missed_attack_count", "Attacks that missed their target", "count", |run| {
+    define_count("missed_attack_count", "Attacks that missed their target", "count", |run| {
         (run.format_version >= 3)
             .then(|| run.attacks.values().map(|result| result.missed_slots.slot_count).sum::<u64>() as f64)
     }),
     define_set_rate("stalled_percent", "Finality stalled", |run| Some(&run.finality_stalls)),
-    define_metric("longest_noop_run", "Longest no-op run", "blocks", |run| {
+    define_count("longest_noop_run", "Longest no-op run", "blocks", |run| {
         Some(run.slots.noop_run_lengths.last().map_or(0, |entry| entry.length) as f64)
     }),
     define_set_rate("payload_over_bound_percent", "Payload delay above the bound", |run| {
@@ -454,7 +485,7 @@ pub const METRICS: &[Metric] = &[
         name: "false_acceptance_percent",
         title: "False acceptance",
         unit: "% of validators",
-        source: Source::Figure(|run| run.false_acceptance_percent, 0.0..=100.0),
+        source: Source::Validators(|row| row.false_acceptance_count),
     },
     define_metric("false_acceptance_bound_percent", "False acceptance, analytic bound", "% of validators", |run| {
         run.false_acceptance_bound_percent

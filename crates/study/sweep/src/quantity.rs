@@ -3,7 +3,8 @@
 use crate::Axis;
 use serde::Serialize;
 use serde_json::Value;
-use slotsim_scenario::units::{Bandwidth, Share, Size, SlotTime};
+use slotsim_scenario::Settings;
+use slotsim_scenario::units::{Bandwidth, Duration, REAL_WORLD_SLOT, Share, Size, SlotTime};
 use slotsim_types::{MILLISECOND, Nanos};
 use std::{collections::BTreeSet, sync::LazyLock};
 
@@ -33,6 +34,9 @@ pub struct AxisType {
     /// Whether the durations in the labels are protocol times, which "12 s terms" scales. The slot length and
     /// real-world values, such as latencies, are not; nor is the name of a variant.
     pub has_protocol_times: bool,
+    /// See [`Settings::has_physical_times`].
+    #[serde(skip)]
+    has_physical_times: bool,
 }
 
 impl std::fmt::Display for Unit {
@@ -42,16 +46,17 @@ impl std::fmt::Display for Unit {
 }
 
 impl Unit {
-    /// Returns `label` in this unit. A time that follows the slot is converted for a slot of `slot_ms`.
-    pub fn parse_value(self, label: &str, slot_ms: f64) -> Option<f64> {
+    /// Returns `label` in this unit. A share is one of `slot_ms`, and a time such as `3s/12s` is scaled to `ratio_slot_ms`.
+    fn parse_value(self, label: &str, slot_ms: f64, ratio_slot_ms: f64) -> Option<f64> {
         let label = label.trim();
         match self {
             // TOML allows underscores between digits.
             Unit::Dimensionless => label.replace('_', "").parse().ok().filter(|value: &f64| value.is_finite()),
             Unit::Percent => Some(label.parse::<Share>().ok()?.0 as f64 / Share::from_percent(1).0 as f64),
             Unit::Milliseconds => {
-                let slot_duration = (slot_ms * MILLISECOND as f64).round() as Nanos;
-                Some(label.parse::<SlotTime>().ok()?.to_duration(slot_duration).0 as f64 / MILLISECOND as f64)
+                let [slot, ratio_slot] = [slot_ms, ratio_slot_ms].map(|ms| (ms * MILLISECOND as f64).round() as Nanos);
+                let duration = label.parse::<SlotTime>().ok()?.to_physical_duration(slot, Duration(ratio_slot));
+                Some(duration.0 as f64 / MILLISECOND as f64)
             }
             Unit::BitsPerSecond => Some(label.parse::<Bandwidth>().ok()?.0 as f64),
             Unit::Bytes => Some(label.parse::<Size>().ok()?.0 as f64),
@@ -74,9 +79,19 @@ impl AxisType {
         let unit = [Unit::Dimensionless, Unit::Percent, Unit::Milliseconds, Unit::BitsPerSecond, Unit::Bytes]
             .into_iter()
             .filter(is_applicable)
-            .find(|unit| axis.labels.iter().all(|label| unit.parse_value(label, 1.0).is_some()));
+            .find(|unit| axis.labels.iter().all(|label| unit.parse_value(label, 1.0, 1.0).is_some()));
         let has_protocol_times = has_type(&["SlotTime", "Amount"]) && !has_type(&["Duration", "MatrixEntry"]);
-        AxisType { unit, has_protocol_times }
+        AxisType { unit, has_protocol_times, has_physical_times: Settings::has_physical_times(&axis.key) }
+    }
+
+    /// Returns `label` in the unit of the axis, as a run with `slot_ms` and `speedup` resolves it.
+    pub fn parse_label(self, label: &str, slot_ms: f64, speedup: f64) -> Option<f64> {
+        let scaled_real_world_slot_ms = (REAL_WORLD_SLOT.0 / MILLISECOND) as f64 / speedup;
+        self.unit?.parse_value(
+            label,
+            slot_ms,
+            if self.has_physical_times { scaled_real_world_slot_ms } else { slot_ms },
+        )
     }
 }
 
@@ -120,8 +135,21 @@ mod tests {
             ("faults.0.recipients", ["5", "50%"], None),
             ("protocol.voting_rule", ["committee", "inf"], None),
         ] {
-            let convert_labels = |unit: Unit| (unit, labels.map(|label| unit.parse_value(label, 1200.0).unwrap()));
+            let convert_labels =
+                |unit: Unit| (unit, labels.map(|label| unit.parse_value(label, 1200.0, 1200.0).unwrap()));
             assert_eq!(get_type(key, &labels).unit.map(convert_labels), expected, "{key}");
+        }
+    }
+
+    #[test]
+    fn physical_times_follow_the_speedup() {
+        let physical_keys = "prover.cost prover.cost.lognormal.median prover.overrides.0.cost prover.verification_time \
+            prover.systems.1.verification_time timing.clock_skew faults.0.cost before.0.prover.cost";
+        let slot_keys = "timing.observation_deadline faults.0.release_at before.0.economics.decision_time";
+        for (keys, expected_ms) in [(physical_keys, 3000.0), (slot_keys, 1500.0)] {
+            for key in keys.split_whitespace() {
+                assert_eq!(get_type(key, &["3s/12s"]).parse_label("3s/12s", 6000.0, 1.0), Some(expected_ms), "{key}");
+            }
         }
     }
 

@@ -158,7 +158,9 @@ impl SweepResults {
             let labels = manifest.get_labels(point_index);
             PointResult {
                 quantities: (axis_types.iter().zip(&labels))
-                    .map(|(axis_type, label)| axis_type.unit?.parse_value(label, runs.first()?.slot_ms))
+                    .map(|(axis_type, label)| {
+                        runs.first().and_then(|run| axis_type.parse_label(label, run.slot_ms, run.speedup))
+                    })
                     .collect(),
                 labels: labels.into_iter().map(String::from).collect(),
                 estimates: (METRICS.iter().enumerate())

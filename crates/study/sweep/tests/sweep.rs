@@ -519,3 +519,28 @@ fn disturbed_run_is_repeated_twice_and_then_stays_unfinished() {
         assert_eq!(directory.read_exit_statuses(&runs).unwrap(), [expected_status]);
     }
 }
+
+#[test]
+fn varied_cost_has_the_value_that_ran() {
+    let output = tempfile::tempdir().unwrap();
+    let dimensions = ["prover.cost=3s/12s,25%", "timing.observation_deadline=9s/12s,5s"];
+    let grid = create_grid(&dimensions, &["timing.slot=6s", "timing.speedup=1"], 1).unwrap();
+    execute_sweep(&grid, output.path(), VirtualRunner::default());
+    let results = SweepResults::read(&SweepDirectory::open(output.path()).unwrap()).unwrap();
+    for point in results.points {
+        let run = RunDirectory::open(&output.path().join("runs").join(&point.runs[0].name)).unwrap();
+        let (cost_ms, summary) = (run.read_rows().unwrap()[0].proving_cost_ms, run.read_summary().unwrap());
+        assert_eq!(point.quantities, [cost_ms, Some(summary.observation_deadline_ms)], "{:?}", point.labels);
+    }
+}
+
+#[test]
+fn false_acceptance_without_an_event_has_an_upper_limit() {
+    let output = tempfile::tempdir().unwrap();
+    let grid = create_grid(&["builders.count=2"], &["faults=[{kind='withhold-shards'}]"], 2).unwrap();
+    execute_sweep(&grid, output.path(), VirtualRunner::default());
+    let means = write_and_read_table(output.path(), "means.csv");
+    let mean = means.iter().find(|row| row["metric"] == "false_acceptance_percent").unwrap();
+    // 140 validators have not accepted, so the exact upper limit is 2.6%.
+    assert!(mean["mean"] == "0" && (2.6..30.0).contains(&mean["ci_high"].parse::<f64>().unwrap()), "{mean:?}");
+}
