@@ -2,17 +2,19 @@
 
 use crate::{
     arrivals::{ArrivalRow, group_arrivals, list_arrivals},
+    clocks::list_true_slots,
     diff::read_fault_commands,
-    replay::{ROW_DELAY_SLOTS, have_equal_history, replay_until, require_reproducible},
+    replay::{find_completion_slot, have_equal_history, replay_until, require_reproducible},
     text,
     timeline::TimelineBuilder,
     trace::Trace,
 };
 use anyhow::{Context, Result, anyhow};
 use slotsim_results::{ARRIVALS_CSV_FILE, RunDirectory, SlotRow, TRACE_FILE, read_traced_arrivals};
-use slotsim_scenario::{FaultCommand, Scenario, TraceFilter};
+use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario, TraceFilter};
 use slotsim_types::{Config, MILLISECOND, Nanos, NodeId, ProtocolTime, Slot};
 use slotsim_virtual::RunOptions;
+use std::{collections::BTreeSet, sync::Arc};
 
 pub struct SlotMessages {
     pub text: String,
@@ -30,6 +32,22 @@ pub struct SlotQuery {
     /// The next saved block, if this slot has a saved block.
     successor_slot: Option<u64>,
     node: Option<NodeId>,
+}
+
+/// The part of a run in which the nodes worked on the explained slot.
+struct TraceScope {
+    /// The faults of the run, with its fault commands.
+    schedule: Arc<FaultSchedule>,
+    /// The slots of true time in which the clocks showed one of [`SlotQuery::list_slots`].
+    true_slots: BTreeSet<u64>,
+    /// Those in which they showed the explained slot.
+    own_slots: BTreeSet<u64>,
+}
+
+impl TraceScope {
+    fn get_bounds(&self) -> [u64; 2] {
+        [self.true_slots.first(), self.true_slots.last()].map(|slot| *slot.expect("every slot has a true slot"))
+    }
 }
 
 impl SlotQuery {
@@ -61,18 +79,19 @@ impl SlotQuery {
     /// Replays the run with `options`, unless it is a live run that traced the slot.
     pub fn describe_messages(&self, options: RunOptions) -> Result<SlotMessages> {
         let is_virtual = self.directory.read_manifest()?.engine == slotsim_virtual::ENGINE_NAME;
-        let recorded_filter =
-            self.scenario.get_trace_filter().filter(|filter| !is_virtual && filter.slots.contains(self.row.slot));
+        let scope = self.create_trace_scope()?;
+        let has_slot = |filter: &&TraceFilter| scope.own_slots.iter().any(|&slot| filter.slots.contains(slot));
+        let recorded_filter = self.scenario.get_trace_filter().filter(|_| !is_virtual).filter(has_slot);
         let (trace, row) = match recorded_filter {
-            Some(filter) => (self.read_trace(self.directory.get_path(), filter)?, self.row.clone()),
-            None => self.replay_slots(is_virtual, options)?,
+            Some(filter) => (self.read_trace(&scope, self.directory.get_path(), filter)?, self.row.clone()),
+            None => self.replay_slots(&scope, is_virtual, options)?,
         };
         let builder =
             TimelineBuilder { config: &self.config, trace: &trace, row: &row, successor_slot: self.successor_slot };
         let timeline = builder.build_timeline(self.node);
         let is_whole = |filter: &TraceFilter| {
             filter.nodes.len() == self.config.get_node_count()
-                && self.list_slots().iter().all(|&slot| filter.slots.contains(slot))
+                && scope.true_slots.iter().all(|&slot| filter.slots.contains(slot))
         };
         let note = match trace.is_truncated {
             true => "The trace reached its size limit, so later messages are missing.",
@@ -95,37 +114,41 @@ impl SlotQuery {
         [self.row.slot - 1, self.row.slot, next_slot - 1, next_slot]
     }
 
-    /// Returns the most by which `clock-offset` faults put a clock ahead that reached the listed slots before their end.
-    fn find_max_clock_offset(&self) -> Result<Nanos> {
+    fn create_trace_scope(&self) -> Result<TraceScope> {
         let commands: Option<Vec<FaultCommand>> =
             serde_json::from_value(read_fault_commands(self.directory.get_path())?)?;
-        let mut schedule = self.scenario.get_fault_schedule().clone();
-        for command in commands.iter().flatten() {
-            schedule = schedule.apply_command(command)?.into();
-        }
+        let schedule = self.scenario.with_fault_commands(&commands.unwrap_or_default())?.get_fault_schedule().clone();
+        let [true_slots, own_slots] = [&self.list_slots()[..], &[self.row.slot]]
+            .map(|slots| list_true_slots(&self.config, &schedule, self.scenario.get_final_slot(), slots));
+        Ok(TraceScope { schedule, true_slots, own_slots })
+    }
+
+    /// Returns the most by which `clock-offset` faults put a clock ahead that reached the listed slots before their end.
+    fn find_max_clock_offset(&self, scope: &TraceScope) -> Nanos {
+        let schedule = &scope.schedule;
         if !schedule.has_clock_fault() {
-            return Ok(0);
+            return 0;
         }
-        let [first_slot, .., last_slot] = self.list_slots();
+        let ([first_slot, ..], [_, last_slot]) = (self.list_slots(), scope.get_bounds());
         let times = schedule.iter_change_times(ProtocolTime::ZERO..self.config.get_slot_start(Slot(last_slot + 1)));
         let iter_nodes = || self.config.iter_validators().chain(self.config.iter_builders());
         let samples = times.flat_map(|time| iter_nodes().map(move |node| (node, time)));
         // An offset lasts for at most a slot from its sample, and bids precede their slot by at most another one.
         let min_reading = self.config.get_slot_start(Slot(first_slot)) - 2 * self.config.timing.slot_duration;
         let offsets = samples.map(|(node, time)| (time, schedule.get_local_faults(node, time).clock_offset));
-        Ok(offsets
+        offsets
             .filter(|&(time, offset)| time.to_node_time(offset) >= min_reading)
             .map(|(_, offset)| offset)
-            .fold(0, Nanos::max))
+            .fold(0, Nanos::max)
     }
 
-    /// Reads the listed slots of the trace in `directory`, which was written with `filter`.
-    fn read_trace(&self, directory: &std::path::Path, filter: &TraceFilter) -> Result<Trace> {
-        let (slot_ms, slots) = (self.config.timing.slot_duration as f64 / MILLISECOND as f64, self.list_slots());
+    /// Reads the slots of `scope` from the trace in `directory`, which was written with `filter`.
+    fn read_trace(&self, scope: &TraceScope, directory: &std::path::Path, filter: &TraceFilter) -> Result<Trace> {
+        let (slot_ms, slots) = (self.config.timing.slot_duration as f64 / MILLISECOND as f64, &scope.true_slots);
         let is_selected = |time_ms: f64| slots.contains(&((time_ms / slot_ms) as u64));
         let mut trace = Trace::read(&directory.join(TRACE_FILE), self.row.slot as f64 * slot_ms, is_selected)?;
         let is_traced = |slot| slots.contains(&slot) && filter.slots.contains(slot);
-        trace.mark_untraced_sends(&self.config, Slot(self.row.slot), self.find_max_clock_offset()?, is_traced);
+        trace.mark_untraced_sends(&self.config, Slot(self.row.slot), self.find_max_clock_offset(scope), is_traced);
         if directory.join(ARRIVALS_CSV_FILE).exists() {
             trace.ranked_arrivals = read_traced_arrivals(directory, self.row.slot)?;
         }
@@ -133,18 +156,20 @@ impl SlotQuery {
     }
 
     /// Returns the trace with the replayed row, whose block ids differ from those of a live run.
-    fn replay_slots(&self, is_virtual: bool, options: RunOptions) -> Result<(Trace, SlotRow)> {
-        let [first_slot, .., last_slot] = self.list_slots().map(|slot| slot.clamp(1, self.scenario.get_slot_count()));
+    fn replay_slots(&self, scope: &TraceScope, is_virtual: bool, options: RunOptions) -> Result<(Trace, SlotRow)> {
+        let [first_slot, last_slot] = scope.get_bounds().map(|slot| slot.clamp(1, self.scenario.get_slot_count()));
         require_reproducible(&self.directory, last_slot + 1).map_err(|error| {
             anyhow!(
                 "{error:#}; run its scenario with --set trace.slots={first_slot}-{last_slot}, or with --engine virtual"
             )
         })?;
+        // The arrivals are selected by the slot of their row.
+        let slots = Vec::from_iter(scope.true_slots.iter().chain([&self.row.slot]).map(u64::to_string));
         let filter = TraceFilter {
             nodes: self.config.iter_validators().chain(self.config.iter_builders()).collect(),
-            slots: self.list_slots().map(|slot| slot.to_string()).join(",").parse().map_err(anyhow::Error::msg)?,
+            slots: slots.join(",").parse().map_err(anyhow::Error::msg)?,
         };
-        let last_slot = self.row.saved_in_slot.map_or(u64::MAX, |slot| slot + ROW_DELAY_SLOTS);
+        let last_slot = find_completion_slot(&self.row).map_or(u64::MAX, |slot| slot.max(last_slot));
         let replay_directory = tempfile::tempdir().context("cannot create a temporary directory for the replay")?;
         let rows = replay_until(&self.directory, &filter, last_slot, replay_directory.path(), options)?;
         let version = self.directory.read_manifest()?.program_version;
@@ -155,7 +180,7 @@ impl SlotQuery {
                 self.row.slot
             )
         })?;
-        Ok((self.read_trace(replay_directory.path(), &filter)?, row))
+        Ok((self.read_trace(scope, replay_directory.path(), &filter)?, row))
     }
 }
 

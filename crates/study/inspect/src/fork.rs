@@ -1,8 +1,8 @@
 //! `fork`: a virtual run that equals another run before a slot.
 
-use crate::replay::{ROW_DELAY_SLOTS, have_equal_history, require_reproducible};
+use crate::replay::{find_completion_slot, have_equal_history, require_reproducible};
 use anyhow::{Result, bail};
-use slotsim_input_log::InputLog;
+use slotsim_input_log::{InputEntry, InputLog};
 use slotsim_results::{RunDirectory, SlotRow, Summary};
 use slotsim_scenario::{FileCache, Scenario};
 use slotsim_types::Slot;
@@ -73,13 +73,22 @@ impl Fork {
         slotsim_virtual::fork(&self.source, Slot(self.slot), output, options)
     }
 
+    /// Returns the first slot of true time in which a node's clock can show the slot of the fork.
+    fn find_first_changed_slot(&self) -> Result<u64> {
+        let commands = Vec::from_iter(self.fault_commands.entries.iter().filter_map(InputEntry::to_fault_command));
+        let (scenario, slot) = (self.scenario.with_fault_commands(&commands)?, Slot(self.slot));
+        let max_offset = scenario.get_fault_schedule().get_clock_offset_bound(slot);
+        Ok(self.slot.saturating_sub((max_offset as u64).div_ceil(scenario.get_settings().timing.slot.0 as u64)))
+    }
+
     /// Returns the first slot whose row in `output` differs from the source's, although no change can have affected it.
     pub fn find_differing_slot(&self, output: &RunDirectory) -> Result<Option<u64>> {
         let has_equal_ids = self.source.read_manifest()?.engine == ENGINE_NAME;
         let original_rows = self.source.read_rows()?;
         let is_equal_throughout = !self.has_changes && require_reproducible(&self.source, u64::MAX).is_ok();
-        let end_slot = if is_equal_throughout { original_rows.len() as u64 + 1 } else { self.slot };
-        let is_settled = |row: &SlotRow| row.saved_in_slot.is_some_and(|slot| slot + ROW_DELAY_SLOTS < end_slot);
+        let end_slot =
+            if is_equal_throughout { original_rows.len() as u64 + 1 } else { self.find_first_changed_slot()? };
+        let is_settled = |row: &SlotRow| find_completion_slot(row).is_some_and(|slot| slot < end_slot);
         let mut pairs = original_rows.into_iter().zip(output.read_rows()?);
         let pair =
             pairs.find(|(original, row)| is_settled(original) && !have_equal_history(original, row, has_equal_ids));
@@ -90,7 +99,7 @@ impl Fork {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use slotsim_input_log::{InputEntry, LoggedInput};
+    use slotsim_input_log::LoggedInput;
     use slotsim_scenario::FaultChange;
     use slotsim_types::ProtocolTime;
 

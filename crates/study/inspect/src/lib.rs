@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod arrivals;
+mod clocks;
 mod deliveries;
 mod diff;
 mod explain;

@@ -12,7 +12,7 @@ use std::{
 };
 
 /// A row counts arrivals for this many slots after its slot is saved.
-pub const ROW_DELAY_SLOTS: u64 = 4;
+const ROW_DELAY_SLOTS: u64 = 4;
 
 /// Live runs of these versions were no function of their inputs.
 const INEXACT_VERSION_PREFIXES: [&str; 5] = ["0.1.", "0.2.", "0.3.", "0.4.", "0.5."];
@@ -41,6 +41,12 @@ pub fn require_reproducible(directory: &RunDirectory, end_slot: u64) -> Result<(
     let slot = logged_slot.into_iter().chain(reported_slot).fold(end_slot, u64::min);
     ensure!(slot == end_slot, "cannot reproduce the run from slot {slot} on, where an unplanned failure disturbed it");
     Ok(())
+}
+
+/// Returns the last slot of true time on which `row` depends; `None` if it is unsaved. Its traffic is that of the true slot
+/// with its number, which follows the save if the clocks are ahead.
+pub fn find_completion_slot(row: &SlotRow) -> Option<u64> {
+    row.saved_in_slot.map(|slot| slot.max(row.slot) + ROW_DELAY_SLOTS)
 }
 
 /// Compares the columns that show what the nodes did. Later versions derive others differently, and some depend on later saves.

@@ -132,6 +132,10 @@ impl TimelineBuilder<'_> {
 
     /// Lists the hops of the last item of `kind` to reach `node`, or to reach any validator.
     fn list_path(&self, kind: &'static str, node: Option<NodeId>) -> Option<Listing> {
+        // A trace does not name the system of a proof, so the copy that completed the threshold is unknown.
+        if kind == "proof" && self.config.get_proof_threshold() > 1 {
+            return None;
+        }
         let mut first_receipts: BTreeMap<(NodeId, Option<u32>), &Transmission> = BTreeMap::new();
         let is_recipient = |to| node.map_or(self.config.is_validator(to), |node| node == to);
         for hop in self.iter_transmissions(kind).filter(|hop| is_recipient(hop.to) && self.is_about_block(&hop.message))
