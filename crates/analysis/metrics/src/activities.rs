@@ -2,13 +2,13 @@
 
 use crate::activity::{BlockActivity, SlotActivity};
 use crate::clock_steps::ClockSteps;
-use slotsim_checker::Timeline;
+use slotsim_checker::RunHistory;
 use slotsim_recording::{
     Action, ArrivalKey, Arrivals, Entry, Milestone, MilestoneKind, OffsetArrivals, SlotBatch, TrueTimes,
     flatten_offsets,
 };
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, BlockRef, NodeId, Slot, StatementKind, View};
+use slotsim_types::{Bitmap, BlockRef, Config, NodeId, Slot, StatementKind, View};
 use std::collections::BTreeMap;
 
 #[derive(Default, Saveable)]
@@ -87,7 +87,8 @@ impl Activities {
     }
 
     /// Adds the contents of `batch` to the slots that they concern. `reporters` is parallel to the batch's actions.
-    pub fn add_batch(&mut self, timeline: &Timeline, batch: &SlotBatch, reporters: &[Bitmap]) {
+    pub fn add_batch(&mut self, run: &RunHistory, batch: &SlotBatch, reporters: &[Bitmap]) {
+        let timeline = &run.timeline;
         let slow_clocks = timeline.conditions.slow_clocks.clone();
         let fast_clocks = timeline.fast_clocks.iter().flatten().flat_map(|(_, validators)| validators.iter()).collect();
         if let Some(activity) = self.get_activity(batch.slot) {
@@ -109,7 +110,7 @@ impl Activities {
             self.add_milestone(milestone);
         }
         for (action, nodes) in batch.actions.iter().zip(reporters) {
-            self.add_action(action, nodes);
+            self.add_action(&run.config, action, nodes);
         }
     }
 
@@ -175,13 +176,14 @@ impl Activities {
         Some(())
     }
 
-    fn add_action(&mut self, action: &Action, nodes: &Bitmap) -> Option<()> {
+    fn add_action(&mut self, config: &Config, action: &Action, nodes: &Bitmap) -> Option<()> {
         match action {
             Action::Attested(statement) => {
                 let block = self.get_block_activity(statement.block)?;
                 match statement.kind {
                     StatementKind::Prevote => {
                         block.prevoters.union_with(nodes);
+                        block.prevote_stake = config.sum_stake(&block.prevoters);
                         block.responders.union_with(nodes);
                     }
                     StatementKind::Vote => block.voters.union_with(nodes),
@@ -198,15 +200,20 @@ impl Activities {
                 }
             }
             Action::RuleObjection(objection) => {
-                let block = self.get_block_activity(objection.block)?;
-                block.payload_objection_count += nodes.len() * usize::from(objection.is_payload_late);
-                block.proof_objection_count += nodes.len() * usize::from(objection.is_proof_late);
-                block.other_objection_count +=
-                    nodes.len() * usize::from(!objection.is_payload_late && !objection.is_proof_late);
+                let (block, stake) = (self.get_block_activity(objection.block)?, config.sum_stake(nodes));
+                block.payload_objection_stake += stake * usize::from(objection.is_payload_late);
+                block.proof_objection_stake += stake * usize::from(objection.is_proof_late);
+                block.other_objection_stake +=
+                    stake * usize::from(!objection.is_payload_late && !objection.is_proof_late);
+            }
+            Action::BlockAfterPrevoteDeadline(block) => {
+                self.get_block_activity(*block)?.late_receivers.union_with(nodes)
             }
             Action::ViewFrozen(report) => {
-                let block = self.get_block_activity(report.block)?;
+                let (block, stake) = (self.get_block_activity(report.block)?, config.sum_stake(nodes));
                 block.viewers.union_with(nodes);
+                block.payload_on_time_stake += stake * usize::from(report.is_payload_on_time);
+                block.proof_on_time_stake += stake * usize::from(report.is_proof_on_time);
                 block.payload_on_time_count += nodes.len() * usize::from(report.is_payload_on_time);
                 block.proof_on_time_count += nodes.len() * usize::from(report.is_proof_on_time);
                 block.invalid_proof_count += nodes.len() * usize::from(report.has_invalid_proof);

@@ -68,7 +68,7 @@ impl SlotActivity {
         })
     }
 
-    /// Returns the block that the row describes: the saved one, or else the one with the most prevotes.
+    /// Returns the block that the row describes: the saved one, or else the one that the most stake prevoted.
     pub fn find_main_block(&self, saved_id: Option<Digest>) -> Option<&BlockActivity> {
         match saved_id {
             // A power loss can erase every event that shows its signature.
@@ -77,7 +77,7 @@ impl SlotActivity {
             None => self.iter_signed_blocks().max_by_key(|block| {
                 let sets = [&block.prevoters, &block.responders, &block.viewers];
                 let times = Vec::from_iter(block.milestones.iter().map(|&(_, time)| time));
-                (block.prevoters.len(), sets.map(|set| set.as_words()), block.proposal, times)
+                (block.prevote_stake, sets.map(|set| set.as_words()), block.proposal, times)
             }),
         }
     }
@@ -142,8 +142,13 @@ impl SlotActivity {
         let on_time_count = self.samples[SampleKind::PayloadArrival as usize].count_up_to(first_late_bin - 1) as usize;
         if let Some(block) = self.blocks.iter_mut().find(|block| Some(block.id) == saved_id) {
             let viewer_count = (on_time_count + block.viewers.len()).saturating_sub(config.validator_count as usize);
-            block.payload_on_time_count = block.payload_on_time_count.max(viewer_count);
-            block.early_view_count = self.counters[CounterKind::EarlyViews as usize] as usize;
+            // The arrival times name no validators, so the further viewers count with the lowest stakes that they can have.
+            let mut stakes = Vec::from_iter(block.viewers_without_payload.iter().map(|node| config.get_stake(node)));
+            stakes.sort_unstable();
+            let further_count = viewer_count.saturating_sub(block.payload_on_time_count);
+            block.payload_on_time_stake += stakes.into_iter().take(further_count).sum::<usize>();
+            block.payload_on_time_count += further_count;
+            block.early_view_stake = self.counters[CounterKind::EarlyViews as usize] as usize;
         }
     }
 
@@ -192,24 +197,29 @@ pub(crate) struct BlockActivity {
     /// Validators that prevoted or refused to. Only the first refusal of each counts.
     pub responders: Bitmap,
     pub prevoters: Bitmap,
+    pub prevote_stake: usize,
     pub voters: Bitmap,
     /// Validators that froze any view.
     pub viewers: Bitmap,
     /// Those of them whose block arrived by the deadline, on their clocks.
     pub receivers: Bitmap,
+    /// Those of them whose block arrived after the prevote deadline. It is recorded only if the stakes are unequal.
+    pub late_receivers: Bitmap,
     /// Validators that froze a `timely` view.
     pub timely: Bitmap,
     /// Validators that froze a view without having the payload by the deadline.
     pub viewers_without_payload: Bitmap,
     pub payload_on_time_count: usize,
+    pub payload_on_time_stake: usize,
     /// See [`CounterKind::EarlyViews`].
-    pub early_view_count: usize,
+    pub early_view_stake: usize,
     pub proof_on_time_count: usize,
+    pub proof_on_time_stake: usize,
     pub invalid_proof_count: usize,
     /// Of the views with a `RuleObjection`: to the payload, to the proof, and to neither by itself.
-    pub payload_objection_count: usize,
-    pub proof_objection_count: usize,
-    pub other_objection_count: usize,
+    pub payload_objection_stake: usize,
+    pub proof_objection_stake: usize,
+    pub other_objection_stake: usize,
     pub refusals: Vec<(PrevoteRefusal, Bitmap)>,
     pub milestones: Vec<(MilestoneKind, ProtocolTime)>,
 }
@@ -219,11 +229,11 @@ impl BlockActivity {
         self.get_milestone_time(MilestoneKind::PrevoteCertificate).is_some() || !self.voters.is_empty()
     }
 
-    /// Returns how many views had the payload, and how many the proof, early enough for the voting rule.
-    pub fn count_accepted_arrivals(&self) -> (usize, usize) {
+    /// Returns the stake whose views had the payload, and that whose views had the proof, early enough for the voting rule.
+    pub fn sum_accepted_stakes(&self) -> (usize, usize) {
         (
-            self.payload_on_time_count - self.payload_objection_count,
-            self.proof_on_time_count - self.proof_objection_count,
+            self.payload_on_time_stake - self.payload_objection_stake,
+            self.proof_on_time_stake - self.proof_objection_stake,
         )
     }
 
@@ -239,14 +249,6 @@ impl BlockActivity {
             .list_refusers(|refusal| !matches!(refusal, PrevoteRefusal::DeadlinePassed | PrevoteRefusal::Recovering));
         deciders.union_with(&self.prevoters);
         deciders
-    }
-
-    /// Counts the validators that regarded the payload as available at the deadline; `None` unless its builder released a part
-    /// of it, from which it cannot be rebuilt.
-    pub fn count_false_acceptances(&self) -> Option<u32> {
-        self.get_milestone_time(MilestoneKind::PayloadPartlyReleased)?;
-        let is_rebuildable = self.get_milestone_time(MilestoneKind::PayloadRebuildable).is_some();
-        (!is_rebuildable).then(|| self.viewers.subtract(&self.viewers_without_payload).len() as u32)
     }
 
     /// Returns the earliest true time of a milestone.

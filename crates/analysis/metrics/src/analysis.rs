@@ -11,6 +11,7 @@ use crate::{
     pending_rows::PendingRows,
     row::SlotRow,
     slot_data::SlotData,
+    slot_statistics::Outcomes,
     stalls::Stalls,
     statistics::Statistics,
     summary::{Findings, Progress, Summary, get_automatic_speedup},
@@ -140,6 +141,8 @@ impl Analysis {
             unsaved_slots.for_each(|slot| self.add_row(Slot(slot), OutcomeVerdict::default()));
         }
         self.release_rows(true);
+        let Outcomes { proven, noop, empty, unsaved } = self.statistics.slots.outcomes;
+        let row_count = proven + noop + empty + unsaved;
         self.statistics.finish();
         let Checker { run, fault_model, availability, recovery, .. } = &self.checker;
         let (config, statistics) = (&run.config, &self.statistics);
@@ -195,7 +198,7 @@ impl Analysis {
             engine_figures: report.figures,
             histograms: statistics.get_histograms(),
         };
-        summary.derive_totals();
+        summary.derive_totals(row_count);
         summary
     }
 
@@ -207,7 +210,7 @@ impl Analysis {
 
         let previous_saved_slot = self.checker.run.chain.saved_slot;
         self.checker.apply_actions(batch, &reporters);
-        self.activities.add_batch(&self.checker.run.timeline, batch, &reporters);
+        self.activities.add_batch(&self.checker.run, batch, &reporters);
         self.activities.add_arrivals(&arrivals);
         for slot in (previous_saved_slot.0 + 1..=self.checker.run.chain.saved_slot.0).map(Slot) {
             self.activities.slots.entry(slot).or_default().saved_in_slot = Some(batch.slot);

@@ -53,51 +53,58 @@ pub(crate) fn explain_outcome(data: &SlotData, verdict: OutcomeVerdict, later_ac
 /// Returns whether the views that were not frozen, or do not count, matter more than the `late` ones.
 fn are_views_missing(config: &Config, block: &BlockActivity) -> bool {
     let view_stake = config.sum_stake(&block.receivers);
-    let late_stake = config.sum_stake(&block.receivers.subtract(&block.timely));
+    let late_stake = sum_late_stake(config, block);
     late_stake == 0
         || (view_stake < config.get_quorum() && config.get_total_stake().saturating_sub(view_stake) > late_stake)
 }
 
 /// A view is then `late` only because the voting rule has another condition, the view preceded the payload, or its
 /// validator could no longer derive its shard.
-fn was_data_on_time(block: &BlockActivity) -> bool {
-    let (payload_count, proof_count) = block.count_accepted_arrivals();
-    payload_count.min(proof_count) >= block.viewers.len()
+fn was_data_on_time(config: &Config, block: &BlockActivity) -> bool {
+    let (payload_stake, proof_stake) = block.sum_accepted_stakes();
+    payload_stake.min(proof_stake) >= config.sum_stake(&block.viewers)
 }
 
-fn is_mainly_refused_by_rule(block: &BlockActivity) -> bool {
-    block.other_objection_count > block.receivers.subtract(&block.timely).len() / 2
+fn sum_late_stake(config: &Config, block: &BlockActivity) -> usize {
+    config.sum_stake(&block.receivers.subtract(&block.timely))
 }
 
-/// Names what the validators that were not timely lacked, given that some were.
+fn is_mainly_refused_by_rule(config: &Config, block: &BlockActivity) -> bool {
+    block.other_objection_stake > sum_late_stake(config, block) / 2
+}
+
+/// Names what most of the stake that was not timely lacked, given that some was.
 fn explain_split(config: &Config, block: &BlockActivity) -> Reason {
-    let (payload_count, proof_count) = block.count_accepted_arrivals();
-    let late_count = block.receivers.subtract(&block.timely).len();
+    let (payload_stake, proof_stake) = block.sum_accepted_stakes();
     if are_views_missing(config, block) {
         Reason::ViewsMissing
-    } else if is_mainly_refused_by_rule(block) {
+    } else if is_mainly_refused_by_rule(config, block) {
         Reason::RuleRefused
-    } else if was_data_on_time(block) {
-        if block.early_view_count > late_count / 2 { Reason::ViewsEarly } else { Reason::PayloadEvicted }
-    } else if payload_count < proof_count {
+    } else if was_data_on_time(config, block) {
+        if block.early_view_stake > sum_late_stake(config, block) / 2 {
+            Reason::ViewsEarly
+        } else {
+            Reason::PayloadEvicted
+        }
+    } else if payload_stake < proof_stake {
         Reason::PayloadLate
     } else {
         Reason::SplitView
     }
 }
 
-/// Names what most validators lacked at the deadline. A missing payload outranks a missing proof.
+/// Names what most of the stake lacked at the deadline. A missing payload outranks a missing proof.
 fn explain_missing_data(config: &Config, slot: Slot, activity: &SlotActivity, block: &BlockActivity) -> Reason {
     let has_arrived = |kind: SampleKind| activity.samples[kind as usize].get_count() > 0;
     let has_happened = |kind| block.get_milestone_time(kind).is_some();
-    let (payload_count, proof_count) = block.count_accepted_arrivals();
+    let (payload_stake, proof_stake) = block.sum_accepted_stakes();
     if !block.timely.is_empty()
         || are_views_missing(config, block)
-        || is_mainly_refused_by_rule(block)
-        || was_data_on_time(block)
+        || is_mainly_refused_by_rule(config, block)
+        || was_data_on_time(config, block)
     {
         explain_split(config, block)
-    } else if payload_count <= proof_count {
+    } else if payload_stake <= proof_stake {
         // Validators that sample do not report a payload that is complete only after the deadline. A withheld one
         // that is released after its slot can find the block already saved, and is then ignored.
         let is_delivered = |time| time < config.get_slot_start(slot + 1) || !activity.has_fault(&PAYLOAD_FAULTS);
@@ -122,7 +129,7 @@ fn explain_missing_data(config: &Config, slot: Slot, activity: &SlotActivity, bl
 
 fn explain_noop(data: &SlotData, later_activities: &Activities) -> Reason {
     let SlotData { run, slot, activity, block, .. } = *data;
-    if activity.has_fault(&["withhold-shards"]) && block.count_false_acceptances().is_some() {
+    if activity.has_fault(&["withhold-shards"]) && data.count_false_acceptances().is_some() {
         return Reason::ShardsWithheld;
     }
     let reason = explain_missing_data(&run.config, slot, activity, block);
@@ -143,7 +150,7 @@ fn had_successor_both_kinds_of_evidence(activities: &Activities, slot: Slot) -> 
 
 fn explain_empty_slot(data: &SlotData) -> Reason {
     let SlotData { run, slot, activity, block, .. } = *data;
-    let prevote_stake = run.config.sum_stake(&block.prevoters);
+    let prevote_stake = block.prevote_stake;
     if activity.iter_signed_blocks().next().is_none() {
         if activity.is_proposer_down(run, slot) { Reason::ProposerDown } else { Reason::NoBlock }
     } else if block.is_certified() {
@@ -190,28 +197,26 @@ fn find_loss_cause(data: &SlotData) -> LossCause {
     }
 }
 
-/// Names what kept the most running validators from prevoting. A block that reached Q of them in time is not late.
+/// Names what kept the most running stake from prevoting. A block that reached a quorum in time is not late.
 fn explain_missing_prevotes(data: &SlotData) -> Reason {
     let SlotData { run, activity, block, .. } = *data;
-    let timing = &run.config.timing;
+    let (config, timing) = (&run.config, &run.config.timing);
     let deadline_bin = BinScale::new(timing.slot_duration).get_bin(timing.prevote_deadline);
     let deciders = block.list_deciders();
-    let arrival_count = activity.samples[SampleKind::BlockArrival as usize].count_up_to(deadline_bin) as usize;
-    // A validator that stops before the observation deadline reports no arrival time.
-    let on_time_count = arrival_count + deciders.subtract(&block.receivers).len();
-    let absent_count = activity.absent_validators.subtract(&deciders).subtract(&block.receivers).len();
-    let unreached_count = (run.config.validator_count as usize).saturating_sub(on_time_count + absent_count);
-    let refusers = block.list_refusers(|refusal| refusal != PrevoteRefusal::DeadlinePassed);
-    // The arrival times name no validators, so with unequal stakes only those that acted in time are known.
-    let may_lack_quorum = match run.config.stakes {
-        Some(_) => !run.is_quorum(&block.prevoters.iter().chain(refusers.iter()).collect()),
-        None => on_time_count < run.quorum,
+    let arrival_stake = match config.stakes {
+        Some(_) => config.sum_stake(&block.receivers.subtract(&block.late_receivers)),
+        None => activity.samples[SampleKind::BlockArrival as usize].count_up_to(deadline_bin) as usize,
     };
-    let counts = [
-        (Reason::BlockLate, if may_lack_quorum { unreached_count } else { 0 }),
-        (Reason::ValidatorsBehind, on_time_count.saturating_sub(block.prevoters.len() + refusers.len())),
+    // A validator that stops before the observation deadline reports no arrival time.
+    let on_time_stake = arrival_stake + config.sum_stake(&deciders.subtract(&block.receivers));
+    let absent_stake = config.sum_stake(&activity.absent_validators.subtract(&deciders).subtract(&block.receivers));
+    let unreached_stake = config.get_total_stake().saturating_sub(on_time_stake + absent_stake);
+    let refusers = block.list_refusers(|refusal| refusal != PrevoteRefusal::DeadlinePassed);
+    let stakes = [
+        (Reason::BlockLate, if on_time_stake < run.quorum { unreached_stake } else { 0 }),
+        (Reason::ValidatorsBehind, on_time_stake.saturating_sub(block.prevote_stake + config.sum_stake(&refusers))),
     ];
-    let refusal_counts = block.refusals.iter().filter_map(|(refusal, validators)| {
+    let refusal_stakes = block.refusals.iter().filter_map(|(refusal, validators)| {
         let reason = match refusal {
             PrevoteRefusal::OutcomeRejected => Reason::OutcomeRejected,
             PrevoteRefusal::ShardMissing => Reason::ShardMissing,
@@ -220,10 +225,10 @@ fn explain_missing_prevotes(data: &SlotData) -> Reason {
             PrevoteRefusal::Recovering => Reason::ValidatorsRecovering,
             PrevoteRefusal::DeadlinePassed => return None,
         };
-        Some((reason, validators.len()))
+        Some((reason, config.sum_stake(validators)))
     });
-    let counts = counts.into_iter().chain(refusal_counts).filter(|&(_, count)| count > 0);
-    counts.max_by_key(|&(_, count)| count).map_or(Reason::BlockLate, |(reason, _)| reason)
+    let stakes = stakes.into_iter().chain(refusal_stakes).filter(|&(_, stake)| stake > 0);
+    stakes.max_by_key(|&(_, stake)| stake).map_or(Reason::BlockLate, |(reason, _)| reason)
 }
 
 /// Says why the proposer chose an outcome that too many validators refused.
@@ -265,8 +270,8 @@ mod tests {
         ] {
             let mut block = BlockActivity::default();
             [block.viewers, block.receivers] = [(); 2].map(|()| config.iter_validators().collect());
-            [block.payload_on_time_count, block.proof_on_time_count] = [10; 2];
-            [block.payload_objection_count, block.proof_objection_count, block.other_objection_count] = counts;
+            [block.payload_on_time_stake, block.proof_on_time_stake] = [10; 2];
+            [block.payload_objection_stake, block.proof_objection_stake, block.other_objection_stake] = counts;
             assert_eq!(explain_missing_data(&config, Slot(1), &activity, &block), expected, "{counts:?}");
         }
     }

@@ -11,7 +11,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use slotsim_recording::{BinScale, CounterKind, Histogram, MilestoneKind, SampleKind, to_milliseconds};
 use slotsim_state::Saveable;
-use slotsim_types::{Digest, Nanos};
+use slotsim_types::Digest;
 
 /// Returns whether `name` is a column of `slots.csv` that is equal on both engines. `model_digest` covers exactly these.
 pub fn is_model_column(name: &str) -> bool {
@@ -128,7 +128,7 @@ define_row! {
     /// What the block is worth when the builders bid.
     block_value: Option<u64> [Model] = data.get_block_value(),
     prover_cpu_ms: Option<f64> [Host] =
-        Some(data.get_count(CounterKind::ProverCpu) as Nanos).filter(|&time| time > 0).map(to_milliseconds),
+data.get_prover_cpu_time().map(to_milliseconds),
     payload_release_ms: Option<f64> [Model] =
         data.get_milestone_offset(MilestoneKind::PayloadPublished).map(to_milliseconds),
     proof_release_ms: Option<f64> [Model] =
@@ -193,7 +193,7 @@ define_row! {
     timely_stake_percent: Option<f64> [OptionalModel] = data.run.config.stakes.as_ref()
         .map(|stakes| (1e5 * explanation.timely_stake as f64 / stakes.get_total() as f64).round() / 1e3),
     /// Validators that regarded as available a payload that cannot be rebuilt; `None` for any other payload.
-    false_acceptance_count: Option<u32> [OptionalModel] = data.block.count_false_acceptances(),
+    false_acceptance_count: Option<u32> [OptionalModel] = data.count_false_acceptances(),
 }
 
 impl SlotRow {

@@ -37,6 +37,12 @@ impl SlotData<'_> {
         self.activity.counters[kind as usize]
     }
 
+    /// Returns the CPU time of all provers; `None` if one is still running, or has ended without a report.
+    pub fn get_prover_cpu_time(&self) -> Option<Nanos> {
+        let is_complete = self.get_count(CounterKind::EndedProvers) >= self.get_count(CounterKind::StartedProvers);
+        Some(self.get_count(CounterKind::ProverCpu) as Nanos).filter(|&time| time > 0 && is_complete)
+    }
+
     /// Returns a percentile of the samples of `kind`, after which `missing_count` rank last; `None` if it falls among those.
     pub fn get_percentile(&self, kind: SampleKind, missing_count: u64, percent: u64) -> Option<Nanos> {
         let bin = self.activity.get_samples(kind).get_censored_percentile(missing_count, percent)?;
@@ -46,6 +52,21 @@ impl SlotData<'_> {
     /// Returns the time from the start of the slot until a milestone of the block.
     pub fn get_milestone_offset(&self, kind: MilestoneKind) -> Option<Nanos> {
         self.block.get_milestone_time(kind).map(|time| time - self.run.config.get_slot_start(self.slot))
+    }
+
+    /// Counts the validators that regarded the payload as available at the deadline; `None` unless its builder released a part
+    /// of it, from which it cannot be rebuilt, and no other builder supplies it. Two builders have one payload if it is empty.
+    pub fn count_false_acceptances(&self) -> Option<u32> {
+        let block = self.block;
+        block.get_milestone_time(MilestoneKind::PayloadPartlyReleased)?;
+        let get_builder = |block: &BlockActivity| block.proposal.map(|(builder, _)| builder);
+        let has_other_builder = self.activity.blocks.iter().any(|other| {
+            other.commitment.is_some()
+                && other.commitment == block.commitment
+                && get_builder(other) != get_builder(block)
+        });
+        let is_rebuildable = has_other_builder || block.get_milestone_time(MilestoneKind::PayloadRebuildable).is_some();
+        (!is_rebuildable).then(|| block.viewers.subtract(&block.viewers_without_payload).len() as u32)
     }
 
     /// Returns the index of the builder whose block was proposed for an empty slot.

@@ -132,14 +132,13 @@ impl Summary {
         }
         if self.format_version < 5 {
             self.speedup = get_automatic_speedup(self.slot_ms);
-            self.derive_totals();
+            self.derive_totals(self.slot_count);
         }
     }
 
-    pub(crate) fn derive_totals(&mut self) {
-        let Outcomes { proven, noop, empty, unsaved } = self.slots.outcomes;
-        let row_count = proven + noop + empty + unsaved - self.slots.marked_slots.slot_count;
-        let seconds = row_count as f64 * self.get_real_world_slot_seconds();
+    /// `row_count` is below `slot_count` in an interrupted run, whose later slots count as unsaved but never began.
+    pub(crate) fn derive_totals(&mut self, row_count: u64) {
+        let seconds = (row_count - self.slots.marked_slots.slot_count) as f64 * self.get_real_world_slot_seconds();
         self.proven_bytes_per_second =
             self.slots.proven_bytes.map(|byte_count| (1e3 * byte_count as f64 / seconds).round() / 1e3);
         [self.transaction_latency_p50_ms, self.transaction_latency_p99_ms] =

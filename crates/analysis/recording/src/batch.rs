@@ -147,6 +147,9 @@ pub enum Action {
     ChainRestored(BlockRef),
     /// It follows the `ViewFrozen` that it explains.
     RuleObjection(RuleObjection),
+    /// The block of a `ViewFrozen` arrived after the prevote deadline. It is recorded only if the stakes are unequal, because
+    /// the histogram of the arrivals otherwise gives the stake.
+    BlockAfterPrevoteDeadline(BlockRef),
 }
 
 impl Action {
@@ -169,6 +172,7 @@ impl Action {
             Action::Attested(statement) => statement.slot,
             Action::PrevoteWithheld { block, .. } | Action::ViewFrozen(ViewReport { block, .. }) => block.slot,
             Action::ChainRestored(block) | Action::RuleObjection(RuleObjection { block, .. }) => block.slot,
+            Action::BlockAfterPrevoteDeadline(block) => block.slot,
             Action::Saved(record) => record.slot,
         }
     }
@@ -260,12 +264,15 @@ pub enum CounterKind {
     InputsAfterDeadline,
     /// Validators that reported [`slotsim_types::Event::DeletionOverdue`].
     OverdueDeletions,
-    /// Validators that first received the payload after their view, but within the deadline on a clock that had stepped back.
+    /// The stake that first received the payload after its view, but within the deadline on a clock that had stepped back.
     EarlyViews,
+    /// The provers of the slot's blocks that have started, and those that have reported their CPU time.
+    StartedProvers,
+    EndedProvers,
 }
 
 impl CounterKind {
-    pub const COUNT: usize = 11;
+    pub const COUNT: usize = 13;
 }
 
 /// The delay that the host added during a slot.

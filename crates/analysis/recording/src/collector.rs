@@ -115,6 +115,11 @@ impl EventCollector {
                     batch.view_times_without_payload.push(((view.block.slot, node), time));
                 }
                 batch.timely_views.extend((view.view == View::Timely).then_some((node, *view)));
+                if config.stakes.is_some()
+                    && config.get_slot_offset(view.block.slot, view.block_received_at) > config.timing.prevote_deadline
+                {
+                    batch.add_action(node, Action::BlockAfterPrevoteDeadline(view.block), 0);
+                }
                 batch.add_action(node, Action::ViewFrozen(report), 0);
                 if view.view == View::Late
                     && let Ok(rule) = slotsim_spec::voting::find_rule(&config.voting_rule.name)
@@ -226,7 +231,9 @@ impl EventCollector {
             }
             Measurement::ForcedRelease => batch.add_count(batch.slot, CounterKind::ForcedReleases, 1),
             Measurement::InputAfterDeadline => batch.add_count(batch.slot, CounterKind::InputsAfterDeadline, 1),
+            Measurement::ProverStarted { slot } => batch.add_count(slot, CounterKind::StartedProvers, 1),
             Measurement::ProverCpu { slot, cpu_time } => {
+                batch.add_count(slot, CounterKind::EndedProvers, 1);
                 batch.add_count(slot, CounterKind::ProverCpu, cpu_time.max(0) as u64)
             }
             Measurement::Retrieval { node, slot, result, requested_at } => {

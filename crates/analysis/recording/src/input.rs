@@ -71,6 +71,8 @@ pub enum Measurement {
     /// `DiskLost` for a node whose host is lost only in the later `slot`. The audits cannot read the disk from now on, but the
     /// fault model counts the loss from `slot` on. No event log holds this variant.
     FutureDiskLoss { node: NodeId, slot: Slot },
+    /// A prover started on the block of `slot`. Its `ProverCpu` follows when it finishes or is cancelled.
+    ProverStarted { slot: Slot },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Saveable)]

@@ -193,10 +193,11 @@ impl OpenBatch {
     /// Adds [`CounterKind::EarlyViews`]. `get_late_viewers` and `get_receivers` return the validators of earlier batches.
     pub fn count_early_views<'a>(
         &mut self,
+        config: &Config,
         get_late_viewers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
         get_receivers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
     ) {
-        let (view_times, mut slots) = (BTreeMap::from_iter(self.view_times_without_payload.drain(..)), Vec::new());
+        let (view_times, mut views) = (BTreeMap::from_iter(self.view_times_without_payload.drain(..)), Vec::new());
         for (key, arrivals) in self.arrivals.iter().filter(|(key, _)| key.kind == SampleKind::PayloadArrival) {
             let (late_viewers, mut receivers) =
                 (get_late_viewers(key), get_receivers(key).cloned().unwrap_or_default());
@@ -206,10 +207,10 @@ impl OpenBatch {
                     || view_times
                         .get(&(key.slot, arrival.validator))
                         .is_some_and(|&time| arrival.reported_at > Some(time));
-                slots.extend(follows_view.then_some(key.slot));
+                views.extend(follows_view.then_some((key.slot, config.get_stake(arrival.validator) as u64)));
             }
         }
-        slots.into_iter().for_each(|slot| self.add_count(slot, CounterKind::EarlyViews, 1));
+        views.into_iter().for_each(|(slot, stake)| self.add_count(slot, CounterKind::EarlyViews, stake));
     }
 
     /// Groups nodes with equal histories. `start_slots` holds the slot of each node's latest start: a record, payload

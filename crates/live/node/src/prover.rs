@@ -37,8 +37,9 @@ impl Prover {
         Prover { max_thread_count, notifier, is_cancelled: Arc::default(), sender, finished_proofs }
     }
 
+    /// Makes the running proofs finish at once, each with the CPU time that it has used.
     pub fn cancel_proofs(&mut self) {
-        *self = Prover::new(self.max_thread_count, self.notifier.clone());
+        std::mem::take(&mut self.is_cancelled).store(true, Ordering::Relaxed);
     }
 
     pub fn start_proof(&self, block: BlockRef, cpu_time: Nanos) -> io::Result<()> {
@@ -88,6 +89,17 @@ mod tests {
     fn proof_uses_half_of_the_cores_on_a_real_network() {
         assert_eq!(select_thread_count(false, TransportModel::Host, || 8), 4);
         assert_eq!(select_thread_count(false, TransportModel::Host, || 1), 1);
+    }
+
+    #[test]
+    fn cancelled_proof_reports_its_cpu_time_and_leaves_the_next_one_running() {
+        let mut prover = Prover::new(1, Arc::new(Notifier::new().unwrap()));
+        let (block, timeout) = (BlockRef::default(), Duration::from_secs(60));
+        prover.start_proof(block, 3_600_000 * MILLISECOND).unwrap();
+        prover.cancel_proofs();
+        assert_eq!(prover.wait_for_proof(timeout).map(|proof| proof.0), Some(block));
+        prover.start_proof(block, 10 * MILLISECOND).unwrap();
+        assert!(prover.wait_for_proof(timeout).unwrap().1 >= 10 * MILLISECOND);
     }
 
     #[test]

@@ -91,10 +91,13 @@ pub trait Engine: Storage {
     /// Returns the node for a start of the machine `id`.
     fn create_node(&mut self, id: NodeId) -> Box<dyn Node>;
 
-    /// Starts the work of a proof, and cancels those of other slots.
+    /// Starts the work of a proof.
     fn start_proof(&mut self, _block: BlockRef, _cpu_time: Nanos) -> Result<(), Self::Error> {
         Ok(())
     }
+
+    /// Ends the work of every proof early. [`Engine::finish_proof`] then follows for each of them.
+    fn cancel_proofs(&mut self) {}
 
     /// Waits for the work of a proof, and returns the CPU time that it took.
     fn finish_proof(&mut self, _block: BlockRef, modelled_cpu_time: Nanos) -> Result<Nanos, Self::Error> {

@@ -135,10 +135,26 @@ impl<E: Engine> Step<'_, E> {
     fn finish_proof(&mut self, block: BlockRef) -> Result<bool, E::Error> {
         let is_due = |job: &mut ProverJob| job.block == block && job.finish_time == self.now;
         let Some(job) = self.machine.cold.prover_jobs.extract_if(.., is_due).next() else { return Ok(false) };
-        let cpu_time = self.engine.finish_proof(block, job.cpu_time)?;
         let time = self.get_record_time();
-        self.engine.record_measurement(time, Measurement::ProverCpu { slot: block.slot, cpu_time });
+        self.record_prover_job(job, time)?;
         Ok(true)
+    }
+
+    /// Ends the prover's jobs at `time`.
+    #[cold]
+    fn cancel_proofs(&mut self, time: ProtocolTime) -> Result<(), E::Error> {
+        self.engine.cancel_proofs();
+        std::mem::take(&mut self.machine.cold.prover_jobs).into_iter().try_for_each(|job| {
+            let cpu_time = (job.cpu_time - (job.finish_time - time).max(0)).max(0);
+            self.record_prover_job(ProverJob { cpu_time, ..job }, time)
+        })
+    }
+
+    /// Records the CPU time of a job that has ended.
+    fn record_prover_job(&mut self, job: ProverJob, time: ProtocolTime) -> Result<(), E::Error> {
+        let cpu_time = self.engine.finish_proof(job.block, job.cpu_time)?;
+        self.engine.record_measurement(time, Measurement::ProverCpu { slot: job.block.slot, cpu_time });
+        Ok(())
     }
 
     /// Runs a handler as soon as the node's core is free. `take_input` is a closure so that the input moves only once.

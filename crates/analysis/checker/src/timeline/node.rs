@@ -108,6 +108,7 @@ impl NodeState {
             }
             Action::ViewFrozen(_)
             | Action::RuleObjection(_)
+            | Action::BlockAfterPrevoteDeadline(_)
             | Action::ChainRestored(_)
             | Action::PrevoteWithheld { .. }
             | Action::CaughtUp { .. }

@@ -44,8 +44,11 @@ impl Recorder {
         let has_clock_offsets = self.options.faults.load().has_clock_fault();
         if has_clock_offsets {
             let analysis = &self.analysis;
-            open_batch
-                .count_early_views(|key| analysis.get_viewers_without_payload(key), |key| analysis.get_receivers(key));
+            open_batch.count_early_views(
+                &self.options.config,
+                |key| analysis.get_viewers_without_payload(key),
+                |key| analysis.get_receivers(key),
+            );
         }
         let (mut batch, arrivals, samples) = open_batch
             .seal(self.analysis.checker.run.timeline.list_start_slots(), |key| self.analysis.get_receivers(key));

@@ -14,7 +14,7 @@ use slotsim_state::Saveable;
 use slotsim_store::Store;
 use slotsim_switch::Route;
 use slotsim_types::{
-    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, ProtocolTime, Read, ReadResult, Slot, Snapshot,
+    BlockRef, Event, Fragment, Input, Nanos, Node, NodeId, Output, ProtocolTime, Read, ReadResult, Snapshot,
     SnapshotWrite, StoredState, Write,
 };
 use std::collections::BTreeMap;
@@ -59,8 +59,7 @@ pub struct LiveEngine<'a> {
     /// The messages that the switch has not got yet, each as an [`Input::Message`].
     pub outbox: Vec<(Route, Input)>,
     prover: Prover,
-    /// The slot of the latest proof, and the CPU time of its proofs that have finished before the model needs them.
-    proof_slot: Slot,
+    /// The CPU time of the proofs that have finished before the model needs them.
     finished_proofs: Vec<(BlockRef, Nanos)>,
 }
 
@@ -89,7 +88,6 @@ impl<'a> LiveEngine<'a> {
             command_bound: applied_time,
             outputs: Vec::new(),
             outbox: Vec::new(),
-            proof_slot: Slot::GENESIS,
             finished_proofs: Vec::new(),
         }
     }
@@ -110,7 +108,6 @@ impl<'a> LiveEngine<'a> {
             outputs: _,
             outbox: _,
             prover: _,
-            proof_slot: _,
             finished_proofs: _,
         } = self;
         (process, store, state)
@@ -306,11 +303,11 @@ impl Engine for LiveEngine<'_> {
     }
 
     fn start_proof(&mut self, block: BlockRef, cpu_time: Nanos) -> Result<(), NodeError> {
-        if mem::replace(&mut self.proof_slot, block.slot) != block.slot {
-            self.prover.cancel_proofs();
-            self.finished_proofs.clear();
-        }
         Ok(self.prover.start_proof(block, cpu_time).context("cannot start the prover")?)
+    }
+
+    fn cancel_proofs(&mut self) {
+        self.prover.cancel_proofs();
     }
 
     fn finish_proof(&mut self, block: BlockRef, _modelled_cpu_time: Nanos) -> Result<Nanos, NodeError> {

@@ -90,10 +90,11 @@ impl<E: Engine> Step<'_, E> {
     /// Ends the node's process at `time`, if it runs. The writes of its outstanding flushes all survive or are all lost.
     #[cold]
     pub(super) fn stop_node(&mut self, time: ProtocolTime, completes_flushes: bool) -> Result<(), E::Error> {
-        let machine = &mut *self.machine;
-        if machine.process.take().is_none() {
+        if self.machine.process.take().is_none() {
             return Ok(());
         }
+        self.cancel_proofs(time)?;
+        let machine = &mut *self.machine;
         machine.incarnation += 1;
         *machine.cold = ColdState::new(machine.cold.clock_skew);
         self.engine.record_measurement(time, Measurement::NodeDown(machine.id));

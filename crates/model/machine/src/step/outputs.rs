@@ -2,6 +2,7 @@
 
 use super::Step;
 use crate::{engine::Engine, machine::ProverJob};
+use slotsim_results::Measurement;
 use slotsim_types::{BackgroundJob, Input, Message, Output, Write};
 
 /// Replaces a message that was sent. It owns no memory.
@@ -86,8 +87,12 @@ impl<E: Engine> Step<'_, E> {
                 }
                 &mut Output::Prove { block, cpu_time } => {
                     let finish_time = time.saturating_add(model.config.timing.round_to_tick(cpu_time.max(0)));
-                    machine.cold.prover_jobs.retain(|job| job.block.slot == block.slot);
-                    machine.cold.prover_jobs.push(ProverJob { block, cpu_time, finish_time });
+                    let record_time = self.get_record_time();
+                    if self.machine.cold.prover_jobs.iter().any(|job| job.block.slot != block.slot) {
+                        self.cancel_proofs(record_time)?;
+                    }
+                    self.engine.record_measurement(record_time, Measurement::ProverStarted { slot: block.slot });
+                    self.machine.cold.prover_jobs.push(ProverJob { block, cpu_time, finish_time });
                     self.engine.start_proof(block, cpu_time)?;
                     self.schedule_completion(finish_time, Input::ProofComputed(block));
                 }

@@ -51,8 +51,10 @@ impl Driver<'_> {
         while let Some((block, cpu_time)) = self.prover.take_finished_proof() {
             self.log_measurement(Measurement::ProverCpu { slot: block.slot, cpu_time });
             let pending = self.jobs.proofs.extract_if(.., |(pending_block, _)| *pending_block == block).next();
-            // A wait for a core shows as host delay when the proof departs.
-            self.queue_input(pending.expect("the proof is pending").1.modelled_finish, Input::ProofComputed(block));
+            // A cancelled proof is no longer pending. A wait for a core shows as host delay when the proof departs.
+            if let Some((_, job)) = pending {
+                self.queue_input(job.modelled_finish, Input::ProofComputed(block));
+            }
         }
     }
 }

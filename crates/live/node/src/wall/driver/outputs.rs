@@ -70,6 +70,7 @@ impl Driver<'_> {
                 }
                 let job = Job { modelled_finish: self.modelled_finish.saturating_add(cpu_time), host_delay: 0 };
                 self.jobs.proofs.push((block, job));
+                process.log_measurement(now, Measurement::ProverStarted { slot: block.slot });
                 self.prover.start_proof(block, cpu_time).context("cannot start the prover")?;
             }
             Output::Background(job) => self.start_background_job(job)?,
