@@ -177,3 +177,15 @@ fn pilots_of_a_short_run_shrink_as_the_validator_count_grows() {
         assert_eq!(list_pilot_slot_counts(&text), expected, "{text}");
     }
 }
+
+#[test]
+fn chances_match_outcomes_with_unequal_proof_systems() {
+    for (threshold, systems) in [
+        (1, "{ name = 'a', proof_wire_size = '1kB', cost_factor = 2 }, { name = 'b', proof_wire_size = '1MB' }"),
+        (2, "{ name = 'a', proof_wire_size = '1MB', cost_factor = 0.5 }, { name = 'b', proof_wire_size = '1kB' }"),
+    ] {
+        assert_calibrated_bids(&format!(
+            "validators.count = 16\nprotocol.proof_threshold = {threshold}\nprover.systems = [{systems}]"
+        ));
+    }
+}

@@ -62,3 +62,29 @@ fn each_proof_travels_as_soon_as_it_is_computed() {
         assert!(early_ms < simultaneous_ms / 2.0, "{gossip}: {early_ms} ms and {simultaneous_ms} ms");
     }
 }
+
+#[test]
+fn prover_cpu_time_includes_the_provers_that_are_cancelled() {
+    // The slow prover runs from its block until the builder's next block, or until the crash 600 ms into slot 6.
+    let rows = run_on_uniform_network(
+        "slots = 10\nvalidators.count = 4\nbuilders.count = 1\nprotocol.proof_threshold = 1\nprover.cost = '100ms'
+         prover.systems = [{ name = 'fast' }, { name = 'slow', cost_factor = 30 }]
+         faults = [{ kind = 'crash', builders = '0', slots = 6, offset = '600ms' }]",
+    )
+    .rows;
+    for (index, expected_ms) in [(2, 100.0 + 1200.0), (5, 100.0 + 600.0)] {
+        let cpu_ms = rows[index].prover_cpu_ms.unwrap();
+        assert!((cpu_ms - expected_ms).abs() < 2.0 * HOP_MS, "{cpu_ms} ms in slot {}", index + 1);
+    }
+}
+
+#[test]
+fn prover_cpu_time_is_unknown_while_a_prover_runs() {
+    let rows = run_on_uniform_network(
+        "slots = 6\nvalidators.count = 4\nbuilders = { count = 2, win_shares = [1, 0] }\nprotocol.proof_threshold = 1
+         prover = { cost = '100ms', systems = [{ name = 'fast' }, { name = 'slow', cost_factor = 300 }] }
+         faults = [{ kind = 'choose-winner', builders = '1-1', slots = 2 }]",
+    )
+    .rows;
+    assert_eq!((rows[1].builder, rows[1].prover_cpu_ms), (Some(1), None));
+}

@@ -2,7 +2,7 @@
 
 use crate::scenarios::{run_on_uniform_network, run_scenario};
 use crate::statistics::assert_frequency;
-use slotsim_results::RowOutcome;
+use slotsim_results::{LossCause, Reason, RowOutcome};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Aggregate, BlockRef, Digest, NodeId, Slot, View};
 use statrs::distribution::{DiscreteCDF, Hypergeometric};
@@ -65,4 +65,19 @@ fn seats_of_a_committee_are_a_sample_of_the_stake() {
         rule.meets_threshold(&config, &Aggregate { signers: [NodeId(0)].into_iter().collect(), ..claim }, View::Timely)
     };
     assert_frequency("captured", (1..=20_000).map(decides_alone), Hypergeometric::new(100, 30, 10).unwrap().sf(4));
+}
+
+#[test]
+fn empty_slot_names_what_kept_the_most_stake_from_prevoting() {
+    // Validator 0 has 40% of the stake and gets the block late. Three validators with 7.5% are recovering.
+    let rows = run_scenario(
+        "slots = 10\nvalidators = { count = 25, stakes = [16] }\nbuilders.count = 3\nprover.cost = '100ms'
+         payload.size = '200kB'
+         faults = [
+             { kind = 'delay', slots = 4, amount = '400ms', groups = [{ validators = '0-0' }] },
+             { kind = 'crash', slots = '2-3', validators = '5-7' },
+         ]",
+    )
+    .rows;
+    assert_eq!((rows[3].reason, rows[3].loss_cause), (Reason::BlockLate, Some(LossCause::BlockLate)));
 }

@@ -1,0 +1,39 @@
+//! A rational builder waits only as long as its proof can still be delivered, and bids by the time of its release.
+
+use crate::scenarios::run_scenario;
+use slotsim_results::{Reason, RowOutcome, SlotRow};
+
+/// No option is exercised at a volatility of 0%.
+fn run_rational_builders(settings: &str) -> Vec<SlotRow> {
+    run_scenario(&format!(
+        "slots = 60\nvalidators.count = 30\npayload.size = '20kB'\neconomics.value_volatility = '0%'
+         builders = {{ count = 3, strategies = [{{ builders = 'all', strategy = 'rational' }}] }}\n{settings}"
+    ))
+    .rows
+}
+
+#[test]
+fn default_decision_time_lets_the_proof_reach_a_quorum() {
+    for settings in [
+        "prover.proof_wire_size = '300kB'\nnetwork.packet_loss = '3%'",
+        "protocol.proof_threshold = 2
+         prover.systems = [{ name = 'a', proof_wire_size = '1MB', cost_factor = 0.5 }, { name = 'b' }]",
+    ] {
+        let rows = run_rational_builders(settings);
+        assert_eq!(rows.iter().filter(|row| row.reason != Reason::Timely).count(), 0, "{settings}");
+        assert!(rows.iter().all(|row| row.proof_release_ms > Some(300.0)), "the option is too short: {settings}");
+    }
+}
+
+#[test]
+fn bids_allow_for_a_decision_time_after_the_budget() {
+    for (decision_time, outcome, bid_shares) in
+        [("40%", RowOutcome::Proven, 0.8..1.0), ("75%", RowOutcome::Noop, 0.0..0.2)]
+    {
+        let settings = format!("prover.proof_wire_size = '300kB'\neconomics.decision_time = '{decision_time}'");
+        for row in run_rational_builders(&settings) {
+            let bid_share = row.bid_value.unwrap() as f64 / row.block_value.unwrap() as f64;
+            assert!(row.outcome == outcome && bid_shares.contains(&bid_share), "{bid_share} at {decision_time}");
+        }
+    }
+}
