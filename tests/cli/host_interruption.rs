@@ -75,7 +75,10 @@ fn launched_run_resumes_after_sigterm_and_sigkill_of_the_job_and_on_other_machin
 
     let output = workspace.execute("resume out --hosts 127.0.0.6,127.0.0.7,127.0.0.8,127.0.0.9,127.0.0.1");
     assert_run_continues(&workspace, &output, &records);
-    assert!(workspace.read_endpoints()[0].url.starts_with("http://127.0.0.6:"));
+    // Host 0 keeps its machine, and the others take the new ones in order.
+    for (endpoint, number) in workspace.read_endpoints().iter().zip([1, 6, 7, 8, 9]) {
+        assert!(endpoint.url.starts_with(&format!("http://127.0.0.{number}:")), "{}", endpoint.url);
+    }
     assert_eq!(
         workspace.open_run().read_summary().unwrap().promises.recovery.examined.get("restarts").unwrap_or(&0),
         &0

@@ -18,10 +18,10 @@ use crate::hosts::{create_host_options, kill_process, spawn_host, write_launcher
 use crate::stale_state::SHORT_SLOTS;
 
 /// No test reaches it. Each interrupts its run instead, so that no change of the hosts can come too late.
-const SLOT_COUNT: u64 = 5000;
+pub const SLOT_COUNT: u64 = 5000;
 
 /// Returns the options for the machines 127.0.0.2 and up.
-fn create_options(host_count: usize) -> (String, PortReservation) {
+pub fn create_options(host_count: usize) -> (String, PortReservation) {
     let (options, ports) = create_host_options();
     let (names, port) =
         (Vec::from_iter((0..host_count).map(|it| format!("127.0.0.{}", it + 2))), options.rsplit(' ').next());
@@ -40,7 +40,7 @@ fn count_nodes(workspace: &Workspace) -> BTreeMap<usize, usize> {
 }
 
 /// Waits until `hosts` have equal shares of the nodes, and the run has checked further slots.
-fn wait_for_hosts(workspace: &Workspace, hosts: &[usize]) {
+pub fn wait_for_hosts(workspace: &Workspace, hosts: &[usize]) {
     wait_until(&format!("hosts {hosts:?} have the nodes"), || {
         let counts = count_nodes(workspace);
         counts.keys().eq(hosts) && counts.values().all(|count| count.abs_diff(9 / hosts.len()) <= 1)
@@ -50,7 +50,7 @@ fn wait_for_hosts(workspace: &Workspace, hosts: &[usize]) {
     wait_until("further slots are checked", || count_rows() > row_count + 5);
 }
 
-fn find_agent(workspace: &Workspace, host_index: usize) -> Pid {
+pub fn find_agent(workspace: &Workspace, host_index: usize) -> Pid {
     let mut pid = None;
     wait_until("a node of the host runs", || {
         let is_on_host = |path: &std::path::Path| path.iter().any(|name| *name == *format!("host-{host_index}"));
@@ -61,7 +61,7 @@ fn find_agent(workspace: &Workspace, host_index: usize) -> Pid {
 }
 
 /// Interrupts `run`, asserts that its rows are those of a virtual run, and returns its output and its failures.
-fn interrupt_run(workspace: &Workspace, run: Process) -> (Output, Vec<FailureKind>) {
+pub fn interrupt_run(workspace: &Workspace, run: Process) -> (Output, Vec<FailureKind>) {
     run.send_signal(Signal::SIGINT);
     let output = run.wait_for_output();
     assert_output(&output, 3, "slotsim resume out");
@@ -75,7 +75,7 @@ fn interrupt_run(workspace: &Workspace, run: Process) -> (Output, Vec<FailureKin
     (output, failures.filter(|kind| *kind != FailureKind::Stall).collect())
 }
 
-fn spawn_joining_host(workspace: &Workspace, bundle: &str, number: usize) -> Process {
+pub fn spawn_joining_host(workspace: &Workspace, bundle: &str, number: usize) -> Process {
     workspace.spawn(&format!("host {bundle} --join --address 127.0.0.{number} --directory disks"))
 }
 

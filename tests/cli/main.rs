@@ -22,6 +22,7 @@ mod host_interruption;
 mod host_membership;
 mod host_network;
 mod host_rejoin;
+mod host_restart;
 mod hosts;
 mod input;
 mod inspect;

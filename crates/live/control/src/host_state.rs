@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use slotsim_results::FailureKind;
 use slotsim_supervisor::{GenerationId, ProcessId};
@@ -111,9 +111,13 @@ pub struct HostState {
 }
 
 impl HostState {
-    /// Returns the default state if the host has not reported yet.
+    /// Returns the default state if the host has not reported yet, or if a power loss has left its report empty.
     pub fn read(layout: &Layout, host_index: usize) -> Result<HostState> {
-        Ok(read_json(&layout.get_host_state_path(host_index))?.unwrap_or_default())
+        let path = layout.get_host_state_path(host_index);
+        if path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+            return Ok(HostState::default());
+        }
+        Ok(read_json(&path).context("restore the host's report, or delete it")?.unwrap_or_default())
     }
 
     /// Returns the wall time since the host last stored its report, or 0 if that is unknown.
@@ -136,5 +140,21 @@ impl HostState {
             replay_time: None,
             ..self
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_report_counts_as_absent_and_a_damaged_one_names_the_remedy() {
+        let directory = tempfile::tempdir().unwrap();
+        let layout = Layout::new(directory.path()).unwrap();
+        std::fs::create_dir_all(layout.get_host_directory(0)).unwrap();
+        std::fs::write(layout.get_host_state_path(0), "").unwrap();
+        assert_eq!(HostState::read(&layout, 0).unwrap().time, ProtocolTime::ZERO);
+        std::fs::write(layout.get_host_state_path(0), "{").unwrap();
+        assert!(HostState::read(&layout, 0).unwrap_err().to_string().contains("delete it"));
     }
 }

@@ -1,5 +1,7 @@
 //! Which hosts each machine of `--hosts` runs.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 use slotsim_supervisor::HostIndex;
 
@@ -13,17 +15,21 @@ pub enum MachineTask {
     Join {
         id: u64,
         name: String,
+        /// As the coordinator resolves `name`. The machine itself may resolve it to a loopback address.
+        ip: IpAddr,
     },
 }
 
 /// Returns the hosts that each of `machines` runs. A host stays on a machine with its name, and the others take the unused
 /// machines in order. Any further ones share a machine, so that their data is still read.
 pub fn assign_hosts(plan: &Plan, machines: &[String]) -> Vec<Vec<HostIndex>> {
-    if machines.len() == plan.hosts.len() && plan.joined_hosts.is_empty() {
-        return (0..machines.len()).map(|index| vec![index]).collect();
-    }
+    // With a machine for each host, those that have left keep theirs, so that a launcher replaces them there.
+    let hosts = match machines.len() == plan.hosts.len() && plan.joined_hosts.is_empty() {
+        true => Vec::from_iter(0..machines.len()),
+        false => plan.iter_remaining_hosts().collect(),
+    };
     let (mut assignment, mut other_hosts) = (vec![Vec::new(); machines.len()], Vec::new());
-    for host in plan.iter_remaining_hosts() {
+    for host in hosts {
         let mut positions = 0..machines.len();
         match positions.find(|&it| assignment[it].is_empty() && Some(&machines[it]) == plan.get_machine_name(host)) {
             Some(position) => assignment[position].push(host),
@@ -41,11 +47,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn hosts_keep_their_machines_unless_as_many_replace_them() {
+    fn hosts_keep_their_machines_in_any_order() {
         let mut plan = Plan { hosts: ["a", "b", "c", "d"].map(String::from).into(), ..Plan::default() };
         plan.membership.lost_hosts.insert(1, None);
         for (machines, expected) in [
-            ("d c b a", vec![vec![0], vec![1], vec![2], vec![3]]),
+            ("d c b a", vec![vec![3], vec![2], vec![1], vec![0]]),
+            ("b c d e", vec![vec![1], vec![2], vec![3], vec![0]]),
+            ("w x y z", vec![vec![0], vec![1], vec![2], vec![3]]),
             ("x d y z c", vec![vec![0], vec![3], vec![], vec![], vec![2]]),
             ("c x", vec![vec![2, 3], vec![0]]),
         ] {

@@ -18,6 +18,7 @@ mod hosts;
 mod injection;
 mod migration;
 mod options;
+mod pending_setup;
 mod probe;
 mod recheck;
 mod recovery;

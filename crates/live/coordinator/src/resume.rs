@@ -26,6 +26,7 @@ use crate::coordinator::OpenRun;
 use crate::disk_timeouts::start_disk_probe;
 use crate::migration::{is_recording_unwritten, restore_builder_states};
 use crate::options::{Deployment, DeploymentChanges, Notification, RunOptions, StartError};
+use crate::pending_setup::PendingSetup;
 use crate::remote::{
     Launch, Launcher, are_hosts_silent, describe_assignment, list_admitted_hosts, list_current_machines, release_hosts,
     relocate_hosts,
@@ -54,6 +55,11 @@ pub fn resume(
             StartError("the run is on one machine, so the options for several hosts do not apply".into()).into()
         );
     }
+    if let Some(setup) = PendingSetup::read_file(&layout).map_err(StartError::from)? {
+        drop(read_timer);
+        let run = prepare_unstarted_hosts(directory, &layout, setup, &changes).map_err(StartError::from)?;
+        return run.run(directory, options);
+    }
     if !layout.get_plan_path().exists() {
         return Err(StartError(format!(
             "{} does not exist; restore it or, if the run ended before it started a node, use `slotsim run` again",
@@ -63,17 +69,15 @@ pub fn resume(
     }
     let mut plan = Plan::read(&layout).map_err(StartError::from)?;
     changes.update_plan(&mut plan);
-    if let Some(index) = changes.lost_hosts.iter().find(|&&index| index >= plan.get_host_count()) {
-        let max_index = plan.get_host_count() - 1;
-        return Err(StartError(format!("--lost-hosts names host {index}, and the run has 0 to {max_index}")).into());
-    }
     let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
     drop(read_timer);
     if plan.clock != ClockMode::Wall {
         slotsim_files::enable_full_disk_wait();
     }
     if plan.is_setup_pending && !layout.get_host_directory(0).exists() {
-        return prepare_unstarted_run(directory, &plan).map_err(StartError::from)?.run(directory, options);
+        return prepare_unstarted_run(directory, &plan, Deployment::default())
+            .map_err(StartError::from)?
+            .run(directory, options);
     }
     let genesis = Genesis::read_file(&layout.get_genesis_path()).map_err(StartError::from)?;
     check_scenario_file(directory, &genesis).map_err(StartError::from)?;
@@ -123,17 +127,37 @@ fn check_secrets(
     Ok(())
 }
 
-/// Prepares a run on one machine that ended before it started a node.
-fn prepare_unstarted_run(directory: &RunDirectory, plan: &Plan) -> Result<PreparedRun> {
+/// Prepares a run that ended before it started a node. `deployment` has what `plan` lacks.
+fn prepare_unstarted_run(directory: &RunDirectory, plan: &Plan, deployment: Deployment) -> Result<PreparedRun> {
     let deployment = Deployment {
         clock: plan.clock,
+        schedule: plan.schedule,
         host_timeout: Some(plan.host_timeout),
         failover_timeout: Some(plan.failover_timeout),
         checkpoint_interval: plan.checkpoint_interval,
         is_overload_allowed: plan.is_overload_allowed,
-        ..Deployment::default()
+        ..deployment
     };
     PreparedRun::new(parse_scenario(&directory.read_scenario_text()?)?, deployment, directory.get_path())
+}
+
+fn prepare_unstarted_hosts(
+    directory: &RunDirectory,
+    layout: &Layout,
+    PendingSetup { mut plan, first_port }: PendingSetup,
+    changes: &DeploymentChanges,
+) -> Result<PreparedRun> {
+    changes.update_plan(&mut plan);
+    let (launcher, hosts) = (Launcher::select(layout, &plan, changes)?, changes.hosts.as_ref().unwrap_or(&plan.hosts));
+    let deployment = Deployment {
+        hosts: hosts.clone(),
+        host_weights: if hosts.len() == plan.hosts.len() { plan.host_weights.clone() } else { Vec::new() },
+        first_port: changes.first_port.unwrap_or(first_port),
+        launcher: launcher.as_ref().map(|launcher| launcher.method.clone()),
+        host_directory: launcher.and_then(Launcher::resolve_host_directory),
+        ..Deployment::default()
+    };
+    prepare_unstarted_run(directory, &plan, deployment)
 }
 
 struct InterruptedRun<'a, 'b> {
@@ -148,7 +172,18 @@ struct InterruptedRun<'a, 'b> {
 }
 
 impl<'a, 'b> InterruptedRun<'a, 'b> {
+    fn check_lost_hosts(&self) -> Result<(), StartError> {
+        let max_index = self.plan.get_host_count() - 1;
+        match self.declared_lost_hosts.last().filter(|&&index| index > max_index) {
+            Some(index) => {
+                Err(StartError(format!("--lost-hosts names host {index}, and the run has 0 to {max_index}")))
+            }
+            None => Ok(()),
+        }
+    }
+
     fn resume_locally(mut self) -> Result<Summary> {
+        self.check_lost_hosts()?;
         let config = self.genesis.config.clone();
         let get_path = |node| self.layout.get_node_arguments(&config, node).secrets;
         let secrets: Result<Vec<_>> = iter_nodes(&config).map(|node| Secrets::read_file(&get_path(node))).collect();
@@ -185,6 +220,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         let mut bundle = Bundle::read_file(&self.layout.get_bundle_path()).map_err(StartError::from)?;
         merge_joined_hosts(&mut self.plan.joined_hosts, &bundle.plan.joined_hosts);
         bundle.cluster.learn_hosts(&self.plan.joined_hosts);
+        self.check_lost_hosts()?;
         let launcher = Launcher::select(&self.layout, &self.plan, changes);
         self.follow_relocated_hosts(&mut bundle, changes)?;
         self.wait_for_silent_hosts(&bundle, changes);
@@ -197,7 +233,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
             if changes.hosts.is_some() || changes.first_port.is_some() {
                 self.warn("the run's hosts are still running, so the options that start them are ignored");
             }
-            // It only replaces the hosts that fail from now on.
+            // It starts only the hosts that have exited.
             launcher.ok().flatten().map(|launcher| Launch { launcher, assignment: None })
         } else {
             let launcher = launcher.map_err(StartError::from)?;

@@ -20,6 +20,7 @@ use crate::checking::create_recorder_options;
 use crate::coordinator::OpenRun;
 use crate::disk_timeouts::start_disk_probe;
 use crate::options::{Deployment, Notification, RunOptions};
+use crate::pending_setup::PendingSetup;
 use crate::remote::{Launch, Launcher};
 
 /// Fails if the slots from `first_slot` on cannot run on this machine alone, with their data in `directory`.
@@ -98,7 +99,7 @@ impl PreparedRun {
     /// Runs to the end, and writes the results into `directory`, which was created with [`ENGINE_NAME`].
     pub fn run(self, directory: &RunDirectory, options: RunOptions) -> Result<Summary> {
         let PreparedRun { scenario, deployment, addresses, local, cluster, started_at } = self;
-        let (plan, Deployment { launcher, host_directory, .. }) = (deployment.create_plan(), deployment);
+        let (plan, Deployment { launcher, host_directory, first_port, .. }) = (deployment.create_plan(), deployment);
         let layout = Layout::new(directory.get_path())?;
         let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
         let launcher = launcher.map(|method| Launcher::new(method, plan.hosts.clone(), host_directory));
@@ -107,7 +108,10 @@ impl PreparedRun {
                 Plan { is_setup_pending: true, ..plan.clone() }.write(&layout)?;
                 write_json(&layout.get_root().join(slotsim_preflight::FILE_NAME), preflight, Durability::Unsynced)?
             }
-            None => Launcher::record(launcher.as_ref(), &layout)?,
+            None => {
+                Launcher::record(launcher.as_ref(), &layout)?;
+                PendingSetup { plan: plan.clone(), first_port }.write_file(&layout)?
+            }
         }
         let (mut genesis, secrets) = create_genesis(&scenario, addresses)?;
         let scenario = slotsim_virtual::calibrate_bids(
@@ -130,6 +134,10 @@ impl PreparedRun {
         }
         let faults = scenario.create_shared_fault_schedule();
         let recorder = Recorder::create(directory, create_recorder_options(&scenario, &genesis, faults)?)?;
+        if cluster.is_some() {
+            plan.write(&layout)?;
+            PendingSetup::remove_file(&layout)?;
+        }
         let (has_running_hosts, declared_lost_hosts) = Default::default();
         let launcher = launcher.map(|launcher| Launch { launcher, assignment: Some(assign_hosts(&plan, &plan.hosts)) });
         OpenRun {

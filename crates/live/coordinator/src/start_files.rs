@@ -12,6 +12,8 @@ use slotsim_control::plan::Plan;
 use slotsim_files::replace_file_with_mode;
 use slotsim_supervisor::GenerationId;
 
+use crate::takeover::add_joined_hosts;
+
 /// The contents and the metadata of a file; `None` if it is absent.
 type FileCopy = Option<(Vec<u8>, fs::Metadata)>;
 
@@ -39,11 +41,16 @@ impl StartFiles {
         Ok(StartFiles { layout: layout.clone(), generation: plan.generation, copies })
     }
 
-    /// Restores the files, unless the hosts' data was accepted, after which they may have started nodes.
+    /// Restores the files, unless the hosts' data was accepted, after which they may have started nodes. The bundle keeps the
+    /// hosts that the logs have named, so that the next `resume` can start them or declare them lost.
     pub fn restore_files(&self) -> Result<()> {
-        if Plan::read(&self.layout)?.generation == self.generation {
+        let plan = Plan::read(&self.layout)?;
+        if plan.generation == self.generation {
             for (path, copy) in &self.copies {
                 restore_copy(path, copy).with_context(|| format!("cannot restore {}", path.display()))?;
+            }
+            if plan.joined_hosts.len() > Plan::read(&self.layout)?.joined_hosts.len() {
+                add_joined_hosts(&self.layout, &plan.joined_hosts)?;
             }
         }
         Ok(())

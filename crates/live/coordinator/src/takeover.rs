@@ -134,7 +134,7 @@ impl BundledRun {
 }
 
 /// Adds `hosts` to the bundle of a run directory, whose own hosts may all have left.
-fn add_joined_hosts(layout: &Layout, hosts: &[JoinedHost]) -> Result<()> {
+pub(crate) fn add_joined_hosts(layout: &Layout, hosts: &[JoinedHost]) -> Result<()> {
     let mut bundle = Bundle::read_file(&layout.get_bundle_path())?;
     if hosts.len() <= bundle.plan.joined_hosts.len() {
         return Ok(());

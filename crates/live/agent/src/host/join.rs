@@ -1,15 +1,14 @@
 //! `slotsim host --join`: gets an index from the run's log.
 
 use std::io::ErrorKind;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use slotsim_channel::Client;
-use slotsim_clock::ClockMode;
-use slotsim_control::bundle::{Bundle, ClusterSettings, find_local_ip, resolve_host};
+use slotsim_control::bundle::{ClusterSettings, find_local_ip, resolve_host};
 use slotsim_control::layout::get_host_root;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_supervisor::{HostIndex, JoinedHost};
@@ -21,6 +20,28 @@ use crate::requests::call_hosts;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const WAITING_NOTICE_DELAY: Duration = Duration::from_secs(10);
 const REMEDY: &str = "if the run has replaced its machines, copy bundle.json from the run directory again";
+
+/// The machine of a joining host.
+#[derive(Clone)]
+pub struct JoinAddress {
+    pub name: String,
+    pub ip: IpAddr,
+    pub port: Option<u16>,
+}
+
+impl JoinAddress {
+    /// Parses `NAME[:PORT]`.
+    pub fn resolve(text: &str) -> Result<JoinAddress> {
+        let (name, port) = text.rsplit_once(':').map_or((text, None), |(name, port)| (name, Some(port)));
+        let port = port.map(|port| port.parse().with_context(|| format!("invalid port {port:?}"))).transpose()?;
+        Ok(JoinAddress { name: name.into(), ip: resolve_host(name)?, port })
+    }
+
+    /// Returns the address from which this machine reaches `peer`.
+    fn detect(peer: SocketAddr) -> Result<JoinAddress> {
+        find_local_ip(peer).map(|ip| JoinAddress { name: ip.to_string(), ip, port: None })
+    }
+}
 
 /// Sends `host` to the hosts and the coordinator, and records the hosts that they know. Returns the address of one that
 /// answers, and the hosts that have left.
@@ -47,17 +68,18 @@ pub fn send_join_requests(
     Ok((answering_address, lost_hosts))
 }
 
-/// Returns a host that has joined from the machine `name`, has its data in `parent_directory` and does not run.
+/// Returns a host that has joined from `machine`, has its data in `parent_directory` and does not run.
 fn find_stopped_host(
     cluster: &ClusterSettings,
-    name: &str,
+    machine: &JoinAddress,
     parent_directory: &Path,
     lost_hosts: &[HostIndex],
 ) -> Option<(HostIndex, TcpListener)> {
     let is_here = |index, host: &JoinedHost| {
-        let has_name =
-            [host.name.clone(), format!("{}:{}", host.name, host.address.port())].iter().any(|it| it == name);
-        has_name && !lost_hosts.contains(&index) && get_host_root(parent_directory, index).exists()
+        (host.name == machine.name || host.address.ip() == machine.ip)
+            && machine.port.is_none_or(|port| port == host.address.port())
+            && !lost_hosts.contains(&index)
+            && get_host_root(parent_directory, index).exists()
     };
     let hosts = (cluster.host_addresses.len()..).zip(cluster.list_joined_hosts());
     hosts
@@ -65,16 +87,13 @@ fn find_stopped_host(
         .find_map(|(index, host)| Some((index, TcpListener::bind(host.address).ok()?)))
 }
 
-/// Listens on the port of `name`, or else on the highest unused one below the run's first port.
-fn bind_service(cluster: &ClusterSettings, name: &str) -> Result<TcpListener> {
+/// Listens on the port of `machine`, or else on the highest unused one below the run's first port.
+fn bind_service(cluster: &ClusterSettings, &JoinAddress { ip, port, .. }: &JoinAddress) -> Result<TcpListener> {
     let known_addresses = cluster.list_host_addresses();
-    if let Some((name, port)) = name.rsplit_once(':') {
-        let address =
-            SocketAddr::new(resolve_host(name)?, port.parse().with_context(|| format!("invalid port {port:?}"))?);
+    if let Some(address) = port.map(|port| SocketAddr::new(ip, port)) {
         ensure!(!known_addresses.contains(&address), "another host of the run has had {address}; choose another port");
         return bind_listener(address);
     }
-    let ip = resolve_host(name)?;
     let addresses = (1..cluster.coordinator_address.port()).rev().map(|port| SocketAddr::new(ip, port));
     for address in addresses.filter(|address| !known_addresses.contains(address)) {
         match TcpListener::bind(address) {
@@ -85,40 +104,49 @@ fn bind_service(cluster: &ClusterSettings, name: &str) -> Result<TcpListener> {
     bail!("no port of {ip} is free below --first-port; pass --address {ip}:PORT")
 }
 
-/// Returns the index of the host with `id`, and the listener of its service if this process has chosen the address. `name`
-/// is that of this machine, with an optional port. The default is the address from which it reaches the run. With a
-/// `parent_directory`, a stopped host that has its data there continues instead.
+/// Returns the index of the host with `id`, and the listener of its service if this process has chosen the address. The
+/// default `machine` is the address from which it reaches the run. With a `parent_directory`, a stopped host that has its
+/// data there continues instead, also if no other host answers.
 pub fn join_run(
-    Bundle { cluster, plan, .. }: &Bundle,
+    cluster: &ClusterSettings,
     id: u64,
-    name: Option<&str>,
+    machine: Option<JoinAddress>,
     parent_directory: Option<&Path>,
     timeout: Duration,
 ) -> Result<(HostIndex, Option<TcpListener>)> {
-    ensure!(plan.clock != ClockMode::Wall, "no host can join a run under --clock wall, where nodes do not move");
     let (mut stopwatch, mut has_printed_notice) = (Stopwatch::start(), false);
     let mut candidate: Option<(JoinedHost, TcpListener)> = None;
+    let get_machine = |peer_address| machine.clone().map_or_else(|| JoinAddress::detect(peer_address), Ok);
     loop {
         let (peer_address, lost_hosts) = send_join_requests(cluster, candidate.as_ref().map(|(host, _)| host))?;
         if let Some(index) = cluster.find_joined_host(id) {
             let candidate = candidate.filter(|(host, _)| Some(host.address) == cluster.get_host_address(index));
             return Ok((index, candidate.map(|(_, listener)| listener)));
         }
+        // An address belongs to one host, which an earlier attempt on this machine has then added.
+        let addresses = cluster.list_host_addresses();
+        if let Some(index) =
+            candidate.as_ref().and_then(|(host, _)| addresses.iter().rposition(|it| *it == host.address))
+            && let Some((_, listener)) = candidate.take().filter(|_| !lost_hosts.contains(&index))
+        {
+            return Ok((index, Some(listener)));
+        }
+        if candidate.is_none()
+            && let Some(directory) = parent_directory
+            && let Ok(machine) = get_machine(peer_address.unwrap_or(cluster.host_addresses[0]))
+            && let Some((index, listener)) = find_stopped_host(cluster, &machine, directory, &lost_hosts)
+        {
+            return Ok((index, Some(listener)));
+        }
         if let Some(peer_address) = peer_address.filter(|_| candidate.is_none()) {
-            let name = name.map_or_else(|| find_local_ip(peer_address).map(|ip| ip.to_string()), |it| Ok(it.into()))?;
-            if let Some((index, listener)) =
-                parent_directory.and_then(|it| find_stopped_host(cluster, &name, it, &lost_hosts))
-            {
-                return Ok((index, Some(listener)));
-            }
-            let listener = bind_service(cluster, &name)?;
+            let machine = get_machine(peer_address)?;
+            let listener = bind_service(cluster, &machine)?;
             let address = listener.local_addr()?;
             ensure!(
                 !address.ip().is_unspecified() && address.ip().is_loopback() == peer_address.ip().is_loopback(),
                 "the host at {peer_address} cannot reach {address}; pass another --address"
             );
-            let name = name.split(':').next().unwrap_or_default().into();
-            candidate = Some((JoinedHost { id, name, address }, listener));
+            candidate = Some((JoinedHost { id, name: machine.name, address }, listener));
             continue;
         }
         let (duration, cause) = match peer_address {
@@ -130,5 +158,45 @@ pub fn join_run(
             eprintln!("waiting to join: {cause}");
         }
         sleep(RETRY_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_channel::{ServiceKey, serve_requests};
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(20);
+
+    /// Returns a run of one host, whose service answers a join with the result of `answer_join`.
+    fn start_cluster(answer_join: fn(Option<JoinedHost>) -> JoinResponse) -> ClusterSettings {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let address = listener.local_addr().unwrap();
+        serve_requests(listener, key, None, move |request| match request {
+            Request::Join(Json(request)) => Ok(borsh::to_vec(&Json(answer_join(request.host)))?),
+            _ => bail!("the request is no join"),
+        });
+        ClusterSettings::new(key, address, vec![address])
+    }
+
+    fn create_machine() -> Option<JoinAddress> {
+        Some(JoinAddress { name: "machine".into(), ip: [127, 0, 0, 77].into(), port: None })
+    }
+
+    #[test]
+    fn host_listens_at_the_given_address_without_resolving_its_name() {
+        let cluster = start_cluster(|host| Ok((host.into_iter().collect(), Vec::new())));
+        let (index, _listener) = join_run(&cluster, 7, create_machine(), None, TIMEOUT).unwrap();
+        assert_eq!(cluster.get_host_address(index).unwrap().ip(), IpAddr::from([127, 0, 0, 77]));
+        assert_eq!(cluster.list_joined_hosts()[0].name, "machine");
+    }
+
+    #[test]
+    fn repeated_join_continues_the_host_that_an_earlier_attempt_has_added() {
+        let cluster =
+            start_cluster(|host| Ok((host.map(|it| JoinedHost { id: 1, ..it }).into_iter().collect(), vec![])));
+        let (index, listener) = join_run(&cluster, 2, create_machine(), None, TIMEOUT).unwrap();
+        assert_eq!((index, listener.unwrap().local_addr().ok()), (1, cluster.get_host_address(1)));
     }
 }

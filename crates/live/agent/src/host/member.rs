@@ -24,7 +24,8 @@ use slotsim_preflight::{DiskRequirement, Preflight, wait_for_disk_space};
 use super::UnstampedData;
 use super::agent::AgentEvent;
 use super::directory::{check_directory_owner, has_other_run, lock_directory, remove_other_run};
-use super::join::{join_run, send_join_requests};
+use super::join::{JoinAddress, join_run, send_join_requests};
+use super::join_record::{read_join_records, write_join_record};
 use super::migration::read_latest_proofs;
 use super::process::HostProcess;
 use crate::data_service::{DataService, bind_listener};
@@ -55,18 +56,27 @@ pub fn run_cluster_host(
 ) -> Result<()> {
     let mut bundle = Bundle::read_file(bundle_path)?;
     let (tasks, mut children) = (std::mem::take(&mut bundle.tasks), Vec::new());
+    let (cluster, chain_id) = (&bundle.cluster, bundle.genesis.config.chain_id);
+    read_join_records(parent_directory, cluster, chain_id)?;
     let (host_index, listener) = match role {
-        HostRole::Join { address } => join_run(
-            &bundle,
-            u64::from_le_bytes(generate_random_bytes()?),
-            address.as_deref(),
-            Some(parent_directory),
-            linger_time,
-        )?,
+        HostRole::Join { address } => {
+            let is_wall_clock = bundle.plan.clock == ClockMode::Wall;
+            ensure!(!is_wall_clock, "no host can join a run under --clock wall, where nodes do not move");
+            let machine = address.as_deref().map(JoinAddress::resolve).transpose()?;
+            join_run(
+                cluster,
+                u64::from_le_bytes(generate_random_bytes()?),
+                machine,
+                Some(parent_directory),
+                linger_time,
+            )?
+        }
         HostRole::Index(index) if tasks.is_empty() => (index, None),
         HostRole::Index(position) => match tasks.get(position) {
             None => bail!("host index {position} is out of range: the run has {} hosts", tasks.len()),
-            Some(MachineTask::Join { id, name }) => join_run(&bundle, *id, Some(name), None, linger_time)?,
+            Some(&MachineTask::Join { id, ref name, ip }) => {
+                join_run(cluster, id, Some(JoinAddress { name: name.clone(), ip, port: None }), None, linger_time)?
+            }
             Some(MachineTask::Run(hosts)) => {
                 let Some((&first, others)) = hosts.split_first() else { return Ok(()) };
                 children = others.iter().map(|&it| spawn_host(&bundle, it, parent_directory)).collect::<Result<_>>()?;
@@ -191,6 +201,7 @@ fn run_host(
     }
     // Another user may have created the directory while the host waited.
     check_directory_owner(layout.get_root(), Uid::effective())?;
+    write_join_record(layout.get_root(), cluster, config.chain_id, host_index)?;
     wait_for_ports(list_node_ports(bundle, &plan, host_index));
     host.state.estimated_time_ratio = preflight.estimate_time_ratio();
     let unstamped_data = UnstampedData::read(&layout, config, &plan, host_index)?;

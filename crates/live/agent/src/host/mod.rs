@@ -14,6 +14,7 @@ mod inventory;
 mod io_errors;
 mod jobs;
 mod join;
+mod join_record;
 mod journal;
 mod load;
 mod local;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use slotsim_agent::host::write_endpoints;
 use slotsim_agent::messages::HostReport;
+use slotsim_clock::ClockMode;
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::layout::{Durability, Layout, create_directory, iter_nodes, write_checked_json};
 use slotsim_control::plan::Plan;
@@ -44,6 +45,8 @@ struct KnownHost {
     announced: Reachability,
     /// The slot of the last sample in the host's `resources.csv`.
     sampled_slot: Option<u64>,
+    /// The cause for which it could not start, if the user has been told that the run continues without it.
+    tolerated_failure: Option<String>,
 }
 
 pub struct ClusterHosts {
@@ -56,6 +59,7 @@ pub struct ClusterHosts {
     stored_times: Vec<ProtocolTime>,
     published_pids: Vec<(NodeId, Option<i32>)>,
     files_updated_at: Instant,
+    is_resumed: bool,
 }
 
 impl ClusterHosts {
@@ -81,7 +85,7 @@ impl ClusterHosts {
             hosts: vec![KnownHost::default(); states.len()],
             published_pids: Vec::new(),
             files_updated_at: Instant::now(),
-
+            is_resumed: cluster_client.get_plan().generation.number > 0,
             genesis,
             cluster_client,
         })
@@ -147,6 +151,30 @@ impl ClusterHosts {
         Some(format!("host {first_index} ({ip}) {text}{others}"))
     }
 
+    /// Returns whether a failure of one host need not end the start, because the run's log may show that the host has left,
+    /// and otherwise lets the others replace it. A new run and the wall clock need every host.
+    fn can_start_without_failed_hosts(&self, plan: &Plan) -> bool {
+        let has_failed = |&index: &usize| self.cluster_client.get_contact(index).exit_cause.is_some();
+        (self.is_resumed && plan.clock != ClockMode::Wall)
+            && 2 * plan.iter_members().filter(has_failed).count() < plan.iter_members().count()
+    }
+
+    /// Returns a warning for each host without which the start continues.
+    fn take_failure_warnings(&mut self, plan: &Plan) -> Vec<String> {
+        let mut warnings = Vec::new();
+        for index in plan
+            .iter_members()
+            .filter(|_| !plan.is_admitted() && self.can_start_without_failed_hosts(plan))
+            .collect::<Vec<_>>()
+        {
+            let cause = self.cluster_client.get_contact(index).exit_cause.clone();
+            if std::mem::replace(&mut self.hosts[index].tolerated_failure, cause.clone()) != cause {
+                warnings.extend(cause.map(|cause| format!("{} cannot start: {cause}", plan.get_host_name(index))));
+            }
+        }
+        warnings
+    }
+
     fn update_files(&mut self, states: &[HostState], plan: &Plan) -> Result<()> {
         for (index, state) in states.iter().enumerate() {
             if state.generation.is_some() && state.time > self.stored_times[index] {
@@ -193,11 +221,13 @@ impl Hosts for ClusterHosts {
             self.update_files(states, &plan)?;
         }
         let relaunch = self.launcher.as_mut().map(|it| it.replace_failed_hosts(&self.cluster_client)).transpose()?;
+        let failures = self.take_failure_warnings(&plan);
         let reachabilities = [Reachability::Silent, Reachability::Lost, Reachability::Answering];
         Ok(reachabilities
             .into_iter()
             .filter_map(|reachability| self.take_warning(reachability))
             .chain(relaunch.flatten())
+            .chain(failures)
             .collect())
     }
 
@@ -207,9 +237,15 @@ impl Hosts for ClusterHosts {
         let describe_host =
             |index: usize| format!("host {index} ({})", self.cluster_client.cluster.list_host_addresses()[index].ip());
         let (plan, mut silent_hosts, mut timeout_cause) = (self.cluster_client.get_plan(), Vec::new(), None);
+        let can_continue = !plan.is_admitted() && self.can_start_without_failed_hosts(&plan);
         for index in plan.iter_members() {
             let (is_lost, contact) = (self.cluster_client.has_timed_out(index), self.cluster_client.get_contact(index));
-            if let Some(cause) = &contact.exit_cause {
+            // A member of this coordinator's generation has started again since a tolerated failure.
+            let is_outdated = |cause| {
+                plan.is_admitted()
+                    && self.hosts.get(index).is_some_and(|it| it.tolerated_failure.as_ref() == Some(cause))
+            };
+            if let Some(cause) = contact.exit_cause.as_ref().filter(|&cause| !can_continue && !is_outdated(cause)) {
                 bail!("{} cannot start: {cause}", describe_host(index));
             }
             silent_hosts.extend((is_lost || contact.has_failed_last()).then(|| describe_host(index)));
@@ -244,9 +280,11 @@ impl Hosts for ClusterHosts {
 
     fn wait_for_exit(&mut self) -> Result<()> {
         // Hosts cannot fetch the plan from a coordinator on another machine, so the requests for events must carry it.
+        // A host that the launcher is still starting gets the plan later.
         sleep(RELEASE_TIME);
+        let result = self.launcher.iter_mut().try_for_each(LaunchedHosts::wait_for_exit);
         self.cluster_client.close_connections();
-        self.launcher.iter_mut().try_for_each(LaunchedHosts::wait_for_exit)
+        result
     }
 }
 

@@ -1,5 +1,6 @@
 //! Runs the launcher, and runs it again for the machines whose hosts have failed.
 
+use std::collections::BTreeSet;
 use std::process::{Child, ExitStatus};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
+use slotsim_control::bundle::{ClusterSettings, resolve_host};
 use slotsim_control::layout::Layout;
 use slotsim_control::machines::MachineTask;
 use slotsim_control::plan::Plan;
@@ -14,6 +16,7 @@ use slotsim_supervisor::{HostIndex, LossCause};
 
 use super::cluster_client::ClusterClient;
 use super::launcher::Launcher;
+use super::program_path::remove_program_copy;
 
 /// The delay after a launch doubles up to the maximum, and starts again if a host has outlasted twice that.
 const MIN_LAUNCH_DELAY: Duration = Duration::from_secs(5);
@@ -24,7 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A launcher with the hosts of each of its machines.
 pub struct Launch {
     pub launcher: Launcher,
-    /// `None` if the hosts already run.
+    /// `None` if some hosts already run.
     pub assignment: Option<Vec<Vec<HostIndex>>>,
 }
 
@@ -40,8 +43,12 @@ struct Machine {
 pub struct LaunchedHosts {
     launcher: Launcher,
     layout: Layout,
-    /// Empty until the admission, if another coordinator has started the hosts.
+    /// In the order of the launcher's machines.
     machines: Vec<Machine>,
+    /// The hosts that this coordinator has started before its admission, each of which it starts only once until then.
+    launched_hosts: BTreeSet<HostIndex>,
+    /// Whether `machines` has the hosts of the run's log. A host that the user adds later is not the launcher's.
+    has_logged_hosts: bool,
     /// Each with whether the start of the run needs it.
     children: Vec<(Child, bool)>,
 }
@@ -49,7 +56,7 @@ pub struct LaunchedHosts {
 impl Machine {
     fn create_join_task(&mut self, name: &str) -> Result<MachineTask> {
         let id = *self.join_id.get_or_insert(u64::from_le_bytes(generate_random_bytes()?));
-        Ok(MachineTask::Join { id, name: name.into() })
+        Ok(MachineTask::Join { id, name: name.into(), ip: resolve_host(name)? })
     }
 
     /// Returns what the machine must run. A host that has handed over its nodes is not replaced.
@@ -93,7 +100,16 @@ impl LaunchedHosts {
         let is_required = !launcher.is_ssh() || plan.generation.number == 0;
         let children = if tasks.is_empty() { Vec::new() } else { launcher.spawn_tasks(layout, tasks)? };
         let children = children.into_iter().map(|child| (child, is_required)).collect();
-        Ok(LaunchedHosts { launcher, layout: layout.clone(), machines, children })
+        let launched_hosts = machines.iter().flat_map(|machine| &machine.hosts).copied().collect();
+        machines.resize_with(launcher.machines.len(), Machine::default);
+        Ok(LaunchedHosts {
+            launcher,
+            layout: layout.clone(),
+            machines,
+            launched_hosts,
+            has_logged_hosts: false,
+            children,
+        })
     }
 
     /// Returns the status of a process that the start of the run needs, if one has ended.
@@ -105,30 +121,28 @@ impl LaunchedHosts {
     /// Starts the hosts that have exited again, and a new one on each machine whose host is lost. Returns a message for the user.
     pub fn replace_failed_hosts(&mut self, client: &ClusterClient) -> Result<Option<String>> {
         let plan = client.get_plan();
-        let is_running = plan.is_admitted() && plan.genesis_monotonic_time.is_some() && !plan.is_stop_requested;
-        if plan.clock == ClockMode::Wall || !is_running || client.is_interrupted() {
+        if client.is_interrupted() || plan.is_released {
             return Ok(None);
         }
-        self.children.retain_mut(|(child, _)| matches!(child.try_wait(), Ok(None)));
-        if self.machines.is_empty() {
-            self.find_running_hosts(&plan);
+        if !self.has_logged_hosts {
+            self.assign_known_hosts(&client.cluster, &plan);
+            self.has_logged_hosts = plan.is_admitted();
         }
-        let (mut tasks, mut names) = (Vec::new(), Vec::new());
-        for (machine, name) in self.machines.iter_mut().zip(&self.launcher.machines) {
-            let task = machine.find_task(name, client, &plan)?;
-            let task = task.filter(|_| machine.relaunch.is_none_or(|(time, delay)| time.elapsed() >= delay));
-            if task.is_some() {
-                let previous = machine.relaunch.filter(|(time, _)| time.elapsed() < 2 * MAX_LAUNCH_DELAY);
-                let delay = previous.map_or(MIN_LAUNCH_DELAY, |(_, delay)| MAX_LAUNCH_DELAY.min(2 * delay));
-                machine.relaunch = Some((Instant::now(), delay));
-                names.push(name.as_str());
-            }
-            tasks.push(task.unwrap_or(MachineTask::Run(Vec::new())));
-        }
+        let is_running = plan.genesis_monotonic_time.is_some() && !plan.is_stop_requested;
+        let tasks = match plan.is_admitted() {
+            false => self.list_start_tasks(client, &plan),
+            true if is_running && plan.clock != ClockMode::Wall => match self.list_replacement_tasks(client, &plan) {
+                Ok(tasks) => tasks,
+                Err(error) => return Ok(Some(format!("the launcher cannot replace a host: {error:#}"))),
+            },
+            true => return Ok(None),
+        };
+        let machines = self.launcher.machines.iter().zip(&tasks);
+        let names = Vec::from_iter(machines.filter(|it| *it.1 != MachineTask::Run(Vec::new())).map(|it| it.0.as_str()));
         if names.is_empty() {
             return Ok(None);
         }
-        Ok(Some(match self.launcher.spawn_tasks(&self.layout, tasks) {
+        Ok(Some(match self.launcher.spawn_tasks(&self.layout, tasks.clone()) {
             Ok(children) => {
                 self.children.extend(children.into_iter().map(|child| (child, false)));
                 format!("the launcher starts a host again on {}", names.join(", "))
@@ -137,14 +151,51 @@ impl LaunchedHosts {
         }))
     }
 
-    /// Gives each machine a host with its name.
-    fn find_running_hosts(&mut self, plan: &Plan) {
-        let mut hosts = Vec::from_iter(plan.iter_remaining_hosts());
-        let create_machine = |name| {
-            let hosts = hosts.extract_if(.., |host| plan.get_machine_name(*host) == Some(name)).take(1).collect();
-            Machine { hosts, ..Machine::default() }
+    /// The admission may need hosts that have exited while others run, or that only the hosts' logs have named.
+    fn list_start_tasks(&mut self, client: &ClusterClient, plan: &Plan) -> Vec<MachineTask> {
+        let mut must_start = |&host: &HostIndex| {
+            !plan.membership.lost_hosts.contains_key(&host)
+                && client.get_contact(host).is_refusing_connections()
+                && self.launched_hosts.insert(host)
         };
-        self.machines = self.launcher.machines.iter().map(create_machine).collect();
+        let create_task = |machine: &mut Machine| {
+            let hosts = Vec::from_iter(machine.hosts.iter().copied().filter(&mut must_start));
+            machine.relaunch = machine.relaunch.or((!hosts.is_empty()).then(|| (Instant::now(), MIN_LAUNCH_DELAY)));
+            MachineTask::Run(hosts)
+        };
+        self.machines.iter_mut().map(create_task).collect()
+    }
+
+    fn list_replacement_tasks(&mut self, client: &ClusterClient, plan: &Plan) -> Result<Vec<MachineTask>> {
+        self.children.retain_mut(|(child, _)| matches!(child.try_wait(), Ok(None)));
+        let mut tasks = Vec::new();
+        for (machine, name) in self.machines.iter_mut().zip(&self.launcher.machines) {
+            let is_due = machine.relaunch.is_none_or(|(time, delay)| time.elapsed() >= delay);
+            let task = if is_due { machine.find_task(name, client, plan).transpose() } else { None };
+            if task.is_some() {
+                let previous = machine.relaunch.filter(|(time, _)| time.elapsed() < 2 * MAX_LAUNCH_DELAY);
+                let delay = previous.map_or(MIN_LAUNCH_DELAY, |(_, delay)| MAX_LAUNCH_DELAY.min(2 * delay));
+                machine.relaunch = Some((Instant::now(), delay));
+            }
+            tasks.push(task.transpose()?.unwrap_or(MachineTask::Run(Vec::new())));
+        }
+        Ok(tasks)
+    }
+
+    /// Gives each host that has no machine yet one with its name, preferably one without another host.
+    fn assign_known_hosts(&mut self, cluster: &ClusterSettings, plan: &Plan) {
+        let is_remaining = |host: &HostIndex| !plan.membership.lost_hosts.contains_key(host);
+        for host in (0..plan.get_host_count()).filter(is_remaining) {
+            let is_own_join = |it: &Machine| it.join_id.and_then(|id| cluster.find_joined_host(id)) == Some(host);
+            if self.machines.iter().any(|machine| machine.hosts.contains(&host) || is_own_join(machine)) {
+                continue;
+            }
+            let machines = self.machines.iter_mut().zip(&self.launcher.machines);
+            let machines = machines.filter(|(_, name)| plan.get_machine_name(host) == Some(name)).map(|it| it.0);
+            if let Some(machine) = machines.min_by_key(|it| it.hosts.iter().copied().filter(is_remaining).count()) {
+                machine.hosts.push(host);
+            }
+        }
     }
 
     /// Kills the processes that have not ended after a timeout.
@@ -158,6 +209,6 @@ impl LaunchedHosts {
                 sleep(POLL_INTERVAL);
             }
         }
-        Ok(())
+        Ok(remove_program_copy(&self.layout)?)
     }
 }

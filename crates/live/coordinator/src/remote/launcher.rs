@@ -16,6 +16,7 @@ use slotsim_control::plan::Plan;
 use slotsim_control::process::spawn_with_input;
 use slotsim_files::replace_file_with_mode;
 
+use super::program_path::get_program_path;
 use super::relocation::list_current_machines;
 use super::ssh::create_ssh_command;
 use crate::options::{DeploymentChanges, LaunchMethod};
@@ -89,7 +90,7 @@ impl Launcher {
     }
 
     /// Returns the host directory for a command that runs elsewhere. One that is not found here may be relative to a remote shell.
-    fn resolve_host_directory(self) -> Option<PathBuf> {
+    pub fn resolve_host_directory(self) -> Option<PathBuf> {
         let path = self.host_directory?;
         Some(self.working_directory.map(|base| base.join(&path)).filter(|path| path.exists()).unwrap_or(path))
     }
@@ -138,7 +139,7 @@ impl Launcher {
                     .arg("-c")
                     .arg(format!("trap '' PIPE; exec {text} \"$@\""))
                     .arg("sh")
-                    .arg(std::env::current_exe()?);
+                    .arg(get_program_path(layout)?);
                 command.args(["host", "-", "--directory"]).arg(directory);
                 vec![command]
             }

@@ -11,6 +11,7 @@ mod failure_service;
 mod launched_hosts;
 mod launcher;
 mod plan_sender;
+mod program_path;
 mod relocation;
 mod ssh;
 mod survey;

@@ -1,0 +1,169 @@
+//! Hosts that `resume`, a launcher or the user starts again.
+
+use std::fs::{self, Permissions};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
+
+use nix::sys::signal::{Signal, kill};
+use slotsim_results::FailureKind;
+
+use crate::cluster::{Process, Workspace, assert_output, erase_directory, get_text, has_threads, wait_until};
+use crate::host_membership::{
+    SLOT_COUNT, create_options, find_agent, interrupt_run, spawn_joining_host, wait_for_hosts,
+};
+use crate::hosts::{FREQUENT_CHECKPOINTS, kill_process, spawn_host, wait_for_checkpoint, write_launcher};
+
+/// No host of a test with this option may time out.
+const NO_FAILOVER: &str = "--failover-timeout 100s";
+
+fn spawn_hosts<const COUNT: usize>(workspace: &Workspace, options: &str) -> (Process, [Process; COUNT]) {
+    let run = workspace.spawn(&format!("run small.toml --output out {options}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    fs::copy(workspace.get_path("out/bundle.json"), workspace.get_path("first.json")).unwrap();
+    let hosts = std::array::from_fn(|index| spawn_host(workspace, index));
+    wait_for_hosts(workspace, &Vec::from_iter(0..COUNT));
+    (run, hosts)
+}
+
+fn spawn_launched_run(workspace: &Workspace, options: &str, host_count: usize) -> Process {
+    write_launcher(workspace, &format!("[ $i -lt {host_count} ] || exit"));
+    let run =
+        workspace.spawn(&format!("run small.toml --output out {options} --launcher ./launch --host-directory disks"));
+    wait_for_hosts(workspace, &Vec::from_iter(0..host_count));
+    run
+}
+
+fn kill_agents<const COUNT: usize>(workspace: &Workspace, hosts: [usize; COUNT]) {
+    for pid in hosts.map(|index| find_agent(workspace, index)) {
+        kill(pid, Signal::SIGKILL).unwrap();
+        wait_until("the host has exited", || !has_threads(pid.as_raw()));
+    }
+}
+
+/// Waits until a generation after `generation` has checked further slots on `hosts`.
+fn wait_for_recovery(workspace: &Workspace, generation: u64, hosts: &[usize]) {
+    wait_until("a generation has started", || workspace.read_generation() > generation);
+    wait_for_hosts(workspace, hosts);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn host_with_most_of_the_stake_is_lost_without_a_changed_row() {
+    let workspace = Workspace::new(SLOT_COUNT, "validators.stakes = [1, 10, 1, 1, 30, 1, 1]");
+    let (options, _ports) = create_options(3);
+    let (run, [_first, second, _third]) =
+        spawn_hosts(&workspace, &format!("{options} {FREQUENT_CHECKPOINTS} --failover-timeout 10s"));
+    wait_for_checkpoint(&workspace);
+    kill_process(second);
+    wait_for_hosts(&workspace, &[0, 2]);
+    wait_until("the stores are rebuilt", || {
+        workspace
+            .read_endpoints()
+            .iter()
+            .all(|it| !workspace.get_path("").join(&it.data_directory).join("unrebuilt").exists())
+    });
+    assert_eq!(interrupt_run(&workspace, run).1, [FailureKind::HostLost]);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn resume_launches_a_dead_host_while_another_still_runs() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(2));
+    let run = spawn_launched_run(&workspace, &format!("{options} {NO_FAILOVER}"), 2);
+    // The hosts keep its output open.
+    drop(run);
+    kill_agents(&workspace, [0]);
+    let (generation, run) = (workspace.read_generation(), workspace.spawn("resume out"));
+    wait_for_recovery(&workspace, generation, &[0, 1]);
+    assert_output(&interrupt_run(&workspace, run).0, 3, "the launcher starts a host again on 127.0.0.2");
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn resume_with_the_first_bundle_launches_a_host_that_only_the_logs_name() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(1));
+    let (run, [first_host]) = spawn_hosts(&workspace, &format!("{options} {NO_FAILOVER}"));
+    let second_host = spawn_joining_host(&workspace, "first.json", 2);
+    wait_for_hosts(&workspace, &[0, 1]);
+    let generation = workspace.read_generation();
+    [run, first_host, second_host].into_iter().for_each(kill_process);
+    erase_directory(&workspace.get_path("out"));
+    write_launcher(&workspace, "[ $i = 0 ] || exit");
+    let run = workspace.spawn("resume out --bundle first.json --launcher ./launch --host-directory disks");
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    wait_for_recovery(&workspace, generation, &[0, 1]);
+    interrupt_run(&workspace, run);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn joined_host_starts_from_its_directory_while_nothing_else_runs() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(1));
+    let (run, [first_host]) = spawn_hosts(&workspace, &format!("{options} {NO_FAILOVER}"));
+    let second_host = spawn_joining_host(&workspace, "first.json", 3);
+    wait_for_hosts(&workspace, &[0, 1]);
+    let plan: serde_json::Value =
+        serde_json::from_slice(&fs::read(workspace.get_path("out/plan.json")).unwrap()).unwrap();
+    let (generation, address) = (workspace.read_generation(), plan["joined_hosts"][0]["address"].as_str().unwrap());
+    [run, first_host, second_host].into_iter().for_each(kill_process);
+    let _second_host = spawn_joining_host(&workspace, "first.json", 3);
+    wait_until("the joined host listens", || TcpStream::connect(address).is_ok());
+    let (_first_host, run) =
+        (workspace.spawn("host first.json --index 0 --directory disks"), workspace.spawn("resume out"));
+    wait_for_recovery(&workspace, generation, &[0, 1]);
+    interrupt_run(&workspace, run);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn launcher_starts_the_running_build_after_its_file_was_replaced() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(2));
+    workspace.switch_to_other_build();
+    let run = spawn_launched_run(&workspace, &format!("{options} {NO_FAILOVER}"), 2);
+    fs::remove_file(workspace.get_program_path()).unwrap();
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_slotsim"), workspace.get_path("other-build")).unwrap();
+    let generation = workspace.read_generation();
+    kill_agents(&workspace, [1]);
+    wait_for_recovery(&workspace, generation, &[0, 1]);
+    assert_eq!(interrupt_run(&workspace, run).1, [FailureKind::HostRestart]);
+    assert!(!workspace.get_path("out/slotsim-program").exists());
+}
+
+#[test]
+fn host_that_ssh_starts_after_another_has_failed_is_released() {
+    let (workspace, (options, _ports)) = (Workspace::new(3, ""), create_options(2));
+    // The host outlives its `ssh`, and starts well after the failure.
+    let script = r#"#!/bin/sh
+while [ "$1" != -- ]; do shift; done
+[ "$2" = 127.0.0.2 ] || exit 255
+case "$3" in *" start host "*) sleep 2;; *) exit 0;; esac
+exec 3<&0
+"$PROGRAM" host - --index 0 --directory disks --linger 20s <&3 >host.log 2>&1 &
+wait
+"#;
+    fs::create_dir(workspace.get_path("bin")).unwrap();
+    fs::write(workspace.get_path("bin/ssh"), script).unwrap();
+    fs::set_permissions(workspace.get_path("bin/ssh"), Permissions::from_mode(0o755)).unwrap();
+    let mut command = workspace.create_command(&format!("run small.toml --output out {options} --ssh"));
+    command.env("PATH", format!("{}:{}", workspace.get_path("bin").display(), std::env::var("PATH").unwrap()));
+    let output = command.env("PROGRAM", workspace.get_program_path()).stdin(Stdio::null()).output().unwrap();
+    assert_output(&output, 2, "the launcher ended before the run started");
+    let host_log = fs::read_to_string(workspace.get_path("host.log")).unwrap();
+    assert!(host_log.contains("the coordinator has already ended the run"), "{host_log}\n{}", get_text(&output));
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn run_on_several_hosts_that_ends_before_its_plan_is_resumed() {
+    let (workspace, (options, _ports)) = (Workspace::new(4, ""), create_options(2));
+    write_launcher(&workspace, "[ $i -lt 2 ] || exit");
+    // The scenario fits in 4 KiB, and the keys do not.
+    let script = format!(r#"ulimit -f 8 && exec "$0" run small.toml --output out {options} --launcher ./launch"#);
+    let mut command = Command::new("sh");
+    command.args(["-c", &script]).arg(workspace.get_program_path()).current_dir(workspace.get_path(""));
+    assert!(!command.output().unwrap().status.success());
+    assert!(workspace.get_path("out/launcher.json").exists() && !workspace.get_path("out/plan.json").exists());
+    workspace.assert_promises_hold(&workspace.execute("resume out"));
+    assert!(workspace.get_path("out/host-data/host-1").exists() && !workspace.get_path("out/setup.json").exists());
+}
