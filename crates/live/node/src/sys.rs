@@ -218,6 +218,17 @@ pub fn get_in_order_receipt_time(socket: &impl AsRawFd) -> io::Result<MonotonicT
     Ok(get_monotonic_time() - Nanos::from(info.tcpi_last_data_recv) * MILLISECOND)
 }
 
+/// Returns the number of packets that `socket` has dropped.
+pub fn read_drop_count(socket: &impl AsRawFd) -> io::Result<u32> {
+    let mut counters = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let (pointer, mut length) = (counters.as_mut_ptr().cast(), size_of_val(&counters) as libc::socklen_t);
+    // SAFETY: `pointer` is valid for writes of `length` bytes.
+    nix::Error::result(unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, pointer, &mut length)
+    })?;
+    Ok(counters[libc::SK_MEMINFO_DROPS as usize])
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

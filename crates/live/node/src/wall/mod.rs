@@ -98,7 +98,14 @@ impl WallLoop {
                     log_message_loss(driver, driver.process.clock.get_time());
                 }
             }
-            if let Some(time) = self.transport.loss_detector.take_loss_time(start_time.max(driver.resume_time)) {
+            if driver.has_handled_deadline || self.transport.loss_detector.has_deficits() {
+                // A pause since `horizon` was read may have caused drops that `driver.resume_time` does not explain.
+                let running_since = start_time.max(clock::convert_from_monotonic(sys::get_resume_time()));
+                self.transport
+                    .sample_drop_count(horizon, running_since)
+                    .context("cannot read the sockets' counters")?;
+            }
+            if let Some(time) = self.transport.loss_detector.take_loss_time(start_time) {
                 log_message_loss(driver, time);
             }
             driver.run_maintenance()?;

@@ -78,6 +78,11 @@ impl DatagramSockets {
         self.sockets.iter().map(Socket::as_fd)
     }
 
+    /// Returns the number of datagrams that the kernel has dropped because a receive buffer was full.
+    pub fn count_drops(&self) -> io::Result<u64> {
+        self.sockets.iter().map(|socket| sys::read_drop_count(socket).map(u64::from)).sum()
+    }
+
     /// Returns false if the queue is full.
     pub fn queue_frame(&mut self, address: SocketAddr, frame: WireFrame, is_control: bool) -> bool {
         let queue = &mut self.send_queues[usize::from(!is_control)];
@@ -173,5 +178,16 @@ mod tests {
         }
         assert!(sockets.send_queues[1].is_empty());
         assert!((1900..2100).contains(&(now / PACING_INTERVAL)), "{now}");
+    }
+
+    #[test]
+    fn datagrams_beyond_the_receive_buffer_are_counted_as_drops() {
+        let sockets = DatagramSockets::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (socket, datagram) = (&sockets.sockets[0], [0; MAX_DATAGRAM_BYTES]);
+        assert_eq!(sockets.count_drops().unwrap(), 0);
+        for _ in 0..2 * socket.recv_buffer_size().unwrap() / MAX_DATAGRAM_BYTES + 2 {
+            _ = socket.send_to(&datagram, &socket.local_addr().unwrap());
+        }
+        assert!(sockets.count_drops().unwrap() > 0);
     }
 }

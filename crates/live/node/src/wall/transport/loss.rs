@@ -16,6 +16,8 @@ const PERIODS_PER_SLOT: Nanos = 4;
 const COUNT_DELAY: Nanos = 200 * MILLISECOND;
 /// A node that continues has read what filled its sockets after this time.
 const DRAIN_DURATION: Nanos = SECOND;
+/// The clocks of two hosts differ by less than this.
+const MAX_CLOCK_ERROR: Nanos = 100 * MILLISECOND;
 /// A recipient keeps its counts for this time plus three slots.
 const COUNT_RETENTION: Nanos = 5 * SECOND;
 
@@ -44,6 +46,10 @@ pub struct LossDetector {
     expired_time: ProtocolTime,
     /// The senders' counts that exceeded the received ones.
     deficits: Vec<DatagramCount>,
+    /// The time and the value of the latest argument of [`LossDetector::record_drop_count`].
+    drop_sample: (ProtocolTime, u64),
+    /// An outage of this node has made its sockets drop datagrams that were sent before this time.
+    overflow_end_time: ProtocolTime,
 }
 
 impl LossDetector {
@@ -62,6 +68,8 @@ impl LossDetector {
             received_counts: BTreeMap::new(),
             expired_time: ProtocolTime::MIN,
             deficits: Vec::new(),
+            drop_sample: (ProtocolTime::MIN, 0),
+            overflow_end_time: ProtocolTime::MIN,
         }
     }
 
@@ -123,10 +131,24 @@ impl LossDetector {
         self.received_counts = self.received_counts.split_off(&(self.expired_time, NodeId(0)));
     }
 
-    /// Returns the start of the first period with a loss that was found since the previous call. The node last started or
-    /// continued at `running_since`, and its outage explains the losses before that.
-    pub fn take_loss_time(&mut self, running_since: ProtocolTime) -> Option<ProtocolTime> {
-        let losses = self.deficits.drain(..).filter(|sent| sent.first_sent_at >= running_since + DRAIN_DURATION);
+    pub fn has_deficits(&self) -> bool {
+        !self.deficits.is_empty()
+    }
+
+    /// `drop_count` is the number of datagrams that the node's sockets have dropped until `now`. The node last started or
+    /// continued at `running_since`. Its sockets receive during a pause, so only a drop makes that explain a loss.
+    pub fn record_drop_count(&mut self, drop_count: u64, now: ProtocolTime, running_since: ProtocolTime) {
+        let (previous_time, previous_count) = std::mem::replace(&mut self.drop_sample, (now, drop_count));
+        if drop_count != previous_count && previous_time < running_since + DRAIN_DURATION {
+            self.overflow_end_time = running_since + DRAIN_DURATION;
+        }
+    }
+
+    /// Returns the start of the first period with a loss that was found since the previous call. The node had no sockets
+    /// before its `start_time`.
+    pub fn take_loss_time(&mut self, start_time: ProtocolTime) -> Option<ProtocolTime> {
+        let outage_end_time = self.overflow_end_time.max(start_time + MAX_CLOCK_ERROR);
+        let losses = self.deficits.drain(..).filter(|sent| sent.first_sent_at >= outage_end_time);
         losses.map(|sent| sent.period_start).min()
     }
 }
@@ -144,6 +166,16 @@ mod tests {
         start_slot: u64,
         count_slot: u64,
     ) -> Option<u64> {
+        find_loss_slot_after(transport, received_count, (start_slot, count_slot), |_, _| {})
+    }
+
+    /// `prepare_recipient` also gets the time at which the datagrams were sent.
+    fn find_loss_slot_after(
+        transport: TransportModel,
+        received_count: usize,
+        (start_slot, count_slot): (u64, u64),
+        prepare_recipient: impl FnOnce(&mut LossDetector, ProtocolTime),
+    ) -> Option<u64> {
         let config = Config { transport, ..Config::new_uniform(2, 1) };
         let addresses = [1, 2, 2].map(|host| SocketAddr::from(([127, 0, 0, host], 1)));
         let [mut sender, mut recipient] =
@@ -154,6 +186,7 @@ mod tests {
         assert!(sender.take_count_frames(time + COUNT_DELAY).is_empty());
         let now = config.get_observation_deadline(Slot(count_slot));
         recipient.expire_counts(now);
+        prepare_recipient(&mut recipient, time);
         sender.take_count_frames(now).into_iter().for_each(|(_, frame)| recipient.compare_count(&frame.0.concat()));
         recipient.take_loss_time(running_since).map(|time| config.get_slot_at(time).0)
     }
@@ -184,8 +217,20 @@ mod tests {
     fn only_a_datagram_that_a_running_recipient_lacks_on_a_modelled_link_is_a_loss() {
         let transport = Config::new_uniform(2, 1).transport;
         assert_eq!([0, 2, 3].map(|count| find_loss_slot(transport, count, 0, 11)), [Some(10), Some(10), None]);
-        assert_eq!(find_loss_slot(transport, 0, 11, 11), None, "the recipient was down or paused");
+        assert_eq!(find_loss_slot(transport, 0, 11, 11), None, "the recipient was down");
         assert_eq!(find_loss_slot(transport, 3, 0, 100), None, "the recipient's count has expired");
         assert_eq!(find_loss_slot(TransportModel::Host, 2, 0, 11), None);
+    }
+
+    #[test]
+    fn pause_explains_a_loss_only_if_the_sockets_have_dropped_a_datagram_in_it() {
+        let transport = Config::new_uniform(2, 1).transport;
+        for (drop_counts, expected) in [([0, 0], Some(10)), ([0, 3], None), ([3, 3], Some(10))] {
+            let record_drops = |recipient: &mut LossDetector, sent_at: ProtocolTime| {
+                recipient.record_drop_count(drop_counts[0], sent_at - SECOND, ProtocolTime::ZERO);
+                recipient.record_drop_count(drop_counts[1], sent_at + SECOND, sent_at + 240 * MILLISECOND);
+            };
+            assert_eq!(find_loss_slot_after(transport, 0, (0, 11), record_drops), expected, "{drop_counts:?}");
+        }
     }
 }

@@ -68,6 +68,11 @@ impl Transport {
         mem::take(&mut self.has_host_drop) | mem::take(&mut self.streams.has_host_drop)
     }
 
+    /// See [`LossDetector::record_drop_count`].
+    pub fn sample_drop_count(&mut self, now: ProtocolTime, running_since: ProtocolTime) -> io::Result<()> {
+        self.datagrams.count_drops().map(|count| self.loss_detector.record_drop_count(count, now, running_since))
+    }
+
     /// Queues a message for [`Transport::send_queued_messages`]. Returns false if it was dropped.
     pub fn queue_message(&mut self, Outgoing { to, stamp, message }: Outgoing, now: ProtocolTime) -> bool {
         // Short chunks also need flow control, because they come in bursts.
