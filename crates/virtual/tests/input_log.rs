@@ -105,3 +105,20 @@ fn transfers_change_no_model_column_if_a_builder_misses_the_payload_after_its_no
     assert_ne!(run.summary.digest, expected.summary.digest);
     assert_eq!(run.summary.model_digest.unwrap(), expected.summary.model_digest.unwrap());
 }
+
+/// Each entry is the builders' first input of its slot, and the partitions begin with some of those slots.
+#[test]
+fn transfers_change_no_model_column_if_builders_take_part_in_a_fork() {
+    let settings = r#"
+        slots = 24
+        faults = [
+            { kind = "fork", validators = "0-1", builders = "all" },
+            { kind = "partition", slots = "4-5", every = 5, groups = [{ validators = "2-4" }] },
+        ]"#;
+    let create_entry = |slot: u32| InputEntry {
+        time: ProtocolTime::from_nanos(Nanos::from(slot) * SLOT_DURATION),
+        input: LoggedInput::Transfers([create_transfer(slot, 0)].into()),
+    };
+    let [run, expected] = [(1..=24).map(create_entry).collect(), Vec::new()].map(|it| run_with_entries(settings, it).0);
+    assert_eq!(run.summary.model_digest.unwrap(), expected.summary.model_digest.unwrap());
+}

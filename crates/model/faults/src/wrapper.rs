@@ -135,7 +135,9 @@ impl NodeWrapper {
 impl Node for NodeWrapper {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
         let is_for_wrapper = matches!(input, Input::Timer(Timer::Fault(_))) || is_proof_part(&input);
-        if self.honest_times.contains(&context.now) && !is_for_wrapper {
+        // A layer may act at whichever input comes first, and clients' transfers must change no row.
+        let is_outside_model = matches!(input, Input::TransfersLogged(_));
+        if (self.honest_times.contains(&context.now) && !is_for_wrapper) || is_outside_model {
             self.honest_node.handle_input(context, input)
         } else {
             self.handle_input_with_faults(context, input)
