@@ -343,3 +343,33 @@ fn miscoded_fragments_verify_and_no_subset_rebuilds() {
         });
     }
 }
+
+#[test]
+fn payload_depends_on_the_state_exactly_if_a_transfer_fits() {
+    let config = Config::new_uniform(4, 1);
+    for_each_backend(&config, |backend| {
+        let genesis = backend.create_genesis_state();
+        let state = genesis.execute(&build_payload(backend, &config, 108).get_payload());
+        for length in [0, 4, 107, 108, 211, 212, 10_000] {
+            let [first, second] = [&genesis, &state]
+                .map(|state| backend.build_payload(&**state, Slot(4), config.get_builder_id(0), length, &[]).get_id());
+            assert_eq!(first != second, length >= 108, "{length} bytes");
+        }
+    });
+}
+
+#[test]
+fn miscoded_payload_is_rejected_with_any_stakes() {
+    for stakes in [[1, 1, 1, 1, 1, 1, 40], [40, 1, 1, 1, 1, 1, 1], [1, 1, 1, 40, 1, 1, 1], [1, 2, 3, 4, 5, 6, 7]] {
+        let config = Config { stakes: Some(stakes.to_vec().into()), ..Config::new_uniform(7, 1) };
+        for_each_backend(&config, |backend| {
+            let miscoded = backend.miscode_payload(&build_payload(backend, &config, 1000).get_payload());
+            assert!(backend.encode_payload(&miscoded.get_payload()).is_none(), "{stakes:?}");
+            for mask in 1..1 << 7 {
+                let holders = config.iter_validators().filter(|node| mask >> node.0 & 1 == 1);
+                let shards = Vec::from_iter(holders.map(|holder| miscoded.get_shard(holder)));
+                assert!(backend.rebuild_payload(miscoded.get_id(), &shards).is_none(), "{stakes:?} {mask:b}");
+            }
+        });
+    }
+}

@@ -190,12 +190,14 @@ impl RealPayload {
         }
     }
 
-    /// Like [`Self::encode`], but inverts the upper half of the shards' bytes before it commits to them.
+    /// Like [`Self::encode`], but inverts the upper half of the shards' bytes before it commits to them. It inverts at least
+    /// the shards of the last validator, whose stake can exceed the shards that it holds.
     pub fn miscode(config: Arc<Config>, code: Arc<ErasureCode>, slot: Slot, bytes: Vec<u8>) -> RealPayload {
         let mut payload = RealPayload::encode(config, code, slot, bytes.clone());
         let RealPayload { config, id, chunk_tree, shard_tree, shards, .. } = &mut payload;
         let mut shards = shards.get().expect("`encode` sets `shards`").to_vec();
-        let intact_length = shards.len() / 2;
+        let last_span = config.get_custody_span(NodeId(config.validator_count - 1));
+        let intact_length = (shards.len() / 2).min(last_span.start * config.get_coded_shard_length(id.length) as usize);
         shards[intact_length..].iter_mut().for_each(|byte| *byte = !*byte);
         *shard_tree = create_shard_tree(config, id.length, &shards);
         id.commitment = compute_commitment(slot, id.length, chunk_tree.get_root(), shard_tree.get_root());

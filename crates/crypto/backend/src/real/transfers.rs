@@ -110,14 +110,17 @@ fn generate_transfers(seed: u64, state: &AccountState) -> impl Iterator<Item = T
 }
 
 /// Returns the last transfer of a payload. It gives each bid a post-state of its own. Builders find states by their roots,
-/// so a run's timing would depend on clients if their transfers decided whether two roots are equal.
+/// so a run's timing would depend on clients if their transfers decided whether two roots are equal. It depends on the
+/// root of `state`, so that the payloads of a builder's two bids differ even if it is their only transfer.
 fn generate_last_transfer(
     seed: u64,
     state: &AccountState,
     (slot, builder): (Slot, NodeId),
     earlier_transfers: &[Transfer],
 ) -> Transfer {
-    let draw = |index, bound: u64| derive_random(seed, "last-transfer", &[slot.0, builder.0.into(), index]) % bound;
+    let root = state.get_root().get_prefix();
+    let draw =
+        |index, bound: u64| derive_random(seed, "last-transfer", &[slot.0, builder.0.into(), root, index]) % bound;
     let range = u64::from(ACCOUNT_COUNT - CLIENT_ACCOUNT_COUNT);
     let [from, to] =
         [0, 1 + draw(0, range - 1)].map(|offset| CLIENT_ACCOUNT_COUNT + ((draw(1, range) + offset) % range) as u32);
