@@ -8,7 +8,7 @@ use crate::delay::DelayedOutputs;
 use crate::forgery::{invert_view, is_observation, sign_attestation};
 use slotsim_spec::ProposerRules;
 use slotsim_types::{
-    Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Context, Event, Input, Message, NodeId, Output,
+    Aggregate, Announcement, Bid, Bitmap, Block, BroadcastId, Config, Context, Event, Input, Message, NodeId, Output,
     SigningDomain, Statement, StatementKind, Tally,
 };
 use std::sync::Arc;
@@ -37,7 +37,38 @@ struct Equivocation {
     signed_statements: Vec<Statement>,
     second_block: Option<Arc<Block>>,
     /// The prevote or vote that is being collected for each block.
-    collections: Vec<Tally>,
+    collections: Vec<Collection>,
+}
+
+/// The choice of disjoint parts is expensive, and usually neither block gets a quorum. So the parts enter the tally only once
+/// their signers together are one.
+#[derive(Saveable)]
+struct Collection {
+    tally: Tally,
+    signers: Bitmap,
+    /// Each with its sender.
+    pending_parts: Vec<(NodeId, Arc<Aggregate>)>,
+}
+
+impl Collection {
+    fn new(statement: Statement) -> Collection {
+        Collection { tally: Tally::new(statement), signers: Bitmap::default(), pending_parts: Vec::new() }
+    }
+
+    fn get_statement(&self) -> Statement {
+        self.tally.merged.statement
+    }
+
+    /// Returns whether disjoint parts form a quorum.
+    fn add_part(&mut self, config: &Config, from: NodeId, part: Arc<Aggregate>) -> bool {
+        self.signers.union_with(&part.signers);
+        self.pending_parts.push((from, part));
+        if config.is_quorum(&self.signers) {
+            // An equivocating voter's direct copy overlaps its relay's aggregate, and either may arrive first.
+            self.pending_parts.drain(..).for_each(|(from, part)| self.tally.add_part(from, None, part));
+        }
+        config.is_quorum(&self.tally.merged.signers)
+    }
 }
 
 /// Validators with an odd index get the second block first.
@@ -103,18 +134,16 @@ impl Equivocation {
     /// Adds `part` to the collection for its block, and announces a certificate that it completes.
     fn collect_aggregate(&mut self, context: &mut Context, from: NodeId, part: &Arc<Aggregate>) -> Option<()> {
         let statement = part.statement;
-        let tally = self.collections.iter_mut().find(|tally| tally.merged.statement == statement)?;
+        let collection = self.collections.iter_mut().find(|it| it.get_statement() == statement)?;
         context.verify_aggregate(part).then_some(())?;
-        // An equivocating voter's direct copy overlaps its relay's aggregate, and either may arrive first.
-        tally.add_part(from, None, part.clone());
-        context.config.is_quorum(&tally.merged.signers).then_some(())?;
-        let certificate = Arc::new(tally.build_aggregate(context)?);
+        collection.add_part(context.config, from, part.clone()).then_some(())?;
+        let certificate = Arc::new(collection.tally.build_aggregate(context)?);
         context.report(Event::CertificateFormed(certificate.clone()));
         let announcement = if statement.kind == StatementKind::Prevote {
-            *tally = Tally::new(Statement::new_vote(statement.block));
+            *collection = Collection::new(Statement::new_vote(statement.block));
             Announcement::PrevoteCertificate(certificate, None)
         } else {
-            self.collections.retain(|tally| tally.merged.statement != statement);
+            self.collections.retain(|it| it.get_statement() != statement);
             Announcement::VoteCertificate(certificate, None)
         };
         for node in context.config.iter_validators().chain(context.config.iter_builders()) {
@@ -181,7 +210,7 @@ impl Equivocation {
             delayed_outputs.emit_at(context, context.now + config.timing.relay_timeout, Output::Send { to, message });
         }
         self.collections =
-            [block, &second_block].map(|block| Tally::new(Statement::new_prevote(block.get_ref()))).into();
+            [block, &second_block].map(|block| Collection::new(Statement::new_prevote(block.get_ref()))).into();
         self.second_block = Some(second_block);
     }
 }
@@ -200,5 +229,26 @@ fn split_broadcast(
         let skipped = other_half.chain(skipped.into_iter().flat_map(Bitmap::iter)).collect();
         let announcement = blocks[usize::from(is_second)].clone();
         context.send(relay, Message::Relay { id, announcement, skipped: Some(Arc::new(skipped)) });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::{BlockRef, BlsSignature};
+
+    #[test]
+    fn parts_are_merged_only_once_their_signers_are_a_quorum() {
+        let (config, statement) = (Config::new_uniform(9, 1), Statement::new_prevote(BlockRef::default()));
+        let mut collection = Collection::new(statement);
+        for (signers, expected_part_count) in [(0..3, 0), (2..3, 0), (3..5, 0), (5..6, 4)] {
+            let part =
+                Aggregate { statement, signers: signers.map(NodeId).collect(), signature: BlsSignature([0; 48]) };
+            let is_quorum = collection.add_part(&config, NodeId(0), Arc::new(part));
+            assert_eq!(
+                (collection.tally.count_parts(NodeId(0)), is_quorum),
+                (expected_part_count, expected_part_count > 0)
+            );
+        }
     }
 }
