@@ -7,7 +7,7 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use slotsim_recording::{Action, Percentiles, StateAudit, compute_percentiles};
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, NodeId, Slot};
+use slotsim_types::{Bitmap, NodeId, Slot, Statement, StatementKind};
 use std::collections::BTreeMap;
 
 /// Unless something hinders it, a validator signs this many slots after its restart (R1 to R3).
@@ -62,6 +62,12 @@ pub struct RecoveryChecker {
     counts: RecoveryCounts,
     /// Of the restarted nodes that have not recovered.
     syncs: BTreeMap<NodeId, SyncProgress>,
+    /// By the true slot, each new saved slot that fast clocks have put ahead of it.
+    future_saved_slots: BTreeMap<Slot, Slot>,
+    /// The end of each lease that a fast clock has put ahead of the true slot (V7).
+    future_lease_slots: BTreeMap<NodeId, Slot>,
+    /// Those leases at each validator's latest restart. It must not sign before their end (R1).
+    restart_lease_slots: BTreeMap<NodeId, Slot>,
 }
 
 /// The time of a sync grows with the chain, so a sync is judged by its progress.
@@ -79,6 +85,9 @@ impl RecoveryChecker {
             result: PromiseResult::new("restarts"),
             counts: RecoveryCounts::default(),
             syncs: BTreeMap::new(),
+            future_saved_slots: BTreeMap::new(),
+            future_lease_slots: BTreeMap::new(),
+            restart_lease_slots: BTreeMap::new(),
         }
     }
 
@@ -98,8 +107,15 @@ impl RecoveryChecker {
             Action::Started { is_restart: true, saved_slot } => {
                 let min_missing_count = (run.chain.saved_slot - saved_slot.0).0;
                 self.syncs.insert(node, SyncProgress { min_missing_count, progress_slot: None });
+                self.restart_lease_slots.extend(self.future_lease_slots.get(&node).map(|&slot| (node, slot)));
                 self.counts.interrupted_count += u64::from(run.timeline.nodes[node.as_usize()].is_catching_up);
                 self.result.add_examined("restarts", u64::from(role.is_honest));
+            }
+            Action::Attested(Statement {
+                kind: kind @ (StatementKind::Prevote | StatementKind::Vote), block, ..
+            }) if block.slot > run.timeline.current_slot => {
+                let lease_slot = self.future_lease_slots.entry(node).or_default();
+                *lease_slot = (block.slot + u64::from(kind == StatementKind::Vote)).max(*lease_slot);
             }
             Action::Recovered { first_slot } => {
                 let state = &run.timeline.nodes[node.as_usize()];
@@ -113,6 +129,10 @@ impl RecoveryChecker {
 
     /// Call after the actions of each batch.
     pub(crate) fn update_syncs(&mut self, run: &RunHistory) {
+        let (current_slot, saved_slot) = (run.timeline.current_slot, run.chain.saved_slot);
+        if saved_slot > self.skip_future_saves(current_slot) {
+            self.future_saved_slots.insert(current_slot, saved_slot);
+        }
         self.syncs.retain(|node, sync| {
             let state = &run.timeline.nodes[node.as_usize()];
             let missing_count = (run.chain.saved_slot - state.saved_slot.0).0;
@@ -132,6 +152,11 @@ impl RecoveryChecker {
         })
     }
 
+    /// Returns the true `slot`, or the slot that fast clocks had saved by then if that is higher.
+    fn skip_future_saves(&self, slot: Slot) -> Slot {
+        self.future_saved_slots.range(..=slot).next_back().map_or(slot, |(_, &saved_slot)| saved_slot.max(slot))
+    }
+
     /// Returns whether the restarted `node` has had the time to recover.
     fn is_overdue(&self, run: &RunHistory, node: NodeId) -> bool {
         let timeline = &run.timeline;
@@ -142,7 +167,9 @@ impl RecoveryChecker {
             timeline.fsync_end_slots.get(&node).copied(),
             self.syncs.get(&node).and_then(|sync| sync.progress_slot),
         ];
-        limit_start_slots.into_iter().flatten().all(|slot| run.chain.saved_slot >= slot + RECOVERY_LIMIT_SLOTS)
+        let limit_start_slots = limit_start_slots.into_iter().flatten().map(|slot| self.skip_future_saves(slot));
+        let lease_slot = self.restart_lease_slots.get(&node).copied();
+        limit_start_slots.chain(lease_slot).all(|slot| run.chain.saved_slot >= slot + RECOVERY_LIMIT_SLOTS)
     }
 
     /// Counts a node that restarted in `restart_slot`, and has caught up during the current batch.

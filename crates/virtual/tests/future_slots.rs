@@ -1,0 +1,67 @@
+//! The verdict on a restart after fast clocks have signed or saved future slots.
+
+use slotsim_results::PromiseStatus;
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_types::{Context, Event, Input, Nanos, Node, NodeId, Output, Status};
+use slotsim_virtual::{NodeWrapper, RunOptions, run_in_memory};
+use std::sync::Arc;
+
+/// All clocks save the slots up to about 60, and finality stalls until then.
+const FUTURE_SAVES: &str = r#"faults = [
+    { kind = "crash", validators = "0", slots = "20" },
+    { kind = "clock-offset", amount = "60s", validators = "all", builders = "all", slots = "5-10" },
+]"#;
+
+/// Validator 0 prevotes 12 slots ahead, which extends its lease.
+const FUTURE_LEASE: &str = r#"economics.proving_budget = { mean = "70%", deviation = "0%" }
+faults = [
+    { kind = "crash", validators = "0", slots = "30" },
+    { kind = "clock-offset", amount = "15s", validators = "0-1", builders = "0", slots = "10-29" },
+]"#;
+
+/// Never reports that it may sign again.
+struct UnrecoveredNode(Box<dyn Node>);
+
+impl Node for UnrecoveredNode {
+    fn handle_input(&mut self, context: &mut Context, input: Input) {
+        self.0.handle_input(context, input);
+        if context.get_slot().0 > 10 {
+            context.outputs.retain(|output| !matches!(output, Output::Report(Event::Recovered { .. })));
+        }
+    }
+
+    fn get_status(&self) -> Status {
+        self.0.get_status()
+    }
+
+    fn set_trace_offset(&mut self, clock_offset: Nanos) {
+        self.0.set_trace_offset(clock_offset);
+    }
+}
+
+fn get_recovery_status(settings: &str, slot_count: u64, can_recover: bool) -> PromiseStatus {
+    let text = format!("seed = 1\nslots = {slot_count}\nvalidators.count = 7\nbuilders.count = 2\n{settings}");
+    let scenario = Scenario::parse("test", &text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
+    let wrapper: NodeWrapper =
+        Arc::new(move |id, node| if id == NodeId(0) && !can_recover { Box::new(UnrecoveredNode(node)) } else { node });
+    let options = RunOptions { node_wrapper: Some(wrapper), ..RunOptions::default() };
+    run_in_memory(&scenario.unwrap(), options).unwrap().summary.promises.recovery.status
+}
+
+#[test]
+fn slots_that_were_saved_before_a_restart_are_no_progress_after_it() {
+    assert_eq!(get_recovery_status(FUTURE_SAVES, 30, true), PromiseStatus::Incomplete);
+    assert_eq!(get_recovery_status(FUTURE_SAVES, 60, true), PromiseStatus::Holds);
+}
+
+#[test]
+fn validator_has_time_to_recover_after_the_end_of_its_lease() {
+    assert_eq!(get_recovery_status(FUTURE_LEASE, 30, true), PromiseStatus::Incomplete);
+    assert_eq!(get_recovery_status(FUTURE_LEASE, 42, true), PromiseStatus::Holds);
+}
+
+#[test]
+fn validator_that_does_not_sign_after_those_slots_violates_recovery() {
+    assert_eq!(get_recovery_status(FUTURE_SAVES, 60, false), PromiseStatus::Violated);
+    assert_eq!(get_recovery_status(FUTURE_LEASE, 42, false), PromiseStatus::Violated);
+}
