@@ -23,16 +23,20 @@ const RESTART_DELAY_STEP: Duration = Duration::from_millis(250);
 /// On the protocol clock the run stops when a node has exited with this many errors, without progress of the check.
 const MAX_ERROR_EXIT_COUNT: u32 = 16;
 
-/// The exits with an error since the checker's limit last changed. The clock itself also advances in a replay that fails.
+/// The exits with an error since the check last made progress. A replay that fails can also raise the clock and the checker's
+/// limit, and one that finishes can be followed by the same error at once. Progress therefore takes both a finished replay
+/// and another limit.
 #[derive(Default)]
 pub(super) struct ErrorExits {
     checker_limit: ProtocolTime,
+    pub has_finished_replay: bool,
     counts: BTreeMap<NodeId, u32>,
 }
 
 impl ErrorExits {
     fn count_exit(&mut self, node: NodeId, checker_limit: ProtocolTime) -> u32 {
-        if std::mem::replace(&mut self.checker_limit, checker_limit) != checker_limit {
+        let has_new_limit = std::mem::replace(&mut self.checker_limit, checker_limit) != checker_limit;
+        if std::mem::take(&mut self.has_finished_replay) && has_new_limit {
             self.counts.clear();
         }
         *self.counts.entry(node).and_modify(|count| *count += 1).or_insert(1)
@@ -141,5 +145,20 @@ impl Agent {
         count.exit_count += 1;
         count.failed_start_count += u32::from(!has_replayed);
         count.failed_start_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_finished_replay_with_a_new_limit_resets_the_count_of_errors() {
+        let mut exits = ErrorExits::default();
+        let counts = [(false, 1), (false, 2), (true, 2), (true, 3)].map(|(has_finished_replay, limit)| {
+            exits.has_finished_replay = has_finished_replay;
+            exits.count_exit(NodeId(0), ProtocolTime::from_nanos(limit))
+        });
+        assert_eq!(counts, [1, 2, 3, 1]);
     }
 }

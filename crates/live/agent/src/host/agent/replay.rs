@@ -174,6 +174,7 @@ impl Agent {
         }
         self.context.get_rebuilder()?.finish_replay();
         self.missed_restarts.clear();
+        self.error_exits.has_finished_replay = true;
         (self.replay, self.is_report_due) = (None, true);
         Ok(())
     }
