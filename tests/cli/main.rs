@@ -30,6 +30,7 @@ mod interruption;
 mod io_errors;
 mod locking;
 mod power_loss;
+mod refused_resume;
 mod repair;
 mod replay;
 mod resume;
