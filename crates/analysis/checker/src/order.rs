@@ -124,7 +124,11 @@ impl OrderChecker {
     #[inline]
     fn check_record_order(&mut self, run: &RunHistory, node: NodeId, slot: Slot) {
         let previous_slot = run.timeline.nodes[node.as_usize()].saved_slot;
-        if slot != previous_slot + 1 {
+        if slot > previous_slot + 1 && run.timeline.nodes[node.as_usize()].is_unobserved {
+            let (name, first_slot) = (run.describe_node(node), previous_slot + 1);
+            let message = format!("no event log has the records of {name} from slot {first_slot} to {}", slot - 1);
+            self.result.add_missing_data(first_slot, message);
+        } else if slot != previous_slot + 1 {
             let (kind, defect) =
                 if slot <= previous_slot { (ViolationKind::Rollback, "rollback") } else { (ViolationKind::Gap, "gap") };
             let message =

@@ -35,7 +35,8 @@ impl NodeLog {
     /// erased or cut short while no coordinator read it, the checker has not been told that later entries are missing.
     fn skip_until(&mut self, watermark: ProtocolTime, config: &Config) -> Result<()> {
         // Every node logs its first start before slot 1.
-        let (mut start_time, mut is_unobserved) = (None, watermark >= config.get_slot_start(Slot(1)));
+        let first_slot_end = config.get_slot_start(Slot(1));
+        let (mut start_time, mut is_unobserved) = (None, watermark >= first_slot_end);
         let result = self.consume_until(watermark, |entry| match entry.item {
             LogItem::Event(Event::Started { .. }) => (start_time, is_unobserved) = (Some(entry.time), false),
             // The log of a node that a replay has moved begins at the checkpoint.
@@ -48,7 +49,14 @@ impl NodeLog {
             Err(EventLogError::Corrupt { .. }) => is_unobserved = true,
             result => result?,
         }
-        let loss = is_unobserved.then_some((watermark, Measurement::NodeUnobserved(self.node)));
+        // A check from genesis has skipped nothing, and so finds only here that the log begins with a later checkpoint.
+        let is_first_start =
+            |entry: &LogEntry| matches!(entry.item, LogItem::Event(Event::Started { is_restart: false, .. }));
+        is_unobserved |= watermark < first_slot_end
+            && start_time.is_none()
+            && self.pending.front().is_some_and(|entry| entry.time >= first_slot_end)
+            && !self.pending.iter().any(is_first_start);
+        let loss = is_unobserved.then_some((watermark.max(ProtocolTime::ZERO), Measurement::NodeUnobserved(self.node)));
         let start = start_time.map(|time| (time, Measurement::SkippedStart(self.node)));
         for (time, measurement) in loss.into_iter().chain(start) {
             self.pending.push_front(LogEntry { time, item: LogItem::Measurement(measurement) });
@@ -229,6 +237,10 @@ mod tests {
 
     /// Returns what a tail from [`WATERMARK`] on yields for a log of `entries`.
     fn read_tail(entries: &[LogEntry]) -> Vec<LogEntry> {
+        read_tail_from(WATERMARK, entries)
+    }
+
+    fn read_tail_from(watermark: ProtocolTime, entries: &[LogEntry]) -> Vec<LogEntry> {
         let (directory, config) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1));
         let layout = Layout::new(directory.path()).unwrap();
         std::fs::create_dir_all(layout.get_node_directory(&config, NODE)).unwrap();
@@ -236,7 +248,7 @@ mod tests {
         entries.iter().for_each(|entry| log.append_entry(entry));
         log.write_frames().unwrap();
         let (mut tail, mut consumed) =
-            (LogTail::open(&layout, &config, [NODE].into_iter(), WATERMARK, None).unwrap(), Vec::new());
+            (LogTail::open(&layout, &config, [NODE].into_iter(), watermark, None).unwrap(), Vec::new());
         tail.consume_until(ProtocolTime::MAX, |_, entry| consumed.push(entry)).unwrap();
         consumed
     }
@@ -324,5 +336,17 @@ mod tests {
         tail.replayable_after = None;
         tail.consume_until(WATERMARK, |_, entry| entries.push(entry)).unwrap();
         assert_eq!(entries, [create_entry(time, Measurement::NodeUnobserved)]);
+    }
+
+    #[test]
+    fn node_whose_log_begins_after_slot_0_is_unobserved_from_genesis() {
+        let first_start = LogItem::Event(Event::Started { saved_slot: Slot(0), is_restart: false });
+        for (item, is_unobserved) in
+            [(LogItem::Event(Event::Recovered { first_slot: Slot(9) }), true), (first_start, false)]
+        {
+            let entries = [LogEntry { time: WATERMARK, item }];
+            let loss = is_unobserved.then(|| create_entry(ProtocolTime::ZERO, Measurement::NodeUnobserved));
+            assert_eq!(read_tail_from(ProtocolTime::ZERO, &entries), Vec::from_iter(loss.into_iter().chain(entries)));
+        }
     }
 }

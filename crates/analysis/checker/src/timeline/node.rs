@@ -24,7 +24,7 @@ pub struct NodeState {
     /// V5: the slots that the vote certificate of its latest vote decides, until it shows another flush.
     unflushed_slots: Range<Slot>,
     pub is_down: bool,
-    pub(super) is_unobserved: bool,
+    pub(crate) is_unobserved: bool,
     /// The last slot in which it became unobserved while it was running.
     pub log_loss_slot: Option<Slot>,
     /// The last slot in which it was observed again.

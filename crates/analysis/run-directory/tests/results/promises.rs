@@ -641,6 +641,20 @@ fn late_payload_does_not_excuse_a_failed_retrieval() {
 }
 
 #[test]
+fn records_from_a_time_without_an_event_log_are_missing_data_and_a_later_gap_is_a_violation() {
+    let create_run = |skipped_slot| {
+        let mut run = Run::new(OUTCOMES);
+        run.alter_events(|slot, node, event| {
+            node != 2 || (slot >= 4 && !matches!(event, Event::Saved(record) if Some(record.slot) == skipped_slot))
+        });
+        run.add_measurement(get_time(0, 0), 2, Measurement::NodeUnobserved(NodeId(2)));
+        run
+    };
+    assert_eq!(create_run(None).check().0.promises.order.status, PromiseStatus::Incomplete);
+    assert_violation(create_run(Some(Slot(5))), "order", 6, Gap, "gap: validator 2");
+}
+
+#[test]
 fn order_fails_on_gap_rollback_broken_link_and_fork() {
     let mut run = Run::new(OUTCOMES);
     run.alter_events(|_, node, event| !matches!(event, Event::Saved(record) if node == 2 && record.slot == Slot(5)));
