@@ -1,14 +1,17 @@
 //! Promise 3: every proven payload stays retrievable while up to a third of the validators are down.
 
+mod failed_retrieval;
 mod late_audits;
+mod outages;
 pub(crate) mod retrievals;
 
 use crate::{occasion::Occasion, run_history::RunHistory, verdict::PromiseResult, violation::ViolationKind};
 use late_audits::LateAudits;
+use outages::count_shards_after_outage;
 use retrievals::Retrievals;
 use slotsim_recording::{CustodyAudit, EngineReport, PayloadAudit, RetrievalAudit, ShardWrites, SlotBatch};
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, PayloadId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 const FINAL_HOLDINGS: &str = "final_holdings";
@@ -47,6 +50,7 @@ impl AvailabilityChecker {
     pub(crate) fn add_shard_writes(&mut self, run: &RunHistory, writes: &ShardWrites) {
         self.late_audits.apply_shard_writes(writes, self.audited_slot);
         self.retrievals.update_client_presence(run, writes);
+        self.retrievals.apply_shard_writes(run, writes);
     }
 
     pub(crate) fn add_payload_audit(&mut self, run: &RunHistory, audit: &PayloadAudit) {
@@ -102,12 +106,14 @@ impl AvailabilityChecker {
 
     /// Judges the postponed audits that no later batch can change.
     pub(crate) fn check_late_audits(&mut self, run: &RunHistory) {
+        self.retrievals.check_postponed_failures(run, &mut self.result);
         while self.late_audits.is_first_audit_decided(run) {
             self.check_first_late_audit(run, true);
         }
     }
 
     pub(crate) fn finish(&mut self, run: &RunHistory, report: &EngineReport) {
+        self.retrievals.finish_postponed_failures(run, &mut self.result, report.is_complete);
         while self.late_audits.has_pending_audit() {
             self.check_first_late_audit(run, report.is_complete);
         }
@@ -174,7 +180,7 @@ impl AvailabilityChecker {
 
     /// Requires K distinct shards. While fewer than W validators are faulty, it also requires H honest holders to remain
     /// when the rest of a third is down (P3, P4), at any coding rate. Fewer than H can have K shards if C exceeds 1, so a
-    /// quorum of holders (V3) is reported only if an outage is found that leaves fewer than K shards.
+    /// quorum of holders (V3) is reported only if some outage leaves fewer than K shards.
     fn check_holders(&mut self, run: &RunHistory, slot: Slot, holders: &Bitmap, faulty: &Bitmap, occasion: Occasion) {
         let (holder_stake, third) = (run.sum_honest_stake(holders), run.config.get_total_stake() / 3);
         if run.tolerates_any_third(holders) || self.lost_slots.contains(&slot) {
@@ -227,10 +233,9 @@ impl AvailabilityChecker {
     }
 }
 
-/// Returns whether K shards remain without `down_count` of the honest `holders`. The remaining holders are consecutive in the
-/// shard cycle, so that their shards overlap.
+/// Returns whether K shards remain without any `down_count` of the honest `holders`, which are fewer than H + `down_count`.
 fn can_rebuild_after_outage(run: &RunHistory, holders: &Bitmap, down_count: usize) -> bool {
     let honest_holders = holders.subtract(&run.timeline.byzantine.validators);
-    let cycle = run.config.iter_shard_cycle(0).map(NodeId).filter(|&node| honest_holders.contains(node));
-    run.config.can_rebuild(&cycle.skip(down_count).collect())
+    run.config.get_custody_count() > 1
+        && count_shards_after_outage(&run.config, &honest_holders, down_count) >= run.config.get_data_shard_count()
 }

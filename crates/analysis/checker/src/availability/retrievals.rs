@@ -3,13 +3,13 @@
 //!
 //! A refusal is no violation, because other clients can cause it. Too many refusals leave the promise incomplete.
 
+use super::failed_retrieval::{AuditedFailure, describe_failure};
 use crate::{run_history::RunHistory, timeline::node::NodeState, verdict::PromiseResult, violation::ViolationKind};
 use slotsim_recording::{CounterKind, RetrievalAudit, RetrievalResult, ShardWrites, SlotBatch};
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, NodeId, Slot};
+use slotsim_types::{NodeId, Slot};
 
-/// Under message loss, the answers to one round of requests must reach W at this many standard deviations below their mean.
-const ANSWER_DEVIATION_COUNT: f64 = 3.0;
+const EXCUSED_RETRIEVALS: &str = "excused_retrievals";
 /// No retrieval takes longer.
 pub(crate) const MAX_RETRIEVAL_SLOTS: u64 = 16;
 /// Availability is incomplete if a run ends with this many refusals after the last returned payload, or has this many
@@ -22,6 +22,10 @@ const MAX_UNRETURNED_PAYLOAD_COUNT: u64 = 64;
 pub(super) struct Retrievals {
     /// The asked node and the payload's slot, for each failure of the latest batch whose audit is yet to come.
     pending_failures: Vec<(NodeId, Slot)>,
+    /// The failures that are violations unless later batches show that their audits counted shards from after them.
+    postponed_failures: Vec<AuditedFailure>,
+    /// The recording has [`ShardWrites`].
+    are_disks_ahead: bool,
     /// The last slot with a fault that drops or holds messages.
     disruption_slot: Option<Slot>,
     /// The last slot in which the clock of version 0.3.0 ran without some nodes. Its recording does not name them.
@@ -122,50 +126,47 @@ impl Retrievals {
         let failures = &mut self.pending_failures;
         let Some(index) = failures.iter().position(|&failure| failure == (audit.node, audit.slot)) else { return };
         failures.remove(index);
-        let is_cut_off = |node: NodeId| run.timeline.nodes[node.as_usize()].was_cut_off_since(audit.first_slot);
-        let is_reachable = |&holder: &NodeId| {
-            holder == audit.node
-                || !(run.timeline.nodes[holder.as_usize()].was_byzantine_since(audit.first_slot)
-                    || run.timeline.nodes[holder.as_usize()].was_down_since(audit.first_slot)
-                    || is_cut_off(holder)
-                    || is_cut_off(audit.node))
-        };
-        let answers = audit.holders.iter().filter(|(holder, _)| is_reachable(holder));
-        let answers = answers.map(|&(holder, probability)| (run.config.get_stake(holder) as f64, probability));
-        let mean: f64 = answers.clone().map(|(stake, probability)| stake * probability).sum();
-        let variance: f64 = answers.map(|(stake, probability)| stake * stake * probability * (1.0 - probability)).sum();
-        let reachable_stake = (mean - ANSWER_DEVIATION_COUNT * variance.sqrt()) as usize;
-        let lossless_holders = audit.holders.iter().filter(|(holder, chance)| *chance == 1.0 && is_reachable(holder));
-        let holders: Bitmap = audit.holders.iter().map(|&(holder, _)| holder).collect();
-        let intact_non_holder_stake = run.config.sum_stake(&run.timeline.list_validators(|node, state| {
-            !holders.contains(node) && is_reachable(&node) && !state.has_lost_disk_since(audit.slot)
-        }));
-        let absent_stake = run.config.get_total_stake() - reachable_stake - intact_non_holder_stake;
-        let (threshold, third) = (run.holder_threshold, run.config.get_total_stake() / 3);
-        let unit = if run.config.stakes.is_some() { "shards" } else { "holders" };
-        let circumstance = if reachable_stake >= threshold {
-            Some(format!("although it could reach {reachable_stake} {unit} and needed {threshold}"))
-        } else if run.config.can_rebuild(&lossless_holders.map(|&(holder, _)| holder).collect()) {
-            Some(format!("although it could reach {} distinct shards", run.config.get_data_shard_count()))
-        } else {
-            // The promise covers a third, also if the settings do not.
-            (threshold + third > run.quorum && absent_stake <= third).then(|| {
-                format!("with {absent_stake} validators down or faulty, which this coding_rate does not tolerate")
-            })
-        };
-        let circumstance = circumstance.map(|text| text + &run.timeline.describe_overload(audit.first_slot));
+        let failure = AuditedFailure::new(run, audit);
         // A released node is paused in effect. It may be the asked one, or one that has no part in the failure.
         let is_undecidable = self.forced_release_slot >= Some(audit.first_slot);
-        if circumstance.is_some() && is_undecidable && self.is_retrievable(run, audit.slot) {
+        if !self.is_retrievable(run, audit.slot) || failure.describe_violation(run).is_none() {
+            verdict.add_examined(EXCUSED_RETRIEVALS, 1);
+        } else if is_undecidable {
             let name = run.describe_node(audit.node);
             let message = format!("{name} failed to return the payload while the clock ran without some nodes");
-            return verdict.add_missing_data(audit.slot, message);
+            verdict.add_missing_data(audit.slot, message);
+        } else if self.are_disks_ahead {
+            self.postponed_failures.push(failure);
+        } else {
+            add_audited_failure(run, verdict, &failure);
         }
-        self.add_failure(run, verdict, audit.node, audit.slot, circumstance.as_deref());
+    }
+
+    /// Takes the `writes` of the next batch.
+    pub fn apply_shard_writes(&mut self, run: &RunHistory, writes: &ShardWrites) {
+        self.are_disks_ahead = true;
+        self.postponed_failures.iter_mut().for_each(|failure| failure.apply_later_writes(run, writes));
+    }
+
+    /// Judges the postponed failures whose audits read the disks no later than in the current batch.
+    pub fn check_postponed_failures(&mut self, run: &RunHistory, verdict: &mut PromiseResult) {
+        let decided = self.postponed_failures.extract_if(.., |failure| failure.is_decided(run));
+        decided.for_each(|failure| add_audited_failure(run, verdict, &failure));
+    }
+
+    pub fn finish_postponed_failures(&mut self, run: &RunHistory, verdict: &mut PromiseResult, has_all_batches: bool) {
+        for failure in self.postponed_failures.drain(..) {
+            if has_all_batches {
+                add_audited_failure(run, verdict, &failure);
+            } else {
+                let message = "the run was interrupted before the audit of a failed retrieval was decided";
+                verdict.add_missing_data(failure.slot, message.into());
+            }
+        }
     }
 
     /// Judges the failures that have no audit, as in a recording before version 3. Their holders, duration and links are
-    /// unknown, so each is a violation only if even the least favourable ones leave H holders.
+    /// unknown, so each is a violation if even the least favourable ones leave H holders, and otherwise missing data.
     pub fn check_unaudited_retrievals(&mut self, run: &RunHistory, verdict: &mut PromiseResult) {
         let first_slot = run.timeline.current_slot - MAX_RETRIEVAL_SLOTS;
         for (node, slot) in std::mem::take(&mut self.pending_failures) {
@@ -176,34 +177,27 @@ impl Retrievals {
             let could_retrieve = run.timeline.nodes.get(node.as_usize()).is_some_and(could_answer)
                 && self.disruption_slot < Some(first_slot)
                 && run.quorum >= absent_stake + run.holder_threshold;
-            let circumstance = format!("with at most a third down{}", run.timeline.describe_overload(first_slot));
-            self.add_failure(run, verdict, node, slot, could_retrieve.then_some(&circumstance));
+            let failure = describe_failure(run, node);
+            if !self.is_retrievable(run, slot) {
+                verdict.add_examined(EXCUSED_RETRIEVALS, 1);
+            } else if could_retrieve {
+                let message =
+                    format!("{failure}, with at most a third down{}", run.timeline.describe_overload(first_slot));
+                verdict.add_violation(ViolationKind::RetrievalFailed, slot, message);
+            } else {
+                verdict.add_missing_data(slot, format!("{failure}, and the recording has no audit of its holders"));
+            }
         }
     }
 
     fn is_retrievable(&self, run: &RunHistory, slot: Slot) -> bool {
         run.chain.get_proven_payload(slot).is_some() && run.is_retained(slot)
     }
+}
 
-    /// `circumstance` is `None` if the node could not reach enough holders.
-    fn add_failure(
-        &mut self,
-        run: &RunHistory,
-        verdict: &mut PromiseResult,
-        node: NodeId,
-        slot: Slot,
-        circumstance: Option<&str>,
-    ) {
-        match circumstance.filter(|_| self.is_retrievable(run, slot)) {
-            Some(circumstance) => {
-                let name = run.describe_node(node);
-                let message = format!(
-                    "{name} failed to return the payload in slot {}, {circumstance}",
-                    run.timeline.current_slot
-                );
-                verdict.add_violation(ViolationKind::RetrievalFailed, slot, message);
-            }
-            None => verdict.add_examined("excused_retrievals", 1),
-        }
+fn add_audited_failure(run: &RunHistory, verdict: &mut PromiseResult, failure: &AuditedFailure) {
+    match failure.describe_violation(run) {
+        Some(message) => verdict.add_violation(ViolationKind::RetrievalFailed, failure.slot, message),
+        None => verdict.add_examined(EXCUSED_RETRIEVALS, 1),
     }
 }

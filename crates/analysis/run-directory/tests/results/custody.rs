@@ -295,3 +295,12 @@ fn payload_that_lost_disks_destroy_is_reported_although_it_expires_before_its_au
         assert_eq!(is_lost, expected, "{last_node}, {restart_slot}, {change:?}: {availability:?}");
     }
 }
+
+/// Validators 4, 6, 8 and 10 lack their shards, so those of 0, 2, 7 and 9 would not suffice after the failure of a third.
+#[test]
+fn payload_that_any_third_can_make_unavailable_is_a_violation_with_several_shards_a_validator() {
+    let mut run = Run::with_scenario(12, "pppp", "protocol = { coding_rate = '1/2', custody_count = 2 }", |_, _| {});
+    run.disks.holders.insert(Slot(2), create_bitmap([0, 1, 2, 3, 5, 7, 9, 11]));
+    let violation = run.check().0.promises.availability.first_violation;
+    assert_eq!(violation.map(|finding| (finding.slot, finding.kind)), Some((2, Some(ViolationKind::TooFewHolders))));
+}

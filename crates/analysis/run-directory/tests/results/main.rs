@@ -8,6 +8,7 @@ mod failures;
 mod files;
 mod late_audits;
 mod late_reports;
+mod late_retrieval_audits;
 mod long_syncs;
 mod lost_saves;
 mod model_digest;
