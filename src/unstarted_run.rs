@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use slotsim_report::REPORT_FILE;
 use slotsim_results::{
-    Error, LOCK_FILE, MANIFEST_FILE, RECORDING_FILE, RunDirectory, RunState, SCENARIO_FILE, SLOTS_CSV_FILE, TRACE_FILE,
+    Error, INITIAL_FILES, LOCK_FILE, MANIFEST_FILE, RunDirectory, RunState, SCENARIO_FILE, SLOTS_CSV_FILE,
     lock_directory,
 };
 
@@ -24,9 +24,6 @@ const SETUP_FILES: [&str; 8] = [
     "genesis.json",
     "plan.json.tmp",
 ];
-
-/// A run on several hosts creates these after its bundle and before its plan.
-const RESULT_FILES: [&str; 5] = [RECORDING_FILE, SLOTS_CSV_FILE, TRACE_FILE, "workload.csv", "latency.csv"];
 
 /// Fails if `directory` holds one of `input_paths`, which [`claim_output_directory`] could take for a setup file.
 pub fn refuse_inputs_in_directory(directory: &Path, input_paths: &[PathBuf]) -> Result<()> {
@@ -76,9 +73,10 @@ fn list_unstarted_files(directory: &Path) -> io::Result<Option<Vec<PathBuf>>> {
         fs::read_to_string(directory.join(SLOTS_CSV_FILE))
             .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |text| text.lines().nth(1).is_none())
     };
+    // A run on several hosts creates its first result files after its bundle and before its plan.
     let is_removable = |path: &PathBuf| {
         matches_names(path, &SETUP_FILES)
-            || (matches_names(path, &RESULT_FILES) && directory.join(BUNDLE_FILE).exists() && has_no_rows())
+            || (matches_names(path, &INITIAL_FILES) && directory.join(BUNDLE_FILE).exists() && has_no_rows())
     };
     // The bundle outlasts the result files, so an interrupted removal leaves an unstarted run.
     paths.sort_by_key(|path| path.ends_with(BUNDLE_FILE));

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use slotsim_inspect::{ARRIVALS_PARQUET_FILE, SlotMessages, SlotQuery, write_arrivals};
-use slotsim_results::RunDirectory;
+use slotsim_results::{RunDirectory, verify_input_files};
 
 use crate::engine::{INCOMPLETE, drive_virtual};
 
@@ -28,6 +28,7 @@ pub struct Arguments {
 
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let directory = RunDirectory::open(&arguments.directory)?;
+    verify_input_files(&directory)?;
     let query = SlotQuery::new(directory.clone(), arguments.slot, arguments.node.as_deref())?;
     print!("{}", query.describe_outcome());
     let SlotMessages { text, report_data, arrivals } =

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use slotsim_inspect::Fork;
-use slotsim_results::RunDirectory;
+use slotsim_results::{RunDirectory, verify_input_files};
 use slotsim_scenario::FileCache;
 
 use crate::engine::{drive_virtual, finish_run};
@@ -35,6 +35,7 @@ pub struct Arguments {
 pub fn execute(arguments: Arguments) -> Result<ExitCode> {
     let Arguments { directory, slot, assignments, output, threads } = arguments;
     let (source, files) = (RunDirectory::open(&directory)?, FileCache::default());
+    verify_input_files(&source)?;
     let (name, version) = (directory.display(), source.read_manifest()?.program_version);
     let fork = Fork::new(source, slot, &assignments, &slotsim_core::voting::list_rule_names(), &files)?;
     if let Some(output) = &output {

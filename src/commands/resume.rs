@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use slotsim_results::{RunDirectory, RunState, Summary, lock_directory};
+use slotsim_results::{RunDirectory, RunState, Summary, lock_directory, verify_input_files};
 use slotsim_virtual::EarlierResults;
 
 use crate::engine::{Engine, drive_virtual, finish_run, is_start_error, print_result};
@@ -36,6 +36,7 @@ fn resume_directory(arguments: &Arguments) -> Result<ExitCode> {
         eprintln!("The run is already complete.");
         return finish_run(&directory, Ok(directory.read_summary()?));
     }
+    verify_input_files(&directory)?;
     let thread_count = arguments.threads.map(usize::from);
     let result = match Engine::read_from(&directory)? {
         Engine::Live => arguments.live.clone().execute(&directory, read_timer),

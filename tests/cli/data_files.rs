@@ -46,6 +46,11 @@ fn virtual_run_is_repeated_from_its_directory_without_the_files() {
     assert_blocks_follow_the_file(&rows);
     remove_copied_files(&workspace);
     workspace.assert_promises_hold(&workspace.execute("check out"));
+    assert!(workspace.execute("fork out --slot 9 --output fork").status.success());
+    for name in ["workload.csv", "latency.csv"] {
+        let [copy, original] = ["fork", "out"].map(|run| fs::read(workspace.get_path(run).join(name)).unwrap());
+        assert_eq!(copy, original);
+    }
     let output = workspace.execute("run out/scenario.toml --engine virtual --output repeat");
     assert_eq!(assert_promises_hold(&RunDirectory::open(&workspace.get_path("repeat")).unwrap(), &output), rows);
 }

@@ -7,6 +7,7 @@ use nix::unistd::Pid;
 use slotsim_input_log::{InputEntry, InputLog, LoggedInput};
 use slotsim_results::{RowOutcome, RunDirectory};
 
+use crate::changed_files::replace_seed;
 use crate::cluster::{Workspace, assert_output, get_text, wait_until};
 
 fn open_run(workspace: &Workspace, name: &str) -> RunDirectory {
@@ -63,8 +64,7 @@ fn fork_refuses_invalid_input_before_it_creates_a_directory() {
 fn fork_warns_if_earlier_rows_replay_differently() {
     let workspace = Workspace::new(12, "seed = 5");
     assert_output(&workspace.execute("run small.toml --engine virtual --output out"), 0, "");
-    // Another seed stands for a build whose nodes behave differently.
-    replace_text(&workspace, "out/scenario.toml", "seed = 5", "seed = 6");
+    replace_seed(&workspace, 6);
     for options in ["--slot 10 --set prover.cost=1ms --output changed", "--slot 1 --output unchanged"] {
         assert_output(&workspace.execute(&format!("fork out {options}")), 0, "replays slot 1 differently");
     }

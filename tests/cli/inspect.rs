@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 
+use crate::changed_files::{replace_seed, rewrite_sealed_manifest};
 use crate::cluster::{Workspace, assert_output, get_text};
 
 const WITHHELD_PROOF: &str = "faults = [{ kind = 'withhold-proof', slots = '3', recipients = '1' }]";
@@ -95,11 +96,9 @@ fn explain_covers_the_first_and_the_last_slot_and_rejects_others() {
 fn explain_shows_no_messages_of_a_different_replay_or_an_untraced_live_run_of_an_earlier_version() {
     let workspace = Workspace::new(3, "seed = 5");
     workspace.assert_promises_hold(&workspace.execute("run small.toml --engine virtual --output out"));
-    let path = workspace.get_path("out/scenario.toml");
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace("seed = 5", "seed = 6")).unwrap();
+    replace_seed(&workspace, 6);
     assert_output(&workspace.execute("run small.toml --clock fast --output live"), 0, "");
-    let path = workspace.get_path("live/manifest.json");
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace(env!("CARGO_PKG_VERSION"), "0.5.0")).unwrap();
+    rewrite_sealed_manifest(&workspace, "live", |manifest| manifest["program_version"] = "0.5.0".into());
     for (directory, expected) in [("out", "replays slot 2 differently"), ("live", "--set trace.slots=1-3")] {
         let output = workspace.execute(&format!("explain {directory} --slot 2"));
         assert_output(&output, 3, expected);

@@ -4,6 +4,7 @@
 //! timing. No test asserts on speed, and tests wait for conditions rather than for durations. The paced clock catches up
 //! at full speed after a stall, so a test holds the clock to inject a failure before a given slot, as on the fast clock.
 
+mod changed_files;
 mod check;
 mod clients;
 mod clock;

@@ -5,6 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use slotsim_results::RowOutcome;
 
+use crate::changed_files::rewrite_sealed_manifest;
 use crate::cluster::{Process, Workspace, assert_output, reserve_cores, wait_until};
 use crate::hosts::kill_process;
 use crate::stale_state::interrupt_run;
@@ -56,10 +57,7 @@ fn run_whose_shards_were_deleted_without_a_snapshot_resumes_from_the_audited_sta
     // This is what version 0.2.0 leaves.
     delete_data_files(&workspace, "validator", 7, "shards-0000000000");
     delete_data_files(&workspace, "builder", 2, "snapshot");
-    let manifest_path = workspace.get_path("out/manifest.json");
-    let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&manifest_path).unwrap()).unwrap();
-    manifest["build_id"].take();
-    fs::write(manifest_path, manifest.to_string()).unwrap();
+    rewrite_sealed_manifest(&workspace, "out", |manifest| _ = manifest["build_id"].take());
     workspace.switch_to_other_build();
 
     let (state_path, hidden_path) = (workspace.get_path("out/audit-state.bin"), workspace.get_path("hidden"));

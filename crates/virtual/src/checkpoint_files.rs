@@ -1,7 +1,7 @@
 //! The checkpoints in the directory of a virtual run.
 
 use crate::error::Result;
-use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, CheckpointReader, CheckpointWriter, Identity};
+use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, CheckpointReader, CheckpointWriter, FilePrefix, Identity};
 use slotsim_console::eprintln;
 use slotsim_input_log::InputLog;
 use slotsim_results::{RunDirectory, get_build_id};
@@ -22,8 +22,8 @@ pub fn open_checkpoints(directory: &RunDirectory) -> Result<CheckpointReader> {
     Ok(CheckpointReader::new(directory.get_path(), compute_identity(directory)?))
 }
 
-/// The first slot that has not been simulated, the state, and the length of each output file.
-pub type WriteRequest = (Slot, SavedState, Vec<(String, u64)>);
+/// The first slot that has not been simulated, the state, and the prefix of each output file.
+pub type WriteRequest = (Slot, SavedState, Vec<FilePrefix>);
 
 /// Starts a thread that writes the checkpoints after `start_slot`, until the result is dropped. A send waits for the previous
 /// write. A run needs no checkpoint, so a failed write only causes a warning.
@@ -37,8 +37,8 @@ pub fn spawn_writer<'scope>(
     let (sender, requests) = mpsc::sync_channel::<WriteRequest>(0);
     let (path, mut has_warned) = (directory.get_path().join(CHECKPOINT_DIRECTORY), false);
     scope.spawn(move || {
-        for (slot, state, file_lengths) in requests {
-            if let Err(error) = writer.write_checkpoint(slot.0, state, file_lengths)
+        for (slot, state, files) in requests {
+            if let Err(error) = writer.write_checkpoint(slot.0, state, files)
                 && !std::mem::replace(&mut has_warned, true)
             {
                 eprintln!("warning: cannot write the checkpoint of slot {slot} to {}: {error}", path.display());

@@ -33,8 +33,7 @@ pub fn fork(source: &RunDirectory, slot: Slot, output: &RunDirectory, mut option
     let Some(checkpoint) = reader.iter_checkpoints(changed_slot.0).find(is_usable) else {
         return run(&setup.scenario, output, options);
     };
-    let recorder =
-        Recorder::create_from_prefix(output, setup.create_recorder_options(), source, &checkpoint.list_file_lengths())?;
+    let recorder = Recorder::create_from_prefix(output, setup.create_recorder_options(), source, &checkpoint.files)?;
     Ok(simulate(&setup, recorder, Some(output), Some(checkpoint.state), options)?.summary)
 }
 

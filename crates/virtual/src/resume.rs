@@ -6,10 +6,10 @@ use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, Checkpoint};
 use slotsim_files::sync_path;
 use slotsim_input_log::{FILE_NAME as INPUT_LOG_FILE, InputLog};
 use slotsim_results::{
-    CHECKPOINT_FILE, MANIFEST_FILE, NODES_CSV_FILE, RECORDING_FILE, REPLACEMENT_DIRECTORY, Recorder, RunDirectory,
-    RunState, SCENARIO_FILE, SLOTS_CSV_FILE, SLOTS_PARQUET_FILE, SUMMARY_FILE, SlotRow, Summary, TRACE_FILE,
-    count_final_rows, get_build_id,
+    CHECKPOINT_FILE, FINAL_FILES, INITIAL_FILES, MANIFEST_FILE, REPLACEMENT_DIRECTORY, Recorder, RunDirectory,
+    RunState, SCENARIO_FILE, SLOTS_CSV_FILE, SlotRow, Summary, count_final_rows, get_build_id,
 };
+use slotsim_scenario::{LATENCY_FILE, WORKLOAD_FILE};
 use std::{
     fs, io,
     path::{Path, PathBuf},
@@ -20,16 +20,9 @@ const REPLAY_DIRECTORY: &str = "replay.tmp";
 const EARLIER_RESULTS_PREFIX: &str = "earlier-results";
 
 /// The order in which the replay's files replace the run's: no row precedes its recording, and the manifest comes last.
-const RESULT_FILES: [&str; 8] = [
-    RECORDING_FILE,
-    CHECKPOINT_FILE,
-    TRACE_FILE,
-    SLOTS_CSV_FILE,
-    SLOTS_PARQUET_FILE,
-    NODES_CSV_FILE,
-    SUMMARY_FILE,
-    MANIFEST_FILE,
-];
+fn iter_result_files() -> impl Iterator<Item = &'static str> {
+    INITIAL_FILES.into_iter().chain([CHECKPOINT_FILE]).chain(FINAL_FILES).chain([MANIFEST_FILE])
+}
 
 /// The result of [`resume`].
 #[derive(Debug)]
@@ -82,7 +75,7 @@ fn find_checkpoint(directory: &RunDirectory) -> Result<Option<Checkpoint>> {
 /// Truncates the files of `directory` to `checkpoint`, and runs from there.
 fn continue_run(directory: &RunDirectory, checkpoint: Checkpoint, mut options: RunOptions) -> Result<Summary> {
     let setup = create_setup(&read_scenario_with_inputs(directory)?, &mut options)?;
-    let recorder = Recorder::reopen(directory, setup.create_recorder_options(), &checkpoint.list_file_lengths())?;
+    let recorder = Recorder::reopen(directory, setup.create_recorder_options(), &checkpoint.files)?;
     Ok(simulate(&setup, recorder, Some(directory), Some(checkpoint.state), options)?.summary)
 }
 
@@ -99,9 +92,9 @@ fn replay_run(directory: &RunDirectory, replay_path: &Path, options: RunOptions)
     remove_directory(replay_path)?;
     let replay =
         RunDirectory::create(Some(replay_path), &directory.read_manifest()?.scenario, ENGINE_NAME, &scenario_text)?;
-    if !log.entries.is_empty() {
-        log.write_directory(replay_path)?;
-    }
+    // The replay's seal must describe the run's own file.
+    let [log_path, copy_path] = [directory.get_path(), replay_path].map(|path| path.join(INPUT_LOG_FILE));
+    add_path(ignore_absent(fs::copy(log_path, &copy_path).and_then(|_| sync_path(&copy_path))), &copy_path)?;
     run(&read_scenario_with_inputs(directory)?, &replay, options).map(|summary| (replay, summary))
 }
 
@@ -157,8 +150,7 @@ fn have_equal_records(left: &SlotRow, right: &SlotRow) -> bool {
 fn copy_results(path: &Path, temporary_parent: &Path) -> Result<PathBuf> {
     let temporary_path = temporary_parent.join(EARLIER_RESULTS_PREFIX);
     add_path(fs::create_dir(&temporary_path), &temporary_path)?;
-    for name in RESULT_FILES.into_iter().chain([SCENARIO_FILE, INPUT_LOG_FILE]).filter(|name| path.join(name).exists())
-    {
+    for name in iter_result_files().chain([SCENARIO_FILE, INPUT_LOG_FILE]).filter(|name| path.join(name).exists()) {
         let target = temporary_path.join(name);
         add_path(fs::copy(path.join(name), &target).and_then(|_| sync_path(&target)), &target)?;
     }
@@ -171,7 +163,9 @@ fn copy_results(path: &Path, temporary_parent: &Path) -> Result<PathBuf> {
 
 /// The rename of the replay's directory commits the replacement, which a later `resume` finishes after a kill.
 fn replace_results(path: &Path, replay_path: &Path) -> Result<()> {
-    for name in RESULT_FILES.into_iter().filter(|name| !replay_path.join(name).exists()) {
+    // A replay reads the data files from the scenario, and makes no copies.
+    let is_obsolete = |name: &&str| !replay_path.join(name).exists() && ![WORKLOAD_FILE, LATENCY_FILE].contains(name);
+    for name in iter_result_files().filter(is_obsolete) {
         remove_file(path, name)?;
     }
     let target = path.join(REPLACEMENT_DIRECTORY);
@@ -188,7 +182,7 @@ fn finish_replacement(path: &Path) -> Result<()> {
         remove_directory(&target)?;
         add_path(fs::rename(source, &target), &target)?;
     }
-    for name in RESULT_FILES.into_iter().filter(|name| source_path.join(name).exists()) {
+    for name in iter_result_files().filter(|name| source_path.join(name).exists()) {
         let target = path.join(name);
         // Syncing the directory keeps the order through a power failure.
         add_path(fs::rename(source_path.join(name), &target).and_then(|()| sync_path(path)), &target)?;

@@ -105,7 +105,7 @@ pub fn simulate(
 }
 
 fn send_checkpoint(writer: &SyncSender<WriteRequest>, supervisor: &mut Supervisor, state: SavedState) -> Result<()> {
-    let request = (supervisor.next_slot, state, supervisor.recorder.list_file_lengths()?);
+    let request = (supervisor.next_slot, state, supervisor.recorder.list_file_prefixes()?);
     writer.send(request).expect("the checkpoint writer panicked");
     Ok(())
 }

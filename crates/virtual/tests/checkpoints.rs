@@ -52,7 +52,7 @@ impl TestRun {
 
     #[track_caller]
     fn assert_equal_results(&self, expected: &TestRun) {
-        for name in ["slots.csv", "slots.parquet", "nodes.csv", "trace.jsonl"] {
+        for name in ["slots.csv", "slots.parquet", "nodes.csv", "trace.jsonl", "arrivals.csv"] {
             assert!(self.read_file(name) == expected.read_file(name), "{name} differs");
         }
         let read_summary = |run: &TestRun| {

@@ -96,6 +96,9 @@ impl Checker {
             Entry::State(audit) => recovery.check_state_audit(run, audit, Occasion::End),
             Entry::UnreadState(unread) => recovery.add_unread_state(run, unread),
             Entry::UnreadDisks(disks) => return availability.unread_disks.clone_from(disks),
+            Entry::ChangedFile(name) => {
+                self.agreement.result.add_missing_data(Slot::GENESIS, format!("{name} was changed during the run"))
+            }
             _ => run.timeline.prepare_batch(entry),
         }
         self.availability.unread_disks.clear();

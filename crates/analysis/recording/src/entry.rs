@@ -88,6 +88,23 @@ pub enum Entry {
     BlockEconomics(BlockEconomics),
     /// By the payload's slot, the validators that repaired their shard during the next batch. Only `resume` reads it.
     Repairs(BTreeMap<Slot, Bitmap>),
+    /// Those of the next batch. From them, `resume` derives each `Retrieval` that an interruption has cut off.
+    FailedRetrievals(Vec<FailedRetrieval>),
+    /// The length and the hash of what the run has durably written to each file of its trace. Only `resume` reads it.
+    TracePrefixes(BTreeMap<String, (u64, [u8; 32])>),
+    /// Something else has changed the file with this name, and the run could not write it again.
+    ChangedFile(String),
+}
+
+/// A retrieval of the payload of `slot` by `node` that has failed and is yet to be audited.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FailedRetrieval {
+    pub node: NodeId,
+    pub slot: Slot,
+    pub requested_at: ProtocolTime,
+    pub failed_at: ProtocolTime,
+    /// The validators whose disks had a shard; `None` if the checker did not know the payload before the batch.
+    pub holders: Option<Bitmap>,
 }
 
 /// An unplanned failure that has cost only wall time.
@@ -171,4 +188,5 @@ pub enum SealedFile {
     Document(String),
     Digest(Digest),
     Directory,
+    Absent,
 }

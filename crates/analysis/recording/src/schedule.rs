@@ -5,7 +5,9 @@ use crate::{
     clocks::ClockHistory,
 };
 use slotsim_link::{NetworkEffect, NetworkRule};
-use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario, SharedFaultSchedule};
+use slotsim_scenario::{
+    DiskMode, FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario, SharedFaultSchedule,
+};
 use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, ProtocolTime, Slot};
 use std::{
@@ -134,6 +136,17 @@ impl ScheduleReader {
             }
         }
         faults
+    }
+
+    /// Returns the first slot after the described batches, up to `last_slot`, in which a node restarts with a damaged disk.
+    pub fn find_disk_damage_slot(&self, last_slot: Slot) -> Option<Slot> {
+        let schedule = Some(self.faults.load().clone()).filter(|schedule| schedule.has_fault(FaultKind::Crash))?;
+        let mut cursor = self.node_actions.clone();
+        cursor.replace_schedule(schedule);
+        let restart = cursor.take_actions(self.config.get_slot_start(last_slot + 1) - 1).find(|timed| {
+            matches!(timed.action, NodeAction::Restart(DiskMode::Stale | DiskMode::Corrupt | DiskMode::Empty))
+        });
+        restart.map(|timed| self.config.get_slot_at(timed.time))
     }
 
     /// Advances past a `batch` that an earlier process has described. It appends to `offset_changes`.

@@ -1,8 +1,11 @@
 //! `arrivals.csv`: the arrivals from which the percentiles of a traced slot are computed.
 
-use crate::error::{Result, WithPath};
+use crate::{
+    appended_file::AppendedFile,
+    error::{Result, WithPath},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use slotsim_files::RetryingWriter;
 use slotsim_metrics::RowReceivers;
 use slotsim_recording::{ArrivalKey, BinScale, SampleKind, UnroundedSamples, to_milliseconds};
 use slotsim_scenario::TraceFilter;
@@ -11,11 +14,13 @@ use slotsim_types::NodeId;
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{BufRead, BufReader},
-    path::{Path, PathBuf},
+    io::{BufRead, BufReader, Write},
+    path::Path,
 };
 
 pub const ARRIVALS_CSV_FILE: &str = "arrivals.csv";
+
+const HEADER: &str = "slot,node,item,arrival_ms\n";
 
 /// The file gets no further slot once it has this many bytes.
 const MAX_FILE_BYTES: u64 = 256_000_000;
@@ -54,7 +59,7 @@ pub fn read_traced_arrivals(directory: &Path, slot: u64) -> Result<Vec<TracedArr
 }
 
 /// The bins of the traced arrivals whose row is not final.
-#[derive(Default, Saveable)]
+#[derive(Default, BorshSerialize, BorshDeserialize, Saveable)]
 pub(crate) struct PendingArrivals(BTreeMap<ArrivalKey, BTreeMap<NodeId, u16>>);
 
 impl PendingArrivals {
@@ -66,7 +71,7 @@ impl PendingArrivals {
         }
     }
 
-    /// Returns `None` if some arrivals of `row` preceded a restart from the recording, which has only their histogram.
+    /// Returns `None` if some arrivals of `row` preceded a restart from the recording alone, which has only their histogram.
     pub fn take_arrivals(
         &mut self,
         filter: &TraceFilter,
@@ -96,42 +101,50 @@ impl PendingArrivals {
 }
 
 pub(crate) struct ArrivalWriter {
-    path: PathBuf,
-    /// `None` until this process has written a row.
-    writer: Option<csv::Writer<RetryingWriter<File>>>,
+    pub file: AppendedFile,
+    /// False until this process has written a row.
+    has_written: bool,
 }
 
 impl ArrivalWriter {
-    pub fn new(path: PathBuf) -> ArrivalWriter {
-        ArrivalWriter { path, writer: None }
+    pub fn open(path: &Path) -> Result<ArrivalWriter> {
+        let mut file = AppendedFile::open(path)?;
+        if file.get_length() < HEADER.len() as u64 {
+            file.truncate_to(0)?;
+            file.write_all(HEADER.as_bytes()).with_path(path)?;
+        }
+        Ok(ArrivalWriter { file, has_written: false })
     }
 
     /// Appends the `arrivals` of one slot.
     pub fn write_arrivals(&mut self, arrivals: &[TracedArrival]) -> Result<()> {
         let Some(first) = arrivals.first() else { return Ok(()) };
-        let writer = match &mut self.writer {
-            Some(writer) => writer,
-            None => self.writer.insert(open_before_slot(&self.path, first.slot).with_path(&self.path)?),
-        };
-        if writer.get_ref().0.metadata().with_path(&self.path)?.len() >= MAX_FILE_BYTES {
+        let path = self.file.get_path().to_owned();
+        if !std::mem::replace(&mut self.has_written, true) {
+            self.file.truncate_to(find_slot_offset(&path, first.slot).with_path(&path)?)?;
+        }
+        if self.file.get_length() >= MAX_FILE_BYTES {
             return Ok(());
         }
-        arrivals.iter().try_for_each(|arrival| writer.serialize(arrival)).with_path(&self.path)?;
-        writer.flush().with_path(&self.path)
+        let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(&mut self.file);
+        arrivals.iter().try_for_each(|arrival| writer.serialize(arrival)).with_path(&path)?;
+        writer.flush().with_path(&path)
     }
 }
 
-/// Opens `path` for appending, without an incomplete line or the lines from `slot` on, which a resumed run supplies again.
-fn open_before_slot(path: &Path, slot: u64) -> std::io::Result<csv::Writer<RetryingWriter<File>>> {
-    let file = slotsim_files::retry_while_full(|| File::options().create(true).read(true).append(true).open(path))?;
-    let (mut reader, mut length, mut line) = (BufReader::new(&file), 0, String::new());
-    while reader.read_line(&mut line)? > 0
-        && line.ends_with('\n')
-        && line.split(',').next().and_then(|cell| cell.parse().ok()) < Some(slot)
+/// Returns the length of `path` without an incomplete line or the lines from `slot` on, which a resumed run supplies again.
+fn find_slot_offset(path: &Path, slot: u64) -> std::io::Result<u64> {
+    let mut reader = match File::open(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(u64::MAX),
+        result => BufReader::new(result?),
+    };
+    let (mut length, mut line) = (0, Vec::new());
+    while reader.read_until(b'\n', &mut line)? > 0
+        && line.ends_with(b"\n")
+        && String::from_utf8_lossy(&line).split(',').next().and_then(|cell| cell.parse().ok()) < Some(slot)
     {
         length += line.len() as u64;
         line.clear();
     }
-    file.set_len(length)?;
-    Ok(csv::WriterBuilder::new().has_headers(length == 0).from_writer(RetryingWriter(file)))
+    Ok(length)
 }

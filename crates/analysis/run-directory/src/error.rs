@@ -14,6 +14,8 @@ pub enum Error {
     UnsupportedVersion { path: PathBuf, found: u32, expected: u32 },
     #[error("{} was recorded with other protocol parameters or another slot count", .0.display())]
     ConfigMismatch(PathBuf),
+    #[error("{} was changed, and the inputs of a run cannot change: {difference}; undo the edit", path.display())]
+    ChangedInput { path: PathBuf, difference: String },
     #[error("{} is in use by another slotsim process", .0.display())]
     InUse(PathBuf),
     #[error("cannot lock {}: {cause}; choose a directory on a file system that supports flock", path.display())]

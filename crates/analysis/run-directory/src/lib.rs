@@ -10,11 +10,13 @@
 
 #![forbid(unsafe_code)]
 
+mod appended_file;
 mod arrival_trace;
 mod build_id;
 mod directory;
 mod error;
 mod files;
+mod measurement_files;
 mod node_table;
 mod options;
 mod recheck;
@@ -30,10 +32,12 @@ pub use arrival_trace::{ARRIVALS_CSV_FILE, ArrivalItem, TracedArrival, read_trac
 pub use build_id::get_build_id;
 pub use directory::*;
 pub use error::{Error, Result};
+pub use files::{FINAL_FILES, INITIAL_FILES};
 pub use node_table::NODES_CSV_FILE;
 pub use options::RecorderOptions;
 pub use recheck::{
     CheckSources, REPLACEMENT_DIRECTORY, check_run,
+    input_files::verify_input_files,
     replay::{count_final_rows, replay_recording},
 };
 pub use recorder::Recorder;

@@ -6,6 +6,7 @@ use crate::{
     options::RecorderOptions,
     table::escape_formula,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use slotsim_metrics::{RowOutcome, SlotRow, Summary};
 use slotsim_recording::{Action, BinScale, OpenBatch, SampleKind, SlotBatch, to_milliseconds};
@@ -56,23 +57,30 @@ struct NodeRow {
     recent_statements: Vec<Statement>,
 }
 
-#[derive(Clone, Copy, Default, Saveable)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize, Saveable)]
 struct TimeSum {
     /// In nanoseconds. One time can be near `Nanos::MAX`.
     total: i128,
     count: i128,
 }
 
-/// Sums what each node did. Counts come from the recording and the rows, which a resumed run supplies again. Arrival
-/// times and traffic by node are too large for the recording, so they start at `first_measured_slot`.
+/// The figures of each node that the recording lacks.
+#[derive(BorshSerialize, BorshDeserialize, Saveable)]
+pub(crate) struct NodeMeasurements {
+    /// Indexed by node id, like `arrival_times`: the bytes and the messages that it sent.
+    traffic: Vec<(u64, u64)>,
+    arrival_times: Vec<[TimeSum; ARRIVAL_KINDS.len()]>,
+    first_measured_slot: Option<Slot>,
+}
+
+/// Sums what each node did. Counts come from the recording and the rows, which a resumed run supplies again.
 #[derive(Saveable)]
 pub(crate) struct NodeTable {
     #[saveable(environment)]
     options: RecorderOptions,
     rows: Vec<NodeRow>,
     fault_kinds: Vec<BTreeSet<FaultKind>>,
-    arrival_times: Vec<[TimeSum; ARRIVAL_KINDS.len()]>,
-    first_measured_slot: Option<Slot>,
+    pub measurements: NodeMeasurements,
 }
 
 impl NodeTable {
@@ -82,19 +90,22 @@ impl NodeTable {
             options: options.clone(),
             rows: vec![NodeRow::default(); node_count],
             fault_kinds: vec![BTreeSet::new(); node_count],
-            arrival_times: vec![Default::default(); node_count],
-            first_measured_slot: None,
+            measurements: NodeMeasurements {
+                traffic: vec![Default::default(); node_count],
+                arrival_times: vec![Default::default(); node_count],
+                first_measured_slot: None,
+            },
         }
     }
 
     pub fn add_measurements(&mut self, batch: &OpenBatch) {
-        self.first_measured_slot.get_or_insert(batch.slot);
+        self.measurements.first_measured_slot.get_or_insert(batch.slot);
         if self.is_after_final_slot(batch.slot) {
             return;
         }
         for &(node, byte_count, message_count) in &batch.node_traffic {
-            self.rows[node.as_usize()].sent_bytes += byte_count;
-            self.rows[node.as_usize()].sent_messages += message_count;
+            let traffic = &mut self.measurements.traffic[node.as_usize()];
+            *traffic = (traffic.0 + byte_count, traffic.1 + message_count);
         }
         let scale = BinScale::new(self.options.config.timing.slot_duration);
         // Later arrivals belong to a catch-up.
@@ -106,7 +117,7 @@ impl NodeTable {
                 let offset = config.get_slot_offset(key.slot, arrival.received_at);
                 let reported_at = arrival.reported_at.filter(|_| arrival.bin != scale.get_bin(offset));
                 let time = reported_at.map_or(offset, |time| config.get_slot_offset(key.slot, time));
-                let sum = &mut self.arrival_times[arrival.validator.as_usize()][kind_index];
+                let sum = &mut self.measurements.arrival_times[arrival.validator.as_usize()][kind_index];
                 *sum = TimeSum { total: sum.total + i128::from(time), count: sum.count + 1 };
             }
         }
@@ -114,9 +125,9 @@ impl NodeTable {
 
     /// Starts the arrival times and the traffic again, after a batch that was added without them.
     pub fn discard_measurements(&mut self) {
-        if self.first_measured_slot.take().is_some() {
-            self.arrival_times.fill(Default::default());
-            self.rows.iter_mut().for_each(|row| (row.sent_bytes, row.sent_messages) = (0, 0));
+        if self.measurements.first_measured_slot.take().is_some() {
+            self.measurements.arrival_times.fill(Default::default());
+            self.measurements.traffic.fill(Default::default());
         }
     }
 
@@ -137,7 +148,7 @@ impl NodeTable {
     }
 
     /// The engines run on for different times after the `extra_slots`, so counts and means end there.
-    fn is_after_final_slot(&self, slot: Slot) -> bool {
+    pub fn is_after_final_slot(&self, slot: Slot) -> bool {
         slot > self.options.scenario.get_final_slot()
     }
 
@@ -162,12 +173,13 @@ impl NodeTable {
     pub fn write_file(&self, directory: &RunDirectory, summary: &Summary, node_hosts: &[String]) -> Result<()> {
         let path = directory.get_path().join(NODES_CSV_FILE);
         let (config, topology) = (&self.options.config, self.options.scenario.get_topology());
+        let NodeMeasurements { traffic, arrival_times, first_measured_slot } = &self.measurements;
         let mut writer = csv::Writer::from_writer(Vec::new());
         for node in config.iter_validators().chain(config.iter_builders()) {
             let builder_index = node.0.checked_sub(config.validator_count);
             let account = summary.slots.builders.iter().find(|result| Some(result.builder) == builder_index);
             let fault_names: Vec<&str> = self.fault_kinds[node.as_usize()].iter().map(|&kind| kind.into()).collect();
-            let [block_mean_ms, payload_mean_ms, proof_mean_ms] = self.arrival_times[node.as_usize()]
+            let [block_mean_ms, payload_mean_ms, proof_mean_ms] = arrival_times[node.as_usize()]
                 .map(|sum| sum.total.checked_div(sum.count).map(|mean| to_milliseconds(mean as Nanos)));
             let row = NodeRow {
                 node: node.0,
@@ -182,7 +194,9 @@ impl NodeTable {
                 proof_mean_ms,
                 bids_paid: account.map_or(0, |result| result.bids_paid),
                 profit: account.map_or(0, |result| result.profit),
-                first_measured_slot: self.first_measured_slot.unwrap_or(self.options.scenario.get_final_slot() + 1).0,
+                sent_bytes: traffic[node.as_usize()].0,
+                sent_messages: traffic[node.as_usize()].1,
+                first_measured_slot: first_measured_slot.unwrap_or(self.options.scenario.get_final_slot() + 1).0,
                 ..self.rows[node.as_usize()].clone()
             };
             writer.serialize(row).with_path(&path)?;

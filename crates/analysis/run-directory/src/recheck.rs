@@ -5,6 +5,7 @@
 
 mod difference;
 mod file_check;
+pub(crate) mod input_files;
 pub(crate) mod replay;
 pub(crate) mod seal;
 mod tables;
@@ -24,7 +25,7 @@ use crate::{
 use slotsim_checker::{Audit, check_stores};
 use slotsim_metrics::Summary;
 use slotsim_recording::Seal;
-use slotsim_types::Backend;
+use slotsim_types::{Backend, Slot};
 use std::sync::Arc;
 
 /// The first version of the recording in which every run that ends is sealed.
@@ -46,7 +47,7 @@ pub struct CheckSources<'a> {
 /// Certificates and proofs are verified again. With stores, every payload is also rebuilt from the disks as they are
 /// now and executed again; without them, the recorded results of those steps are used. It changes no file.
 pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: CheckSources) -> Result<Summary> {
-    let Replay { reader, mut analysis, report, seal: recorded_seal, holdings } =
+    let Replay { mut reader, mut analysis, report, seal: recorded_seal, holdings } =
         Replay::read(directory, backend.clone())?;
     let mut seal = Seal::new();
     if let Some(text) = sources.scenario_text {
@@ -56,6 +57,9 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
         recorded_seal.into_iter().partition(|(name, _)| name.contains("/data/"));
     seal.extend(result_seal);
     let (has_ended, is_complete) = (report.is_some(), report.as_ref().is_some_and(|report| report.is_complete));
+    if let Err(error) = reader.check_torn_tail() {
+        analysis.checker.agreement.result.add_missing_data(Slot::GENESIS, error.to_string());
+    }
     let mut summary = analysis.finish(report.unwrap_or_default(), FORMAT_VERSION);
     let (checker, rows) = (&mut analysis.checker, &analysis.rows);
 
@@ -66,7 +70,8 @@ pub fn check_run(directory: &RunDirectory, backend: Arc<dyn Backend>, sources: C
         return Ok(Summary { promises: checker.get_final_promises(), ..summary });
     }
     if seal.contains_key(SUMMARY_FILE) {
-        if !is_intact(directory, &seal, SLOTS_CSV_FILE) {
+        // Before version 0.7.0, a run also sealed a table that was changed while it appended to it.
+        if !is_intact(directory, &seal, SLOTS_CSV_FILE) || (is_complete && files.has_other_rows_than_summary()) {
             // This names the row that was changed.
             files.compare_rows(rows, true, |_| true);
         }

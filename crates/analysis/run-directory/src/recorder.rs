@@ -2,29 +2,36 @@
 
 mod audits;
 mod batches;
+mod integrity;
 mod replays;
 mod resume;
 mod state;
 
 use crate::{
     arrival_trace::PendingArrivals,
-    directory::{CHECKPOINT_FILE, FORMAT_VERSION, RECORDING_FILE, RunDirectory, SCENARIO_FILE},
+    directory::{CHECKPOINT_FILE, FORMAT_VERSION, RECORDING_FILE, RunDirectory},
     error::{Result, WithPath},
     files::RunFiles,
     node_table::NodeTable,
     options::RecorderOptions,
-    recheck::seal::create_seal,
+    recheck::seal::create_input_seal,
     recording_file::{Header, RecordingWriter},
 };
-use slotsim_checker::{Audit, Auditor, CustodyAuditor};
+use slotsim_checker::{Audit, Auditor, CustodyAuditor, DiskTime};
+use slotsim_checkpoint::FilePrefix;
 use slotsim_metrics::{Analysis, Findings, Progress, SlotRow, Summary};
-use slotsim_recording::{EngineReport, Entry, EventCollector, ScheduleReader};
+use slotsim_recording::{EngineReport, Entry, EventCollector, FailedRetrieval, ScheduleReader};
 use slotsim_scenario::ScenarioWorkload;
 use slotsim_state::ChunkedVec;
 use slotsim_types::{ProtocolTime, Slot};
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
+/// A replay ends up to two slots after the nodes' time, and those are up to three slots ahead of the checker.
+const MAX_DISK_LEAD_SLOTS: u64 = 5;
 
 /// Checks a run as it goes, and writes its results.
 ///
@@ -45,6 +52,10 @@ pub struct Recorder {
     unopened_files: Option<UnopenedFiles>,
     /// The latest batch is that of an earlier process, which may have ended before its audits.
     may_lack_audits: bool,
+    /// The failed retrievals of the next batch, once they are recorded.
+    next_failures: Vec<FailedRetrieval>,
+    /// Those of the latest batch that have no audit yet.
+    unaudited_failures: Vec<FailedRetrieval>,
     checkpoint_time: Instant,
     checkpoint_slot: Slot,
     is_wall_clock: bool,
@@ -57,8 +68,10 @@ struct UnopenedFiles {
     directory: RunDirectory,
     /// The length of the recording without the end of the earlier attempt.
     recording_length: u64,
-    /// The length of `slots.csv` at the checkpoint from which the run is resumed.
-    table_length: Option<u64>,
+    /// `slots.csv` at the checkpoint from which the run is resumed.
+    table_prefix: Option<FilePrefix>,
+    /// The latest [`Entry::TracePrefixes`].
+    trace_prefixes: BTreeMap<String, (u64, [u8; 32])>,
     nodes: NodeTable,
 }
 
@@ -76,6 +89,8 @@ impl Recorder {
             files: None,
             unopened_files: None,
             may_lack_audits: false,
+            next_failures: Vec::new(),
+            unaudited_failures: Vec::new(),
             checkpoint_time: Instant::now(),
             checkpoint_slot: Slot::GENESIS,
             is_wall_clock: false,
@@ -93,7 +108,7 @@ impl Recorder {
         }
         let header = Header { config: (*options.config).clone(), slot_count: options.slot_count };
         let mut recording = RecordingWriter::create(&directory.get_path().join(RECORDING_FILE), &header)?;
-        recording.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE])?))?;
+        recording.append(&Entry::Seal(create_input_seal(directory)?))?;
         let files =
             Some(RunFiles::open(directory, recording, NodeTable::new(&options), options.trace.is_some(), None)?);
         Ok(Recorder { files, ..Recorder::new_in_memory(options) })
@@ -101,11 +116,20 @@ impl Recorder {
 
     /// Removes the results of a resumed run's earlier attempt, and continues its recording.
     fn open_files(&mut self) -> Result<()> {
-        if let Some(UnopenedFiles { directory, recording_length, table_length, nodes }) = self.unopened_files.take() {
+        if let Some(UnopenedFiles { directory, recording_length, table_prefix, trace_prefixes, nodes }) =
+            self.unopened_files.take()
+        {
             let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;
-            let mut files = RunFiles::open(&directory, recording, nodes, self.options.trace.is_some(), table_length)?;
+            let mut files =
+                RunFiles::open(&directory, recording, nodes, self.options.trace.is_some(), table_prefix.as_ref())?;
+            for file in files.iter_trace_files() {
+                if let Some(&(length, hash)) = trace_prefixes.get(&file.get_prefix().name) {
+                    file.require_prefix(length, hash)?;
+                }
+            }
             files.trace.iter_mut().try_for_each(|trace| trace.truncate_events(self.get_watermark()))?;
             self.files.insert(files).write_rows(self.analysis.rows.drain(..))?;
+            self.write_arrivals()?;
         }
         Ok(())
     }
@@ -147,6 +171,11 @@ impl Recorder {
         self.auditor.audited_slot
     }
 
+    /// Returns the first unchecked slot, up to `last_slot`, in which a fault damages a disk.
+    pub fn find_disk_damage_slot(&self, last_slot: Slot) -> Option<Slot> {
+        self.schedule.find_disk_damage_slot(last_slot)
+    }
+
     pub fn get_progress(&self) -> Progress {
         self.analysis.get_progress()
     }
@@ -179,7 +208,12 @@ impl Recorder {
             let (audited_slot, config) = (self.auditor.audited_slot, &self.options.config);
             let interval = config.custody_retention_slots.map(|_| config.get_snapshot_interval());
             let is_release_due = interval.is_some_and(|slot_count| audited_slot >= self.checkpoint_slot + slot_count);
-            if is_release_due || self.checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
+            // Its disks are ahead of the recording, so they may have lost those shards to a fault too.
+            let open_slot = self.pending.get_first_open_slot();
+            let is_damage_due = audited_slot > self.checkpoint_slot
+                && audit.get_disk_time() != DiskTime::Watermark
+                && self.schedule.find_disk_damage_slot(open_slot + MAX_DISK_LEAD_SLOTS).is_some();
+            if is_release_due || is_damage_due || self.checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL {
                 files.write_checkpoint(&self.auditor.create_checkpoint())?;
                 (self.checkpoint_time, self.checkpoint_slot) = (Instant::now(), audited_slot);
                 if interval.is_some() {
@@ -233,12 +267,14 @@ impl Recorder {
             }
             if self.may_lack_audits {
                 self.audit_disks(audit)?;
+                self.audit_retrievals(audit)?;
             }
             self.audit_final_disks(audit)?;
             on_audited(&mut self)?;
         } else if let Some(files) = &mut self.files {
             files.write_checkpoint(&self.auditor.create_checkpoint())?;
         }
+        self.verify_files(|_| true)?;
         self.add_entry(Entry::End(serde_json::to_string(&report).with_path(RECORDING_FILE.as_ref())?))?;
         let node_hosts = report.node_hosts.clone();
         let summary = self.analysis.finish(report, FORMAT_VERSION);
@@ -259,6 +295,7 @@ impl Recorder {
     /// Every state that an entry defines changes here, so that a `resume` restores it.
     fn apply_entry(&mut self, entry: &Entry) {
         self.apply_replay_entry(entry);
+        self.apply_retrieval_entry(entry);
         self.analysis.apply_entry(entry);
         self.custody_auditor.apply_entry(&self.analysis.checker, entry);
     }

@@ -1,9 +1,11 @@
 //! `evidence.bin`: a magic number and version, then a header and entries, each compressed and checksummed.
 
-use crate::error::{Error, Result, WithPath};
+use crate::{
+    appended_file::AppendedFile,
+    error::{Error, Result, WithPath},
+};
 use serde::{Deserialize, Serialize};
-use slotsim_files::RetryingWriter;
-use slotsim_recording::Entry;
+use slotsim_recording::{Entry, Seal};
 use slotsim_types::Config;
 use std::{
     fs::File,
@@ -25,7 +27,7 @@ pub(crate) struct Header {
 
 pub(crate) struct RecordingWriter {
     path: PathBuf,
-    file: BufWriter<RetryingWriter<File>>,
+    file: BufWriter<AppendedFile>,
     encoder: snap::raw::Encoder,
 }
 
@@ -41,10 +43,10 @@ impl RecordingWriter {
     pub fn open_at(path: &Path, length: u64) -> Result<Self> {
         let mut file = File::options().write(true).create(true).truncate(false).open(path).with_path(path)?;
         file.write_all(&[&MAGIC[..], &RECORDING_VERSION.to_le_bytes()].concat()).with_path(path)?;
-        file.set_len(length).and_then(|()| file.seek(SeekFrom::End(0))).with_path(path)?;
+        file.set_len(length).with_path(path)?;
         Ok(Self {
             path: path.to_owned(),
-            file: BufWriter::new(RetryingWriter(file)),
+            file: BufWriter::new(AppendedFile::open(path)?),
             encoder: snap::raw::Encoder::new(),
         })
     }
@@ -59,7 +61,13 @@ impl RecordingWriter {
 
     pub fn sync(&mut self) -> Result<()> {
         self.flush()?;
-        self.file.get_ref().0.sync_all().with_path(&self.path)
+        self.file.get_ref().sync_data().with_path(&self.path)
+    }
+
+    /// Returns the file, which then has every entry.
+    pub fn flush_to_file(&mut self) -> Result<&mut AppendedFile> {
+        self.flush()?;
+        Ok(self.file.get_mut())
     }
 
     fn write_item(&mut self, bytes: &[u8]) -> Result<()> {
@@ -124,13 +132,25 @@ impl RecordingReader {
         self.read_item()?.map(|bytes| borsh::from_slice(&bytes).with_path(&self.path)).transpose()
     }
 
+    /// Returns the next seal, without decoding the entries before it.
+    pub fn read_seal(&mut self) -> Result<Option<Seal>> {
+        let tag = borsh::to_vec(&Entry::Seal(Seal::new())).with_path(&self.path)?[0];
+        while let Some(bytes) = self.read_item()? {
+            if let Some(seal) = bytes.strip_prefix(&[tag]) {
+                return borsh::from_slice(seal).map(Some).with_path(&self.path);
+            }
+        }
+        Ok(None)
+    }
+
     /// Fails if the item at which reading has ended was durable, which a seal or two batches after it show. A power loss can
     /// tear only what follows the last sync.
     pub fn check_torn_tail(&mut self) -> Result<()> {
         self.seek(self.offset)?;
         let bytes = self.read_at_most(u64::MAX)?;
         let (mut remainder, mut batch_count) = (&bytes[..], 0);
-        while !remainder.is_empty() {
+        // A running process may have completed the item since.
+        while !remainder.is_empty() && (remainder.len() < bytes.len() || split_entry(remainder).is_none()) {
             let Some((entry, rest)) = split_entry(remainder) else {
                 remainder = &remainder[1..];
                 continue;

@@ -1,9 +1,9 @@
 //! `trace.jsonl`: the selected events, one JSON object a line.
 
+use crate::appended_file::AppendedFile;
 use crate::arrival_trace::{ARRIVALS_CSV_FILE, ArrivalWriter};
 use crate::error::{Result, WithPath};
 use serde_json::{Value, json};
-use slotsim_files::RetryingWriter;
 use slotsim_types::Time;
 use slotsim_types::{BlockRef, Event, MessageSummary, NodeId, ProtocolTime, Statement, StatementKind};
 use std::{
@@ -17,7 +17,7 @@ pub const MAX_TRACE_BYTES: u64 = 256_000_000;
 
 pub(crate) struct TraceWriter {
     path: PathBuf,
-    file: BufWriter<RetryingWriter<File>>,
+    pub file: AppendedFile,
     remaining_bytes: u64,
     pub arrivals: ArrivalWriter,
 }
@@ -25,10 +25,10 @@ pub(crate) struct TraceWriter {
 impl TraceWriter {
     /// Opens `path` for appending.
     pub fn open(path: &Path) -> Result<TraceWriter> {
-        let file = File::options().create(true).append(true).open(path).with_path(path)?;
-        let remaining_bytes = MAX_TRACE_BYTES.saturating_sub(file.metadata().with_path(path)?.len());
-        let arrivals = ArrivalWriter::new(path.with_file_name(ARRIVALS_CSV_FILE));
-        Ok(TraceWriter { path: path.to_owned(), file: BufWriter::new(RetryingWriter(file)), remaining_bytes, arrivals })
+        let file = AppendedFile::open(path)?;
+        let remaining_bytes = MAX_TRACE_BYTES.saturating_sub(file.get_length());
+        let arrivals = ArrivalWriter::open(&path.with_file_name(ARRIVALS_CSV_FILE))?;
+        Ok(TraceWriter { path: path.to_owned(), file, remaining_bytes, arrivals })
     }
 
     /// Removes an incomplete line, and the events from `watermark` on, which a resumed run supplies again.
@@ -48,12 +48,13 @@ impl TraceWriter {
             bytes.clear();
         }
         self.remaining_bytes = MAX_TRACE_BYTES.saturating_sub(length);
-        self.file.get_ref().0.set_len(length).with_path(&self.path)
+        self.file.truncate_to(length)
     }
 
     /// Writes the events of one slot in order of time, then node.
     pub fn write_events(&mut self, mut events: Vec<(ProtocolTime, NodeId, Event)>) -> Result<()> {
         events.sort_by_key(|&(time, node, _)| (time, node));
+        let mut writer = BufWriter::new(&mut self.file);
         for (time, node, event) in events {
             if self.remaining_bytes == 0 {
                 break;
@@ -67,9 +68,9 @@ impl TraceWriter {
             if self.remaining_bytes == 0 {
                 text += &format!("{}\n", json!({"event": "truncated", "limit_bytes": MAX_TRACE_BYTES}));
             }
-            self.file.write_all(text.as_bytes()).with_path(&self.path)?;
+            writer.write_all(text.as_bytes()).with_path(&self.path)?;
         }
-        self.file.flush().with_path(&self.path)
+        writer.flush().with_path(&self.path)
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use slotsim_clock::ClockMode;
-use slotsim_control::plan::{MAX_SETTLING_SLOTS, MAX_UNCHECKED_SLOTS, Plan};
+use slotsim_control::plan::{MAX_SETTLING_SLOTS, Plan};
 use slotsim_results::Measurement;
 use slotsim_scenario::Scenario;
 use slotsim_types::{AtomicProtocolTime, Config, MILLISECOND, Nanos, ProtocolTime, SECOND};
@@ -60,8 +60,8 @@ impl CheckLoop<'_> {
         {
             let slot = check.get_open_slot();
             let (slot_end, stop_time) = (config.get_slot_start(slot + 1), self.stop_time.load(Ordering::Relaxed));
-            let limit = config.get_slot_start(slot + MAX_UNCHECKED_SLOTS);
-            let limit = check.find_exact_end(plan.clock).map_or(limit, |time| time.clamp(slot_end, limit));
+            let limit = check.find_clock_limit();
+            let limit = check.find_exact_end(plan.clock).map_or(limit, |time| time.max(slot_end).min(limit));
             let limit = read_held_slot(scenario).map_or(limit, |slot| limit.min(config.get_slot_start(slot)));
             check.gate.set_checker_limit(limit);
             let is_replaying = !check.follow_replays()?;

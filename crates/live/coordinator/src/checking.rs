@@ -8,13 +8,13 @@ use slotsim_agent::audit::{LocalStores, StoreAudit, Stores};
 use slotsim_backend::RealBackend;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::ClusterSettings;
-use slotsim_control::plan::Plan;
+use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_node::Genesis;
 use slotsim_results::{
     DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, Findings, Measurement, Progress, Recorder,
     RecorderOptions, RunDirectory, Summary, is_disrupted,
 };
-use slotsim_scenario::{Scenario, SharedFaultSchedule};
+use slotsim_scenario::{FaultSchedule, Scenario, SharedFaultSchedule};
 use slotsim_types::{Backend, Config, ProtocolTime, Slot};
 
 use crate::event_feed::EventFeed;
@@ -60,6 +60,8 @@ pub struct StreamingCheck {
     pub checkpoints: Arc<CheckpointKeeper>,
     audit: StoreAudit,
     probe: Option<RetrievalProbe>,
+    /// The latest result of [`StreamingCheck::find_clock_limit`], with its open slot and its fault schedule.
+    clock_limit: Option<(Slot, Arc<FaultSchedule>, ProtocolTime)>,
 }
 
 impl StreamingCheck {
@@ -86,6 +88,7 @@ impl StreamingCheck {
             checkpoints,
             collector: recorder.create_collector(),
             probe: None,
+            clock_limit: None,
             config,
             backend,
             faults,
@@ -119,6 +122,24 @@ impl StreamingCheck {
     /// Returns the first slot that is not checked.
     pub fn get_open_slot(&self) -> Slot {
         self.config.get_slot_at(self.recorder.get_watermark())
+    }
+
+    /// Returns the time up to which the nodes may run before the open slot is checked.
+    ///
+    /// A fault that damages a disk waits for the audits of the earlier slots, and the repairs wait for the audit of its own.
+    pub fn find_clock_limit(&mut self) -> ProtocolTime {
+        let (slot, schedule) = (self.get_open_slot(), self.faults.load().clone());
+        if let Some((known_slot, known_schedule, limit)) = &self.clock_limit
+            && *known_slot == slot
+            && Arc::ptr_eq(known_schedule, &schedule)
+        {
+            return *limit;
+        }
+        let limit = match self.recorder.find_disk_damage_slot(slot + MAX_UNCHECKED_SLOTS) {
+            Some(damage_slot) => self.config.get_slot_start(damage_slot.max(slot + 1)) - 1,
+            None => self.config.get_slot_start(slot + MAX_UNCHECKED_SLOTS),
+        };
+        self.clock_limit.insert((slot, schedule, limit)).2
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -165,7 +186,7 @@ impl StreamingCheck {
         self.audit.clock_time = self.probe.as_ref().and_then(RetrievalProbe::get_time);
         self.recorder.advance([&mut self.collector, self.events.get_collector()], slot_end, &mut self.audit)?;
         self.recorder.sync_recording()?;
-        self.checkpoints.save_due_checkpoint(&self.recorder).map(|()| true)
+        self.checkpoints.save_due_checkpoint(&mut self.recorder).map(|()| true)
     }
 
     /// Records the retrievals that ended by the end of `slot`, and requests the next ones.
@@ -215,7 +236,7 @@ impl StreamingCheck {
         if report.is_complete {
             self.audit.stores.start_final_audit();
         } else {
-            self.checkpoints.save_local_checkpoint(&self.recorder)?;
+            self.checkpoints.save_local_checkpoint(&mut self.recorder)?;
         }
         self.checkpoints.stop_writer();
         self.collector.merge_from(self.events.get_collector());
@@ -263,6 +284,33 @@ mod tests {
     use super::*;
     use slotsim_control::layout::Layout;
     use slotsim_control::setup::{create_genesis, parse_scenario};
+
+    #[test]
+    fn fault_that_damages_a_disk_waits_for_the_audits_before_it() {
+        for (disk_mode, expected_limits) in [
+            ("empty", [(3, 0), (4, -1), (4, -1), (4, -1), (5, -1), (8, 0)]),
+            ("keep", [3, 4, 5, 6, 7, 8].map(|slot| (slot, 0))),
+        ] {
+            let fault = format!("{{ kind = 'crash', validators = '0', slots = '3', disk = '{disk_mode}' }}");
+            let text = format!("slots = 9\nvalidators.count = 4\nbuilders.count = 1\nfaults = [{fault}]");
+            let (root, scenario) = (tempfile::tempdir().unwrap(), parse_scenario(&text).unwrap());
+            let directory = RunDirectory::create(Some(root.path()), "test", crate::ENGINE_NAME, &text).unwrap();
+            let genesis = create_genesis(&scenario, Vec::new()).unwrap().0;
+            let options =
+                create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
+            let plan = SharedPlan::new(Layout::new(root.path()).unwrap(), Plan::default());
+            let mut audit =
+                StoreAudit::new(&genesis.config, Arc::new(LocalStores::open(&genesis.config, |_| &plan.layout)));
+            let mut check =
+                StreamingCheck::open(&directory, Recorder::new_in_memory(options), &plan, None, Arc::default())
+                    .unwrap();
+            for (slot, (limit_slot, offset)) in (0..).map(Slot).zip(expected_limits) {
+                let expected = genesis.config.get_slot_start(Slot(limit_slot)) + offset;
+                assert_eq!(check.find_clock_limit(), expected, "slot {slot} with disk mode {disk_mode}");
+                check.recorder.advance([], genesis.config.get_slot_start(slot + 1), &mut audit).unwrap();
+            }
+        }
+    }
 
     #[test]
     fn check_that_has_abandoned_a_read_of_a_host_still_writes_incomplete_results() {

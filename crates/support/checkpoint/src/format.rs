@@ -31,9 +31,9 @@ pub(crate) struct Header {
     pub state_hash: Hash,
 }
 
-/// What an append-only file of the run directory held.
-#[derive(Saveable)]
-pub(crate) struct FilePrefix {
+/// What a run had written to an append-only file of its directory.
+#[derive(Clone, Debug, PartialEq, Saveable)]
+pub struct FilePrefix {
     pub name: String,
     pub length: u64,
     pub hash: Hash,

@@ -15,7 +15,7 @@ mod part;
 mod reader;
 mod writer;
 
-pub use format::{CHECKPOINT_DIRECTORY, Hash, Identity, discard_damage};
+pub use format::{CHECKPOINT_DIRECTORY, FilePrefix, Hash, Identity, discard_damage};
 pub use part::{EncodedPart, Owner, PartEncoder, PartId, PartSource, PartStore, PartTarget, StoredPart, copy_part};
 pub use reader::{Checkpoint, CheckpointReader};
 pub use writer::CheckpointWriter;

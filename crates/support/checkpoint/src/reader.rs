@@ -20,7 +20,7 @@ pub struct Checkpoint {
     /// The first slot that has not been simulated.
     pub slot: u64,
     pub state: SavedState,
-    files: Vec<FilePrefix>,
+    pub files: Vec<FilePrefix>,
 }
 
 impl CheckpointReader {
@@ -54,12 +54,5 @@ impl CheckpointReader {
                 read_object(&mut File::open(get_object_path(&self.run_directory, hash))?, hash)?;
         }
         Ok(Checkpoint { slot, state, files: header.files })
-    }
-}
-
-impl Checkpoint {
-    /// Returns the name of each output file, and the length that it had.
-    pub fn list_file_lengths(&self) -> Vec<(String, u64)> {
-        self.files.iter().map(|prefix| (prefix.name.clone(), prefix.length)).collect()
     }
 }

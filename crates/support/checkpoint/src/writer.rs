@@ -2,14 +2,14 @@
 
 use crate::format::{
     FilePrefix, Hash, Header, Identity, MIN_OBJECT_BYTES, encode_frame, encode_header, get_checkpoint_path,
-    get_object_directory, get_object_path, list_checkpoint_slots, read_object, require,
+    get_object_directory, get_object_path, list_checkpoint_slots, read_object,
 };
 use slotsim_files::{Durability, replace_file};
 use slotsim_state::SavedState;
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom},
+    io,
     path::{Path, PathBuf},
 };
 
@@ -25,8 +25,6 @@ pub struct CheckpointWriter {
     checkpoints: Vec<(u64, Vec<Hash>)>,
     /// The objects that this writer wrote. It replaces any other that it needs, which may not be durable.
     written_objects: HashSet<Hash>,
-    /// For each output file, the hasher that has read it up to the latest checkpoint.
-    file_hashers: HashMap<String, blake3::Hasher>,
 }
 
 impl CheckpointWriter {
@@ -43,18 +41,12 @@ impl CheckpointWriter {
             max_total_bytes,
             checkpoints: slots.filter_map(read_objects).collect(),
             written_objects: HashSet::new(),
-            file_hashers: HashMap::new(),
         }
     }
 
-    /// Durably writes the `state` at the start of `slot`, when the append-only output files had `file_lengths`.
-    pub fn write_checkpoint(
-        &mut self,
-        slot: u64,
-        state: SavedState,
-        file_lengths: Vec<(String, u64)>,
-    ) -> io::Result<()> {
-        let result = self.write_files(slot, state, file_lengths);
+    /// Durably writes the `state` at the start of `slot`, and the prefixes of the append-only output `files`.
+    pub fn write_checkpoint(&mut self, slot: u64, state: SavedState, files: Vec<FilePrefix>) -> io::Result<()> {
+        let result = self.write_files(slot, state, files);
         // After a failure, which is mostly a full disk, the run's results need the space more.
         let max_total_bytes = if result.is_ok() { self.max_total_bytes } else { 0 };
         while (self.checkpoints.len() > MAX_CHECKPOINT_COUNT || self.sum_file_sizes() > max_total_bytes)
@@ -65,10 +57,10 @@ impl CheckpointWriter {
         result.and(self.remove_unused_files())
     }
 
-    fn write_files(&mut self, slot: u64, mut state: SavedState, file_lengths: Vec<(String, u64)>) -> io::Result<()> {
+    fn write_files(&mut self, slot: u64, mut state: SavedState, files: Vec<FilePrefix>) -> io::Result<()> {
         fs::create_dir_all(get_object_directory(&self.run_directory))?;
-        let files = file_lengths.into_iter().map(|(name, length)| self.sync_prefix(name, length));
-        let (files, mut objects) = (files.collect::<io::Result<_>>()?, Vec::new());
+        files.iter().try_for_each(|prefix| File::open(self.run_directory.join(&prefix.name))?.sync_data())?;
+        let mut objects = Vec::new();
         for (index, value) in state.shared_values.iter_mut().enumerate() {
             if value.len() >= MIN_OBJECT_BYTES {
                 objects.push((index, self.write_object(&std::mem::take(value))?));
@@ -80,17 +72,6 @@ impl CheckpointWriter {
         replace_file(&get_checkpoint_path(&self.run_directory, slot), &frames, Durability::Synced)?;
         self.checkpoints.push((slot, list_objects(&header)));
         Ok(())
-    }
-
-    /// Makes the first `length` bytes of the output file `name` durable, and hashes them.
-    fn sync_prefix(&mut self, name: String, length: u64) -> io::Result<FilePrefix> {
-        let mut file = File::open(self.run_directory.join(&name))?;
-        let hasher = self.file_hashers.entry(name.clone()).or_default();
-        file.sync_data()?;
-        let offset = file.seek(SeekFrom::Start(hasher.count()))?;
-        hasher.update_reader(file.take(length.saturating_sub(offset)))?;
-        require(hasher.count() == length, &format!("{name} was truncated during the run"))?;
-        Ok(FilePrefix { name, length, hash: hasher.finalize().into() })
     }
 
     fn write_object(&mut self, bytes: &[u8]) -> io::Result<Hash> {

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use slotsim_checkpoint::{CheckpointReader, CheckpointWriter, Identity};
+use slotsim_checkpoint::{CheckpointReader, CheckpointWriter, FilePrefix, Identity};
 use slotsim_state::{ChunkedVec, Environment, Saveable, SavedState};
 use std::{
     fs,
@@ -27,7 +27,8 @@ fn write_checkpoints(directory: &Path, writer: &mut CheckpointWriter, slots: imp
     for slot in slots {
         fs::write(directory.join("rows"), "row\n".repeat(slot as usize + 1)).unwrap();
         let state = SavedState::new(&create_state(slot, slot * BLOCKS_PER_SLOT));
-        writer.write_checkpoint(slot, state, vec![("rows".into(), 4 * slot)]).unwrap();
+        let hash = blake3::hash("row\n".repeat(slot as usize).as_bytes()).into();
+        writer.write_checkpoint(slot, state, vec![FilePrefix { name: "rows".into(), length: 4 * slot, hash }]).unwrap();
     }
 }
 

@@ -58,3 +58,8 @@ pub fn count_final_rows(directory: &RunDirectory, backend: Arc<dyn Backend>) -> 
     let Replay { analysis, report, .. } = Replay::read(directory, backend)?;
     Ok(report.filter(|report| !report.is_complete).map(|_| analysis.rows.len()))
 }
+
+/// Returns the rows that are final at the end of the recording of a run in progress.
+pub(crate) fn replay_final_rows(directory: &RunDirectory, backend: Arc<dyn Backend>) -> Result<Vec<SlotRow>> {
+    Ok(Replay::read(directory, backend)?.analysis.rows)
+}

@@ -4,13 +4,14 @@
 //! mistakes, and is no signature: whoever rewrites the recording can rewrite the seal.
 
 use crate::{
-    directory::{MANIFEST_FILE, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE, TRACE_FILE},
+    directory::{LIVE_ENGINE_NAME, MANIFEST_FILE, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, SUMMARY_FILE},
     error::{Result, WithPath},
     node_table::NODES_CSV_FILE,
     recheck::difference::find_difference,
     recheck::file_check::FileCheck,
 };
 use serde_json::Value;
+use slotsim_input_log::FILE_NAME as INPUT_LOG_FILE;
 use slotsim_recording::{Seal, SealedFile};
 use slotsim_types::{Digest, Slot};
 use std::{fs, io};
@@ -25,10 +26,13 @@ pub fn seal_toml(text: &str) -> Result<SealedFile, toml::de::Error> {
     Ok(SealedFile::Document(toml::from_str::<Value>(text)?.to_string()))
 }
 
-fn read_sealed_file(directory: &RunDirectory, name: &str) -> Result<SealedFile> {
+pub(super) fn read_sealed_file(directory: &RunDirectory, name: &str) -> Result<SealedFile> {
     let path = directory.get_path().join(name);
     if path.is_dir() {
         return Ok(SealedFile::Directory);
+    }
+    if name == INPUT_LOG_FILE && !path.try_exists().with_path(&path)? {
+        return Ok(SealedFile::Absent);
     }
     let bytes = fs::read(&path).with_path(&path)?;
     Ok(match name {
@@ -54,9 +58,15 @@ pub fn create_seal<'a>(directory: &RunDirectory, names: impl IntoIterator<Item =
     names.into_iter().map(|name| Ok((name.to_owned(), read_sealed_file(directory, name)?))).collect()
 }
 
+/// Seals the files of which the results are a function. A live run appends to its input log.
+pub fn create_input_seal(directory: &RunDirectory) -> Result<Seal> {
+    let has_fixed_inputs = directory.read_manifest()?.engine != LIVE_ENGINE_NAME;
+    create_seal(directory, [SCENARIO_FILE].into_iter().chain(has_fixed_inputs.then_some(INPUT_LOG_FILE)))
+}
+
 /// Seals the files that a run has written by its end. `slots.parquet` is compared with `slots.csv` instead.
-pub fn create_final_seal(directory: &RunDirectory, is_traced: bool, has_ended: bool) -> Result<Seal> {
-    let names = [SLOTS_CSV_FILE, NODES_CSV_FILE, SUMMARY_FILE].into_iter().chain(is_traced.then_some(TRACE_FILE));
+pub fn create_final_seal(directory: &RunDirectory, trace_files: &[&str], has_ended: bool) -> Result<Seal> {
+    let names = [SLOTS_CSV_FILE, NODES_CSV_FILE, SUMMARY_FILE].into_iter().chain(trace_files.iter().copied());
     let mut seal = create_seal(directory, names)?;
     let mut hosts = list_entries(directory, HOST_DATA_DIRECTORY, &[""])?;
     hosts.retain(|name| directory.get_path().join(name).is_dir());
@@ -125,7 +135,7 @@ mod tests {
         paths.iter().for_each(|path| fs::create_dir_all(path.parent().unwrap()).unwrap());
         std::os::unix::fs::symlink(&paths[0], &paths[0]).unwrap();
         fs::write(&paths[1], "").unwrap();
-        let seal = create_final_seal(&directory, false, true).unwrap();
+        let seal = create_final_seal(&directory, &[], true).unwrap();
         assert_eq!(names.map(|name| seal.contains_key(name)), [false, true]);
     }
 }

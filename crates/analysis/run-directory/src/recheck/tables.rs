@@ -9,7 +9,7 @@ use crate::{
 use parquet::{file::reader::SerializedFileReader, record::Field};
 use slotsim_checker::ViolationKind;
 use slotsim_metrics::SlotRow;
-use slotsim_types::Slot;
+use slotsim_types::{Digest, Slot};
 
 /// The columns that follow from the committed blocks alone.
 pub const RECORD_COLUMNS: [&str; 6] = ["slot", "outcome", "block_id", "builder", "pre_state", "post_state"];
@@ -48,6 +48,13 @@ impl FileCheck<'_> {
         Ok((columns, self.directory.read_rows_in_file_order()?))
     }
 
+    /// Returns whether `slots.csv` is unreadable, or lacks the digest that `summary.json` has for the run's rows.
+    pub(super) fn has_other_rows_than_summary(&self) -> bool {
+        self.directory.read_summary().is_ok_and(|summary| {
+            !self.read_table().is_ok_and(|(columns, rows)| compute_table_digest(&rows, columns.len()) == summary.digest)
+        })
+    }
+
     pub(super) fn compare_parquet(&mut self) {
         if let Err(error) = self.compare_parquet_rows() {
             self.add_missing_file(error);
@@ -74,6 +81,10 @@ impl FileCheck<'_> {
         }
         rows.next().map_or(Ok(()), |_| Err(format!("it has more rows than {SLOTS_CSV_FILE}"))).with_path(&path)
     }
+}
+
+pub(super) fn compute_table_digest(rows: &[SlotRow], column_count: usize) -> Digest {
+    rows.iter().fold(Digest::default(), |digest, row| row.extend_digest(digest, column_count))
 }
 
 fn is_cell(field: &Field, cell: &str) -> bool {

@@ -8,12 +8,13 @@ use crate::{
     error::{Result, WithPath},
     recheck::difference::{find_difference, remove_later_fields},
     recheck::file_check::FileCheck,
+    recheck::tables::compute_table_digest,
 };
 use serde_json::{Value, json};
 use slotsim_checker::PromiseStatus;
 use slotsim_metrics::{SlotRow, SlotStatistics, Summary};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Config, Digest, Slot};
+use slotsim_types::{Config, Slot};
 
 /// The columns that are now derived differently.
 const REDEFINED_COLUMNS: [&str; 7] = [
@@ -84,7 +85,7 @@ impl FileCheck<'_> {
     ) -> Result<()> {
         let (recorded, (columns, rows)) = (RecordedSummary::read(self.directory)?, self.read_table()?);
         let mut expected = summary.clone();
-        expected.digest = rows.iter().fold(Digest::default(), |digest, row| row.extend_digest(digest, columns.len()));
+        expected.digest = compute_table_digest(&rows, columns.len());
         expected.slots =
             SlotStatistics { outcomes: summary.slots.outcomes, ..SlotStatistics::from_rows(config, &rows) };
         let expected = json!(expected);

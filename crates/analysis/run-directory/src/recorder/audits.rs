@@ -6,7 +6,7 @@ use crate::{
     error::{Result, WithPath},
 };
 use slotsim_checker::{Audit, Auditor, list_decidable_losses, map_payloads, read_certified_blocks};
-use slotsim_recording::{Entry, RetrievalAudit};
+use slotsim_recording::{Entry, FailedRetrieval, RetrievalAudit};
 use slotsim_types::{Bitmap, NodeId, ProtocolTime, Slot};
 use std::{collections::BTreeMap, ops::Range};
 
@@ -49,16 +49,46 @@ impl Recorder {
         Ok(())
     }
 
-    /// The arguments are the fields of the `OpenBatch` that was sealed last.
-    pub(super) fn audit_retrievals(
+    /// Records the failed retrievals of the next batch. The first two arguments are the fields of its `OpenBatch`.
+    pub(super) fn record_failed_retrievals(
         &mut self,
         failed_retrievals: Vec<(NodeId, Slot, ProtocolTime, ProtocolTime)>,
         holders_at_failure: &BTreeMap<(Slot, ProtocolTime), Bitmap>,
         audit: &mut dyn Audit,
     ) -> Result<()> {
-        for (node, slot, requested_at, failed_at) in failed_retrievals {
-            let Some(payload) = self.analysis.checker.run.chain.get_proven_payload(slot) else { continue };
+        // An earlier process may have recorded failures without their batch.
+        if failed_retrievals.is_empty() && self.next_failures.is_empty() {
+            return Ok(());
+        }
+        let describe_failure = |(node, slot, requested_at, failed_at)| {
             let holders = holders_at_failure.get(&(slot, failed_at)).cloned();
+            let payload = self.analysis.checker.run.chain.get_proven_payload(slot);
+            let holders = holders.or_else(|| Some(audit.get_shard_holders(payload?)));
+            FailedRetrieval { node, slot, requested_at, failed_at, holders }
+        };
+        let failures = failed_retrievals.into_iter().map(describe_failure).collect();
+        self.add_audit_entry(Entry::FailedRetrievals(failures), audit)
+    }
+
+    pub(super) fn apply_retrieval_entry(&mut self, entry: &Entry) {
+        match entry {
+            Entry::FailedRetrievals(failures) => self.next_failures.clone_from(failures),
+            Entry::Batch(_) => self.unaudited_failures = std::mem::take(&mut self.next_failures),
+            Entry::Retrieval(audit) => {
+                let failures = &mut self.unaudited_failures;
+                if let Some(index) = failures.iter().position(|it| (it.node, it.slot) == (audit.node, audit.slot)) {
+                    failures.remove(index);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Audits the failed retrievals of the latest batch that have no audit yet.
+    pub(super) fn audit_retrievals(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        for failure in std::mem::take(&mut self.unaudited_failures) {
+            let FailedRetrieval { node, slot, requested_at, failed_at, holders } = failure;
+            let Some(payload) = self.analysis.checker.run.chain.get_proven_payload(slot) else { continue };
             let holders = holders.unwrap_or_else(|| audit.get_shard_holders(payload));
             let retrieval = self.audit_retrieval(node, slot, requested_at..failed_at + 1, holders);
             self.add_audit_entry(Entry::Retrieval(retrieval), audit)?;

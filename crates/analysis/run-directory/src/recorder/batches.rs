@@ -1,7 +1,7 @@
 //! Seals the batch of each slot, and records the entries that describe it.
 
 use super::Recorder;
-use crate::error::Result;
+use crate::{error::Result, measurement_files::write_measurements};
 use slotsim_checker::{Audit, DiskTime, find_early_repairs};
 use slotsim_recording::{
     BatchFailures, BinScale, Entry, ShardWrites, SlotBatch, SlotConditions, list_attack_targets, list_block_economics,
@@ -11,6 +11,8 @@ use slotsim_types::{FrozenView, NodeId};
 
 impl Recorder {
     pub(super) fn check_next_batch(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        // Only the last batch of an earlier process can have left any.
+        self.audit_retrievals(audit)?;
         if self.is_wall_clock && !self.analysis.is_wall_clock() {
             self.add_entry(Entry::WallClock)?;
         }
@@ -55,6 +57,11 @@ impl Recorder {
         if let Some(filter) = &self.options.trace {
             self.pending_arrivals.add_samples(filter, &samples);
         }
+        if let Some(files) = self.files.as_ref().filter(|files| !files.nodes.is_after_final_slot(batch.slot))
+            && audit.get_disk_time() != DiskTime::Watermark
+        {
+            write_measurements(&files.directory, batch.slot, (&files.nodes.measurements, &self.pending_arrivals))?;
+        }
         self.analysis.row_receivers = self.options.trace.as_ref().map(|_| Vec::new());
         self.record_faults(&mut batch, &timely_views)?;
         for economics in list_slot_economics(&self.options.config, &self.workload, &batch) {
@@ -69,9 +76,10 @@ impl Recorder {
         if !reports.is_empty() || self.analysis.needs_crashed_nodes() {
             self.add_entry(Entry::Failures(BatchFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
         }
+        self.record_failed_retrievals(failed_retrievals, &holders_at_failure, audit)?;
         self.add_audit_entry(Entry::Batch(Box::new(batch)), audit)?;
         self.audit_disks(audit)?;
-        self.audit_retrievals(failed_retrievals, &holders_at_failure, audit)?;
+        self.audit_retrievals(audit)?;
         self.write_arrivals()
     }
 

@@ -1,13 +1,18 @@
 //! Continues an interrupted live run after the last entry of its recording, so that no finding is lost.
 
-use super::{Recorder, UnopenedFiles, state::find_length};
+use super::{
+    Recorder, UnopenedFiles,
+    state::{find_length, find_prefix},
+};
 use crate::{
     directory::{RECORDING_FILE, RunDirectory, SLOTS_CSV_FILE},
     error::{Error, Result, WithPath},
+    measurement_files::read_measurements,
     node_table::NodeTable,
     options::RecorderOptions,
     recording_file::RecordingReader,
 };
+use slotsim_checkpoint::FilePrefix;
 use slotsim_recording::{Entry, EventCollector};
 use slotsim_state::{SavedState, Section};
 
@@ -19,17 +24,19 @@ impl Recorder {
         recorder.apply_recording(directory, reader)
     }
 
-    /// Like [`Recorder::resume`], but reads only the entries after a checkpoint, at which the files had `lengths`.
+    /// Like [`Recorder::resume`], but reads only the entries after a checkpoint, at which the files had `prefixes`.
     pub fn resume_from_state(
         directory: &RunDirectory,
         options: RecorderOptions,
         (saved, section): (&SavedState, &Section),
-        lengths: &[(String, u64)],
+        prefixes: &[FilePrefix],
     ) -> Result<Recorder> {
         let (mut recorder, mut reader) = Recorder::open_recording(directory, options)?;
         recorder.restore_state(saved, section).with_path(directory.get_path())?;
-        recorder.get_unopened_files().table_length = Some(find_length(lengths, SLOTS_CSV_FILE));
-        reader.seek(find_length(lengths, RECORDING_FILE))?;
+        recorder.get_unopened_files().table_prefix = find_prefix(prefixes, SLOTS_CSV_FILE).cloned();
+        recorder.get_unopened_files().trace_prefixes =
+            prefixes.iter().map(|prefix| (prefix.name.clone(), (prefix.length, prefix.hash))).collect();
+        reader.seek(find_length(prefixes, RECORDING_FILE))?;
         recorder.apply_recording(directory, reader)
     }
 
@@ -40,7 +47,13 @@ impl Recorder {
             return Err(Error::ConfigMismatch(path));
         }
         let (directory, nodes) = (directory.clone(), NodeTable::new(&options));
-        let unopened_files = Some(UnopenedFiles { directory, recording_length: 0, table_length: None, nodes });
+        let unopened_files = Some(UnopenedFiles {
+            directory,
+            recording_length: 0,
+            table_prefix: None,
+            trace_prefixes: Default::default(),
+            nodes,
+        });
         Ok((Recorder { unopened_files, ..Recorder::new_in_memory(options) }, reader))
     }
 
@@ -50,9 +63,25 @@ impl Recorder {
 
     fn apply_recording(mut self, directory: &RunDirectory, mut reader: RecordingReader) -> Result<Recorder> {
         let (mut length, mut has_offset_changes) = (reader.offset, false);
+        let mut measurements = read_measurements(directory)?;
         while let Some(entry) =
             reader.read_entry()?.filter(|entry| !matches!(entry, Entry::Holdings(_) | Entry::End(_)))
         {
+            if let Entry::Batch(batch) = &entry {
+                let (saved, nodes) = (measurements.remove(&batch.slot), &mut self.get_unopened_files().nodes);
+                nodes.add_batch(batch);
+                if let Some(saved) = saved {
+                    (nodes.measurements, self.pending_arrivals) = saved;
+                    // The process may have ended before it wrote the arrivals of the rows that this batch completes.
+                    self.analysis.row_receivers = self.options.trace.as_ref().map(|_| Vec::new());
+                } else if !nodes.is_after_final_slot(batch.slot) {
+                    nodes.discard_measurements();
+                    self.analysis.row_receivers = None;
+                }
+            }
+            if let Entry::TracePrefixes(prefixes) = &entry {
+                self.get_unopened_files().trace_prefixes.clone_from(prefixes);
+            }
             self.apply_entry(&entry);
             if let Entry::Custody(audit) = &entry {
                 self.custody_auditor.skip_audit(audit);
@@ -64,9 +93,6 @@ impl Recorder {
                 if std::mem::take(&mut has_offset_changes) {
                     self.schedule.offset_changes.clear();
                 }
-                let nodes = &mut self.get_unopened_files().nodes;
-                nodes.add_batch(batch);
-                nodes.discard_measurements();
             }
             length = reader.offset;
         }

@@ -1,15 +1,16 @@
-//! The recorder's part of a checkpoint: its state, and the lengths of its append-only files.
+//! The recorder's part of a checkpoint: its state, and the prefixes of its append-only files.
 
 use super::Recorder;
 use crate::{
-    directory::{MANIFEST_FILE, RECORDING_FILE, RunDirectory, SCENARIO_FILE, SLOTS_CSV_FILE, TRACE_FILE},
+    directory::{MANIFEST_FILE, RECORDING_FILE, RunDirectory, SLOTS_CSV_FILE},
     error::{Result, WithPath},
-    files::RunFiles,
+    files::{RunFiles, TRACE_FILES},
     node_table::NodeTable,
     options::RecorderOptions,
-    recheck::seal::create_seal,
+    recheck::seal::{create_input_seal, create_seal},
     recording_file::{Header, RecordingReader, RecordingWriter},
 };
+use slotsim_checkpoint::FilePrefix;
 use slotsim_recording::Entry;
 use slotsim_state::{Environment, LoadError, LoadResult, SavedState, Saver, Section};
 use std::{
@@ -38,6 +39,8 @@ impl Recorder {
             workload: _,
             unopened_files: _,
             may_lack_audits: _,
+            next_failures: _,
+            unaudited_failures: _,
             checkpoint_time: _,
         } = self;
         let nodes = files.as_ref().map(|files| saver.create_section(&files.nodes));
@@ -75,26 +78,22 @@ impl Recorder {
         Ok(())
     }
 
-    /// Returns the name and the length of each append-only file, all of which [`Recorder::advance`] flushes.
-    pub fn list_file_lengths(&self) -> Result<Vec<(String, u64)>> {
-        let Some(files) = &self.files else { return Ok(Vec::new()) };
-        let read_length = |name: &str| {
-            let path = files.directory.get_path().join(name);
-            Ok((name.to_owned(), path.metadata().with_path(&path)?.len()))
-        };
-        iter_text_files(&self.options).chain([RECORDING_FILE]).map(read_length).collect()
+    /// Flushes each append-only file, and returns what the run has written to it.
+    pub fn list_file_prefixes(&mut self) -> Result<Vec<FilePrefix>> {
+        let Some(files) = &mut self.files else { return Ok(Vec::new()) };
+        Ok(files.list_appended_files()?.into_iter().map(|file| file.get_prefix()).collect())
     }
 
-    /// Truncates the files of `directory` to earlier `lengths`, and appends to them. [`Recorder::restore_state`] must follow.
-    pub fn reopen(directory: &RunDirectory, options: RecorderOptions, lengths: &[(String, u64)]) -> Result<Recorder> {
+    /// Truncates the files of `directory` to earlier `prefixes`, and appends to them. [`Recorder::restore_state`] must follow.
+    pub fn reopen(directory: &RunDirectory, options: RecorderOptions, prefixes: &[FilePrefix]) -> Result<Recorder> {
         // The recording comes last, so that a kill leaves no row without it.
         RunFiles::remove_final_files(directory)?;
         for name in iter_text_files(&options) {
             let path = directory.get_path().join(name);
             let file = File::options().write(true).open(&path).with_path(&path)?;
-            file.set_len(find_length(lengths, name)).and_then(|()| file.sync_data()).with_path(&path)?;
+            file.set_len(find_length(prefixes, name)).and_then(|()| file.sync_data()).with_path(&path)?;
         }
-        Recorder::append_to_files(directory, options, lengths, find_length(lengths, RECORDING_FILE))
+        Recorder::append_to_files(directory, options, prefixes, find_length(prefixes, RECORDING_FILE))
     }
 
     /// Like [`Recorder::reopen`], but first copies those parts of the files from `source` to the new `directory`.
@@ -102,7 +101,7 @@ impl Recorder {
         directory: &RunDirectory,
         options: RecorderOptions,
         source: &RunDirectory,
-        lengths: &[(String, u64)],
+        prefixes: &[FilePrefix],
     ) -> Result<Recorder> {
         let [source_path, path] = [source, directory].map(|directory| directory.get_path().join(RECORDING_FILE));
         // The copied seals describe the source's files, so the recording appears only with the seal that replaces them.
@@ -111,26 +110,28 @@ impl Recorder {
             &temporary_path,
             &Header { config: (*options.config).clone(), slot_count: options.slot_count },
         )?;
-        let offsets = RecordingReader::open(&source_path)?.0.offset..find_length(lengths, RECORDING_FILE);
+        let offsets = RecordingReader::open(&source_path)?.0.offset..find_length(prefixes, RECORDING_FILE);
         let mut recording =
             RecordingWriter::open_at(&temporary_path, append_range(&source_path, offsets, &temporary_path)?)?;
-        recording.append(&Entry::Seal(create_seal(directory, [SCENARIO_FILE, MANIFEST_FILE])?))?;
+        let mut seal = create_input_seal(directory)?;
+        seal.extend(create_seal(directory, [MANIFEST_FILE])?);
+        recording.append(&Entry::Seal(seal))?;
         recording.sync()?;
         fs::rename(&temporary_path, &path).with_path(&path)?;
         for name in iter_text_files(&options) {
             append_range(
                 &source.get_path().join(name),
-                0..find_length(lengths, name),
+                0..find_length(prefixes, name),
                 &directory.get_path().join(name),
             )?;
         }
-        Recorder::append_to_files(directory, options, lengths, path.metadata().with_path(&path)?.len())
+        Recorder::append_to_files(directory, options, prefixes, path.metadata().with_path(&path)?.len())
     }
 
     fn append_to_files(
         directory: &RunDirectory,
         options: RecorderOptions,
-        lengths: &[(String, u64)],
+        prefixes: &[FilePrefix],
         recording_length: u64,
     ) -> Result<Recorder> {
         let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;
@@ -139,18 +140,23 @@ impl Recorder {
             recording,
             NodeTable::new(&options),
             options.trace.is_some(),
-            Some(find_length(lengths, SLOTS_CSV_FILE)),
+            find_prefix(prefixes, SLOTS_CSV_FILE),
         )?;
         Ok(Recorder { files: Some(files), ..Recorder::new_in_memory(options) })
     }
 }
 
 fn iter_text_files(options: &RecorderOptions) -> impl Iterator<Item = &'static str> {
-    [SLOTS_CSV_FILE].into_iter().chain(options.trace.is_some().then_some(TRACE_FILE))
+    [SLOTS_CSV_FILE].into_iter().chain(options.trace.as_ref().and(Some(TRACE_FILES)).into_iter().flatten())
 }
 
-pub(super) fn find_length(lengths: &[(String, u64)], name: &str) -> u64 {
-    lengths.iter().find(|(other, _)| other == name).map_or(0, |&(_, length)| length)
+pub(super) fn find_prefix<'a>(prefixes: &'a [FilePrefix], name: &str) -> Option<&'a FilePrefix> {
+    prefixes.iter().find(|prefix| prefix.name == name)
+}
+
+/// Returns 0 for a file of the trace if the run had none.
+pub(super) fn find_length(prefixes: &[FilePrefix], name: &str) -> u64 {
+    find_prefix(prefixes, name).map_or(0, |prefix| prefix.length)
 }
 
 /// Appends the bytes at `offsets` of the file at `source_path` to that at `path`, and returns its new length.

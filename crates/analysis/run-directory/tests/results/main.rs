@@ -1,6 +1,7 @@
 //! Tests of the checker and the run directory on scripted runs.
 
 mod chain_sources;
+mod changed_files;
 mod custody;
 mod damaged_files;
 mod disturbance;

@@ -129,3 +129,55 @@ fn last_batch_whose_audit_was_interrupted_is_audited_at_the_end() {
     };
     assert_eq!(assert_resume_changes_no_result(create_run, 5..6).get_exit_status(), 0);
 }
+
+#[test]
+fn failed_retrieval_whose_audit_was_interrupted_stays_a_violation() {
+    let create_run = || {
+        let faults = "faults = [{ kind = 'delay', slots = '1', amount = '1ms' }]";
+        let (mut run, slot) = (Run::with_scenario(10, &"p".repeat(12), faults, |_, _| {}), Slot(2));
+        run.disks.time = Some(get_time(12, 0));
+        let (result, requested_at) = (RetrievalResult::Failed, get_time(8, 0));
+        run.add_measurement(get_time(9, 0), 0, Measurement::Retrieval { node: NodeId(0), slot, result, requested_at });
+        run
+    };
+    assert_eq!(assert_resume_changes_no_result(create_run, 9..10).get_exit_status(), 1);
+}
+
+#[test]
+fn killed_run_keeps_its_traffic_and_arrivals() {
+    let create_run = || {
+        let mut run = Run::with_scenario(10, &"p".repeat(12), "trace = {}", |_, _| {});
+        run.disks.time = Some(get_time(20, 0));
+        run
+    };
+    let (_parent, expected, _) = record_run(create_run(), 1);
+    let (mut run, (_parent, directory)) = (create_run(), create_directory());
+    let mut recorder = Recorder::create(&directory, run.options.clone()).unwrap();
+    for (kill_slot, is_last_batch_lost) in [(2, false), (7, true), (8, false), (18, false)] {
+        run.feed(&mut recorder, 1, kill_slot - 1);
+        let recording = read_file(&directory, RECORDING_FILE);
+        run.feed(&mut recorder, 1, kill_slot);
+        drop(recorder);
+        if is_last_batch_lost {
+            fs::write(directory.get_path().join(RECORDING_FILE), recording).unwrap();
+        }
+        recorder = Recorder::resume(&directory, run.options.clone()).unwrap();
+    }
+    run.complete(recorder, 1);
+    for name in [NODES_CSV_FILE, ARRIVALS_CSV_FILE] {
+        let [found, expected] = [&directory, &expected].map(|it| String::from_utf8(read_file(it, name)).unwrap());
+        assert_eq!(found, expected, "{name}");
+    }
+}
+
+#[test]
+fn payloads_that_a_fault_erases_after_a_kill_need_no_second_execution() {
+    let faults = "faults = [{ kind = 'crash', validators = '0', slots = '8-9', disk = 'empty' }]";
+    let (mut run, (_parent, directory)) =
+        (Run::with_scenario(10, &"p".repeat(12), faults, |_, _| {}), create_directory());
+    run.disks.time = Some(get_time(10, 0));
+    run.feed(&mut Recorder::create(&directory, run.options.clone()).unwrap(), 1, 9);
+    run.disks.holders.insert(Slot(3), Bitmap::default());
+    let validity = run.complete(Recorder::resume(&directory, run.options.clone()).unwrap(), 1).0.promises.validity;
+    assert_eq!(validity.status, PromiseStatus::Holds, "{validity:?}");
+}

@@ -10,7 +10,9 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use slotsim_agent::part_transfer::{compute_identity, create_part_id, fetch_part, send_part};
 use slotsim_channel::Client;
-use slotsim_checkpoint::{CHECKPOINT_DIRECTORY, CheckpointReader, CheckpointWriter, PartEncoder, PartStore};
+use slotsim_checkpoint::{
+    CHECKPOINT_DIRECTORY, CheckpointReader, CheckpointWriter, FilePrefix, PartEncoder, PartStore,
+};
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{Recorder, RecorderOptions, RunDirectory};
@@ -21,13 +23,13 @@ use slotsim_types::Slot;
 /// The subdirectory that holds a part while it is fetched from a host.
 const FETCH_DIRECTORY: &str = "fetch.tmp";
 
-/// The root of a saved state: the first unchecked slot, the length of each file, and the recorder.
-type SavedRecorder = (Slot, Vec<(String, u64)>, Section);
+/// The root of a saved state: the first unchecked slot, the prefix of each file, and the recorder.
+type SavedRecorder = (Slot, Vec<FilePrefix>, Section);
 
 struct WriteRequest {
     slot: Slot,
     state: SavedState,
-    file_lengths: Vec<(String, u64)>,
+    files: Vec<FilePrefix>,
     /// `None` for a checkpoint that only the run directory gets.
     part: Option<(CheckpointPlan, SupervisorHandle)>,
 }
@@ -56,11 +58,12 @@ impl CheckpointKeeper {
         let (mut encoder, (sender, requests)) = (PartEncoder::new(root, identity), mpsc::channel());
         *self.copied_slot.lock() = cluster.is_some().then_some(Slot::GENESIS);
         let thread = thread::Builder::new().name("checkpoints".into()).spawn(move || {
-            for WriteRequest { slot, state, file_lengths, part } in requests {
-                let result = writer.write_checkpoint(slot.0, state.clone(), file_lengths.clone());
+            for WriteRequest { slot, state, files, part } in requests {
+                let result = writer.write_checkpoint(slot.0, state.clone(), files.clone());
                 let Some((plan, supervisor)) = part else { continue };
                 let id = create_part_id(plan.id, Party::Coordinator);
-                let copied_files = if cluster.is_some() { file_lengths } else { Vec::new() };
+                let copied_files =
+                    files.into_iter().filter(|_| cluster.is_some()).map(|file| (file.name, file.length)).collect();
                 let (part, cluster) =
                     (result.and_then(|()| encoder.encode_part(id, state, copied_files)), cluster.clone());
                 // A host that does not answer must not delay the next checkpoint, or the end of the run.
@@ -97,7 +100,7 @@ impl CheckpointKeeper {
     }
 
     /// Saves `recorder` if it has passed the time of the requested checkpoint.
-    pub fn save_due_checkpoint(&self, recorder: &Recorder) -> Result<()> {
+    pub fn save_due_checkpoint(&self, recorder: &mut Recorder) -> Result<()> {
         let Some(part) = self.pending.lock().take_if(|(plan, _)| plan.id.time <= recorder.get_watermark()) else {
             return Ok(());
         };
@@ -106,7 +109,7 @@ impl CheckpointKeeper {
     }
 
     /// Saves `recorder` at an interruption, for `resume` alone.
-    pub fn save_local_checkpoint(&self, recorder: &Recorder) -> Result<()> {
+    pub fn save_local_checkpoint(&self, recorder: &mut Recorder) -> Result<()> {
         self.save_recorder(recorder, None)
     }
 
@@ -118,14 +121,14 @@ impl CheckpointKeeper {
         }
     }
 
-    fn save_recorder(&self, recorder: &Recorder, part: Option<(CheckpointPlan, SupervisorHandle)>) -> Result<()> {
-        let (slot, file_lengths, mut saver) =
-            (get_open_slot(recorder), recorder.list_file_lengths()?, Saver::default());
+    fn save_recorder(&self, recorder: &mut Recorder, part: Option<(CheckpointPlan, SupervisorHandle)>) -> Result<()> {
+        recorder.verify_due_files()?;
+        let (slot, files, mut saver) = (get_open_slot(recorder), recorder.list_file_prefixes()?, Saver::default());
         // A resumed recorder has no files until it records an entry.
-        if let Some((sender, _)) = self.writer.lock().as_ref().filter(|_| !file_lengths.is_empty()) {
-            let root: SavedRecorder = (slot, file_lengths.clone(), recorder.save_state(&mut saver));
+        if let Some((sender, _)) = self.writer.lock().as_ref().filter(|_| !files.is_empty()) {
+            let root: SavedRecorder = (slot, files.clone(), recorder.save_state(&mut saver));
             saver.save_value(&root);
-            _ = sender.send(WriteRequest { slot, state: saver.into(), file_lengths, part });
+            _ = sender.send(WriteRequest { slot, state: saver.into(), files, part });
         }
         Ok(())
     }
@@ -152,8 +155,8 @@ pub fn resume_recorder(directory: &RunDirectory, options: RecorderOptions) -> Re
     else {
         return Ok(Recorder::resume(directory, options)?);
     };
-    let (_, lengths, section): SavedRecorder = checkpoint.state.load_root(&Environment::default())?;
-    Ok(Recorder::resume_from_state(directory, options, (&checkpoint.state, &section), &lengths)?)
+    let (_, files, section): SavedRecorder = checkpoint.state.load_root(&Environment::default())?;
+    Ok(Recorder::resume_from_state(directory, options, (&checkpoint.state, &section), &files)?)
 }
 
 /// Replaces the recording and the rows of `directory` with those of the checkpoint of `replay`. Returns false if no host has them.
@@ -173,9 +176,9 @@ pub fn fetch_checkpoint(
         result = fetch_part(&mut client, id, &store).map(|()| true);
         if result.is_ok() {
             let state = store.read_state(id)?;
-            let (slot, lengths, _): SavedRecorder = state.load_root(&Environment::default())?;
+            let (slot, files, _): SavedRecorder = state.load_root(&Environment::default())?;
             store.restore_files(id, root)?;
-            CheckpointWriter::new(root, identity, 0, 0).write_checkpoint(slot.0, state, lengths)?;
+            CheckpointWriter::new(root, identity, 0, 0).write_checkpoint(slot.0, state, files)?;
             break;
         }
     }

@@ -45,6 +45,10 @@ impl Settings {
     }
 }
 
+/// The names of the copies in a run directory.
+pub const WORKLOAD_FILE: &str = "workload.csv";
+pub const LATENCY_FILE: &str = "latency.csv";
+
 /// Replaces `workload.file` and `network.latency_file`, which are relative to `directory`, by their data.
 pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path, files: &FileCache) -> SettingResult {
     if let Some(source) = settings.workload.file.take() {
@@ -53,7 +57,7 @@ pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path, files:
             read_data_file(files, "workload.file", &directory.join(&source), parse_text)?;
         let description = format!("{source}: {description}");
         settings.workload.table = Some(WorkloadTable { source, csv: workload::format_rows(&rows).into() });
-        settings.data_files.push(DataFile { name: "workload.csv", bytes, description });
+        settings.data_files.push(DataFile { name: WORKLOAD_FILE, bytes, description });
     }
     if let Some(source) = settings.network.latency_file.take() {
         const KEY: &str = "network.latency_file";
@@ -63,7 +67,7 @@ pub(crate) fn embed_data_files(settings: &mut Settings, directory: &Path, files:
         let parse_text = |text: &str| latency::apply_latencies(text, &mut settings.network);
         let (bytes, description) = read_data_file(files, KEY, &directory.join(&source), parse_text)?;
         let description = format!("{source}: {description}");
-        settings.data_files.push(DataFile { name: "latency.csv", bytes, description });
+        settings.data_files.push(DataFile { name: LATENCY_FILE, bytes, description });
     }
     Ok(())
 }

@@ -1,0 +1,57 @@
+//! The traffic and the arrival times of each node, which are too large for the recording.
+//!
+//! A live run saves them before each batch, alternately in two files. One of those thus belongs to the last durable batch.
+
+use crate::{
+    arrival_trace::PendingArrivals,
+    directory::RunDirectory,
+    error::{Result, WithPath},
+    node_table::NodeMeasurements,
+};
+use slotsim_types::Slot;
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{ErrorKind, Write},
+};
+
+pub(crate) const MEASUREMENT_FILES: [&str; 2] = ["measurements-0.bin", "measurements-1.bin"];
+const FORMAT_VERSION: u32 = 1;
+
+/// Durably saves the measurements up to the batch of `slot`.
+pub(crate) fn write_measurements(
+    directory: &RunDirectory,
+    slot: Slot,
+    measurements: (&NodeMeasurements, &PendingArrivals),
+) -> Result<()> {
+    let path = directory.get_path().join(MEASUREMENT_FILES[slot.0 as usize % MEASUREMENT_FILES.len()]);
+    let body = borsh::to_vec(&(FORMAT_VERSION, slot, measurements)).with_path(&path)?;
+    let body = snap::raw::Encoder::new().compress_vec(&body).with_path(&path)?;
+    let bytes = borsh::to_vec(&(crc32fast::hash(&body), body)).with_path(&path)?;
+    // An overwrite in place needs no sync of the file system's metadata.
+    let write_file = || {
+        let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        file.write_all(&bytes).and_then(|()| file.sync_data())
+    };
+    slotsim_files::retry_while_full(write_file).with_path(&path)
+}
+
+/// Returns the measurements of each intact file, by the slot of their last batch.
+pub(crate) fn read_measurements(
+    directory: &RunDirectory,
+) -> Result<BTreeMap<Slot, (NodeMeasurements, PendingArrivals)>> {
+    let mut measurements = BTreeMap::new();
+    for path in MEASUREMENT_FILES.map(|name| directory.get_path().join(name)) {
+        match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => measurements.extend(decode_measurements(&result.with_path(&path)?)),
+        }
+    }
+    Ok(measurements)
+}
+
+fn decode_measurements(mut bytes: &[u8]) -> Option<(Slot, (NodeMeasurements, PendingArrivals))> {
+    let (checksum, body): (u32, Vec<u8>) = borsh::BorshDeserialize::deserialize(&mut bytes).ok()?;
+    let body = (crc32fast::hash(&body) == checksum).then(|| snap::raw::Decoder::new().decompress_vec(&body))?.ok()?;
+    borsh::from_slice(body.strip_prefix(&FORMAT_VERSION.to_le_bytes())?).ok()
+}

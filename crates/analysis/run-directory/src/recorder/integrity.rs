@@ -1,0 +1,42 @@
+//! Verifies that the append-only files still have what the run wrote, and repairs those that it can.
+
+use super::Recorder;
+use crate::{
+    appended_file::AppendedFile, error::Result, files::require_intact_file, recheck::replay::replay_final_rows,
+};
+use slotsim_recording::Entry;
+use std::collections::BTreeMap;
+
+impl Recorder {
+    /// Call between two slots, before a checkpoint whose files are copied. It skips a long file that has hardly grown.
+    pub fn verify_due_files(&mut self) -> Result<()> {
+        self.verify_files(AppendedFile::is_verification_due)
+    }
+
+    /// A changed recording is an error. `slots.csv` is written again from it, and a changed trace is missing data.
+    pub(super) fn verify_files(&mut self, is_selected: fn(&AppendedFile) -> bool) -> Result<()> {
+        let Some(files) = &mut self.files else { return Ok(()) };
+        let recording = files.recording.flush_to_file()?;
+        let is_table_changed = is_selected(&files.table) && !files.table.verify_or_restore()?;
+        if is_table_changed || is_selected(recording) {
+            require_intact_file(recording)?;
+        }
+        if is_table_changed {
+            let mut rows = replay_final_rows(&files.directory, self.options.backend.clone())?;
+            rows.truncate(rows.len().saturating_sub(self.analysis.rows.len()));
+            files.rewrite_table(rows)?;
+        }
+        let (mut entries, mut prefixes) = (Vec::new(), BTreeMap::new());
+        for file in files.iter_trace_files() {
+            if is_selected(file) && !file.verify_or_restore()? {
+                *file = AppendedFile::open(file.get_path())?;
+                entries.push(Entry::ChangedFile(file.get_prefix().name));
+            }
+            file.sync_or_rewrite()?;
+            let prefix = file.get_prefix();
+            prefixes.insert(prefix.name, (prefix.length, prefix.hash));
+        }
+        entries.extend((!prefixes.is_empty()).then_some(Entry::TracePrefixes(prefixes)));
+        entries.into_iter().try_for_each(|entry| self.add_entry(entry))
+    }
+}

@@ -1,0 +1,111 @@
+//! Result files that something else changes while the run appends to them.
+
+use crate::files::*;
+use slotsim_results::*;
+use std::{fs, path::Path};
+
+fn flip_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let index = bytes.len() - bytes.len() / 3;
+    bytes[index] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn truncate_file(path: &Path) {
+    let bytes = fs::read(path).unwrap();
+    fs::write(path, &bytes[..bytes.len() / 2]).unwrap();
+}
+
+fn replace_with_copy(path: &Path) {
+    fs::copy(path, path.with_extension("new")).unwrap();
+    fs::rename(path.with_extension("new"), path).unwrap();
+}
+
+fn delete_file(path: &Path) {
+    fs::remove_file(path).unwrap();
+}
+
+/// Applies `change_file` to the file `name` in slot 20, and finishes the run.
+fn record_with_change(name: &str, change_file: fn(&Path)) -> (tempfile::TempDir, RunDirectory, Result<Summary>) {
+    let (mut run, (parent, directory)) = (create_run(), create_directory());
+    let mut recorder = Recorder::create(&directory, run.options.clone()).unwrap();
+    run.feed(&mut recorder, 1, 20);
+    change_file(&directory.get_path().join(name));
+    run.feed(&mut recorder, 1, 100);
+    let result = recorder.finish([], &mut run.disks, EngineReport { is_complete: true, ..Default::default() });
+    (parent, directory, result)
+}
+
+#[track_caller]
+fn assert_change_is_undone(name: &str, change_file: fn(&Path)) {
+    let (_expected_parent, expected, expected_summary) = record_run(create_run(), 1);
+    let (_parent, directory, result) = record_with_change(name, change_file);
+    for name in [name, SLOTS_PARQUET_FILE] {
+        assert!(read_file(&directory, name) == read_file(&expected, name), "{name} differs");
+    }
+    assert_eq!(result.unwrap(), expected_summary);
+    assert_eq!(check_directory(&directory).unwrap(), expected_summary);
+}
+
+#[test]
+fn slot_table_has_its_header_before_the_first_slot() {
+    let (_parent, directory) = create_directory();
+    let _recorder = Recorder::create(&directory, create_run().options).unwrap();
+    assert!(read_file(&directory, SLOTS_CSV_FILE).starts_with(b"slot,block_id,"));
+}
+
+#[test]
+fn damaged_slot_table_is_written_again() {
+    for change_file in [flip_bit, truncate_file] {
+        assert_change_is_undone(SLOTS_CSV_FILE, change_file);
+    }
+}
+
+#[test]
+fn replaced_or_deleted_file_is_restored() {
+    for name in [SLOTS_CSV_FILE, RECORDING_FILE, TRACE_FILE, ARRIVALS_CSV_FILE] {
+        for change_file in [replace_with_copy, delete_file] {
+            assert_change_is_undone(name, change_file);
+        }
+    }
+}
+
+#[test]
+fn damaged_trace_is_missing_data() {
+    for name in [TRACE_FILE, ARRIVALS_CSV_FILE] {
+        let (_parent, directory, result) = record_with_change(name, flip_bit);
+        for summary in [result.unwrap(), check_directory(&directory).unwrap()] {
+            assert!(summary.get_exit_status() == 3 && summary.to_string().contains(name), "{summary}");
+        }
+    }
+}
+
+#[test]
+fn trace_that_is_damaged_before_a_resume_is_missing_data() {
+    for name in [TRACE_FILE, ARRIVALS_CSV_FILE] {
+        let (mut run, (_parent, directory)) = (create_run(), create_directory());
+        let mut recorder = Recorder::create(&directory, run.options.clone()).unwrap();
+        run.feed(&mut recorder, 1, 20);
+        recorder.finish([], &mut run.disks, EngineReport::default()).unwrap();
+        flip_bit(&directory.get_path().join(name));
+        let summary = run.complete(Recorder::resume(&directory, run.options.clone()).unwrap(), 1).0;
+        assert!(summary.get_exit_status() == 3 && summary.to_string().contains(name), "{summary}");
+    }
+}
+
+#[test]
+fn run_with_a_damaged_recording_stays_incomplete_and_check_names_the_damage() {
+    let (_parent, directory, result) = record_with_change(RECORDING_FILE, flip_bit);
+    let error = result.expect_err("the recording is damaged").to_string();
+    assert!(error.contains("evidence.bin") && error.contains("changed during the run"), "{error}");
+    assert_eq!(directory.read_manifest().unwrap().state, RunState::Incomplete);
+    let summary = check_directory(&directory).unwrap();
+    assert!(summary.get_exit_status() == 3 && summary.to_string().contains("is corrupt"), "{summary}");
+}
+
+#[test]
+fn arrivals_that_are_changed_after_the_run_are_missing_data() {
+    let (_parent, directory, _) = record_run(create_run(), 1);
+    truncate_file(&directory.get_path().join(ARRIVALS_CSV_FILE));
+    assert_eq!(check_directory(&directory).unwrap().get_exit_status(), 3);
+}
