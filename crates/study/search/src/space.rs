@@ -3,7 +3,9 @@
 use crate::Variable;
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_core::voting::list_rule_names;
-use slotsim_scenario::{FaultSettings, FileCache, Overrides, Scenario, Settings, settings::RowOrder, units::Share};
+use slotsim_scenario::{
+    FaultKind, FaultSettings, FileCache, Overrides, Scenario, Settings, settings::RowOrder, units::Share,
+};
 use slotsim_sweep::Dimension;
 use slotsim_types::MILLISECOND;
 use std::collections::BTreeSet;
@@ -124,9 +126,7 @@ impl Space {
 fn get_cut_inputs(settings: &Settings) -> impl PartialEq {
     let scheduled_faults = settings.faults.iter().filter(|fault| fault.slots.is_some());
     let schedules: Vec<_> = scheduled_faults.map(|fault| (&fault.slots, fault.every, fault.until)).collect();
-    let timed_faults = settings.faults.iter().filter(|fault| fault.slots.is_none() && fault.duration.is_some());
-    let initial_occurrences: Vec<_> = timed_faults.map(has_initial_occurrence).collect();
-    (schedules, initial_occurrences, needs_every_slot(settings))
+    (schedules, settings.faults.iter().any(has_initial_occurrence), needs_every_slot(settings))
 }
 
 /// Returns whether the first slots differ from the later ones by something other than the last period's faults: by their
@@ -140,10 +140,12 @@ fn needs_every_slot(settings: &Settings) -> bool {
         || settings.protocol.noop_target.is_some()
 }
 
-/// Returns whether `fault` has a `duration` and no `slots`, and is drawn in most slots. Consecutive slots are one
-/// occurrence, so it recurs rarely or never, and the occurrence at the start has a higher share of a shorter run.
+/// Returns whether `fault` has no `slots`, is drawn in most slots, and changes during an occurrence: it ends after a
+/// `duration`, or its clock error grows. Consecutive slots are one occurrence, so it recurs rarely or never, and a shorter
+/// run has only its start.
 fn has_initial_occurrence(fault: &FaultSettings) -> bool {
-    fault.slots.is_none() && fault.duration.is_some() && fault.probability.unwrap_or(Share::ONE).0 > Share::ONE.0 / 2
+    let varies_over_time = fault.duration.is_some() || fault.kind == FaultKind::ClockDrift;
+    fault.slots.is_none() && varies_over_time && fault.probability.unwrap_or(Share::ONE).0 > Share::ONE.0 / 2
 }
 
 /// Returns a run length in which every fault and every workload row has the same share of the slots as in the whole scenario.
@@ -216,6 +218,21 @@ mod tests {
             ("", "faults.0.duration=1s..240s", 50_000),
         ] {
             let faults = format!("faults=[{{kind='crash',validators='0-1'{keys}}}]");
+            let space = create_space("standard", &[&faults], None, &[variable]);
+            assert_eq!(space.unwrap().slot_count, expected, "{keys} {variable}");
+        }
+    }
+
+    #[test]
+    fn clock_drift_is_cut_only_if_it_restarts() {
+        for (keys, variable, expected) in [
+            ("'clock-drift'", "faults.0.amount=25us,200us", 50_000),
+            ("'clock-drift',probability='10%'", "faults.0.amount=25us,200us", 1000),
+            ("'clock-drift',slots='1-10',every=100", "faults.0.amount=25us,200us", 1000),
+            ("'clock-offset'", "faults.0.amount=25us,200us", 1000),
+            ("'clock-offset'", "faults.0.kind=clock-offset,clock-drift", 50_000),
+        ] {
+            let faults = format!("faults=[{{kind={keys},validators='0-1',amount='25us'}}]");
             let space = create_space("standard", &[&faults], None, &[variable]);
             assert_eq!(space.unwrap().slot_count, expected, "{keys} {variable}");
         }
