@@ -20,7 +20,7 @@ These are 300 slots with 100 validators, 300 kB proofs and a volatility of 0%. N
 | 2% loss, `reno` | 726 ms | 393 ms |
 | No loss, proofs of the default size | 840 ms | 840 ms |
 
-With several systems and a `decision_time` that the user sets, the chance still comes from the budget, in which each proof leaves when it is computed. It is too high for a time between the two limits.
+The chance of a `decision_time` that the user sets first came from the budget. With two systems, blocks that were all no-ops then still got bids of 97%. A pilot of up to 64 slots now measures it, as `proving_budget.release_probability`.
 
 **Cost.** Up to 172 further pilot slots in a run with rational builders and a measured budget.
 

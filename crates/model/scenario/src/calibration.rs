@@ -91,11 +91,9 @@ impl Scenario {
                 let is_sole_period = self.get_settings().before.is_empty();
                 let period = if is_sole_period { self.clone() } else { resolve_variant(settings.clone()) };
                 settings.economics.proving_budget = measure_budget(&period, &mut run_pilot)?;
-                if settings.economics.proving_budget.is_some() {
+                if let Some(budget) = &mut settings.economics.proving_budget {
                     has_measured = true;
-                    if settings.economics.decision_time.is_none() {
-                        settings.economics.decision_time = measure_decision_time(&period, &mut run_pilot)?;
-                    }
+                    calibrate_release(&period, budget, &mut settings.economics.decision_time, &mut run_pilot)?;
                 }
             }
             calibrated = Some(append_period(calibrated, first_slot, settings));
@@ -147,34 +145,50 @@ fn measure_budget<E>(
     }
     let late_payloads =
         if are_payloads_certain { None } else { measure_late_payloads(settings, &sizes, &mut run_blocks)? };
-    // A rational builder may release its proof at any time up to the deadline.
-    let relevant_times = (min_time, if decision_time.is_some() { 1.0 } else { max_time });
     let create_block = |slot, proving_time| PilotBlock {
         payload_bytes: workload.get_payload_bytes(slot),
         proving_time,
         decision_time: None,
     };
-    let (mean, deviation) = measure_threshold(settings, create_block, relevant_times, &mut run_blocks)?;
-    Ok(Some(ProvingBudgetSettings { mean: convert_share(mean), deviation: convert_share(deviation), late_payloads }))
+    let (mean, deviation) = measure_threshold(settings, create_block, (min_time, max_time), &mut run_blocks)?;
+    Ok(Some(ProvingBudgetSettings {
+        mean: convert_share(mean),
+        deviation: convert_share(deviation),
+        late_payloads,
+        release_probability: None,
+    }))
 }
 
-/// Returns the latest time until which a rational builder of `scenario` can hold its proofs and still reach a quorum; `None`
-/// without such a builder. It differs from the budget, because the proofs of all systems then leave at once.
-fn measure_decision_time<E>(
+/// If `scenario` has a rational builder, sets the chance of its release in `budget`. Without a `decision_time`, it also sets
+/// the latest one from which the proofs reach a quorum. The budget decides neither, because the proofs of all systems then
+/// leave at once.
+fn calibrate_release<E>(
     scenario: &Scenario,
+    budget: &mut ProvingBudgetSettings,
+    decision_time: &mut Option<SlotTime>,
     run_pilot: &mut impl FnMut(&Scenario) -> Result<Vec<PilotOutcome>, E>,
-) -> Result<Option<SlotTime>, E> {
+) -> Result<(), E> {
     let (settings, config) = (scenario.get_settings(), scenario.create_config(Digest::default()));
     let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
-    if !workload.get_economics().has_rational_builder() {
-        return Ok(None);
+    let (economics, slot_duration) = (workload.get_economics(), config.timing.slot_duration as f64);
+    if !economics.has_rational_builder() {
+        return Ok(());
     }
-    let slot_duration = config.timing.slot_duration as f64;
     let create_block = |slot, time: f64| PilotBlock {
         payload_bytes: workload.get_payload_bytes(slot),
         proving_time: time.min(workload.compute_min_proving_time(slot) / slot_duration),
         decision_time: Some(time),
     };
+    if decision_time.is_some() {
+        let slots = (1..=settings.slots).cycle().take(LONG_SCREENING_SLOT_COUNT.resolve_count(settings));
+        let time = economics.decision_time as f64 / slot_duration;
+        let outcomes =
+            run_pilot(&create_pilot(settings, &Vec::from_iter(slots.map(|slot| create_block(Slot(slot), time)))))?;
+        let proven_count = outcomes.iter().filter(|outcome| outcome.is_proven()).count() as f64;
+        let late_count = outcomes.iter().filter(|&&outcome| outcome == PilotOutcome::ProofLate).count() as f64;
+        budget.release_probability = Some(Share::from_f64(1.0 - late_count / (proven_count + late_count).max(1.0)));
+        return Ok(());
+    }
     // A split view leaves the outcome to the next proposer.
     let require_quorum =
         |outcome| if outcome == PilotOutcome::ProvenAfterSplit { PilotOutcome::ProofLate } else { outcome };
@@ -182,15 +196,16 @@ fn measure_decision_time<E>(
         Ok(run_pilot(&create_pilot(settings, blocks))?.into_iter().map(require_quorum).collect())
     };
     let (mean, deviation) = measure_threshold(settings, create_block, (0.0, 1.0), run_blocks)?;
-    let budget = ProvingBudget { mean: mean * slot_duration, deviation: deviation * slot_duration };
-    let min_margin = MIN_DECISION_MARGIN * (config.timing.observation_deadline as f64 - budget.mean);
-    let mut time = budget.get_certain_time().min(budget.mean - min_margin) as Nanos;
+    let release = ProvingBudget { mean: mean * slot_duration, deviation: deviation * slot_duration };
+    let min_margin = MIN_DECISION_MARGIN * (config.timing.observation_deadline as f64 - release.mean);
+    let mut time = release.get_certain_time().min(release.mean - min_margin) as Nanos;
     // The estimate holds for a small proof wherever the budget is not measured, so a measurement only makes it earlier.
     if config.has_small_proofs() {
-        time = time.min(workload.get_economics().decision_time);
+        time = time.min(economics.decision_time);
     }
     let time = limit_decision_time(&config.timing, config.timing.round_to_tick(time));
-    Ok(Some(SlotTime::Duration(Duration(time))))
+    (*decision_time, budget.release_probability) = (Some(SlotTime::Duration(Duration(time))), Some(Share::ONE));
+    Ok(())
 }
 
 /// Returns the result of [`estimate_threshold`] for the blocks that `create_block` makes from a slot of the run and a time.
@@ -284,8 +299,12 @@ fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
     };
     (pilot.payload.overrides, pilot.prover.overrides) = (1..).zip(blocks).map(create_overrides).unzip();
     (pilot.builders.speeds, pilot.builders.strategies, pilot.prover.estimate_error) = Default::default();
-    pilot.economics.proving_budget =
-        Some(ProvingBudgetSettings { mean: convert_share(1.0), deviation: convert_share(0.0), late_payloads: None });
+    pilot.economics.proving_budget = Some(ProvingBudgetSettings {
+        mean: convert_share(1.0),
+        deviation: convert_share(0.0),
+        late_payloads: None,
+        release_probability: None,
+    });
     pilot.virtual_engine.real_backend = false;
     resolve_variant(pilot).with_threshold_costs()
 }

@@ -130,6 +130,10 @@ impl Economics {
                 (limit_decision_time(timing, release_time.min(believed_time as Nanos)), 1.0)
             }
         };
+        let release_probability = match economics.proving_budget.and_then(|budget| budget.release_probability) {
+            Some(share) => check_share("proving_budget.release_probability", share, Share::ONE)?.as_f64(),
+            None => release_probability,
+        };
         let safety_margin = settings.builders.safety_margin.unwrap_or(DEFAULT_SAFETY_MARGIN);
         let estimate_error = settings.prover.estimate_error.unwrap_or(0.0);
         if economics.penalty_step.is_some() && settings.protocol.noop_target.is_none() {

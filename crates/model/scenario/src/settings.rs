@@ -16,7 +16,7 @@ use slotsim_values::units::{
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The version of the scenario format that this program writes. It also reads the earlier ones.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 
 /// Declares a table in which every key is optional, with each default beside its field.
 macro_rules! define_table {
@@ -285,6 +285,9 @@ pub struct ProvingBudgetSettings {
     pub mean: SlotTime,
     pub deviation: SlotTime,
     pub late_payloads: Option<LatePayloadSettings>,
+    /// The chance that the proofs which a `rational` builder releases at `decision_time` are in time. Default: that of a
+    /// proving time of `decision_time`.
+    pub release_probability: Option<Share>,
 }
 
 /// A block of at least `min_size` is a no-op with `probability`, whatever its proving time.

@@ -48,29 +48,41 @@ pub(crate) fn resolve_stakes(settings: &Settings) -> SettingResult<Option<Stakes
             "it needs equal stakes, because unequal ones decide the custody",
         ));
     }
-    let units = round_to_units(&stakes);
+    let units = round_to_units(&stakes, settings.format_version);
     Ok(units.iter().any(|&stake| stake != units[0]).then(|| units.into()))
 }
 
-/// Keeps whole stakes with a small total. Otherwise each validator gets at least one unit, and the others their share of the rest.
-fn round_to_units(stakes: &[f64]) -> Vec<u32> {
-    let total_units = (MEAN_UNIT_COUNT * stakes.len()).clamp(*TOTAL_UNIT_RANGE.start(), *TOTAL_UNIT_RANGE.end());
-    let total_stake: f64 = stakes.iter().sum();
-    if total_stake <= total_units as f64 && stakes.iter().all(|stake| stake.fract() == 0.0) {
-        return stakes.iter().map(|&stake| stake as u32).collect();
+/// Keeps whole stakes with a small total, if necessary without their common factor. Otherwise each validator gets at least
+/// one unit, and the others their share of the rest. A scenario of `format_version` 5 or lower keeps the units that it had.
+fn round_to_units(stakes: &[f64], format_version: u32) -> Vec<u32> {
+    let total_units = (MEAN_UNIT_COUNT * stakes.len()).clamp(*TOTAL_UNIT_RANGE.start(), *TOTAL_UNIT_RANGE.end()) as f64;
+    let (total_stake, is_cumulative) = (stakes.iter().sum::<f64>(), format_version >= 6);
+    if stakes.iter().all(|stake| stake.fract() == 0.0) {
+        let is_reduced = is_cumulative && total_stake > total_units;
+        let divisor = if is_reduced { stakes.iter().copied().fold(0.0, compute_gcd) } else { 1.0 };
+        if total_stake / divisor <= total_units {
+            return stakes.iter().map(|&stake| (stake / divisor) as u32).collect();
+        }
     }
     let mut indices = Vec::from_iter(0..stakes.len());
     indices.sort_by(|&left, &right| stakes[left].total_cmp(&stakes[right]));
-    let (mut units, mut remaining_units, mut remaining_stake) =
-        (vec![0; stakes.len()], total_units as f64, total_stake);
-    // Each rounding error goes to the larger validators, for which it is relatively small.
+    let (mut units, mut remaining_units, mut remaining_stake) = (vec![0; stakes.len()], total_units, total_stake);
+    // The next validator makes up for each rounding error, so the errors of equal stakes do not add up.
+    let mut rounding_error = 0.0;
     for (rank, &index) in indices.iter().enumerate() {
         let max_units = remaining_units - (stakes.len() - 1 - rank) as f64;
-        let unit_count = (stakes[index] * remaining_units / remaining_stake).round().clamp(1.0, max_units);
+        let exact_count = (stakes[index] * (remaining_units + rounding_error) / remaining_stake).max(1.0);
+        let unit_count = (exact_count - rounding_error).round().clamp(1.0, max_units);
+        rounding_error += if is_cumulative { unit_count - exact_count } else { 0.0 };
         units[index] = unit_count as u32;
         (remaining_units, remaining_stake) = (remaining_units - unit_count, remaining_stake - stakes[index]);
     }
     units
+}
+
+/// Returns the greatest common divisor of two whole numbers.
+fn compute_gcd(left: f64, right: f64) -> f64 {
+    if right == 0.0 { left } else { compute_gcd(right, left % right) }
 }
 
 #[cfg(test)]
@@ -79,8 +91,8 @@ mod tests {
 
     #[test]
     fn units_keep_the_ratios_and_leave_no_validator_without_stake() {
-        assert_eq!(round_to_units(&[3.0, 1.0, 1.0]), [3, 1, 1]);
-        assert_eq!(round_to_units(&[0.5, 0.25, 0.25]), [64, 32, 32]);
-        assert_eq!(round_to_units(&[1.0, 1e15, 1e-6]), [1, 126, 1]);
+        assert_eq!(round_to_units(&[3.0, 1.0, 1.0], 6), [3, 1, 1]);
+        assert_eq!(round_to_units(&[0.5, 0.25, 0.25], 6), [64, 32, 32]);
+        assert_eq!(round_to_units(&[1.0, 1e15, 1e-6], 6), [1, 126, 1]);
     }
 }

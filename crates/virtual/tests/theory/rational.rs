@@ -27,10 +27,16 @@ fn default_decision_time_lets_the_proof_reach_a_quorum() {
 
 #[test]
 fn bids_allow_for_a_decision_time_after_the_budget() {
-    for (decision_time, outcome, bid_shares) in
-        [("40%", RowOutcome::Proven, 0.8..1.0), ("75%", RowOutcome::Noop, 0.0..0.2)]
-    {
-        let settings = format!("prover.proof_wire_size = '300kB'\neconomics.decision_time = '{decision_time}'");
+    let one_proof = "prover.proof_wire_size = '300kB'";
+    // An honest builder sends the large proof early, so its budget is far later than a rational builder's.
+    let two_proofs = "protocol.proof_threshold = 2
+        prover.systems = [{ name = 'a', proof_wire_size = '1MB', cost_factor = 0.5 }, { name = 'b' }]";
+    for (prover, decision_time, outcome, bid_shares) in [
+        (one_proof, "40%", RowOutcome::Proven, 0.8..1.0),
+        (one_proof, "75%", RowOutcome::Noop, 0.0..0.2),
+        (two_proofs, "72%", RowOutcome::Noop, 0.0..0.2),
+    ] {
+        let settings = format!("{prover}\neconomics.decision_time = '{decision_time}'");
         for row in run_rational_builders(&settings) {
             let bid_share = row.bid_value.unwrap() as f64 / row.block_value.unwrap() as f64;
             assert!(row.outcome == outcome && bid_shares.contains(&bid_share), "{bid_share} at {decision_time}");

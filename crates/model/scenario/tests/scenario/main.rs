@@ -12,6 +12,7 @@ mod loading;
 mod removed_settings;
 mod selectors;
 mod spellings;
+mod stakes;
 mod workload;
 
 use slotsim_scenario::{Overrides, Scenario, ScenarioError, ScenarioWorkload};
