@@ -1,7 +1,8 @@
 //! `supervisor.log`: a header, two regions for the recorded store versions, and then the appended [`LogWrite`]s.
 //!
-//! Each item is a frame. A write is stored with the checksum of the archive that it needs. The versions share the
-//! file with the bound, so that no copy of a running run has a recent bound without recent versions.
+//! Each item is a frame. A write is stored with the checksum of the archive that it needs and, since format 2, with the length
+//! of the file's prefix that was durable before it. The versions share the file with the bound, so that no copy of a running
+//! run has a recent bound without recent versions.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -16,7 +17,7 @@ use crate::archive::Archive;
 use crate::frame::{decode_frame, encode_frame};
 
 pub const LOG_FILE_NAME: &str = "supervisor.log";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const HEADER_BYTES: usize = 32;
 /// The largest encoding of a node's id and version.
 const MAX_VERSION_BYTES: usize = 50;
@@ -40,7 +41,7 @@ pub(crate) struct LogFile {
 }
 
 impl LogFile {
-    /// Reads the file up to its first invalid frame. The supervisor handles the result like any old copy.
+    /// Reads the file up to its first invalid frame, and marks the log as damaged unless a power loss explains that frame.
     pub fn read_file(directory: &Path, node_count: usize) -> Result<(LogFile, StoredState)> {
         let path = directory.join(LOG_FILE_NAME);
         let contents = match fs::read(&path) {
@@ -51,7 +52,10 @@ impl LogFile {
         let mut bytes = contents.unwrap_or_default();
         if let Some(((version, stored_count), _)) = decode_frame::<(u32, usize)>(&bytes) {
             let name = path.display();
-            ensure!(version == FORMAT_VERSION, "{name} has format {version}, and this build reads {FORMAT_VERSION}");
+            ensure!(
+                version <= FORMAT_VERSION,
+                "{name} has format {version}, and this build reads up to {FORMAT_VERSION}"
+            );
             ensure!(
                 stored_count == node_count,
                 "{name} is of another run, with {stored_count} nodes instead of {node_count}"
@@ -75,6 +79,9 @@ impl LogFile {
                 break;
             }
             end += length;
+        }
+        if has_durable_write(&bytes, end) {
+            stored.log.mark_damaged();
         }
         bytes.truncate(end);
         let file = LogFile {
@@ -126,7 +133,7 @@ impl LogFile {
         if writes.is_empty() {
             return Ok(());
         }
-        let mut bytes = [&self.unsynced_bytes[..], &self.encode_writes(writes)].concat();
+        let mut bytes = [&self.unsynced_bytes[..], &self.encode_writes(writes, self.synced_length)].concat();
         file.write_all_at(&bytes, self.synced_length)?;
         if needs_sync {
             file.sync_data()?;
@@ -137,8 +144,9 @@ impl LogFile {
         Ok(())
     }
 
-    fn encode_writes(&self, writes: &[LogWrite]) -> Vec<u8> {
-        Vec::from_iter(writes.iter().map(|write| encode_frame(&(write, self.archive.get_checksum())))).concat()
+    fn encode_writes(&self, writes: &[LogWrite], durable_length: u64) -> Vec<u8> {
+        let encode_write = |write| encode_frame(&(write, self.archive.get_checksum(), durable_length));
+        Vec::from_iter(writes.iter().map(encode_write)).concat()
     }
 
     fn replace_contents(&mut self, writes: &[LogWrite], versions: &StoreVersions) -> io::Result<()> {
@@ -146,7 +154,8 @@ impl LogFile {
         bytes.resize(HEADER_BYTES, 0);
         let mut region = encode_frame(&(self.sync_count, versions));
         region.resize(self.region_bytes, 0);
-        bytes.extend([region.repeat(2), self.encode_writes(writes)].concat());
+        // The replacement is atomic, so no frame of it can be torn.
+        bytes.extend([region.repeat(2), self.encode_writes(writes, u64::MAX)].concat());
         replace_file(&self.path, &bytes, Durability::Synced)?;
         self.file = Some(File::options().write(true).open(&self.path)?);
         (self.synced_length, self.unsynced_bytes) = (bytes.len() as u64, Vec::new());
@@ -173,6 +182,25 @@ impl LogFile {
     }
 }
 
+/// Returns whether the write at `offset`, which could not be applied, was complete or durable. A power loss can also leave intact
+/// frames after a torn one, but only those that were written before the same sync.
+fn has_durable_write(bytes: &[u8], offset: usize) -> bool {
+    let mut position = offset;
+    while position < bytes.len() {
+        let Some((_, length)) = decode_frame::<(LogWrite, u32)>(&bytes[position..]) else {
+            position += 1;
+            continue;
+        };
+        // A frame of format 1 has no length, and so cannot show that the earlier one was unsynced.
+        let durable_length = decode_frame::<(LogWrite, u32, u64)>(&bytes[position..]).map(|((.., it), _)| it);
+        if position == offset || durable_length.is_none_or(|length| length > offset as u64) {
+            return true;
+        }
+        position += length;
+    }
+    false
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -186,16 +214,56 @@ mod tests {
         LogFile::read_file(directory.path(), node_count)
     }
 
+    /// Returns the offset and the contents of each write of [`LOG`].
+    fn list_writes() -> Vec<(usize, LogWrite)> {
+        let mut offset = HEADER_BYTES + 2 * read_bytes(LOG, NODE_COUNT).unwrap().0.region_bytes;
+        Vec::from_iter(std::iter::from_fn(|| {
+            let ((write, _), length) = decode_frame::<(LogWrite, u32)>(&LOG[offset..])?;
+            offset += length;
+            Some((offset - length, write))
+        }))
+    }
+
     #[test]
-    fn flipped_bit_leaves_an_older_log_or_older_versions() {
-        let (intact_file, intact) = read_bytes(LOG, NODE_COUNT).unwrap();
-        let first_write = HEADER_BYTES + 2 * intact_file.region_bytes;
+    fn invalid_frame_is_damage_only_if_a_later_one_follows_its_sync() {
+        let writes = Vec::from_iter(list_writes().into_iter().map(|(_, write)| write));
+        let (last_write, earlier_writes) = writes.split_last().unwrap();
+        for is_synced in [false, true] {
+            let (directory, versions) = (tempfile::tempdir().unwrap(), StoreVersions::new());
+            let open_file = || LogFile::read_file(directory.path(), NODE_COUNT).unwrap();
+            let mut file = open_file().0;
+            file.write_changes(&earlier_writes[..1], &versions).unwrap();
+            // A decoded write needs no sync, and the first write of a process syncs the whole file.
+            file.write_changes(&earlier_writes[1..], &versions).unwrap();
+            let damaged_offset = file.read_length().unwrap() as usize - 1;
+            let mut file = if is_synced { open_file().0 } else { file };
+            file.write_changes(std::slice::from_ref(last_write), &versions).unwrap();
+            assert!(!open_file().1.log.is_damaged());
+            let mut bytes = fs::read(&file.path).unwrap();
+            bytes[damaged_offset] ^= 1;
+            fs::write(&file.path, bytes).unwrap();
+            assert_eq!(open_file().1.log.is_damaged(), is_synced);
+        }
+    }
+
+    #[test]
+    fn truncated_file_is_not_damaged() {
+        for length in 0..LOG.len() {
+            assert!(!read_bytes(&LOG[..length], NODE_COUNT).unwrap().1.log.is_damaged(), "length {length}");
+        }
+    }
+
+    #[test]
+    fn flipped_bit_leaves_older_versions_or_a_shorter_log_that_is_damaged_if_writes_follow() {
+        let ((_, intact), writes) = (read_bytes(LOG, NODE_COUNT).unwrap(), list_writes());
+        let (first_write, last_write) = (writes[0].0, writes[writes.len() - 1].0);
         for offset in 0..LOG.len() {
             let mut bytes = LOG.to_vec();
             bytes[offset] ^= 1;
             let (file, stored) = read_bytes(&bytes, NODE_COUNT).unwrap();
             let expected_lengths = if offset < first_write { LOG.len()..=LOG.len() } else { first_write..=offset };
             assert!(expected_lengths.contains(&file.unsynced_bytes.len()), "offset {offset}");
+            assert_eq!(stored.log.is_damaged(), (first_write..last_write).contains(&offset), "offset {offset}");
             assert!(stored.recorded_versions.is_empty() || stored.recorded_versions == intact.recorded_versions);
         }
     }
@@ -204,7 +272,9 @@ mod tests {
     fn later_format_and_other_node_count_are_refused() {
         let get_error = |bytes, node_count| read_bytes(bytes, node_count).err().unwrap().to_string();
         assert!(get_error(LOG, 3).ends_with("is of another run, with 2 nodes instead of 3"));
-        assert!(get_error(&encode_frame(&(2u32, NODE_COUNT)), 2).ends_with("has format 2, and this build reads 1"));
+        assert!(
+            get_error(&encode_frame(&(3u32, NODE_COUNT)), 2).ends_with("has format 3, and this build reads up to 2")
+        );
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 #![cfg(target_os = "linux")]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -28,12 +28,20 @@ struct Cluster {
     hosts: Arc<Mutex<BTreeMap<usize, SupervisorHandle>>>,
     coordinator: Option<(SupervisorHandle, Receiver<Output>)>,
     process_count: u64,
+    declared_lost_hosts: BTreeSet<usize>,
 }
 
 impl Cluster {
     fn new(host_count: usize) -> Cluster {
-        let directory = tempfile::tempdir().unwrap();
-        Cluster { directory, host_count, hosts: Arc::default(), coordinator: None, process_count: 0 }
+        let (directory, declared_lost_hosts) = (tempfile::tempdir().unwrap(), BTreeSet::new());
+        Cluster {
+            directory,
+            host_count,
+            hosts: Arc::default(),
+            coordinator: None,
+            process_count: 0,
+            declared_lost_hosts,
+        }
     }
 
     fn get_log_path(&self, name: impl ToString) -> PathBuf {
@@ -90,7 +98,7 @@ impl Cluster {
             host_timeout: TIMEOUT,
             is_start_manual: false,
             lease_duration: Duration::ZERO,
-            declared_lost_hosts: [].into(),
+            declared_lost_hosts: self.declared_lost_hosts.clone(),
             surplus_hosts: [].into(),
             reached_time: None,
             replay: None,
@@ -181,6 +189,32 @@ fn bound_and_inputs_survive_torn_and_absent_files() {
     for _ in 0..2 {
         cluster.start_processes(7);
         assert_eq!(cluster.wait_for_start(), Ok((100, vec![b"input".to_vec()])));
+        cluster.stop_processes();
+    }
+}
+
+#[test]
+fn damaged_log_of_the_only_voter_is_refused_until_its_host_is_declared_lost() {
+    let mut cluster = Cluster::start_run(1);
+    for data in [b"second", b"latest"] {
+        cluster.get_host(0).commit_input(ProtocolTime::ZERO, data.to_vec(), TIMEOUT).unwrap();
+    }
+    cluster.stop_processes();
+    let path = cluster.get_log_path(0);
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.windows(6).position(|window| window == b"second").unwrap();
+    bytes[offset] ^= 1;
+    fs::write(&path, &bytes).unwrap();
+    cluster.start_processes(7);
+    assert_eq!(cluster.wait_for_start(), Err(Cause::DamagedLog([0].into())));
+    cluster.stop_processes();
+    assert_eq!(fs::read(&path).unwrap(), bytes);
+
+    let expected_inputs = Vec::from(["input", "second", "latest"].map(Vec::from));
+    for declared_lost_hosts in [[0].into(), [].into()] {
+        cluster.declared_lost_hosts = declared_lost_hosts;
+        cluster.start_processes(7);
+        assert_eq!(cluster.wait_for_start(), Ok((100, expected_inputs.clone())));
         cluster.stop_processes();
     }
 }

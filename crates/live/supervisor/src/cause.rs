@@ -22,6 +22,13 @@ pub enum Cause {
         hosts = format_hosts(.0)
     )]
     NoMajority(BTreeSet<HostIndex>),
+    /// A majority needs the logs of these hosts, which have lost durable entries.
+    #[error(
+        "supervisor.log or supervisor.inputs of {hosts} is damaged, and the run's log has no majority without it; restore \
+         these files, or pass each such host to `resume --lost-hosts` to continue from the entries that remain",
+        hosts = format_hosts(.0)
+    )]
+    DamagedLog(BTreeSet<HostIndex>),
     #[error(
         "the data of {hosts} is from another timeline of the run; restore all directories from the same one",
         hosts = format_hosts(.0)
@@ -59,6 +66,7 @@ impl Cause {
         match self {
             Cause::SilentHosts(hosts)
             | Cause::NoMajority(hosts)
+            | Cause::DamagedLog(hosts)
             | Cause::OtherTimeline(hosts)
             | Cause::OutdatedLog(hosts) => hosts.clone(),
             Cause::TooManyLosses { losses, .. } | Cause::TooFewShards { losses, .. } | Cause::ForeignStores(losses) => {

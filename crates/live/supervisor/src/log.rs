@@ -36,6 +36,8 @@ pub struct Log {
     written_archive_length: usize,
     is_changed: bool,
     needs_sync: bool,
+    /// See [`Log::mark_damaged`].
+    is_damaged: bool,
 }
 
 /// One record of the log's file. It replaces the entries from `start` on.
@@ -91,6 +93,20 @@ impl Log {
     /// Returns an empty log for a file whose first record needs `archived_inputs`.
     pub fn with_archive(archived_inputs: Vec<InputEntry>) -> Log {
         Log { archive_tail: archived_inputs, ..Log::default() }
+    }
+
+    /// Records that the log's file had further durable records, which cannot be read. The log then counts toward no
+    /// majority until it has been completed for a new generation.
+    pub fn mark_damaged(&mut self) {
+        self.is_damaged = true;
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    pub(crate) fn mark_complete(&mut self) {
+        self.is_damaged = false;
     }
 
     /// Replays one record of the log's file.
@@ -350,6 +366,7 @@ impl Log {
             length: self.get_length(),
             committed_length: self.committed_length,
             ballot: self.ballot,
+            is_damaged: self.is_damaged,
             generation_ids: self.generations.iter().map(|(index, generation)| (*index, generation.id)).collect(),
             started_generation: started.last().map(|(_, generation)| generation.clone()),
             later_generations: later.iter().map(|(_, generation)| generation.clone()).collect(),

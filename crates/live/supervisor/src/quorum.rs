@@ -84,9 +84,14 @@ impl<'a> Survey<'a> {
                 missing_hosts.extend(list_silent_hosts(Some(generation)));
             }
         }
+        let damaged_hosts = self.logs.iter().filter(|(_, log)| log.is_damaged).filter_map(|(it, _)| it.get_host());
+        let damaged_hosts = &damaged_hosts.collect() - declared_lost_hosts;
         let Some(generation) = &latest_log.started_generation else {
-            let silent_hosts = list_silent_hosts(None);
-            return if silent_hosts.is_empty() { Ok(()) } else { Err(Cause::SilentHosts(silent_hosts)) };
+            return match list_silent_hosts(None) {
+                silent_hosts if !silent_hosts.is_empty() => Err(Cause::SilentHosts(silent_hosts)),
+                _ if !damaged_hosts.is_empty() => Err(Cause::DamagedLog(damaged_hosts)),
+                _ => Ok(()),
+            };
         };
         let is_declared_lost = |voter| matches!(voter, Address::Host(host) if declared_lost_hosts.contains(&host));
         let is_accounted_for = |voter| self.has_generation(generation, voter) || is_declared_lost(voter);
@@ -98,8 +103,9 @@ impl<'a> Survey<'a> {
             |host: &HostIndex| self.processes.contains_key(host) && self.find_log(Address::Host(*host)).is_none();
         match BTreeSet::from_iter(missing_hosts.iter().copied().filter(is_foreign)) {
             _ if missing_hosts.is_empty() => Ok(()),
-            foreign_hosts if foreign_hosts.is_empty() => Err(Cause::NoMajority(missing_hosts)),
-            foreign_hosts => Err(Cause::OtherTimeline(foreign_hosts)),
+            foreign_hosts if !foreign_hosts.is_empty() => Err(Cause::OtherTimeline(foreign_hosts)),
+            _ if missing_hosts.is_subset(&damaged_hosts) => Err(Cause::DamagedLog(missing_hosts)),
+            _ => Err(Cause::NoMajority(&missing_hosts - &damaged_hosts)),
         }
     }
 
@@ -118,10 +124,10 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// Returns whether `voter`, or the process that has taken its place, has `generation` in its log.
+    /// Returns whether `voter`, or the process that has taken its place, has `generation` in an undamaged log.
     fn has_generation(&self, generation: &Generation, voter: Address) -> bool {
         let address = voter.get_host().map_or(Address::Coordinator(self.coordinator), Address::Host);
-        self.find_log(address).is_some_and(|log| log.has_generation(generation.id))
+        self.find_log(address).is_some_and(|log| !log.is_damaged && log.has_generation(generation.id))
     }
 
     fn find_log(&self, address: Address) -> Option<&'a LogSummary> {

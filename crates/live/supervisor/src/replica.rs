@@ -118,6 +118,7 @@ impl Replica {
         let Some(Entry::Generation(generation)) = self.log.get_suffix().last().cloned() else {
             unreachable!("an installed log ends with its generation");
         };
+        self.log.mark_complete();
         let (voters, base_index) = (generation.list_voters(), self.log.get_length());
         let voter = voters.iter().position(|&voter| voter == self.address);
         let consensus = voter.map(|voter| Consensus::new(voter, voters.len(), base_index));

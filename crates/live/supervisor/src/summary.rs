@@ -15,6 +15,7 @@ pub(crate) struct LogSummary {
     pub length: usize,
     pub committed_length: usize,
     pub ballot: BallotKey,
+    pub is_damaged: bool,
     pub generation_ids: Vec<(usize, GenerationId)>,
     /// The last generation that has a `Start`.
     pub started_generation: Option<Arc<Generation>>,
