@@ -27,6 +27,7 @@ struct Fields {
     reached_time: AtomicProtocolTime,
     saved_slot: AtomicU64,
     published_slot: AtomicU64,
+    acknowledged_batch_count: AtomicU64,
     /// The `CLOCK_BOOTTIME` from which the run may have gone on without this host; 0 if it never can.
     lease_end: AtomicBootTime,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
@@ -177,6 +178,15 @@ impl ClockTable {
 
     pub fn raise_published_slot(&self, slot: Slot) {
         self.get_fields().published_slot.fetch_max(slot.0, SeqCst);
+    }
+
+    /// Returns how many of the input log's batches of transfers the nodes may report to clients as durable.
+    pub fn get_acknowledged_batch_count(&self) -> u64 {
+        self.get_fields().acknowledged_batch_count.load(SeqCst)
+    }
+
+    pub fn add_acknowledged_batches(&self, count: u64) {
+        self.get_fields().acknowledged_batch_count.fetch_add(count, SeqCst);
     }
 
     /// Sets the positive `CLOCK_BOOTTIME` from which the run may have gone on without this host.

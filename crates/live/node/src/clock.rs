@@ -49,14 +49,6 @@ impl Clock {
         }
     }
 
-    /// Returns the latest slot whose record the node may show to clients.
-    pub fn get_published_slot(&self) -> Slot {
-        match self {
-            Clock::Wall => Slot(u64::MAX),
-            Clock::Protocol(table) => table.get_published_slot(),
-        }
-    }
-
     /// Returns the wall time since the clock reached `slot`; `None` if that was too long ago.
     pub fn measure_wall_time_since(&self, config: &Config, slot: Slot) -> Option<Nanos> {
         match self {

@@ -7,10 +7,12 @@
 //! 3. The supervisor sends [`Command::Start`]. It may do so before the node is ready.
 //! 4. The node exits with status 0 at the end of its standard input, and otherwise as [`NodeError`] describes.
 
+use crate::clock::Clock;
 use crate::event_log::EventLogError;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use slotsim_api::GenerationStart;
+use slotsim_clock::ClockTable;
 use slotsim_journal::HostJournal;
 use slotsim_rebuild::RebuildClient;
 use slotsim_scenario::FaultCommand;
@@ -48,6 +50,9 @@ pub struct NodeArguments {
     /// The host's protocol clock, to use instead of the wall clock
     #[arg(long, hide = true)]
     pub clock_table: Option<PathBuf>,
+    /// On the wall clock, the host's table of what clients may see. Without it they see everything at once
+    #[arg(long, hide = true, conflicts_with = "clock_table")]
+    pub publication_table: Option<PathBuf>,
     /// The host's journal, to which flushes go instead of a sync
     #[arg(long, hide = true)]
     pub journal_table: Option<PathBuf>,
@@ -101,6 +106,15 @@ impl NodeArguments {
         self.clock_table.as_ref().map(connect).transpose().context("cannot connect to the host's rebuilder")
     }
 
+    /// Returns the table that limits what clients see. On the protocol clock that is the table of `clock`.
+    pub(crate) fn open_publication_table(&self, clock: &Clock) -> anyhow::Result<Option<Arc<ClockTable>>> {
+        let open_table = |path| ClockTable::open(path).map(Arc::new).context("cannot open the publication table");
+        match clock {
+            Clock::Wall => self.publication_table.as_deref().map(open_table).transpose(),
+            Clock::Protocol(table) => Ok(Some(table.clone())),
+        }
+    }
+
     pub(crate) fn open_journal(&self) -> anyhow::Result<Option<Arc<HostJournal>>> {
         let open_journal = |path| HostJournal::open(path, self.id as usize).map(Arc::new);
         self.journal_table.as_deref().map(open_journal).transpose().context("cannot open the host journal")
@@ -118,6 +132,7 @@ impl NodeArguments {
         let optional_paths = [
             ("--genesis-cache", &self.genesis_cache),
             ("--clock-table", &self.clock_table),
+            ("--publication-table", &self.publication_table),
             ("--journal-table", &self.journal_table),
             ("--input-log", &self.input_log),
             ("--audited-slot-file", &self.audited_slot_file),

@@ -1,6 +1,7 @@
 //! Follows the host's copy of the input log.
 
 use crate::launch::DISK_FAILURE_EXIT_STATUS;
+use slotsim_clock::ClockTable;
 use slotsim_input_log::{InputEntry, InputLogReader, LoggedInput};
 use slotsim_types::{AtomicProtocolTime, ProtocolTime, Transfer};
 use std::collections::VecDeque;
@@ -26,13 +27,43 @@ pub fn follow_input_log_until(
     })
 }
 
-/// Returns [`slotsim_api::ApiOptions::read_logged_transfers`].
-pub fn create_transfer_reader(path: Option<&Path>) -> impl Fn() -> Option<Arc<[Transfer]>> + use<> {
-    let entries = Mutex::new(follow_input_log_until(path, Arc::new(AtomicProtocolTime::new(ProtocolTime::MAX))));
+/// Returns [`slotsim_api::ApiOptions::read_logged_transfers`]. It yields only the batches that `table` counts as acknowledged,
+/// because the API reports each of their transfers as durable.
+pub fn create_transfer_reader(
+    path: Option<&Path>,
+    table: Option<Arc<ClockTable>>,
+) -> impl Fn() -> Option<Arc<[Transfer]>> + use<> {
+    let reader = Mutex::new((follow_input_log_until(path, Arc::new(AtomicProtocolTime::new(ProtocolTime::MAX))), 0));
     move || {
-        entries.lock().expect("no reader panics").find_map(|entry| match entry.input {
+        let (entries, batch_count) = &mut *reader.lock().expect("no reader panics");
+        if table.as_ref().is_some_and(|table| table.get_acknowledged_batch_count() <= *batch_count) {
+            return None;
+        }
+        let transfers = entries.find_map(|entry| match entry.input {
             LoggedInput::Transfers(transfers) => Some(transfers),
             _ => None,
-        })
+        });
+        transfers.inspect(|_| *batch_count += 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_input_log::InputLogWriter;
+
+    #[test]
+    fn api_reads_only_acknowledged_transfers() {
+        let (file, table) = (tempfile::NamedTempFile::new().unwrap(), Arc::new(ClockTable::create().unwrap()));
+        let batches = [0, 1].map(|nonce| Arc::<[_]>::from([Transfer { from: 1, to: 2, amount: 3, nonce }]));
+        let entries =
+            batches.clone().map(|it| InputEntry { time: ProtocolTime::ZERO, input: LoggedInput::Transfers(it) });
+        InputLogWriter::initialize(file.path()).unwrap().append_entries(&entries).unwrap();
+        let read_transfers = create_transfer_reader(Some(file.path()), Some(table.clone()));
+        for batch in batches {
+            assert_eq!(read_transfers(), None);
+            table.add_acknowledged_batches(1);
+            assert_eq!(read_transfers(), Some(batch));
+        }
     }
 }

@@ -10,6 +10,7 @@ use crate::transfer_socket::{commit_transfers, synchronize_log};
 use crate::{Command, CommonTables, EventLogWriter, NodeArguments, NodeError, Secrets};
 use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
+use slotsim_clock::ClockTable;
 use slotsim_journal::HostJournal;
 use slotsim_state::Saveable;
 use slotsim_store::Reader;
@@ -52,6 +53,8 @@ pub struct Process {
     pub backend: Arc<dyn Backend>,
     pub environment: Environment,
     pub clock: Clock,
+    /// `None` on the wall clock without a host agent.
+    publication_table: Option<Arc<ClockTable>>,
     pub api: Arc<ApiHandle>,
     pub notifier: Arc<Notifier>,
     pub journal: Option<Arc<HostJournal>>,
@@ -92,6 +95,7 @@ impl Process {
         let (lookup_notifier, api_clock) = (notifier.clone(), clock.clone());
         let (keys, addresses, cache_path) = (genesis.keys, genesis.addresses, arguments.genesis_cache.clone());
         let (leased_clock, backup) = (api_clock.clone(), reader.get_backup());
+        let publication_table = arguments.open_publication_table(clock)?;
         let options = ApiOptions {
             config: config.clone(),
             node: id,
@@ -115,15 +119,18 @@ impl Process {
                 move |time| list_sources(time.max(clock.get_time()))
             }),
             list_api_addresses: Box::new(move || read_api_addresses(cache_path.as_deref(), &addresses)),
-            read_logged_transfers: Box::new(create_transfer_reader(arguments.input_log.as_deref())),
+            read_logged_transfers: Box::new(create_transfer_reader(
+                arguments.input_log.as_deref(),
+                publication_table.clone(),
+            )),
             synchronize_log: Box::new({
                 let run_directory = run_directory.clone();
                 move || synchronize_log(&run_directory).is_ok()
             }),
             commit_transfers: Box::new(move |transfers| commit_transfers(&run_directory, transfers).is_ok()),
             get_published_slot: Box::new({
-                let clock = clock.clone();
-                move || clock.get_published_slot()
+                let table = publication_table.clone();
+                move || table.as_ref().map_or(Slot(u64::MAX), |table| table.get_published_slot())
             }),
             wake_node: Box::new(move || lookup_notifier.set_readable()),
         };
@@ -133,6 +140,7 @@ impl Process {
             may_be_unrebuilt: true,
             journal,
             clock: clock.clone(),
+            publication_table,
             arguments: arguments.clone(),
             replayed_log: None,
             replay_end_time: ProtocolTime::MIN,
@@ -160,6 +168,10 @@ impl Process {
         let mut status = node.get_status();
         status.is_ready &= is_custody_verified;
         self.api.publish_status(status);
+        // On the protocol clock the switch reports the slot, once the clock has passed its saving.
+        if let (Clock::Wall, Some(table)) = (&self.clock, &self.publication_table) {
+            table.raise_saved_slot(status.saved_slot);
+        }
         status
     }
 

@@ -21,6 +21,7 @@ pub fn create_arguments(directory: &Path, id: u32) -> NodeArguments {
         ["genesis", "secrets", "data", "events"].map(|name| directory.join(name));
     let (genesis_cache, clock_table, audited_slot_file, api_address) = Default::default();
     NodeArguments {
+        publication_table: None,
         journal_table: None,
         generation: None,
         is_replay: false,

@@ -101,6 +101,7 @@ impl Cluster {
             id,
             genesis,
             genesis_cache: None,
+            publication_table: None,
             journal_table: None,
             clock_table: None,
             audited_slot_file: None,

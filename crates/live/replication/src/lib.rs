@@ -9,6 +9,7 @@ mod archive;
 mod frame;
 mod local_socket;
 mod log_file;
+mod submissions;
 mod transport;
 mod worker;
 
@@ -33,7 +34,7 @@ use crate::transport::Request;
 pub use crate::transport::{Caller, Connector};
 use crate::worker::{Shared, Worker};
 
-/// The limit on the uncommitted inputs of one process.
+/// The limit on the unacknowledged inputs of one process.
 pub const MAX_PENDING_INPUT_BYTES: usize = 4 << 20;
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -100,12 +101,13 @@ impl SupervisorHandle {
         _ = self.inputs.send(Some(input));
     }
 
-    /// Returns the protocol time of the input once it is committed. After a timeout it may still be committed later.
+    /// Returns the protocol time of the input after its [`Output::AcknowledgeInputs`]. After a timeout it may still take effect.
     pub fn commit_input(&self, min_time: ProtocolTime, data: Vec<u8>, timeout: Duration) -> Result<ProtocolTime> {
         self.submit_input(min_time, data, false, timeout)
     }
 
-    /// Like [`commit_input`](Self::commit_input), for an input that only this process needs. A compaction drops it.
+    /// Like [`commit_input`](Self::commit_input), for an input that only this process needs. It waits only for a majority,
+    /// and a compaction drops it.
     pub fn commit_transient_input(&self, data: Vec<u8>, timeout: Duration) -> Result<()> {
         self.submit_input(ProtocolTime::ZERO, data, true, timeout).map(drop)
     }
@@ -117,21 +119,13 @@ impl SupervisorHandle {
         is_transient: bool,
         timeout: Duration,
     ) -> Result<ProtocolTime> {
-        let (sender, receiver) = mpsc::channel();
         let mut submissions = self.shared.submissions.lock();
         ensure!(!self.shared.is_stop_requested.load(Ordering::Acquire), "the run has ended");
-        let byte_count = data.len() + submissions.pending.values().map(|(length, _)| length).sum::<usize>();
-        ensure!(
-            byte_count <= MAX_PENDING_INPUT_BYTES,
-            "{byte_count} bytes of inputs would wait for the run's log, and the limit is {MAX_PENDING_INPUT_BYTES}"
-        );
-        submissions.count += 1;
-        let request_id = submissions.count;
-        submissions.pending.insert(request_id, (data.len(), sender));
+        let (request_id, receiver) = submissions.add_input(data.len())?;
         self.send_input(Input::SubmitInput { request_id, min_time, data: data.into(), is_transient });
         drop(submissions);
         let result = receiver.recv_timeout(timeout).ok();
-        result.context("a majority of the hosts has not stored the input yet; it may still take effect")
+        result.context("the hosts and the coordinator have not all stored the input yet; it may still take effect")
     }
 
     /// See [`Supervisor::validate_store`].

@@ -11,10 +11,10 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use slotsim_supervisor::{Address, HostIndex, Input, LogWrite, Message, Output, ProcessId, Supervisor, TICK_INTERVAL};
-use slotsim_types::ProtocolTime;
 
 use crate::archive::ARCHIVE_FILE_NAME;
 use crate::log_file::LogFile;
+use crate::submissions::Submissions;
 use crate::transport::{Connector, Mailboxes, start_collector, start_sender};
 
 /// One sync covers at most this many inputs.
@@ -42,13 +42,6 @@ impl Shared {
             messages.into_iter().for_each(|message| _ = inputs.send(Some(Input::Message(message))));
         }
     }
-}
-
-#[derive(Default)]
-pub(crate) struct Submissions {
-    pub count: u64,
-    /// The size of each uncommitted input and the channel for its time, by request id.
-    pub pending: HashMap<u64, (usize, Sender<ProtocolTime>)>,
 }
 
 pub(crate) struct Worker {
@@ -93,7 +86,7 @@ impl Worker {
                 break;
             }
         }
-        self.shared.submissions.lock().pending.clear();
+        self.shared.submissions.lock().cancel_requests();
     }
 
     fn reload_file(&mut self) -> Option<Input> {
@@ -147,12 +140,7 @@ impl Worker {
     }
 
     fn execute_output(&mut self, output: Output) -> io::Result<()> {
-        if let Output::ApplyInput(input) = &output
-            && input.process == self.shared.process
-            && let Some((_, waiter)) = self.shared.submissions.lock().pending.remove(&input.request_id)
-        {
-            _ = waiter.send(input.time);
-        }
+        self.shared.submissions.lock().record_output(&output, self.shared.process);
         match output {
             Output::Send { to: Address::Coordinator(process), message } => {
                 self.shared.mailboxes.push_message(process, message);

@@ -66,7 +66,9 @@ impl Cluster {
             })
         }));
         self.process_count += 1;
-        let local_transport = Transport::Local(format!("slotsim-test-{:?}", self.directory.path().file_name()));
+        // A stopped host keeps its socket, so each pair of a host and a coordinator has its own.
+        let (name, pair_number) = (self.directory.path().file_name(), self.process_count.div_ceil(2));
+        let local_transport = Transport::Local(format!("slotsim-test-{name:?}-{pair_number}"));
         (settings, self.process_count, if self.host_count == 1 { local_transport } else { transport })
     }
 
@@ -177,6 +179,20 @@ fn agent_of_one_machine_commits_the_inputs_of_its_coordinator() {
     let error =
         coordinator.commit_input(ProtocolTime::ZERO, vec![0; MAX_PENDING_INPUT_BYTES + 1], TIMEOUT).unwrap_err();
     assert!(error.to_string().contains("the limit is 4194304"), "{error}");
+}
+
+#[test]
+fn input_that_a_majority_has_committed_waits_for_the_third_host() {
+    let mut cluster = Cluster::start_run(3);
+    let (host, third_host) = (cluster.get_host(0), cluster.hosts.lock().remove(&2).unwrap());
+    let submitter = host.clone();
+    let submission = thread::spawn(move || submitter.commit_input(ProtocolTime::ZERO, b"second".to_vec(), TIMEOUT));
+    let (_, outputs) = cluster.coordinator.as_mut().unwrap();
+    outputs.iter().find(|it| matches!(it, Output::ApplyInput(input) if *input.data == *b"second")).unwrap();
+    (0..20).for_each(|_| host.commit_transient_input(Vec::new(), TIMEOUT).unwrap());
+    assert!(!submission.is_finished(), "the input was acknowledged without host 2");
+    cluster.hosts.lock().insert(2, third_host);
+    submission.join().unwrap().unwrap();
 }
 
 #[test]

@@ -63,7 +63,7 @@ pub enum Input {
     },
     /// Host: the durable versions of its stores, which the coordinator and the voters record.
     StoreVersions(StoreVersions),
-    /// Host, on the protocol clock: a node has saved this slot, and the flushes on which that depends are durable. The next
+    /// Host: a node has saved this slot, and the flushes on which that depends are durable. The next
     /// generation forgets the report unless it is in the log.
     ReportSavedSlot(Slot),
     /// Host: the members that its nodes' messages do not reach now.

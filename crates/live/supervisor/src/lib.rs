@@ -53,7 +53,7 @@ pub use crate::lineage::Lineage;
 pub use crate::log::{InvalidWrite, Log, LogWrite};
 pub use crate::message::{HostLoad, Message, SnapshotMessage};
 pub use crate::output::{Output, ShardQuery};
-use crate::publication::Publication;
+use crate::publication::{Counter, Publication};
 use crate::replica::Replica;
 pub use crate::settings::{
     CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, JoinedHost, ProcessId,
@@ -64,7 +64,8 @@ pub use crate::store::{Inventory, StoreReport, StoreVersion, StoreVersions};
 pub struct Supervisor {
     replica: Replica,
     role: Role,
-    publication: Publication,
+    slot_publication: Publication,
+    input_publication: Publication,
 }
 
 enum Role {
@@ -75,9 +76,14 @@ enum Role {
 }
 
 impl Supervisor {
+    fn new(replica: Replica, role: Role) -> Supervisor {
+        let [slot_publication, input_publication] = [Counter::SavedSlot, Counter::InputCount].map(Publication::new);
+        Supervisor { replica, role, slot_publication, input_publication }
+    }
+
     pub fn create_host(settings: Settings, host: HostIndex, process: ProcessId, stored: StoredState) -> Supervisor {
         let replica = Replica::new(settings, Address::Host(host), process, stored.log, stored.recorded_versions);
-        Supervisor { replica, role: Role::Host(Box::default()), publication: Publication::default() }
+        Supervisor::new(replica, Role::Host(Box::default()))
     }
 
     pub fn create_coordinator(
@@ -89,7 +95,7 @@ impl Supervisor {
         let address = Address::Coordinator(process);
         let replica = Replica::new(settings, address, process, stored.log, stored.recorded_versions);
         let role = Role::Coordinator(Box::new(Coordinator::new(&replica, coordinator_settings)));
-        Supervisor { replica, role, publication: Publication::default() }
+        Supervisor::new(replica, role)
     }
 
     /// Appends the effects of `input` to `outputs`. An input for the other role has none.
@@ -100,9 +106,11 @@ impl Supervisor {
         }
         if matches!(input, Input::Tick) {
             replica.handle_tick();
-            self.publication.handle_tick();
+            self.slot_publication.handle_tick(replica);
+            self.input_publication.handle_tick(replica);
         } else if let Input::Message(message) = &input {
-            self.publication.handle_message(replica, message);
+            self.slot_publication.handle_message(replica, message);
+            self.input_publication.handle_message(replica, message);
         }
         match (input, &mut self.role) {
             (Input::SubmitInput { request_id, min_time: time, data, is_transient }, _) => {
@@ -116,8 +124,11 @@ impl Supervisor {
             }
             (Input::Join(host), _) => replica.request_join(host),
             (Input::RequestBound(time), _) => replica.add_superseding_proposal(Entry::Bound(time)),
-            (Input::ReportSavedSlot(slot), _) if replica.is_started() => {
-                replica.add_superseding_proposal(Entry::SavedSlot(slot));
+            (Input::ReportSavedSlot(slot), _) => {
+                self.slot_publication.report_value(slot.0);
+                if replica.is_started() {
+                    replica.add_superseding_proposal(Entry::SavedSlot(slot));
+                }
             }
             (Input::RequestRecovery, _) => replica.needs_recovery |= replica.is_started(),
             (Input::ReportFailure { generation, failure }, _) => replica.record_failure(generation, failure),
@@ -135,7 +146,8 @@ impl Supervisor {
             self.role = Role::Ended;
         } else {
             replica.advance_session();
-            self.publication.advance_publication(replica);
+            self.slot_publication.advance_publication(replica);
+            self.input_publication.advance_publication(replica);
         }
         // Every other output may depend on the write.
         outputs.extend(replica.log.take_write().map(Output::WriteLog));

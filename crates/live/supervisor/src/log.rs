@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use omnipaxos::ballot_leader_election::Ballot;
 use serde::{Deserialize, Serialize};
-use slotsim_types::ProtocolTime;
+use slotsim_types::{ProtocolTime, Slot};
 
 use crate::entry::{Entry, InputEntry};
 use crate::generation::{Generation, GenerationId};
@@ -196,9 +196,19 @@ impl Log {
 
     /// Returns the generations, the inputs and the bound of a log that was just read, as if all its entries were committed.
     pub fn read_contents(&self, settings: &Settings) -> (Lineage, Vec<InputEntry>, ProtocolTime) {
+        let (state, inputs) = self.read_state(settings);
+        (state.lineage, inputs, state.bound)
+    }
+
+    /// Like [`Log::read_contents`], for the last saved slot.
+    pub fn read_saved_slot(&self, settings: &Settings) -> Slot {
+        self.read_state(settings).0.saved_slot
+    }
+
+    fn read_state(&self, settings: &Settings) -> (LogState, Vec<InputEntry>) {
         let mut state = LogState::new(settings);
         let inputs = self.advance_state(&mut state, self.get_length());
-        (state.lineage, inputs, state.bound)
+        (state, inputs)
     }
 
     /// Also finds a generation that has not started.

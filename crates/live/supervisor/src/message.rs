@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{NodeId, Slot};
+use slotsim_types::NodeId;
 
 use crate::checkpoint::{Checkpoint, StoredParts, Verification};
 use crate::consensus::PaxosMessage;
@@ -13,6 +13,7 @@ use crate::entry::{Entry, InputEntry};
 use crate::failure::Failure;
 use crate::generation::{Address, GenerationId};
 use crate::log::{CommittedBatch, Span};
+use crate::publication::Counter;
 use crate::settings::{HostIndex, JoinedHost, ProcessId};
 use crate::snapshot::{FetchPosition, SnapshotBatch};
 use crate::store::{Inventory, StoreVersions};
@@ -25,6 +26,13 @@ pub struct Message {
     /// The latest generation for which the sender has sealed its log.
     pub(crate) generation: GenerationId,
     pub(crate) body: Body,
+}
+
+impl Message {
+    /// Returns whether it only guards the inputs against a restore, so that no entry and no slot waits for it.
+    pub fn is_restore_guard(&self) -> bool {
+        matches!(self.body, Body::Confirm(Counter::InputCount, _) | Body::Publish(Counter::InputCount, _))
+    }
 }
 
 /// A message that still lacks its archived inputs.
@@ -91,10 +99,10 @@ pub(crate) enum Body {
     Record(Arc<StoreVersions>),
     /// Asks a voter for a `Record` of every store.
     FetchVersions,
-    /// Tells the coordinator that the log on the sender's disk has this saved slot.
-    ConfirmSavedSlot(Slot),
-    /// Every process of the generation has this saved slot in its log.
-    PublishSlot(Slot),
+    /// The log on the sender's disk has reached this value.
+    Confirm(Counter, u64),
+    /// The log of every process of the generation has reached this value.
+    Publish(Counter, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,9 +27,12 @@ pub enum Output {
     /// A committed input. A process gets all of them, from the run's first on, each before any bound that reaches its time.
     /// Their times never decrease. It may miss the transient inputs of other processes.
     ApplyInput(InputEntry),
+    /// The run's first inputs, up to this count, may be reported as durable. Transient inputs do not count, and each of the
+    /// others has been in an `ApplyInput`.
+    AcknowledgeInputs(usize),
     /// The nodes may run up to and including this time.
     RaiseBound(ProtocolTime),
-    /// On the protocol clock, the nodes may show clients the records up to and including this slot.
+    /// The nodes may show clients the records up to and including this slot.
     RaisePublishedSlot(Slot),
     /// A generation with this process has started. A host empties the stores in `losses`, and starts each of its nodes that
     /// does not run. The parts of earlier generations may be deleted, except those of a replay's checkpoint.

@@ -24,7 +24,7 @@ pub(crate) struct LogState {
     /// Transient inputs do not count.
     pub input_count: usize,
     pub bound: ProtocolTime,
-    /// No client has read the record of a later slot. It stays 0 on the wall clock.
+    /// No client has read the record of a later slot, unless the wall clock has run on without a majority.
     pub saved_slot: Slot,
     /// `saved_slot` at the last `Start`.
     pub saved_slot_at_start: Slot,

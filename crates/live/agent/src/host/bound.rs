@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use slotsim_clock::ClockTable;
 use slotsim_supervisor::Input;
-use slotsim_types::ProtocolTime;
+use slotsim_types::{ProtocolTime, Slot};
 
 use super::jobs::JobContext;
 
@@ -16,15 +16,25 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MIN_RECORD_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RECORD_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A new generation forgets the report of a saved slot, so it is repeated at this interval until the slot is published.
+const SLOT_REPORT_INTERVAL: Duration = Duration::from_millis(50);
+
 /// Starts the threads that request a bound at least half a slot ahead of the nodes, and that record the stores' versions.
-/// From `final_time` on the run can end at the checker's limit, which a replay to the bound must not pass.
+/// From `final_time` on the run can end at the checker's limit, which a replay to the bound must not pass. On the wall clock,
+/// which has no journal to sync first, they also report the saved slots.
 pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, final_time: ProtocolTime) -> Result<()> {
     let (supervisor, slot_duration) = (context.supervisor.clone(), context.config.timing.slot_duration);
     let clock = context.clock.clone();
     let (request_sender, requests) = mpsc::sync_channel(1);
     thread::Builder::new().name("bound".into()).spawn(move || {
-        let mut requested_bound = None;
+        let (mut requested_bound, mut reported_slot, mut reported_at) = (None, Slot::GENESIS, Instant::now());
         loop {
+            let saved_slot = table.get_saved_slot();
+            let is_report_due = saved_slot > reported_slot || reported_at.elapsed() >= SLOT_REPORT_INTERVAL;
+            if clock.is_none() && saved_slot > table.get_published_slot() && is_report_due {
+                supervisor.send_input(Input::ReportSavedSlot(saved_slot));
+                (reported_slot, reported_at) = (saved_slot, Instant::now());
+            }
             let get_slot_end = |time: ProtocolTime| {
                 ProtocolTime::from_nanos((time.as_nanos() / slot_duration + 1) * slot_duration - 1)
             };

@@ -12,6 +12,7 @@ use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use slotsim_channel::{Mesh, Peer, generate_random_bytes};
 use slotsim_checkpoint::PartStore;
+use slotsim_clock::ClockTable;
 use slotsim_control::bundle::{Bundle, ClusterSettings};
 use slotsim_control::host_state::HostState;
 use slotsim_control::input_copies::MemoryCopy;
@@ -49,6 +50,7 @@ pub struct HostProcess {
     pub state: HostState,
     pub parts: Arc<PartStore>,
     clock: Option<ProtocolClock>,
+    table: Arc<ClockTable>,
     heartbeat_mesh: Option<Arc<Mesh>>,
     input_log: MemoryCopy,
     read_barrier: Arc<ReadBarrier>,
@@ -80,13 +82,16 @@ impl HostProcess {
             slotsim_files::enable_full_disk_wait();
         }
         plan.clock_table = clock.as_ref().map(|clock| clock.table.clone());
+        let table = plan.clock_table.clone().map_or_else(|| ClockTable::create().map(Arc::new), Ok);
+        let table = table.context("cannot create the clock")?;
         let heartbeat_mesh =
             cluster.filter(|_| clock.is_none()).map(|cluster| start_heartbeat_mesh(cluster, index)).transpose()?;
         let (genesis, plan) = (Arc::new(genesis), Arc::new(Mutex::new(plan)));
         Ok(HostProcess {
             parts: PartStore::new(&layout.get_host_directory(index), compute_identity(&genesis.config)?).into(),
             input_log: MemoryCopy::create()?,
-            read_barrier: Arc::new(ReadBarrier::new(state.process_id)),
+            read_barrier: Arc::new(ReadBarrier::new(state.process_id, table.clone())),
+            table,
             layout,
             index,
             genesis,
@@ -158,6 +163,7 @@ impl HostProcess {
             plan,
             state,
             clock,
+            table,
             heartbeat_mesh,
             event_sender,
             events,
@@ -184,6 +190,7 @@ impl HostProcess {
             host_index,
             bundle,
             clock,
+            table,
             heartbeat_mesh,
         };
         let (report_sender, reports) = mpsc::channel();

@@ -19,10 +19,11 @@ struct Fork<'a> {
 /// Why a history has left the fault model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Excess {
-    /// A committed entry is gone, because most voters were restored or declared lost and no member had it on its disk.
+    /// A committed entry is gone, because most voters were restored or declared lost and no member had it on its disk. If the
+    /// protocol clock had published or acknowledged it, every member was.
     LogLost,
     /// On the wall clock, W validators lack flushed data or are Byzantine, nothing had recorded the flushes of
-    /// some, and no remaining store has the last record.
+    /// some, and no remaining store or log has the last published record.
     UnrecordedFlushesLost,
     /// The run has continued from the data of a resumed copy, because the coordinator and most voters had that, or
     /// because no member had started a generation since the copy.
@@ -39,6 +40,7 @@ pub struct Checker {
     pub published_count: usize,
     /// The highest of any process.
     pub published_slot: Slot,
+    pub acknowledged_count: usize,
     pub published_time: Option<ProtocolTime>,
     /// The state after each slot.
     pub states: BTreeMap<ProtocolTime, u64>,
@@ -64,6 +66,7 @@ impl Checker {
             bound: None,
             published_count: 0,
             published_slot: Slot::GENESIS,
+            acknowledged_count: 0,
             published_time: None,
             states: BTreeMap::new(),
             recoveries: RecoveryChecker::default(),
@@ -155,13 +158,14 @@ impl Checker {
                     })
                 });
                 assert!(!forks.is_empty(), "{violation}, although a member had it");
-                if knowledge.published_slot < known.published_slot {
-                    // A host that was excluded or a spare has not confirmed the slot.
+                let is_input_lost = input_count < self.acknowledged_count && !self.settings.is_wall_clock;
+                if knowledge.published_slot < known.published_slot || is_input_lost {
+                    // A host that was excluded or a spare has confirmed nothing.
                     let members = &self.lineage.generations.last().unwrap().0.members;
                     forks.retain(|fork| {
                         fork.hosts.iter().all(|(host, it)| it.disk.is_restored || !members.contains_key(host))
                     });
-                    assert!(!forks.is_empty(), "a published slot is lost, although a member is no old copy");
+                    assert!(!forks.is_empty(), "a published slot or input is lost, although a member is no old copy");
                 }
                 forks.retain(|fork| !self.shows_later_generation(fork, common_count));
                 assert!(!forks.is_empty(), "{violation}, although a third of the stores had run in a lost generation");
@@ -179,7 +183,8 @@ impl Checker {
             self.inputs.push(input.clone());
         }
         self.bound = self.bound.max(knowledge.bound);
-        self.published_slot = self.published_slot.max(knowledge.published_slot);
+        self.published_slot = self.published_slot.max(process.published_slot);
+        self.acknowledged_count = self.acknowledged_count.max(process.acknowledged_count);
         if let Some(lineage) = lineage.filter(|_| is_new) {
             self.inherited.resize(lineage.generations.len() - 1, knowledge);
             let (_, branch_time) = *lineage.list_branch_times(self.settings.is_wall_clock).last().unwrap();
@@ -199,7 +204,7 @@ impl Checker {
             generation_count: self.lineage.generations.len(),
             input_count: self.inputs.len(),
             bound: self.bound,
-            published_slot: self.published_slot,
+            published_slot: if self.settings.is_wall_clock { Slot::GENESIS } else { self.published_slot },
             checkpoint: self.recoveries.get_checkpoint().max(self.recoveries.last_restart.unwrap_or_default()),
         }
     }
@@ -311,8 +316,11 @@ impl Checker {
         let lease_end = attempt.hosts.values().map(|snapshot| snapshot.step).max().unwrap() + self.lease_steps;
         let are_donors_fenced = start.moves.iter().all(|it| attempt.hosts.contains_key(&it.from_host));
         assert!(are_donors_fenced || step >= lease_end, "nodes moved while their host may have had a lease");
+        let lacks_slot = |it: &Snapshot| it.disk.read_state().log.read_saved_slot(&self.settings) < self.published_slot;
         match self.recoveries.check_start(&self.settings, &self.lineage, attempt, (generation, start)) {
-            true if self.settings.is_wall_clock => self.excess = Some(Excess::UnrecordedFlushesLost),
+            true if self.settings.is_wall_clock && attempt.iter_snapshots().all(lacks_slot) => {
+                self.excess = Some(Excess::UnrecordedFlushesLost)
+            }
             true if self.published_slot == Slot::GENESIS => self.published_count = 0,
             true => self.published_count = self.published_slot.0 as usize + 1,
             false => {}

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use slotsim_supervisor::{
     Address, Cause, CheckpointId, GenerationId, Input, Inventory, Lineage, Message, Output, Party,
 };
-use slotsim_types::{NodeId, ProtocolTime};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::checkpoints::{has_enough_shards, prune_checkpoints, run_background_work, verify_checkpoint};
 use crate::elasticity::report_load;
@@ -84,6 +84,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
         has_learned |= matches!(
             output,
             Output::ApplyInput(_)
+                | Output::AcknowledgeInputs(_)
                 | Output::RaiseBound(_)
                 | Output::RaisePublishedSlot(_)
                 | Output::Start(_)
@@ -109,6 +110,11 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                     disk.sync_files();
                 }
             }
+            Output::Send { to, message } if message.is_restore_guard() => {
+                std::mem::swap(&mut world.rng, &mut world.guard_rng);
+                send_message(world, index, to, message);
+                std::mem::swap(&mut world.rng, &mut world.guard_rng);
+            }
             Output::Send { to, message } => send_message(world, index, to, message),
             Output::SendSnapshot { to, message } => {
                 let inputs =
@@ -124,7 +130,15 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 process.knowledge.input_count += 1;
             }
             Output::RaiseBound(time) => process.knowledge.bound = Some(time),
-            Output::RaisePublishedSlot(slot) => process.knowledge.published_slot = slot,
+            Output::AcknowledgeInputs(count) => {
+                assert!(count <= process.applied_inputs.len(), "an input is acknowledged before it is applied");
+                process.acknowledged_count = count;
+            }
+            Output::RaisePublishedSlot(slot) => {
+                process.published_slot = slot;
+                // The wall clock also publishes slots that no log has.
+                process.knowledge.published_slot = if world.settings.is_wall_clock { Slot::GENESIS } else { slot };
+            }
             Output::Start(lineage) => {
                 let (generation, restart) = lineage.generations.last().unwrap();
                 assert!(id == generation.members.get(&index).copied() || id == Some(generation.coordinator));

@@ -256,12 +256,12 @@ fn end_failures(world: &mut World) {
     }
 }
 
-/// Returns whether the clients of every host can read the record that the block at `height` has saved.
-fn has_published(world: &World, height: usize) -> bool {
+/// Returns whether the clients of every host can read the record that the block at `height` has saved, and can
+/// see the first `input_count` inputs.
+fn has_published(world: &World, (height, input_count): (usize, usize)) -> bool {
     let mut processes = world.checker.lineage.node_hosts.iter().flat_map(|&host| &world.machines[host].process);
     !world.has_clients
-        || world.settings.is_wall_clock
-        || processes.all(|process| process.knowledge.published_slot + 1 >= Slot(height as u64))
+        || processes.all(|it| it.published_slot + 1 >= Slot(height as u64) && it.acknowledged_count >= input_count)
 }
 
 /// Starts every host that is needed, and runs until no coordinator is left, or until one generation has published new
@@ -307,12 +307,14 @@ pub fn wait_for_outcome(world: &mut World) -> Outcome {
         };
         if coordinators.clone().all(is_settled) && (0..).zip(&world.checker.lineage.node_hosts).all(is_running) {
             match goal {
-                Some(count) if world.checker.published_count >= count && has_published(world, count - 2) => {
+                Some((count, input_count))
+                    if world.checker.published_count >= count && has_published(world, (count - 2, input_count)) =>
+                {
                     return Outcome::Running;
                 }
                 Some(_) => {}
                 None => {
-                    goal = Some(world.checker.published_count + 3);
+                    goal = Some((world.checker.published_count + 3, world.checker.inputs.len()));
                     submit_input(world, coordinator);
                 }
             }

@@ -124,6 +124,8 @@ pub struct Process {
     pub sender: Option<Address>,
     pub peers: Vec<usize>,
     pub knowledge: Knowledge,
+    pub published_slot: Slot,
+    pub acknowledged_count: usize,
     /// The next slot of the protocol clock.
     pub time: ProtocolTime,
     /// A hash of the slots and the inputs before `time`; `None` until a replay has loaded it.
@@ -166,6 +168,8 @@ impl Process {
             sender: None,
             peers: Vec::new(),
             knowledge: Knowledge::default(),
+            published_slot: Slot::GENESIS,
+            acknowledged_count: 0,
             time: ProtocolTime::ZERO,
             build,
             is_standing_by,

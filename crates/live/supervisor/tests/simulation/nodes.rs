@@ -69,7 +69,7 @@ fn sign_record(world: &mut World, hosts: &[usize], time: ProtocolTime) {
         machine.disk.saved_time = Some(time);
     }
     for &host in hosts {
-        if world.has_clients && !world.settings.is_wall_clock {
+        if world.has_clients {
             // The commit of a block saves its predecessor.
             world.get_process(host).inputs.push_back(Input::ReportSavedSlot(Slot(height as u64) - 1));
         }

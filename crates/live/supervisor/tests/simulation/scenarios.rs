@@ -454,8 +454,8 @@ fn run_unrecorded_slot(world: &mut World) -> Vec<Disk> {
 
 #[test]
 fn any_one_machine_shows_that_a_quorum_of_copies_lacks_a_published_record() {
-    for intact_machine in 1..=6 {
-        let mut world = World::with_node_hosts(1, [vec![0; 18], (1..6).collect()].concat(), Mode::Restart);
+    for (intact_machine, mode) in (1..=6).flat_map(|index| [(index, Mode::Restart), (index, Mode::WallClock)]) {
+        let mut world = World::with_node_hosts(1, [vec![0; 18], (1..6).collect()].concat(), mode);
         let copies = run_unrecorded_slot(&mut world);
         let slot = world.checker.published_slot;
         run_until(&mut world, |world| world.checker.published_slot > slot);
@@ -472,8 +472,8 @@ fn any_one_machine_shows_that_a_quorum_of_copies_lacks_a_published_record() {
 
 #[test]
 fn slot_is_published_only_once_every_machine_has_it_in_its_log() {
-    for stalled_machine in 0..=6 {
-        let mut world = World::new(1, 6, 12, Mode::Restart);
+    for (stalled_machine, mode) in (0..=6).flat_map(|index| [(index, Mode::Restart), (index, Mode::WallClock)]) {
+        let mut world = World::new(1, 6, 12, mode);
         run_unrecorded_slot(&mut world);
         let slot = world.checker.published_slot;
         world.machines[stalled_machine].stalled_until = u64::MAX;
@@ -481,6 +481,47 @@ fn slot_is_published_only_once_every_machine_has_it_in_its_log() {
         assert_eq!(world.checker.published_slot, slot, "machine {stalled_machine}");
         world.machines[stalled_machine].stalled_until = 0;
         run_until(&mut world, |world| world.checker.published_slot > slot);
+    }
+}
+
+#[test]
+fn input_is_acknowledged_only_once_every_machine_has_it_in_its_log() {
+    for (stalled_machine, mode) in (1..=6).flat_map(|index| [(index, Mode::Replay), (index, Mode::WallClock)]) {
+        let mut world = World::new(1, 6, 12, mode);
+        assert_running(&mut world);
+        pause_slots(&mut world);
+        let count = world.checker.inputs.len();
+        world.machines[stalled_machine].stalled_until = u64::MAX;
+        submit_input(&mut world, 0);
+        run_ticks(&mut world, FAILOVER_TICKS / 2);
+        let counts = (world.checker.inputs.len(), world.checker.acknowledged_count);
+        assert_eq!(counts, (count + 1, count), "machine {stalled_machine}");
+        world.machines[stalled_machine].stalled_until = 0;
+        run_ticks(&mut world, 2);
+        assert_eq!(world.get_process(0).acknowledged_count, count + 1);
+    }
+}
+
+/// Host 0 has every validator. Without the other two machines the log has no majority.
+#[test]
+fn wall_clock_waits_once_for_silent_machines_and_again_after_their_return() {
+    for silent_machines in [&[1][..], &[2], &[1, 2]] {
+        let mut world = World::with_node_hosts(1, [vec![0; 12], vec![1]].concat(), Mode::WallClock);
+        assert_running(&mut world);
+        pause_slots(&mut world);
+        let measure_publication_ticks = |world: &mut World| {
+            let (slot, first_step) = (world.get_process(0).published_slot + 1, world.step);
+            world.get_process(0).inputs.push_back(Input::ReportSavedSlot(slot));
+            run_until(world, |world| world.checker.published_slot == slot);
+            (world.step - first_step) / STEPS_PER_TICK
+        };
+        for _ in 0..2 {
+            silent_machines.iter().for_each(|&index| world.machines[index].stalled_until = u64::MAX);
+            let tick_counts = [(); 2].map(|()| measure_publication_ticks(&mut world));
+            assert!(matches!(tick_counts, [9..=10, 0..=1]), "{tick_counts:?} without {silent_machines:?}");
+            silent_machines.iter().for_each(|&index| world.machines[index].stalled_until = 0);
+            run_ticks(&mut world, 2 * FAILOVER_TICKS);
+        }
     }
 }
 

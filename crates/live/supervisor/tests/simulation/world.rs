@@ -45,6 +45,8 @@ pub struct World {
     pub rebuild_probability: f32,
     pub takeover_count: usize,
     pub rng: Rng,
+    /// Draws the fate of each [restore guard](slotsim_supervisor::Message::is_restore_guard), which so changes no other draw.
+    pub guard_rng: Rng,
     pub step: u64,
     pub settings: Settings,
     /// Includes the machines of the hosts that may join.
@@ -70,7 +72,7 @@ pub struct World {
     pub slot_probability: f32,
     /// A timeout for progress runs, so hosts that have exited must not reduce the rate of slots.
     pub is_awaiting_outcome: bool,
-    /// Whether the hosts report saved slots on the protocol clock, without which no client reads a record.
+    /// Whether the hosts report saved slots, without which no client reads a record.
     pub has_clients: bool,
     /// The probability that an input is transient.
     pub transient_probability: f32,
@@ -114,6 +116,7 @@ impl World {
             rebuild_probability: 0.1,
             takeover_count: 0,
             rng: Rng::with_seed(seed),
+            guard_rng: Rng::with_seed(!seed),
             step: 0,
             checker: Checker::new(settings.clone(), LEASE_TICKS * STEPS_PER_TICK),
             settings,

@@ -187,7 +187,7 @@ impl Agent {
         (report_sender, write_step_count): (Sender<Report>, Arc<AtomicU64>),
     ) -> Result<Agent> {
         let plan = shared_plan.lock().clone();
-        let clock_reading = plan.clock_table.clone().map_or_else(|| ClockTable::create().map(Arc::new), Ok);
+        let clock_reading = context.table.clone();
         Ok(Agent {
             coordinator_pid: context.bundle.is_none().then(getppid),
             context: Arc::new(context),
@@ -198,7 +198,7 @@ impl Agent {
             nodes: BTreeMap::new(),
             active_faults: vec![ActiveFaults::default(); scenario.get_topology().get_node_count()],
             missed_restarts: BTreeMap::new(),
-            clock_reading: clock_reading.context("cannot create the clock")?,
+            clock_reading,
             api_addresses: Vec::new(),
             pending_fence: None,
             pending_generation: None,
