@@ -47,6 +47,7 @@ pub fn skip_to_time(workspace: &Workspace, time: i64) {
         failover_timeout: slotsim_live::DEFAULT_FAILOVER_TIMEOUT,
         host_timeout: slotsim_live::DEFAULT_HOST_TIMEOUT,
         is_start_manual: false,
+        witness_timeout: Default::default(),
         lease_duration: Default::default(),
         declared_lost_hosts: [].into(),
         surplus_hosts: [].into(),

@@ -22,7 +22,7 @@ use slotsim_results::get_build_id;
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
 use slotsim_supervisor::{
     Cause, CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, GenerationId, HostIndex, Input,
-    Lineage, Output, ReplaySettings,
+    Lineage, Output, ReplaySettings, WITNESS_TIMEOUT,
 };
 use slotsim_types::{Config, Nanos, ProtocolTime};
 
@@ -84,11 +84,13 @@ pub fn create_coordinator_settings(plan: &Plan, config: &Config) -> Result<Coord
         checkpoint_spacing: CheckpointSpacing::new(config),
         is_directory_shared: plan.hosts.is_empty(),
     };
+    let can_hosts_join = !plan.hosts.is_empty() && plan.clock != ClockMode::Wall;
     Ok(CoordinatorSettings {
         failover_timeout: plan.failover_timeout,
         host_timeout: plan.host_timeout,
         is_start_manual: false,
         lease_duration: LEASE_EXPIRY_DELAY,
+        witness_timeout: if can_hosts_join { WITNESS_TIMEOUT } else { Duration::ZERO },
         declared_lost_hosts: BTreeSet::new(),
         surplus_hosts: plan.surplus_hosts.clone(),
         reached_time: (plan.checked_time > ProtocolTime::ZERO).then(|| plan.checked_time - 1),

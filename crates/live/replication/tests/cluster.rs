@@ -99,6 +99,7 @@ impl Cluster {
             failover_timeout: TIMEOUT,
             host_timeout: TIMEOUT,
             is_start_manual: false,
+            witness_timeout: Duration::ZERO,
             lease_duration: Duration::ZERO,
             declared_lost_hosts: self.declared_lost_hosts.clone(),
             surplus_hosts: [].into(),

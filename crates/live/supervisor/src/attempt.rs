@@ -291,6 +291,11 @@ impl Attempt {
         if replica.joined_hosts.drain(common_count..).len() > 0 {
             return Err(Abort::StaleStatus);
         }
+        // A host that has joined after the last generation may be the only one that knows of a later generation.
+        if !replica.has_had_generation() && state.joined_hosts.len() > common_count {
+            replica.learn_hosts(&state.joined_hosts);
+            return Err(Abort::StaleStatus);
+        }
         let previous = state.get_generation().map(Arc::as_ref);
         let absent_hosts = &list_remaining_hosts(&replica.settings, previous) - &self.members.keys().copied().collect();
         if !absent_hosts.is_subset(&self.absent_hosts) {

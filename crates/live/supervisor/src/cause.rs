@@ -52,8 +52,9 @@ pub enum Cause {
     )]
     OutdatedLog(BTreeSet<HostIndex>),
     #[error(
-        "a running coordinator or standby has seen entries of the run's log that no host has, so the hosts are old copies; \
-         start each with its latest directory, or stop that process and resume without those entries"
+        "a running coordinator, standby or later joined host has seen entries of the run's log that the known hosts lack, so \
+         these are old copies; resume with the latest directories and bundle.json, or stop that process and resume without \
+         those entries"
     )]
     LostEntries,
     #[error("another coordinator has taken over the run")]

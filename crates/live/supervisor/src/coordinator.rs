@@ -1,6 +1,7 @@
 //! The coordinator's side: it watches the hosts, and decides when to attempt a generation, with whom, and when to stop.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crate::attempt::{Abort, Attempt, Phase, Step};
 use crate::balancer::Balancer;
@@ -276,6 +277,15 @@ impl Coordinator {
         let own_log = replica.log.create_summary();
         let survey = self.create_survey(replica, &own_log, members.keys().copied());
         let latest_log = survey.get_latest_log();
+        // So may the log of a host that has joined later, which only its own report can reveal.
+        let has_listened = |host: &HostIndex| {
+            let status = &self.statuses[host];
+            status.has_started || status.uptime_ticks >= convert_to_ticks(self.settings.witness_timeout)
+        };
+        if !replica.has_had_generation() && latest_log.started_generation.is_some() && !members.keys().any(has_listened)
+        {
+            return Ok(());
+        }
         // A standby continues a run, and never begins one again on hosts that have lost it.
         if self.settings.is_standby && latest_log.started_generation.is_none() {
             return self.confirm_refusal(replica, Cause::NoMajority(self.remaining_hosts.clone()));
@@ -390,7 +400,9 @@ impl Coordinator {
             self.progress_at = replica.tick;
         }
         let is_checking_shards = self.attempt.as_ref().is_some_and(|attempt| attempt.phase == Phase::CheckingShards);
-        if is_checking_shards || replica.tick - self.progress_at <= convert_to_ticks(self.settings.host_timeout) {
+        let witness_timeout = if replica.has_had_generation() { Duration::ZERO } else { self.settings.witness_timeout };
+        let timeout = self.settings.host_timeout.saturating_add(witness_timeout);
+        if is_checking_shards || replica.tick - self.progress_at <= convert_to_ticks(timeout) {
             return Ok(());
         }
         let awaited_hosts = self.attempt.as_ref().map(Attempt::list_awaited_hosts).filter(|hosts| !hosts.is_empty());

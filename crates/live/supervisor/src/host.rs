@@ -9,11 +9,11 @@ use crate::input::Input;
 use crate::log::Span;
 use crate::message::{Body, HostLoad, HostStatus, Message, SealedHost};
 use crate::output::Output;
-use crate::replica::Replica;
+use crate::replica::{RETRY_TICKS, Replica};
 use crate::settings::HostIndex;
 use crate::store::StoreVersions;
 use crate::summary::LogSummary;
-use crate::witness::Witnesses;
+use crate::witness::{CommitPosition, Witnesses};
 
 /// A leaving host waits this long for a silent coordinator.
 const HANDOVER_SILENCE_TICKS: u64 = 50;
@@ -65,8 +65,14 @@ impl Host {
             }
             Input::Load(load) => self.load = Some(load),
             Input::Leave => self.is_leaving = true,
-            Input::Tick if replica.tick - self.coordinator_heard_at >= HANDOVER_SILENCE_TICKS => {
-                self.refuse_handover(replica)
+            Input::Tick => {
+                let silence_ticks = replica.tick - self.coordinator_heard_at;
+                if silence_ticks >= RETRY_TICKS {
+                    report_position(replica);
+                }
+                if silence_ticks >= HANDOVER_SILENCE_TICKS {
+                    self.refuse_handover(replica);
+                }
             }
             Input::StoreVersions(versions) => publish_versions(replica, versions),
             // A wall clock does not wait for a link.
@@ -91,6 +97,7 @@ impl Host {
                 let status = HostStatus {
                     tick,
                     process: replica.process,
+                    uptime_ticks: replica.tick,
                     generation: replica.generation,
                     log: replica.log.create_summary(),
                     has_started: replica.has_had_generation(),
@@ -103,6 +110,7 @@ impl Host {
                 };
                 replica.send_message(from, Body::Status(Box::new(status)));
             }
+            Body::ReportPosition(position) => self.witnesses.record_poll(from, Some(position), replica.tick),
             Body::Seal { .. } if is_current => self.answer_seal(replica),
             Body::Seal { members, joined_hosts, must_stop_nodes }
                 if generation > replica.generation && members.values().any(|&process| process == replica.process) =>
@@ -176,6 +184,14 @@ impl Host {
             replica.send_message(coordinator, Body::Installed);
         }
     }
+}
+
+/// Sends the position of a host that has joined to every earlier host, also to those that have left.
+fn report_position(replica: &mut Replica) {
+    let has_joined = |&index: &HostIndex| index >= replica.settings.initial_host_count && replica.has_had_generation();
+    let Some(index) = replica.address.get_host().filter(has_joined) else { return };
+    let Some(position) = CommitPosition::new(&replica.log.create_summary()) else { return };
+    (0..index).for_each(|host| replica.send_message(Address::Host(host), Body::ReportPosition(position)));
 }
 
 /// Records the versions of this host's stores here, on the voters and on the coordinator.

@@ -57,7 +57,7 @@ use crate::publication::{Counter, Publication};
 use crate::replica::Replica;
 pub use crate::settings::{
     CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, JoinedHost, ProcessId,
-    ReplaySettings, Settings, TICK_INTERVAL,
+    ReplaySettings, Settings, TICK_INTERVAL, WITNESS_TIMEOUT,
 };
 pub use crate::store::{Inventory, StoreReport, StoreVersion, StoreVersions};
 

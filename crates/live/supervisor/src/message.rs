@@ -29,9 +29,12 @@ pub struct Message {
 }
 
 impl Message {
-    /// Returns whether it only guards the inputs against a restore, so that no entry and no slot waits for it.
+    /// Returns whether it only guards against a restore, so that no entry and no slot waits for it.
     pub fn is_restore_guard(&self) -> bool {
-        matches!(self.body, Body::Confirm(Counter::InputCount, _) | Body::Publish(Counter::InputCount, _))
+        matches!(
+            self.body,
+            Body::Confirm(Counter::InputCount, _) | Body::Publish(Counter::InputCount, _) | Body::ReportPosition(_)
+        )
     }
 }
 
@@ -67,6 +70,8 @@ pub(crate) enum Body {
         seen_position: Option<CommitPosition>,
     },
     Status(Box<HostStatus>),
+    /// A host that has joined and has no coordinator tells the earlier hosts, whose old copies would not know of it.
+    ReportPosition(CommitPosition),
     /// The coordinator asks a host to accept nothing more from older generations.
     Seal {
         members: Arc<BTreeMap<HostIndex, ProcessId>>,
@@ -109,6 +114,8 @@ pub(crate) enum Body {
 pub(crate) struct HostStatus {
     pub tick: u64,
     pub process: ProcessId,
+    /// For how long the process has received messages.
+    pub uptime_ticks: u64,
     pub generation: GenerationId,
     pub log: LogSummary,
     /// Whether any generation has started with this process.
@@ -143,6 +150,6 @@ pub(crate) struct SealedHost {
     pub inventory: Inventory,
     pub failures: BTreeSet<Failure>,
     pub recorded_versions: StoreVersions,
-    /// Those of the coordinators and standbys that poll the host.
+    /// Those of the processes that poll the host or report to it.
     pub seen_positions: Vec<CommitPosition>,
 }

@@ -13,6 +13,9 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A replay repeats at most this much of the run, and the time that a checkpoint takes to complete.
 pub const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(20);
 
+/// Within this time, a running host or coordinator that an old copy of the log does not know reaches the restored hosts.
+pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Bounds the protocol time between two checkpoints of a run with retention, however fast it is. Stores keep their expired
 /// shards until a later checkpoint is complete.
 #[derive(Clone, Copy, Debug)]
@@ -84,6 +87,8 @@ pub struct CoordinatorSettings {
     pub is_start_manual: bool,
     /// How long a host may still answer clients after the members of a new generation have fenced it.
     pub lease_duration: Duration,
+    /// How long some host must have run before a stopped run continues. See [`WITNESS_TIMEOUT`].
+    pub witness_timeout: Duration,
     /// `--lost-hosts`: this coordinator's first generation does not need the logs of these hosts.
     pub declared_lost_hosts: BTreeSet<HostIndex>,
     /// These hosts hand over their nodes without having asked for that.

@@ -1,4 +1,4 @@
-//! What a coordinator or a standby remembers of the hosts' logs. It shows that they were restored while that process ran.
+//! What a running process remembers of the log. It shows that the hosts were restored while that process ran.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +31,8 @@ impl CommitPosition {
     }
 }
 
-/// The positions in the polls that a host has received. Only through them does a `resume` learn of a standby.
+/// The positions in the polls and reports that a host has received. Only through them does a `resume` learn of a standby, or
+/// of a host that has joined after its copy of the log was made.
 #[derive(Default)]
 pub(crate) struct Witnesses(BTreeMap<Address, (CommitPosition, u64)>);
 

@@ -14,6 +14,7 @@ struct Fork<'a> {
     hosts: &'a BTreeMap<usize, Snapshot>,
     coordinator: &'a Snapshot,
     declared_lost_hosts: &'a BTreeSet<usize>,
+    witnesses: &'a BTreeSet<usize>,
 }
 
 /// Why a history has left the fault model.
@@ -219,9 +220,9 @@ impl Checker {
         let mut forks = Vec::new();
         let is_new = |id| self.lineage.generations.iter().all(|(known, _)| known.id != id);
         for (_, attempt) in self.attempts.iter().filter(|&(&id, _)| is_new(id) && log.has_generation(id)) {
-            if let AttemptRecord { hosts, coordinator: Some((process, coordinator)), .. } = attempt {
+            if let AttemptRecord { hosts, coordinator: Some((process, coordinator)), witnesses, .. } = attempt {
                 let declared_lost_hosts = &self.declared_lost_hosts[process];
-                let fork = Fork { hosts, coordinator, declared_lost_hosts };
+                let fork = Fork { hosts, coordinator, declared_lost_hosts, witnesses };
                 let is_lost = |voter: &&Address| match voter.get_host() {
                     // The user has resumed a copy, and has declared that it may discard the log of this host.
                     Some(host) if self.has_foreign_log(&coordinator.disk) && declared_lost_hosts.contains(&host) => {
@@ -254,13 +255,15 @@ impl Checker {
         2 * lost_hosts.count() > voters.len()
     }
 
-    /// Returns false for a host that has joined, if every host of `fork` is an old copy and none of its logs has that member.
+    /// Returns false for a host that has joined, if every host of `fork` is an old copy and none of its logs has that member,
+    /// and that member could not report or the user has accepted a loss.
     fn knows_member(&self, fork: &Fork, host: usize) -> bool {
         let has_member = |snapshot: &Snapshot| {
             let (lineage, ..) = snapshot.disk.read_state().log.read_contents(&self.settings);
             lineage.generations.iter().any(|(generation, _)| generation.members.contains_key(&host))
         };
         host < self.settings.initial_host_count
+            || (fork.witnesses.contains(&host) && fork.declared_lost_hosts.is_empty())
             || fork.hosts.values().any(|it| !it.disk.is_restored)
             || fork.hosts.values().chain([fork.coordinator]).any(has_member)
     }

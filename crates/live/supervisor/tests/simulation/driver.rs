@@ -12,7 +12,7 @@ use crate::checkpoints::{has_enough_shards, prune_checkpoints, run_background_wo
 use crate::elasticity::report_load;
 use crate::machine::{Machine, Store};
 use crate::nodes::{create_version_report, run_slot};
-use crate::recovery_checker::Snapshot;
+use crate::recovery_checker::{AttemptRecord, Snapshot};
 use crate::world::{STEPS_PER_TICK, World};
 
 const VERSION_REPORT_TICKS: u64 = 8;
@@ -252,7 +252,8 @@ fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
         let sender = world.machines[index].process.as_ref().unwrap().sender;
         let mut coordinators = (world.host_count..world.machines.len()).filter_map(|it| take_snapshot(world, it));
         let coordinator = coordinators.find(|&(id, _)| sender == Some(Address::Coordinator(id)));
-        world.checker.attempts.entry(generation).or_default().coordinator = coordinator;
+        let witnesses = world.list_witnesses();
+        world.checker.attempts.insert(generation, AttemptRecord { coordinator, witnesses, ..AttemptRecord::default() });
     }
     let process = world.machines[index].process.as_ref().unwrap();
     let inventory = Inventory {

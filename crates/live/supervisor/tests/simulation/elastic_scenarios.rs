@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use slotsim_supervisor::LossCause;
+use slotsim_supervisor::{Cause, LossCause};
 use slotsim_types::NodeId;
 
+use crate::checker::Excess;
 use crate::driver::{run_step, run_ticks};
 use crate::elasticity::{request_join, request_leave};
+use crate::history::{Outcome, wait_for_outcome};
 use crate::machine::Disk;
 use crate::scripting::*;
 use crate::world::{Defect, Mode, World};
@@ -117,6 +119,41 @@ fn resume_from_before_a_join_continues_the_log_of_the_new_hosts() {
     world.cut_until[2][3] = world.step + 20;
     restart_from_copies(&mut world, [0, 3], &backup);
     assert_running(&mut world);
+}
+
+/// Only the log of host 0 has the joins, and no process has run on.
+#[test]
+fn resume_asks_hosts_that_have_joined_after_the_last_generation_of_the_log() {
+    let mut world = start_elastic_run(1, 2);
+    let mut backup = world.copy_disks();
+    (0..2).for_each(|_| request_join(&mut world, 0));
+    run_ticks(&mut world, 3);
+    backup[0] = world.machines[0].disk.clone();
+    run_ticks(&mut world, 200);
+    assert_eq!(count_nodes(&world).len(), 3);
+    cut_power(&mut world);
+    restart_from_copies(&mut world, [0, 3], &backup);
+    assert_running(&mut world);
+}
+
+#[test]
+fn backup_from_before_a_join_is_refused_for_as_long_as_a_joined_host_runs() {
+    for has_first_host_left in [false, true] {
+        let mut world = start_elastic_run(1, 2);
+        let backup = world.copy_disks();
+        (0..2).for_each(|_| request_join(&mut world, 0));
+        run_ticks(&mut world, 200);
+        if has_first_host_left {
+            request_leave(&mut world, 0);
+            run_until(&mut world, |world| world.machines[0].process.is_none());
+        }
+        restart_from_copies(&mut world, [0, 3], &backup);
+        assert_eq!(assert_refused(&mut world), Cause::LostEntries);
+
+        cut_power(&mut world);
+        restart_machines(&mut world, [0, 3]);
+        assert_eq!(wait_for_outcome(&mut world), Outcome::LeftFaultModel(Excess::LogLost));
+    }
 }
 
 #[test]

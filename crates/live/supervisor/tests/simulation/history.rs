@@ -1,6 +1,7 @@
 //! One random history: a phase of overlapping failures, and then a phase without any, in which every wait must end.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use fastrand::Rng;
 use slotsim_supervisor::{Cause, Input};
@@ -28,16 +29,18 @@ pub enum Outcome {
 
 /// See [`World::has_clients`]. The messages for clients change every later draw.
 pub fn run_history(seed: u64, has_clients: bool) -> (Outcome, World) {
-    run_timelines(seed, has_clients, false)
+    run_timelines(seed, has_clients, None)
 }
 
-/// Like [`run_history`], on the protocol clock, while hosts also join and leave.
-pub fn run_elastic_history(seed: u64) -> (Outcome, World) {
-    run_timelines(seed, true, true)
+/// Like [`run_history`], on the protocol clock, while hosts also join and leave. `witness_timeout` changes every
+/// draw after a `resume`.
+pub fn run_elastic_history(seed: u64, witness_timeout: Duration) -> (Outcome, World) {
+    run_timelines(seed, true, Some(witness_timeout))
 }
 
-fn run_timelines(seed: u64, has_clients: bool, is_elastic: bool) -> (Outcome, World) {
-    let (outcome, mut world) = run_first_timeline(seed, has_clients, is_elastic);
+/// Only an elastic history has a `witness_timeout`.
+fn run_timelines(seed: u64, has_clients: bool, witness_timeout: Option<Duration>) -> (Outcome, World) {
+    let (outcome, mut world) = run_first_timeline(seed, has_clients, witness_timeout);
     if matches!(outcome, Outcome::LeftFaultModel(_)) {
         run_new_timeline(&mut world);
     }
@@ -63,8 +66,8 @@ fn run_new_timeline(world: &mut World) {
     world.checker = first_checker;
 }
 
-fn run_first_timeline(seed: u64, has_clients: bool, is_elastic: bool) -> (Outcome, World) {
-    let mut rng = Rng::with_seed(seed);
+fn run_first_timeline(seed: u64, has_clients: bool, witness_timeout: Option<Duration>) -> (Outcome, World) {
+    let (mut rng, is_elastic) = (Rng::with_seed(seed), witness_timeout.is_some());
     let host_count = rng.choice([1, 2, 3, 4, 4, 5, 5, 7]).unwrap();
     let mode = rng.choice([Mode::WallClock, Mode::Restart, Mode::Replay, Mode::Replay]).unwrap();
     let mode = if is_elastic && mode == Mode::WallClock { Mode::Replay } else { mode };
@@ -75,8 +78,9 @@ fn run_first_timeline(seed: u64, has_clients: bool, is_elastic: bool) -> (Outcom
         node_hosts[host_count..].fill(rng.usize(..host_count));
         world = World::with_node_hosts(rng.u64(..), node_hosts, mode);
     }
-    if is_elastic {
+    if let Some(witness_timeout) = witness_timeout {
         world = World::with_spare_machines(rng.u64(..), world.settings.node_hosts, mode, rng.usize(..=4));
+        world.witness_timeout = witness_timeout;
     }
     let host_count = world.host_count;
     world.loss_probability = rng.choice([0.0, 0.01, 0.05, 0.15]).unwrap();
@@ -249,7 +253,7 @@ pub fn submit_input(world: &mut World, index: usize) {
 }
 
 fn end_failures(world: &mut World) {
-    world.loss_probability = 0.0;
+    (world.loss_probability, world.healed_at) = (0.0, world.step);
     world.cut_until.iter_mut().for_each(|ends| ends.fill(0));
     for machine in &mut world.machines {
         (machine.stalled_until, machine.disk_full_until, machine.restart_at) = (0, 0, None);

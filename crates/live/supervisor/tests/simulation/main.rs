@@ -21,9 +21,10 @@ mod world;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use rayon::prelude::*;
-use slotsim_supervisor::LossCause;
+use slotsim_supervisor::{LossCause, WITNESS_TIMEOUT};
 
 use crate::checker::Excess;
 use crate::history::{Outcome, run_elastic_history, run_history};
@@ -46,7 +47,7 @@ fn random_histories_keep_every_property() {
 
 #[test]
 fn elastic_histories_keep_every_property() {
-    let totals = check_histories(run_elastic_history);
+    let totals = check_histories(|seed| run_elastic_history(seed, WITNESS_TIMEOUT));
     assert!(is_traced() || 4 * totals["planned generations"] > SEEDS.clone().count(), "too few nodes have moved");
 }
 
@@ -113,7 +114,7 @@ fn accepted_failover_counts_as_a_lost_host() {
 /// A failed change has lowered the stake with which a host may depart to 0, and the leaving host has one validator.
 #[test]
 fn leaving_host_hands_over_its_last_node_after_a_failed_change() {
-    assert_eq!(run_elastic_history(9990).0, Outcome::Running);
+    assert_eq!(run_elastic_history(9990, Duration::ZERO).0, Outcome::Running);
 }
 
 /// The log of the only voter is restored to before a checkpoint's completion, and the build changes.
@@ -124,7 +125,6 @@ fn restart_keeps_a_rebuilt_store_after_the_log_is_restored() {
 
 /// Every voter's log is restored to before a generation with two new hosts. The adopted log has the join of both.
 #[test]
-#[should_panic(expected = "a host was not asked")]
 fn resume_asks_every_host_that_has_joined_in_the_adopted_log() {
-    run_elastic_history(269_164);
+    run_elastic_history(269_164, Duration::ZERO);
 }

@@ -28,6 +28,8 @@ pub struct AttemptRecord {
     pub hosts: BTreeMap<usize, Snapshot>,
     /// Its coordinator when the first host was fenced, unless that had ended.
     pub coordinator: Option<(u64, Snapshot)>,
+    /// The result of [`World::list_witnesses`](crate::world::World::list_witnesses) at that time.
+    pub witnesses: BTreeSet<usize>,
     pub shard_holders: Option<BTreeSet<NodeId>>,
     /// The nodes for which those have enough shards.
     pub rebuildable_nodes: BTreeSet<NodeId>,

@@ -2,10 +2,12 @@
 //! then two for standbys.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use fastrand::Rng;
 use slotsim_supervisor::{
     Cause, CoordinatorSettings, Input, JoinedHost, Party, ReplaySettings, Settings, Supervisor, TICK_INTERVAL,
+    WITNESS_TIMEOUT,
 };
 use slotsim_types::{NodeId, ProtocolTime};
 
@@ -38,6 +40,7 @@ pub struct World {
     /// That of each new process.
     pub build: u64,
     pub checkpoint_ticks: u32,
+    pub witness_timeout: Duration,
     pub defect: Option<Defect>,
     /// The stores as the nodes have last written them, which a replay reproduces.
     pub model_stores: BTreeMap<NodeId, Store>,
@@ -60,6 +63,8 @@ pub struct World {
     pub machines: Vec<Machine>,
     /// By sender and recipient: the step at which the cut ends.
     pub cut_until: Vec<Vec<u64>>,
+    /// The step at which every failure was last ended early.
+    pub healed_at: u64,
     /// The probability that a message is lost, and that it is duplicated. Twice as many are delayed.
     pub loss_probability: f32,
     /// Each message takes a uniformly random number of steps up to this one, and overtakes no other of its connection.
@@ -111,6 +116,7 @@ impl World {
             mode,
             build: 0,
             checkpoint_ticks: [1, 10, 30, 100][seed as usize % 4],
+            witness_timeout: if spare_count > 0 { WITNESS_TIMEOUT } else { Duration::ZERO },
             defect: None,
             model_stores: BTreeMap::new(),
             rebuild_probability: 0.1,
@@ -126,6 +132,7 @@ impl World {
             join_ids: Vec::new(),
             machines: (0..host_count + 4).map(|_| Machine::default()).collect(),
             cut_until: vec![vec![0; host_count + 4]; host_count + 4],
+            healed_at: 0,
             loss_probability: 0.0,
             max_latency_steps: 0,
             arrival_steps: BTreeMap::new(),
@@ -162,6 +169,7 @@ impl World {
                 host_timeout: TICK_INTERVAL * HOST_TIMEOUT_TICKS as u32,
                 is_start_manual: false,
                 lease_duration: TICK_INTERVAL * LEASE_TICKS as u32,
+                witness_timeout: self.witness_timeout,
                 declared_lost_hosts,
                 surplus_hosts: BTreeSet::new(),
                 reached_time: machine.disk.recording_time,
@@ -216,6 +224,21 @@ impl World {
 
     pub fn is_cut(&self, sender: usize, recipient: usize) -> bool {
         self.step < self.cut_until[sender][recipient]
+    }
+
+    /// Returns the hosts that run the latest generation, if no failure can have kept their messages from any other machine
+    /// during the last `witness_timeout`.
+    pub fn list_witnesses(&self) -> BTreeSet<usize> {
+        let step_count = self.witness_timeout.div_duration_f32(TICK_INTERVAL) as u64 * STEPS_PER_TICK;
+        let machine_ends = self.machines.iter().flat_map(|it| [&it.stalled_until, &it.disk_full_until]);
+        let has_ended =
+            self.cut_until.iter().flatten().chain(machine_ends).all(|end| end.saturating_add(step_count) < self.step);
+        let generation = self.checker.lineage.generations.last().map(|(generation, _)| generation);
+        let is_witness =
+            |&host: &usize| self.machines[host].process.iter().any(|it| it.generation.as_ref() == generation);
+        let is_reliable =
+            has_ended && step_count > 0 && self.loss_probability == 0.0 && self.step > self.healed_at + step_count;
+        (0..self.host_count).filter(|_| is_reliable).filter(is_witness).collect()
     }
 
     pub fn draw_event(&mut self, probability: f32) -> bool {
