@@ -1,6 +1,8 @@
 //! The generations of the run, by which a client tells one history from another.
 
+use crate::error::{ApiError, ApiResult};
 use crate::handle::{GenerationStart, Shared};
+use crate::records::create_not_ready_error;
 use axum::{Json, extract::State};
 use serde::Serialize;
 use std::sync::Arc;
@@ -12,24 +14,26 @@ pub(crate) struct GenerationBody {
     number: u64,
     /// 16 random hexadecimal digits, which differ between two histories of a run.
     id: String,
-    /// Null if the wall clock has kept running on some host, so that no other history begins here.
+    /// The first slot that was not saved at its start. Null if the wall clock has kept running on some host, so that no other history begins here.
     first_slot: Option<u64>,
 }
 
 impl GenerationBody {
-    pub fn new(shared: &Shared, &GenerationStart { number, id, time }: &GenerationStart) -> GenerationBody {
-        GenerationBody {
-            number,
-            id: format!("{id:016x}"),
-            first_slot: time.map(|time| shared.options.config.get_slot_at(time).0),
-        }
+    pub fn new(&GenerationStart { number, id, first_slot }: &GenerationStart) -> GenerationBody {
+        GenerationBody { number, id: format!("{id:016x}"), first_slot: first_slot.map(|slot| slot.0) }
     }
 }
 
 /// Returns the generations from which the node's history descends, the current one last.
 #[utoipa::path(get, path = "/v1/generations", responses(
     (status = 200, description = "The generations", body = Vec<GenerationBody>),
+    (status = 503, description = "The node may lack the current generation", body = ApiError),
 ))]
-pub(crate) async fn list_generations(State(shared): State<Arc<Shared>>) -> Json<Vec<GenerationBody>> {
-    Json(shared.generations.lock().iter().map(|start| GenerationBody::new(&shared, start)).collect())
+pub(crate) async fn list_generations(State(shared): State<Arc<Shared>>) -> ApiResult<Json<Vec<GenerationBody>>> {
+    // A client takes a generation that the list lacks for one of another history.
+    let (latest_number, generations) = ((shared.options.get_latest_generation)(), shared.generations.lock());
+    if generations.last().map_or(0, |it| it.number) < latest_number || !(shared.options.is_time_current)() {
+        return Err(create_not_ready_error("the current generation"));
+    }
+    Ok(Json(generations.iter().map(GenerationBody::new).collect()))
 }

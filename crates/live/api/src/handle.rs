@@ -28,13 +28,13 @@ use std::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-/// A generation, and the time on the run's clock at which it started.
+/// A generation, and the first slot whose record may differ from that of another history.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GenerationStart {
     pub number: u64,
     pub id: u64,
     /// `None` if the generation continues its predecessor, whose nodes may have saved further slots meanwhile.
-    pub time: Option<ProtocolTime>,
+    pub first_slot: Option<Slot>,
 }
 
 /// The timeout of a download is this many slots or [`MIN_PAYLOAD_TIMEOUT`], whichever is longer.
@@ -83,6 +83,8 @@ pub struct ApiOptions {
     pub synchronize_log: Box<dyn Fn() -> bool + Send + Sync>,
     /// Returns the latest slot whose record clients may see. It never decreases.
     pub get_published_slot: Box<dyn Fn() -> Slot + Send + Sync>,
+    /// Returns the number of the latest generation that may have started; 0 without a host agent.
+    pub get_latest_generation: Box<dyn Fn() -> u64 + Send + Sync>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
     pub wake_node: Box<dyn Fn() + Send + Sync>,
 }

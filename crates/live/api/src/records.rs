@@ -39,7 +39,7 @@ pub(crate) struct StatusBody {
     saved_slot: u64,
     /// Unexpired shards that the node lacks, those of lost payloads included.
     missing_shard_count: usize,
-    /// The last of `/v1/generations`; null for a node that no host agent has started.
+    /// The generation in which the node runs; null until its host agent has told it, which precedes any record.
     #[schema(required)]
     generation: Option<GenerationBody>,
 }
@@ -153,7 +153,7 @@ pub(crate) async fn get_status(State(shared): State<Arc<Shared>>) -> Json<Status
             .then_some((time.as_nanos() / MILLISECOND) as u64),
         saved_slot: progress.status.saved_slot.0,
         missing_shard_count: progress.status.missing_shard_count,
-        generation: shared.generations.lock().last().map(|start| GenerationBody::new(&shared, start)),
+        generation: shared.generations.lock().last().map(GenerationBody::new),
     })
 }
 
@@ -262,6 +262,7 @@ mod tests {
             synchronize_log: Box::new(|| false),
             commit_transfers: Box::new(|_| false),
             read_logged_transfers: Box::new(|| None),
+            get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
             wake_node: Box::new(|| {}),
         };

@@ -7,7 +7,7 @@ mod mock_validators;
 use common::*;
 use mock_validators::{MockResponse, MockValidators};
 use serde_json::{Value, json};
-use slotsim_api::{ApiHandle, ApiOptions, MAX_PENDING_TRANSFERS, start_server};
+use slotsim_api::{ApiHandle, ApiOptions, GenerationStart, MAX_PENDING_TRANSFERS, start_server};
 use slotsim_backend::{GENESIS_BALANCE, KeySet, RealBackend};
 use slotsim_journal::HostJournal;
 use slotsim_store::Store;
@@ -94,6 +94,7 @@ impl TestNode {
             commit_transfers: Box::new(move |transfers| sender.send(transfers.to_vec()).is_ok()),
             read_logged_transfers: Box::new(move || log_reader.lock().try_recv().ok()),
             synchronize_log: Box::new(|| true),
+            get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
             wake_node: Box::new(|| {}),
         };
@@ -717,6 +718,23 @@ fn certificate_links_the_record_to_a_later_voted_block() {
     assert_eq!(node.get_json("/v1/genesis").1["public_keys"]["bls"].as_str().unwrap().len(), 4 * 192 * 2);
     assert_eq!(node.get_json("/v1/genesis").1["custody_retention_slots"], 100);
     assert_eq!(node.get_json("/openapi.json").1["paths"].as_object().unwrap().len(), 14);
+}
+
+#[test]
+fn generations_are_listed_only_if_the_node_has_the_latest() {
+    let latest_number = Arc::new(AtomicU64::new(0));
+    let node = TestNode::start_with(BUILDER, |options| {
+        let number = latest_number.clone();
+        options.get_latest_generation = Box::new(move || number.load(Ordering::Relaxed));
+    });
+    let generations =
+        [(1, 0), (3, 7)].map(|(number, slot)| GenerationStart { number, id: 9, first_slot: Some(Slot(slot)) });
+    for (index, generation) in generations.iter().enumerate() {
+        latest_number.store(generation.number, Ordering::Relaxed);
+        node.assert_error("/v1/generations", 503, "not_ready");
+        node.api.set_generations(generations[..=index].to_vec());
+        assert_eq!(node.get_json("/v1/generations").1[index]["first_slot"], generation.first_slot.unwrap().0);
+    }
 }
 
 #[test]

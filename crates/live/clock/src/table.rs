@@ -28,6 +28,7 @@ struct Fields {
     saved_slot: AtomicU64,
     published_slot: AtomicU64,
     acknowledged_batch_count: AtomicU64,
+    latest_generation: AtomicU64,
     /// The `CLOCK_BOOTTIME` from which the run may have gone on without this host; 0 if it never can.
     lease_end: AtomicBootTime,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
@@ -187,6 +188,15 @@ impl ClockTable {
 
     pub fn add_acknowledged_batches(&self, count: u64) {
         self.get_fields().acknowledged_batch_count.fetch_add(count, SeqCst);
+    }
+
+    /// Returns the number of the latest generation for which the host was fenced, and which may so have started elsewhere.
+    pub fn get_latest_generation(&self) -> u64 {
+        self.get_fields().latest_generation.load(SeqCst)
+    }
+
+    pub fn raise_latest_generation(&self, number: u64) {
+        self.get_fields().latest_generation.fetch_max(number, SeqCst);
     }
 
     /// Sets the positive `CLOCK_BOOTTIME` from which the run may have gone on without this host.

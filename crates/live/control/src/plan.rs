@@ -77,9 +77,9 @@ pub struct Plan {
     /// The checker had the events before this time when the coordinator started.
     #[serde(default)]
     pub checked_time: ProtocolTime,
-    /// The start of the last slot that those events show as saved.
+    /// The last slot that those events show as saved.
     #[serde(skip)]
-    pub saved_time: Option<ProtocolTime>,
+    pub saved_slot: Slot,
     /// The slot at which the stores of a run that predates the replicated log are compared with its rows.
     #[serde(default)]
     pub last_row_slot: Slot,
@@ -188,7 +188,7 @@ impl Plan {
                 .filter(|index| !membership.lost_hosts.contains_key(index))
                 .collect(),
             node_hosts: membership.apply_moves(self.list_initial_hosts(config)),
-            saved_time: self.saved_time,
+            saved_slot: self.saved_slot,
             is_wall_clock: self.clock == ClockMode::Wall,
         }
     }

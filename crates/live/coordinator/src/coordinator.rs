@@ -109,8 +109,7 @@ impl OpenRun<'_> {
         raise_soft_limits()?;
         plan.coordinator_id = u64::from_le_bytes(generate_random_bytes()?).max(1);
         (plan.checked_time, plan.origin) = (recorder.get_watermark().max(ProtocolTime::ZERO), Some(plan.get_origin()));
-        let saved_slot = recorder.get_progress().saved_slot;
-        plan.saved_time = (saved_slot.0 > 0).then(|| genesis.config.get_slot_start(saved_slot));
+        plan.saved_slot = recorder.get_progress().saved_slot;
         if plan.clock == ClockMode::Wall {
             recorder.enable_wall_clock_rules();
         } else {

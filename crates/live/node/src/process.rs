@@ -132,6 +132,10 @@ impl Process {
                 let table = publication_table.clone();
                 move || table.as_ref().map_or(Slot(u64::MAX), |table| table.get_published_slot())
             }),
+            get_latest_generation: Box::new({
+                let table = publication_table.clone();
+                move || table.as_ref().map_or(0, |table| table.get_latest_generation())
+            }),
             wake_node: Box::new(move || lookup_notifier.set_readable()),
         };
         let api = Arc::new(slotsim_api::start_server(listener, options)?);

@@ -13,6 +13,7 @@ use crate::settings::{HostIndex, JoinedHost, ProcessId};
 
 /// Starts a generation.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "EncodedStart", into = "EncodedStart")]
 pub struct Start {
     /// No node has reached it. A wall clock that still runs on some member ignores it.
     pub time: ProtocolTime,
@@ -24,6 +25,43 @@ pub struct Start {
     /// What the processes have reported since their previous start.
     pub failures: BTreeSet<Failure>,
     pub mode: StartMode,
+    /// The last slot that the log or a store shows as saved. `None` in an entry of format 1.
+    pub saved_slot: Option<Slot>,
+}
+
+/// The encoding of [`Start`], which has no field names. Format 1 has only the first two variants of its mode.
+#[derive(Serialize, Deserialize)]
+struct EncodedStart(
+    ProtocolTime,
+    BTreeSet<HostIndex>,
+    BTreeMap<NodeId, LossCause>,
+    Vec<NodeMove>,
+    BTreeSet<Failure>,
+    EncodedMode,
+);
+
+#[derive(Serialize, Deserialize)]
+enum EncodedMode {
+    Replay(Replay),
+    Restart(RestartCause),
+    WithSavedSlot(StartMode, Option<Slot>),
+}
+
+impl From<EncodedStart> for Start {
+    fn from(EncodedStart(time, restarted_hosts, losses, moves, failures, mode): EncodedStart) -> Start {
+        let (mode, saved_slot) = match mode {
+            EncodedMode::Replay(replay) => (StartMode::Replay(replay), None),
+            EncodedMode::Restart(cause) => (StartMode::Restart(cause), None),
+            EncodedMode::WithSavedSlot(mode, saved_slot) => (mode, saved_slot),
+        };
+        Start { time, restarted_hosts, losses, moves, failures, mode, saved_slot }
+    }
+}
+
+impl From<Start> for EncodedStart {
+    fn from(Start { time, restarted_hosts, losses, moves, failures, mode, saved_slot }: Start) -> EncodedStart {
+        EncodedStart(time, restarted_hosts, losses, moves, failures, EncodedMode::WithSavedSlot(mode, saved_slot))
+    }
 }
 
 impl Start {

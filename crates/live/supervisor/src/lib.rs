@@ -49,7 +49,7 @@ pub use crate::failure::Failure;
 pub use crate::generation::{Address, Generation, GenerationId};
 use crate::host::Host;
 pub use crate::input::{Input, StoredState};
-pub use crate::lineage::Lineage;
+pub use crate::lineage::{BranchPoint, Lineage};
 pub use crate::log::{InvalidWrite, Log, LogWrite};
 pub use crate::message::{HostLoad, Message, SnapshotMessage};
 pub use crate::output::{Output, ShardQuery};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::ProtocolTime;
+use slotsim_types::{ProtocolTime, Slot};
 
 use crate::checkpoint::CheckpointId;
 use crate::entry::Start;
@@ -21,15 +21,28 @@ pub struct Lineage {
     pub node_hosts: Vec<HostIndex>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BranchPoint {
+    /// The first slot that was not saved, or 0 if none was.
+    Slot(Slot),
+    /// A log of format 1 has only the start time, which clocks that are ahead or a stall separate from that slot.
+    Time(ProtocolTime),
+}
+
 impl Lineage {
-    /// Returns each generation with the time from which its records may differ from those of another timeline. A wall clock
-    /// that keeps running on some host passes the start time before the generation starts, and begins no other timeline.
-    pub fn list_branch_times(&self, is_wall_clock: bool) -> Vec<(GenerationId, Option<ProtocolTime>)> {
+    /// Returns each generation with the point from which its records may differ from those of another timeline. A wall clock
+    /// that keeps running on some host saves further slots before the generation starts, and begins no other timeline.
+    pub fn list_branch_points(&self, is_wall_clock: bool) -> Vec<(GenerationId, Option<BranchPoint>)> {
         let mut processes = BTreeSet::new();
         Vec::from_iter(self.generations.iter().map(|(generation, start)| {
             let is_continued = is_wall_clock && generation.members.values().any(|process| processes.contains(process));
             processes.extend(generation.members.values().copied());
-            (generation.id, (!is_continued).then_some(start.time))
+            let point = match start.saved_slot {
+                Some(Slot::GENESIS) => BranchPoint::Slot(Slot::GENESIS),
+                Some(slot) => BranchPoint::Slot(slot + 1),
+                None => BranchPoint::Time(start.time),
+            };
+            (generation.id, (!is_continued).then_some(point))
         }))
     }
 

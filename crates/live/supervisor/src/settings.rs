@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, Stakes};
+use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, Slot, Stakes};
 
 /// The interval between two [`Input::Tick`](crate::Input::Tick).
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -73,8 +73,8 @@ pub struct Settings {
     /// The host of each node before the log's first entry.
     pub node_hosts: Vec<HostIndex>,
     pub is_wall_clock: bool,
-    /// The start of the last slot that the run's recorded events show as saved. Only the coordinator has it.
-    pub saved_time: Option<ProtocolTime>,
+    /// The last slot that the run's recorded events show as saved. Only the coordinator has it.
+    pub saved_slot: Slot,
 }
 
 #[derive(Clone, Debug)]

@@ -40,6 +40,8 @@ pub(crate) fn validate_store(
 #[derive(Default)]
 pub(crate) struct Assessment {
     pub start_time: ProtocolTime,
+    /// See [`Start::saved_slot`].
+    saved_slot: Slot,
     pub node_hosts: Vec<HostIndex>,
     pub losses: HostLosses,
     moves: Vec<NodeMove>,
@@ -89,6 +91,7 @@ impl Assessment {
             failures: hosts.values().flat_map(|host| &host.failures).chain(&failure_record.failures).cloned().collect(),
             part_owners: state.checkpoint.iter().flat_map(|it| state.lineage.list_node_hosts_at(it.id)).collect(),
             node_hosts: state.lineage.node_hosts.clone(),
+            saved_slot: state.saved_slot,
             members: hosts.keys().copied().collect(),
             restarted_hosts: hosts.iter().filter(|(_, host)| !host.is_running).map(|(&index, _)| index).collect(),
             ..Assessment::default()
@@ -143,17 +146,20 @@ impl Assessment {
                 assessment.foreign_stores.entry(index).or_default().insert(node, LossCause::Foreign);
             }
         }
+        let mut is_saved_slot_absent = false;
         if assessment.restarted_hosts == assessment.members {
             // The commit of a later block saves a slot.
             let logged_tip_slot = if state.saved_slot > Slot::GENESIS { state.saved_slot + 1 } else { Slot::GENESIS };
             let slot = valid_stores.iter().map(|(_, store)| store.tip_slot).fold(logged_tip_slot, Slot::max);
+            assessment.saved_slot = Slot(slot.0.saturating_sub(1));
+            // A quorum has flushed a lock after each saved slot. On the protocol clock the bound shows an old log, and a replay
+            // writes lost flushes again.
+            let locked_slot = valid_stores.iter().map(|(_, store)| store.lock_slot).fold(slot, Slot::max);
+            is_saved_slot_absent =
+                settings.is_wall_clock && previous_start_time.is_some() && settings.saved_slot > locked_slot;
             valid_stores.retain(|(_, store)| store.tip_slot.max(store.lock_slot) < slot);
             assessment.lagging_nodes = valid_stores.into_iter().map(|(node, _)| node).collect();
         }
-        // A quorum has flushed each saved slot, on any clock.
-        let is_saved_slot_absent = assessment.restarted_hosts == assessment.members
-            && previous_start_time.is_some()
-            && settings.saved_time > reached_time;
         if !hosts_past_bound.is_empty() || is_past_bound(recording_time) || is_saved_slot_absent {
             return Err(Cause::OutdatedLog(hosts_past_bound));
         }
@@ -362,6 +368,7 @@ impl Assessment {
             moves: self.moves.clone(),
             failures: self.failures.clone(),
             mode: self.mode.clone(),
+            saved_slot: Some(self.saved_slot),
         }
     }
 }

@@ -13,7 +13,7 @@ use slotsim_node::{
 };
 use slotsim_scenario::{DiskMode, NodeAction, TimedNodeAction, count_stale_slots, derive_disk_seed};
 use slotsim_store::DiskFault;
-use slotsim_supervisor::GenerationId;
+use slotsim_supervisor::{BranchPoint, GenerationId};
 use slotsim_switch::Switch;
 use slotsim_types::{Config, MonotonicTime, NodeId, ProtocolTime};
 
@@ -271,7 +271,7 @@ impl HostedNode {
     }
 
     /// Sends a running process the signals and commands that it lacks.
-    pub fn update_process(&mut self, plan: &Plan) {
+    pub fn update_process(&mut self, plan: &Plan, config: &Config) {
         let is_recovering = self.is_recovering();
         let NodeState::Running(running) = &mut self.state else { return };
         if running.is_killed {
@@ -289,8 +289,16 @@ impl HostedNode {
             return;
         }
         if std::mem::replace(&mut running.generation, plan.generation) != plan.generation {
-            let lineage = plan.log.iter().flat_map(|log| log.lineage.list_branch_times(plan.clock_table.is_none()));
-            let generations = lineage.map(|(GenerationId { number, id }, time)| GenerationStart { number, id, time });
+            let lineage = plan.log.iter().flat_map(|log| log.lineage.list_branch_points(plan.clock_table.is_none()));
+            let get_slot = |point| match point {
+                BranchPoint::Slot(slot) => slot,
+                BranchPoint::Time(time) => config.get_slot_at(time),
+            };
+            let generations = lineage.map(|(GenerationId { number, id }, point)| GenerationStart {
+                number,
+                id,
+                first_slot: point.map(get_slot),
+            });
             running.send_command(&Command::SetGenerations { generations: generations.collect() });
         }
         if running.fault_command_count != plan.fault_commands.len() {

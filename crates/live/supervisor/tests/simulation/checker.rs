@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use slotsim_supervisor::{Address, Generation, GenerationId, InputEntry, Lineage, Log, Settings, Start};
+use slotsim_supervisor::{Address, BranchPoint, Generation, GenerationId, InputEntry, Lineage, Log, Settings, Start};
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::machine::{Disk, Knowledge, Process};
@@ -188,14 +188,16 @@ impl Checker {
         self.acknowledged_count = self.acknowledged_count.max(process.acknowledged_count);
         if let Some(lineage) = lineage.filter(|_| is_new) {
             self.inherited.resize(lineage.generations.len() - 1, knowledge);
-            let (_, branch_time) = *lineage.list_branch_times(self.settings.is_wall_clock).last().unwrap();
+            let (_, branch_point) = *lineage.list_branch_points(self.settings.is_wall_clock).last().unwrap();
             for (generation, restart) in &lineage.generations[self.lineage.generations.len()..] {
                 self.check_start(generation, restart, step);
                 self.lineage.generations.push((generation.clone(), restart.clone()));
                 restart.moves.iter().for_each(|it| self.lineage.node_hosts[it.node.as_usize()] = it.to_host);
             }
             assert_eq!(*lineage, self.lineage);
-            let is_history_kept = branch_time.is_none() || branch_time > self.published_time;
+            let is_history_kept = branch_point.is_none_or(|point| {
+                matches!(point, BranchPoint::Slot(slot) if slot > self.published_slot || self.published_slot == Slot::GENESIS)
+            });
             assert!(is_history_kept || self.excess.is_some(), "a published record appears to be of another history");
         }
     }

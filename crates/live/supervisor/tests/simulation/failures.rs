@@ -111,12 +111,12 @@ pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]
             }
             Failure::RestoreDisk => world.restore_disk(index, &backup[index]),
             Failure::RestoreLog => {
-                let Disk { stores, parts, recording_time, saved_time, .. } =
+                let Disk { stores, parts, recording_time, saved_slot, .. } =
                     std::mem::take(&mut world.machines[index].disk);
                 world.restore_disk(index, &backup[index]);
                 let disk = &mut world.machines[index].disk;
-                (disk.stores, disk.parts, disk.recording_time, disk.saved_time) =
-                    (stores, parts, recording_time, saved_time);
+                (disk.stores, disk.parts, disk.recording_time, disk.saved_slot) =
+                    (stores, parts, recording_time, saved_slot);
             }
             Failure::RestoreStore => {
                 let Some((&node, &(mut store))) = world.rng.choice(&world.machines[index].disk.stores) else {

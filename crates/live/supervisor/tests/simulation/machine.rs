@@ -82,7 +82,7 @@ pub struct Disk {
     pub parts: BTreeMap<(CheckpointId, Party), Part>,
     pub joined_hosts: Vec<JoinedHost>,
     pub recording_time: Option<ProtocolTime>,
-    pub saved_time: Option<ProtocolTime>,
+    pub saved_slot: Slot,
     /// What the processes that used this disk have acted on. Only the checker reads it.
     pub knowledge: Knowledge,
     /// The log was replaced, and no generation has started here since. Only the checker reads it.

@@ -66,7 +66,7 @@ fn sign_record(world: &mut World, hosts: &[usize], time: ProtocolTime) {
     }
     world.checker.check_publication(height, time);
     for machine in world.machines.iter_mut().filter(|machine| machine.disk.recording_time == Some(time)) {
-        machine.disk.saved_time = Some(time);
+        machine.disk.saved_slot = Slot(height as u64) - 1;
     }
     for &host in hosts {
         if world.has_clients {

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotsim_supervisor::{Cause, Input, LossCause};
-use slotsim_types::{NodeId, ProtocolTime};
+use slotsim_supervisor::{BranchPoint, Cause, Input, LossCause};
+use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::driver::{run_step, run_ticks};
 use crate::failures::{create_foreign_disks, replace_store};
@@ -346,7 +346,8 @@ fn recording_alone_shows_that_every_log_and_store_is_an_old_copy() {
     for mut world in start_runs_on_both_clocks() {
         let mut copies = world.copy_disks();
         assert_running(&mut world);
-        copies[COORDINATOR].saved_time = world.checker.published_time;
+        let Disk { recording_time, saved_slot, .. } = world.machines[COORDINATOR].disk;
+        (copies[COORDINATOR].recording_time, copies[COORDINATOR].saved_slot) = (recording_time, saved_slot);
         restart_from_copies(&mut world, 0..=COORDINATOR, &copies);
         assert_eq!(assert_refused(&mut world), Cause::OutdatedLog(BTreeSet::new()));
     }
@@ -400,14 +401,37 @@ fn only_a_generation_of_new_hosts_can_begin_another_history_on_the_wall_clock() 
     let mut world = start_run(Mode::WallClock);
     world.start_process(1);
     assert_running(&mut world);
-    let published_time = world.checker.published_time;
+    let first_slot = Slot(world.checker.published_count as u64);
     restart_machines(&mut world, 0..COORDINATOR);
     assert_running(&mut world);
-    let times = world.checker.lineage.list_branch_times(true);
-    assert!(
-        matches!(times[..], [(_, Some(ProtocolTime::ZERO)), (_, None), (_, time)] if time > published_time),
-        "{times:?}"
-    );
+    let points = Vec::from_iter(world.checker.lineage.list_branch_points(true).into_iter().map(|(_, point)| point));
+    assert_eq!(points, [Some(BranchPoint::Slot(Slot::GENESIS)), None, Some(BranchPoint::Slot(first_slot))]);
+}
+
+/// The time passes without a saved slot in a stall, and the slots pass the time if the nodes' clocks are ahead.
+#[test]
+fn resume_continues_after_the_last_saved_slot_whatever_the_time() {
+    for mode in [Mode::Replay, Mode::Restart, Mode::WallClock] {
+        for (stall_duration, lead_slot_count) in [(50, 0), (0, 50)] {
+            let mut world = start_run(mode);
+            pause_slots(&mut world);
+            for host in 0..COORDINATOR {
+                world.update_stores(host, |_, store| store.height += lead_slot_count);
+            }
+            world.slot_probability = 1.0;
+            run_ticks(&mut world, 5);
+            pause_slots(&mut world);
+            let bound = world.checker.bound.unwrap() + stall_duration;
+            world.get_process(0).inputs.push_back(Input::RequestBound(bound));
+            run_ticks(&mut world, 5);
+            let saved_slot = world.checker.published_slot;
+            assert_eq!(world.machines[COORDINATOR].disk.saved_slot, saved_slot);
+            restart_machines(&mut world, 0..=COORDINATOR);
+            run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+            let (_, point) = world.checker.lineage.list_branch_points(mode == Mode::WallClock)[1];
+            assert_eq!(point, Some(BranchPoint::Slot(saved_slot + 1)), "{mode:?}");
+        }
+    }
 }
 
 /// Its acknowledgement could still arrive, and commit it.

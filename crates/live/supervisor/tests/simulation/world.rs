@@ -184,7 +184,7 @@ impl World {
             let joined_hosts =
                 if machine.disk.writes.is_empty() { &self.bundle_hosts } else { &machine.disk.joined_hosts };
             let settings =
-                Settings { saved_time: machine.disk.saved_time, joined_hosts: joined_hosts.clone(), ..settings };
+                Settings { saved_slot: machine.disk.saved_slot, joined_hosts: joined_hosts.clone(), ..settings };
             Supervisor::create_coordinator(settings, coordinator_settings, id, machine.disk.read_state())
         };
         supervisor.set_compaction_threshold(self.rng.choice([0, 0, 1000, usize::MAX]).unwrap());

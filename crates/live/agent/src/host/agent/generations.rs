@@ -29,6 +29,7 @@ impl Agent {
             Output::RaiseBound(bound) => self.committed_bound = Some(bound),
             Output::RaisePublishedSlot(slot) => self.clock_reading.raise_published_slot(slot),
             Output::Fence { generation, members, must_stop_nodes } => {
+                self.clock_reading.raise_latest_generation(generation.number);
                 self.halt_clock();
                 self.context.clock.iter().for_each(|clock| clock.connect_members(&members, self.context.host_index));
                 for node in self.nodes.values_mut().filter(|_| must_stop_nodes) {

@@ -321,7 +321,7 @@ impl Agent {
             let Some(node) = self.nodes.get_mut(&node) else { continue };
             node.apply_action(action);
             node.add_disk_fault(config, timed_action);
-            node.update_process(&self.plan);
+            node.update_process(&self.plan, config);
             if let Some(now) = self.plan.get_time().filter(|_| time > self.start_time && self.context.clock.is_none()) {
                 self.state.max_signal_delay = self.state.max_signal_delay.max(now - time);
             }
@@ -336,7 +336,7 @@ impl Agent {
                 (NodeState::Running(running), Some(requested_at)) => {
                     running.request_exit(requested_at.elapsed() > STOP_TIMEOUT)
                 }
-                (NodeState::Running(_), None) => node.update_process(&self.plan),
+                (NodeState::Running(_), None) => node.update_process(&self.plan, &context.config),
                 (NodeState::Down, None) if !node.pending_disk_faults.is_empty() && context.are_shards_needed() => {}
                 (NodeState::Down, _) if node.outage.is_some() || !node.pending_disk_faults.is_empty() => {
                     let (outage, disk_faults) = (node.outage.take(), mem::take(&mut node.pending_disk_faults));
