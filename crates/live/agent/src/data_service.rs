@@ -12,7 +12,7 @@ use slotsim_channel::{Mesh, serve_requests};
 use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::HostPhase;
-use slotsim_control::layout::{Layout, read_json};
+use slotsim_control::layout::Layout;
 use slotsim_control::plan::Plan;
 use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
@@ -80,9 +80,8 @@ impl DataService {
         mesh: Option<Arc<Mesh>>,
         parts: Arc<PartStore>,
     ) -> Result<Arc<DataService>> {
-        let complete_chain_id = read_json(&layout.get_completion_path(host_index)).unwrap_or_default();
         let service = Arc::new(DataService {
-            was_run_complete: complete_chain_id == Some(config.chain_id),
+            was_run_complete: layout.is_run_complete(config, host_index).unwrap_or_default(),
             stores: LocalStores::open(config, |_| layout),
             cluster: cluster.clone(),
             layout: layout.clone(),

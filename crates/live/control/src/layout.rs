@@ -100,8 +100,17 @@ impl Layout {
     }
 
     /// The file has the chain id of a run whose complete results the host has seen written.
-    pub fn get_completion_path(&self, host_index: usize) -> PathBuf {
+    fn get_completion_path(&self, host_index: usize) -> PathBuf {
         self.get_host_directory(host_index).join("complete.json")
+    }
+
+    /// It must precede the removal of the host's checkpoints, without which a later coordinator would restart the nodes.
+    pub fn record_completion(&self, config: &Config, host_index: usize) -> Result<()> {
+        write_json(&self.get_completion_path(host_index), &config.chain_id, Durability::Synced)
+    }
+
+    pub fn is_run_complete(&self, config: &Config, host_index: usize) -> Result<bool> {
+        Ok(read_json(&self.get_completion_path(host_index))? == Some(config.chain_id))
     }
 
     pub fn get_nodes_directory(&self) -> PathBuf {

@@ -239,7 +239,10 @@ impl Coordinator<'_> {
             hosts.hosts.wait_for_exit()?;
         } else if is_complete {
             let config = &self.genesis.config;
-            remove_checkpoints(&self.layout, config, 0, &plan.list_host_nodes(config, 0));
+            // The results are complete even if this fails, and the checkpoints then stay.
+            if self.layout.record_completion(config, 0).is_ok() {
+                remove_checkpoints(&self.layout, config, 0, &plan.list_host_nodes(config, 0));
+            }
         }
         result
     }

@@ -120,6 +120,7 @@ impl BundledRun {
                     Ok(Output::LearnHosts(hosts)) => cluster.learn_hosts(&hosts),
                     Ok(Output::TakeOver) => return Ok(StandbyOutcome::CoordinatorLost),
                     Ok(Output::Stop(Cause::SilentHosts(_))) => return Ok(StandbyOutcome::HostsExited),
+                    Ok(Output::Stop(Cause::RunComplete(_))) => return Ok(StandbyOutcome::RunComplete),
                     Ok(Output::Stop(cause)) => return Err(cause.into()),
                     Ok(_) | Err(RecvTimeoutError::Timeout) => {}
                     Err(error) => return Err(error).context("the supervisor has stopped"),

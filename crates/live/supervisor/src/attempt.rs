@@ -285,6 +285,12 @@ impl Attempt {
                 return Err(Abort::Refused(Cause::OtherTimeline(outside_hosts)));
             }
         }
+        // Such a host has deleted its checkpoints, so its nodes would restart and run further slots.
+        let complete_hosts = self.sealed_hosts.iter().filter(|(_, host)| host.inventory.is_run_complete);
+        let complete_hosts = BTreeSet::from_iter(complete_hosts.map(|(&index, _)| index));
+        if !complete_hosts.is_empty() {
+            return Err(Abort::Refused(Cause::RunComplete(complete_hosts)));
+        }
         // A log that was not adopted may have given the same indices to other hosts.
         let common_count =
             replica.joined_hosts.iter().zip(&state.joined_hosts).take_while(|(own, it)| own == it).count();

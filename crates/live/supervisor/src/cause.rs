@@ -57,6 +57,12 @@ pub enum Cause {
          those entries"
     )]
     LostEntries,
+    #[error(
+        "another coordinator has completed the run on {hosts}, and its run directory has the results; to repeat the end of the \
+         run, restore the hosts too, each into an empty directory",
+        hosts = format_hosts(.0)
+    )]
+    RunComplete(BTreeSet<HostIndex>),
     #[error("another coordinator has taken over the run")]
     Replaced,
 }
@@ -68,6 +74,7 @@ impl Cause {
             Cause::SilentHosts(hosts)
             | Cause::NoMajority(hosts)
             | Cause::DamagedLog(hosts)
+            | Cause::RunComplete(hosts)
             | Cause::OtherTimeline(hosts)
             | Cause::OutdatedLog(hosts) => hosts.clone(),
             Cause::TooManyLosses { losses, .. } | Cause::TooFewShards { losses, .. } | Cause::ForeignStores(losses) => {

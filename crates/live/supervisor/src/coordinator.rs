@@ -376,7 +376,9 @@ impl Coordinator {
         let is_silent = |host: &HostIndex| !self.detector.is_answering(*host, replica.tick);
         let awaits_spare =
             matches!(&cause, Cause::NoMajority(hosts) if hosts.difference(&self.remaining_hosts).any(is_silent));
-        if cause == Cause::Replaced || (is_resuming && self.lost_hosts.is_empty() && !awaits_spare) {
+        if matches!(cause, Cause::Replaced | Cause::RunComplete(_))
+            || (is_resuming && self.lost_hosts.is_empty() && !awaits_spare)
+        {
             return Err(cause);
         }
         self.report_wait(replica, cause);

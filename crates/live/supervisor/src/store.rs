@@ -49,4 +49,6 @@ pub struct Inventory {
     pub clock_time: Option<ProtocolTime>,
     /// See [`ReplaySettings::build`](crate::ReplaySettings::build). `None` stands for that of the coordinator.
     pub build: Option<String>,
+    /// Whether a coordinator has completed the run with this directory.
+    pub is_run_complete: bool,
 }

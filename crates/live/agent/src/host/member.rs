@@ -237,8 +237,7 @@ fn run_host(
     host.run_agent(supervisor, Some(report), |plan| !plan.is_released && !is_abandoned())?;
     let plan = shared_plan.lock().clone();
     if plan.is_complete && plan.is_admitted() {
-        // Without the checkpoints, a standby that took over a later process of this host would restart the nodes.
-        write_json(&host_layout.get_completion_path(host_index), &config.chain_id, Durability::Synced)?;
+        host_layout.record_completion(config, host_index)?;
         remove_checkpoints(&host_layout, config, host_index, &plan.list_host_nodes(config, host_index));
     }
     Ok(())

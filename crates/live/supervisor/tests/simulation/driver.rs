@@ -261,6 +261,7 @@ fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
         unready_nodes: process.unready_nodes.clone(),
         clock_time: (process.generation.is_some() && !world.settings.is_wall_clock).then_some(process.time),
         build: Some(process.build.to_string()),
+        is_run_complete: snapshot.disk.is_run_complete,
     };
     world.checker.attempts.entry(generation).or_default().hosts.insert(index, snapshot);
     world.schedule_input(index, Some(id), Input::Fenced { generation, inventory });

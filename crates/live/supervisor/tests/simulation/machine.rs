@@ -81,6 +81,7 @@ pub struct Disk {
     pub stores: BTreeMap<NodeId, Store>,
     pub parts: BTreeMap<(CheckpointId, Party), Part>,
     pub joined_hosts: Vec<JoinedHost>,
+    pub is_run_complete: bool,
     pub recording_time: Option<ProtocolTime>,
     pub saved_slot: Slot,
     /// What the processes that used this disk have acted on. Only the checker reads it.

@@ -147,3 +147,20 @@ fn second_coordinator_that_stalls_at_its_start_finds_the_majority() {
     assert!(world.machines[COORDINATOR + 1].process.is_some(), "it has stopped with {:?}", world.cause);
     assert_running(&mut world);
 }
+
+#[test]
+fn replaced_coordinator_cannot_resume_a_run_that_one_host_knows_to_be_complete() {
+    let mut world = start_run(Mode::Replay);
+    world.machines[COORDINATOR].process = None;
+    world.start_process(COORDINATOR + 1);
+    assert_running(&mut world);
+    cut_power(&mut world);
+    world.machines.iter_mut().for_each(|machine| machine.disk.parts.clear());
+    world.machines[2].disk.is_run_complete = true;
+    let expected_disks = world.copy_disks();
+    world.start_process(COORDINATOR);
+    assert_eq!(assert_refused(&mut world), Cause::RunComplete([2].into()));
+    let is_unchanged =
+        |(disk, expected): (Disk, Disk)| disk.writes == expected.writes && disk.stores == expected.stores;
+    assert!(world.copy_disks().into_iter().zip(expected_disks).all(is_unchanged));
+}

@@ -112,7 +112,10 @@ impl Agent {
         let is_wall_clock_running = self.has_clock_started && self.context.clock.is_none();
         let clock_time = self.plan.get_time().filter(|&time| is_wall_clock_running && time >= ProtocolTime::ZERO);
         let build = Some(slotsim_results::get_build_id()?.to_string());
-        let inventory = Inventory { stores, unready_nodes: self.unready_nodes.clone(), clock_time, build };
+        let is_run_complete = self.state.generation.is_none()
+            && self.context.layout.is_run_complete(&self.context.config, self.context.host_index)?;
+        let inventory =
+            Inventory { stores, unready_nodes: self.unready_nodes.clone(), clock_time, build, is_run_complete };
         self.context.supervisor.send_input(Input::Fenced { generation, inventory });
         Ok(())
     }
