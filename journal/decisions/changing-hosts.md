@@ -44,7 +44,7 @@ The first 8,000 histories with joins had three kinds of failure.
 | A standby found no host | It knew only the first hosts, which had left. | `bundle.json` follows the hosts, and a standby follows the generations. |
 | A restore of the first hosts and the coordinator forked the run | They are a complete older run, and were faster than the hosts that had joined. | A new coordinator gives each host that it knows a second to answer. |
 
-The last case cannot be closed. A backup from before a join does not know the new hosts, so restoring every machine of that time resumes a second copy of the run.
+A backup from before a join does not know the new hosts, which seemed to leave the last case open for good. [The new hosts now object by themselves](../bugs/restored-copies/lead-backup-before-join-forks-run.md) for as long as they run.
 
 The checker changed for these histories:
 

@@ -37,7 +37,7 @@ A replay does not look at the slot, because it writes the lost flushes again. A 
 - A builder keeps the states of the unpublished slots. With only the newest one, its accounts would stand still for as long as the publication lags by one slot.
 - The coordinator first published without an output of its own, so the checker of the simulation saw it lose an entry in seed 16163.
 
-The wall clock keeps its old behaviour. Its nodes run on without a coordinator and without other hosts, so they cannot wait for either.
+The wall clock at first kept its old behaviour, because its nodes run on without a coordinator and without other hosts. It [now waits for those that answer](../bugs/restored-copies/lead-wall-clock-snapshot-changes-record.md).
 
 ## Tests
 

@@ -39,8 +39,7 @@ That leaves two cases.
 1. **Every machine is restored,** or has been down since the copy. On the protocol clock the replay gives the same records, unless inputs were lost or no replay is possible. On the wall
    clock the later records differ. `restoring_every_host_from_one_copy_changes_no_saved_slot_on_the_wall_clock` is exactly this case: its coordinator is killed before the copy, so the
    run directory is as old as the hosts' directories, and no process survives.
-2. **Most voters are restored, and the other machines had not heard of the entry,** because it was in flight or they were stopped or cut off. An acknowledged transfer or fault command can then be lost.
+2. **Most voters are restored, and the other machines had not heard of the entry,** because it was in flight or they were stopped or cut off.
    On the protocol clock no record that a client has read changes, because [a slot is published](publication-of-saved-slots.md) only once every log has it, and with it every earlier entry.
 
-The second case could be prevented, though not detected, if an acknowledgement waited for every host. Each submission would then wait for a failover while any host is silent.
-The design commits by majority so that it does not, and a restore of most voters is more than the loss of two machines of five that it promises to survive.
+Until 0.6.0 the second case could lose an acknowledged transfer or fault command. [An acknowledgement now waits for every log too](../bugs/restored-copies/lead-restore-of-two-hosts-loses-transfer.md).
