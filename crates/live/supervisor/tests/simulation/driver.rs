@@ -110,11 +110,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                     disk.sync_files();
                 }
             }
-            Output::Send { to, message } if message.is_restore_guard() => {
-                std::mem::swap(&mut world.rng, &mut world.guard_rng);
-                send_message(world, index, to, message);
-                std::mem::swap(&mut world.rng, &mut world.guard_rng);
-            }
+            Output::Send { message, .. } if message.is_restore_guard() && !world.has_restore_guards => {}
             Output::Send { to, message } => send_message(world, index, to, message),
             Output::SendSnapshot { to, message } => {
                 let inputs =

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use slotsim_supervisor::{Cause, LossCause};
+use slotsim_supervisor::{Cause, LossCause, WITNESS_TIMEOUT};
 use slotsim_types::NodeId;
 
 use crate::checker::Excess;
@@ -16,6 +16,7 @@ use crate::world::{Defect, Mode, World};
 fn start_elastic_run(host_count: usize, spare_count: usize) -> World {
     let node_hosts = (0..24).map(|node| node % host_count).collect();
     let mut world = World::with_spare_machines(1, node_hosts, Mode::Replay, spare_count);
+    world.witness_timeout = WITNESS_TIMEOUT;
     assert_running(&mut world);
     world
 }

@@ -1,7 +1,5 @@
 //! The failures that a history draws.
 
-use std::time::Duration;
-
 use slotsim_supervisor::Failure::NodeKilled;
 use slotsim_supervisor::Input;
 use slotsim_types::{NodeId, ProtocolTime};
@@ -233,8 +231,7 @@ pub fn create_foreign_disks(world: &mut World, backup: &[Disk]) -> Vec<Disk> {
     let mut copy =
         World::with_spare_machines(world.rng.u64(..), world.settings.node_hosts.clone(), world.mode, spare_count);
     (copy.build, copy.has_clients, copy.known_host_count) = (world.build, world.has_clients, world.known_host_count);
-    // No host of the copy runs before its `resume`, which must start a generation within a few ticks.
-    copy.witness_timeout = Duration::ZERO;
+    copy.has_restore_guards = world.has_restore_guards;
     // The checker of the copy lacks the history before the backup.
     copy.checker.excess = Some(Excess::LogLost);
     for _ in 0..world.rng.usize(1..4) {

@@ -1,10 +1,9 @@
 //! One random history: a phase of overlapping failures, and then a phase without any, in which every wait must end.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use fastrand::Rng;
-use slotsim_supervisor::{Cause, Input};
+use slotsim_supervisor::{Cause, Input, WITNESS_TIMEOUT};
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::checker::{Checker, Excess};
@@ -27,20 +26,28 @@ pub enum Outcome {
     LeftFaultModel(Excess),
 }
 
-/// See [`World::has_clients`]. The messages for clients change every later draw.
-pub fn run_history(seed: u64, has_clients: bool) -> (Outcome, World) {
-    run_timelines(seed, has_clients, None)
+/// The messages that a history has, each with the earlier ones. They change every later draw, so the test of a single seed runs
+/// with those with which it was found.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Traffic {
+    Basic,
+    /// See [`World::has_clients`].
+    Clients,
+    /// See [`World::has_restore_guards`].
+    RestoreGuards,
 }
 
-/// Like [`run_history`], on the protocol clock, while hosts also join and leave. `witness_timeout` changes every
-/// draw after a `resume`.
-pub fn run_elastic_history(seed: u64, witness_timeout: Duration) -> (Outcome, World) {
-    run_timelines(seed, true, Some(witness_timeout))
+pub fn run_history(seed: u64, traffic: Traffic) -> (Outcome, World) {
+    run_timelines(seed, traffic, false)
 }
 
-/// Only an elastic history has a `witness_timeout`.
-fn run_timelines(seed: u64, has_clients: bool, witness_timeout: Option<Duration>) -> (Outcome, World) {
-    let (outcome, mut world) = run_first_timeline(seed, has_clients, witness_timeout);
+/// Like [`run_history`], on the protocol clock, while hosts also join and leave.
+pub fn run_elastic_history(seed: u64, traffic: Traffic) -> (Outcome, World) {
+    run_timelines(seed, traffic, true)
+}
+
+fn run_timelines(seed: u64, traffic: Traffic, is_elastic: bool) -> (Outcome, World) {
+    let (outcome, mut world) = run_first_timeline(seed, traffic, is_elastic);
     if matches!(outcome, Outcome::LeftFaultModel(_)) {
         run_new_timeline(&mut world);
     }
@@ -66,8 +73,8 @@ fn run_new_timeline(world: &mut World) {
     world.checker = first_checker;
 }
 
-fn run_first_timeline(seed: u64, has_clients: bool, witness_timeout: Option<Duration>) -> (Outcome, World) {
-    let (mut rng, is_elastic) = (Rng::with_seed(seed), witness_timeout.is_some());
+fn run_first_timeline(seed: u64, traffic: Traffic, is_elastic: bool) -> (Outcome, World) {
+    let mut rng = Rng::with_seed(seed);
     let host_count = rng.choice([1, 2, 3, 4, 4, 5, 5, 7]).unwrap();
     let mode = rng.choice([Mode::WallClock, Mode::Restart, Mode::Replay, Mode::Replay]).unwrap();
     let mode = if is_elastic && mode == Mode::WallClock { Mode::Replay } else { mode };
@@ -78,15 +85,19 @@ fn run_first_timeline(seed: u64, has_clients: bool, witness_timeout: Option<Dura
         node_hosts[host_count..].fill(rng.usize(..host_count));
         world = World::with_node_hosts(rng.u64(..), node_hosts, mode);
     }
-    if let Some(witness_timeout) = witness_timeout {
+    if is_elastic {
         world = World::with_spare_machines(rng.u64(..), world.settings.node_hosts, mode, rng.usize(..=4));
-        world.witness_timeout = witness_timeout;
     }
     let host_count = world.host_count;
     world.loss_probability = rng.choice([0.0, 0.01, 0.05, 0.15]).unwrap();
     world.slot_probability = rng.choice([0.1, 0.4, 1.0]).unwrap();
     world.checker.recoveries.byzantine_validators.extend((rng.u8(..4) == 0).then_some(NodeId(3)));
-    (world.transient_probability, world.has_clients) = (0.2, has_clients);
+    (world.transient_probability, world.has_clients) = (0.2, traffic >= Traffic::Clients);
+    world.has_restore_guards = traffic >= Traffic::RestoreGuards;
+    if world.has_restore_guards {
+        world.witness_timeout = WITNESS_TIMEOUT;
+        world.start_process(host_count);
+    }
     let mut failures = FAILURES;
     rng.shuffle(&mut failures);
     if mode == Mode::Replay && rng.u8(..3) == 0 {
@@ -264,6 +275,7 @@ fn end_failures(world: &mut World) {
 /// see the first `input_count` inputs.
 fn has_published(world: &World, (height, input_count): (usize, usize)) -> bool {
     let mut processes = world.checker.lineage.node_hosts.iter().flat_map(|&host| &world.machines[host].process);
+    let input_count = if world.has_restore_guards { input_count } else { 0 };
     !world.has_clients
         || processes.all(|it| it.published_slot + 1 >= Slot(height as u64) && it.acknowledged_count >= input_count)
 }

@@ -21,13 +21,12 @@ mod world;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use rayon::prelude::*;
-use slotsim_supervisor::{LossCause, WITNESS_TIMEOUT};
+use slotsim_supervisor::LossCause;
 
 use crate::checker::Excess;
-use crate::history::{Outcome, run_elastic_history, run_history};
+use crate::history::{Outcome, Traffic, run_elastic_history, run_history};
 use crate::world::World;
 
 static SEEDS: LazyLock<Range<u64>> = LazyLock::new(|| {
@@ -42,12 +41,12 @@ fn is_traced() -> bool {
 
 #[test]
 fn random_histories_keep_every_property() {
-    check_histories(|seed| run_history(seed, true));
+    check_histories(|seed| run_history(seed, Traffic::RestoreGuards));
 }
 
 #[test]
 fn elastic_histories_keep_every_property() {
-    let totals = check_histories(|seed| run_elastic_history(seed, WITNESS_TIMEOUT));
+    let totals = check_histories(|seed| run_elastic_history(seed, Traffic::RestoreGuards));
     assert!(is_traced() || 4 * totals["planned generations"] > SEEDS.clone().count(), "too few nodes have moved");
 }
 
@@ -89,42 +88,42 @@ fn check_histories(run_history: fn(u64) -> (Outcome, World)) -> BTreeMap<String,
 #[test]
 fn restart_counts_the_later_stores_of_moved_nodes() {
     for seed in [102_732, 296_217, 318_236, 678_216] {
-        assert_eq!(run_history(seed, false).0, Outcome::Refused, "seed {seed}");
+        assert_eq!(run_history(seed, Traffic::Basic).0, Outcome::Refused, "seed {seed}");
     }
 }
 
 #[test]
 fn long_replay_on_the_last_host_ends_within_the_timeout() {
-    let outcomes = [212_075, 337_254, 304_835].map(|seed| run_history(seed, false).0);
+    let outcomes = [212_075, 337_254, 304_835].map(|seed| run_history(seed, Traffic::Basic).0);
     assert_eq!(outcomes, [Outcome::Running, Outcome::Running, Outcome::Refused]);
 }
 
 /// `--lost-hosts` names two of three hosts, which run with another coordinator.
 #[test]
 fn timeline_without_the_declared_hosts_may_start_before_theirs() {
-    assert_eq!(run_history(417_505, false).0, Outcome::LeftFaultModel(Excess::LogLost));
+    assert_eq!(run_history(417_505, Traffic::Basic).0, Outcome::LeftFaultModel(Excess::LogLost));
 }
 
 /// The build changes when one voter has accepted the failover.
 #[test]
 fn accepted_failover_counts_as_a_lost_host() {
-    assert_eq!(run_history(610_854, false).0, Outcome::Refused);
+    assert_eq!(run_history(610_854, Traffic::Basic).0, Outcome::Refused);
 }
 
 /// A failed change has lowered the stake with which a host may depart to 0, and the leaving host has one validator.
 #[test]
 fn leaving_host_hands_over_its_last_node_after_a_failed_change() {
-    assert_eq!(run_elastic_history(9990, Duration::ZERO).0, Outcome::Running);
+    assert_eq!(run_elastic_history(9990, Traffic::Clients).0, Outcome::Running);
 }
 
 /// The log of the only voter is restored to before a checkpoint's completion, and the build changes.
 #[test]
 fn restart_keeps_a_rebuilt_store_after_the_log_is_restored() {
-    run_history(59_553, true);
+    run_history(59_553, Traffic::Clients);
 }
 
 /// Every voter's log is restored to before a generation with two new hosts. The adopted log has the join of both.
 #[test]
 fn resume_asks_every_host_that_has_joined_in_the_adopted_log() {
-    run_elastic_history(269_164, Duration::ZERO);
+    run_elastic_history(269_164, Traffic::Clients);
 }

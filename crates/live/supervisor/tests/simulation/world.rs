@@ -7,7 +7,6 @@ use std::time::Duration;
 use fastrand::Rng;
 use slotsim_supervisor::{
     Cause, CoordinatorSettings, Input, JoinedHost, Party, ReplaySettings, Settings, Supervisor, TICK_INTERVAL,
-    WITNESS_TIMEOUT,
 };
 use slotsim_types::{NodeId, ProtocolTime};
 
@@ -41,6 +40,8 @@ pub struct World {
     pub build: u64,
     pub checkpoint_ticks: u32,
     pub witness_timeout: Duration,
+    /// Whether any [restore guard](slotsim_supervisor::Message::is_restore_guard) arrives.
+    pub has_restore_guards: bool,
     pub defect: Option<Defect>,
     /// The stores as the nodes have last written them, which a replay reproduces.
     pub model_stores: BTreeMap<NodeId, Store>,
@@ -48,8 +49,6 @@ pub struct World {
     pub rebuild_probability: f32,
     pub takeover_count: usize,
     pub rng: Rng,
-    /// Draws the fate of each [restore guard](slotsim_supervisor::Message::is_restore_guard), which so changes no other draw.
-    pub guard_rng: Rng,
     pub step: u64,
     pub settings: Settings,
     /// Includes the machines of the hosts that may join.
@@ -116,13 +115,13 @@ impl World {
             mode,
             build: 0,
             checkpoint_ticks: [1, 10, 30, 100][seed as usize % 4],
-            witness_timeout: if spare_count > 0 { WITNESS_TIMEOUT } else { Duration::ZERO },
+            witness_timeout: Duration::ZERO,
+            has_restore_guards: true,
             defect: None,
             model_stores: BTreeMap::new(),
             rebuild_probability: 0.1,
             takeover_count: 0,
             rng: Rng::with_seed(seed),
-            guard_rng: Rng::with_seed(!seed),
             step: 0,
             checker: Checker::new(settings.clone(), LEASE_TICKS * STEPS_PER_TICK),
             settings,
