@@ -20,6 +20,7 @@ mod prover;
 mod recovery;
 mod replayed_log;
 mod reporting;
+mod slot_reporter;
 mod startup;
 mod store_loss;
 mod sys;

@@ -5,12 +5,13 @@ use crate::clock::{self, Clock};
 use crate::environment::Environment;
 use crate::logged_inputs::create_transfer_reader;
 use crate::replayed_log::ReplayedLog;
+use crate::slot_reporter::SlotReporter;
 use crate::sys::Notifier;
 use crate::transfer_socket::{commit_transfers, synchronize_log};
 use crate::{Command, CommonTables, EventLogWriter, NodeArguments, NodeError, Secrets};
 use anyhow::{Result, bail};
 use slotsim_api::{ApiHandle, ApiOptions};
-use slotsim_clock::ClockTable;
+use slotsim_clock::get_monotonic_time;
 use slotsim_journal::HostJournal;
 use slotsim_state::Saveable;
 use slotsim_store::Reader;
@@ -53,8 +54,8 @@ pub struct Process {
     pub backend: Arc<dyn Backend>,
     pub environment: Environment,
     pub clock: Clock,
-    /// `None` on the wall clock without a host agent.
-    publication_table: Option<Arc<ClockTable>>,
+    /// `None` without a host agent, and on the protocol clock, where the switch reports the saved slots.
+    slot_reporter: Option<SlotReporter>,
     pub api: Arc<ApiHandle>,
     pub notifier: Arc<Notifier>,
     pub journal: Option<Arc<HostJournal>>,
@@ -144,7 +145,7 @@ impl Process {
             may_be_unrebuilt: true,
             journal,
             clock: clock.clone(),
-            publication_table,
+            slot_reporter: publication_table.filter(|_| matches!(clock, Clock::Wall)).map(SlotReporter::new),
             arguments: arguments.clone(),
             replayed_log: None,
             replay_end_time: ProtocolTime::MIN,
@@ -165,17 +166,14 @@ impl Process {
     }
 
     /// Shows clients the status and the saved state of `node`, and returns that status.
-    pub fn publish_state(&self, node: &dyn Node, is_custody_verified: bool) -> Status {
+    pub fn publish_state(&mut self, node: &dyn Node, is_custody_verified: bool) -> Status {
         if let Some(snapshot) = node.get_saved_state() {
             self.api.publish_saved_state(snapshot);
         }
         let mut status = node.get_status();
         status.is_ready &= is_custody_verified;
         self.api.publish_status(status);
-        // On the protocol clock the switch reports the slot, once the clock has passed its saving.
-        if let (Clock::Wall, Some(table)) = (&self.clock, &self.publication_table) {
-            table.raise_saved_slot(status.saved_slot);
-        }
+        self.slot_reporter.iter_mut().for_each(|it| it.report_slot(status.saved_slot, get_monotonic_time()));
         status
     }
 
