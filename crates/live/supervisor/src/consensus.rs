@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 
 use omnipaxos::ballot_leader_election::Ballot;
+use omnipaxos::messages::Message;
+use omnipaxos::messages::sequence_paxos::PaxosMsg;
 use omnipaxos::storage::NoSnapshot;
 use omnipaxos::util::LogEntry;
 use omnipaxos::{ClusterConfig, OmniPaxos, ServerConfig};
@@ -14,9 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::Entry;
 use crate::log::{Log, Span};
+use crate::round_trip::RoundTripMeter;
 
 const ELECTION_TICKS: u64 = 10;
 const RESEND_TICKS: u64 = 3;
+/// The library's timers slow down with the round trips, by at most this factor. A late heartbeat would cause an election.
+const MAX_TIMER_SCALE: u64 = 8;
 
 impl omnipaxos::storage::Entry for Entry {
     type Snapshot = NoSnapshot;
@@ -26,8 +31,10 @@ impl omnipaxos::storage::Entry for Entry {
 pub(crate) struct PaxosMessage {
     /// OmniPaxos tolerates lost messages, but not reordered ones.
     sequence_number: u64,
+    /// The last `sequence_number` that the sender has received from the recipient.
+    received_number: u64,
     decided_count: usize,
-    message: omnipaxos::messages::Message<Entry>,
+    message: Message<Entry>,
 }
 
 /// Voters are named by their position in [`Generation::list_voters`](crate::Generation::list_voters).
@@ -39,6 +46,12 @@ pub(crate) struct Consensus {
     decided_count: usize,
     sent_count: u64,
     received_numbers: Vec<u64>,
+    /// The number of the last `AcceptSync` to each voter.
+    sync_numbers: Vec<u64>,
+    tick: u64,
+    /// The last tick that the library has got.
+    timer_tick: u64,
+    round_trips: RoundTripMeter,
     /// The `decided_count` of each other voter.
     peer_decided_counts: BTreeMap<usize, usize>,
 }
@@ -65,6 +78,10 @@ impl Consensus {
             decided_count: 0,
             sent_count: 0,
             received_numbers: vec![0; voter_count],
+            sync_numbers: vec![0; voter_count],
+            tick: 0,
+            timer_tick: 0,
+            round_trips: RoundTripMeter::default(),
         }
     }
 
@@ -87,18 +104,37 @@ impl Consensus {
     }
 
     pub fn handle_message(&mut self, sender: usize, message: PaxosMessage, log: &mut Log) {
+        // On a slow network a follower repeats these while the answer is in flight. A second answer would begin a session that
+        // the follower takes for a lost message, so it would ask again without end.
+        let is_request = matches!(
+            &message.message,
+            Message::SequencePaxos(it) if matches!(it.msg, PaxosMsg::Promise(_) | PaxosMsg::PrepareReq(_))
+        );
+        if is_request && self.get_timer_scale() > 1 && message.received_number < self.sync_numbers[sender] {
+            return;
+        }
         if let Some(paxos) = &mut self.paxos
             && message.sequence_number > self.received_numbers[sender]
         {
             self.received_numbers[sender] = message.sequence_number;
             self.peer_decided_counts.insert(sender, message.decided_count);
+            self.round_trips.record_message(&message.message, true, self.tick);
             paxos.handle_incoming(message.message);
             self.update_log(log);
         }
     }
 
     pub fn handle_tick(&mut self) {
-        self.paxos.iter_mut().for_each(|paxos| paxos.tick());
+        self.tick += 1;
+        if self.tick - self.timer_tick >= self.get_timer_scale() {
+            self.timer_tick = self.tick;
+            self.paxos.iter_mut().for_each(|paxos| paxos.tick());
+        }
+    }
+
+    /// Returns the factor that makes the interval of the repetitions at least one round trip.
+    fn get_timer_scale(&self) -> u64 {
+        self.round_trips.get_tick_count().div_ceil(RESEND_TICKS).clamp(1, MAX_TIMER_SCALE)
     }
 
     /// Frees the entries that every voter has decided. The library would also free those that a voter has only accepted, and
@@ -113,12 +149,15 @@ impl Consensus {
     pub fn take_messages(&mut self) -> Vec<(usize, PaxosMessage)> {
         let mut messages = Vec::new();
         self.paxos.iter_mut().for_each(|paxos| paxos.take_outgoing_messages(&mut messages));
-        let add_number = |message: omnipaxos::messages::Message<Entry>| {
+        let add_number = |message: Message<Entry>| {
+            let recipient = message.get_receiver() as usize - 1;
             self.sent_count += 1;
-            (
-                message.get_receiver() as usize - 1,
-                PaxosMessage { sequence_number: self.sent_count, decided_count: self.decided_count, message },
-            )
+            if matches!(&message, Message::SequencePaxos(it) if matches!(it.msg, PaxosMsg::AcceptSync(_))) {
+                self.sync_numbers[recipient] = self.sent_count;
+            }
+            self.round_trips.record_message(&message, false, self.tick);
+            let (sequence_number, received_number) = (self.sent_count, self.received_numbers[recipient]);
+            (recipient, PaxosMessage { sequence_number, received_number, decided_count: self.decided_count, message })
         };
         messages.into_iter().map(add_number).collect()
     }

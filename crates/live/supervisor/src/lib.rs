@@ -28,6 +28,7 @@ mod placement;
 mod publication;
 mod quorum;
 mod replica;
+mod round_trip;
 mod settings;
 mod snapshot;
 mod speed;

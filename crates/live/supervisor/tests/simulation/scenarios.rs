@@ -551,7 +551,6 @@ fn wall_clock_waits_once_for_silent_machines_and_again_after_their_return() {
 
 /// A bound needs a proposal, an accept, its answer and the decision. Round trips here take about one election timeout.
 #[test]
-#[should_panic(expected = "a bound has waited")]
 fn bound_takes_a_few_latencies_on_a_slow_network() {
     const MAX_LATENCY_TICKS: u64 = 8;
     let mut world = start_run(Mode::Replay);
