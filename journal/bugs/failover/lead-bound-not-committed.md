@@ -41,5 +41,21 @@ The follower joins the first session, takes the next for a lost message, and ask
 
 The last option needs no timer: each message carries the latest sequence number that its sender has received from the recipient. What remains with it is probably the elections.
 
-**Open.** None of the three is applied. None removes the wait, and the last changes 93 of 200 random histories and four of the eleven seeds that tests keep for earlier bugs. Those seeds would have to be found again,
-at about one in 250,000 histories. `bound_takes_a_few_latencies_on_a_slow_network` is expected to fail.
+None of the three removes the wait alone. The last also changes 93 of 200 random histories and four of the eleven seeds that tests keep for earlier bugs, so the bug stayed open in 0.6.0.
+
+## The fix
+
+Each voter measures its round trips with the library's heartbeats, and slows the library's timers until a repetition takes at least one round trip. Only while they are slowed does the leader drop stale requests,
+so the seeds keep their histories. One late reply does not count.
+
+The table has the longest wait for a bound in 100 s, as the range over twelve seeds with three to five hosts. The first row had a failover timeout of 1.5 s, and the others of 10 s.
+
+| Longest latency | 0.4 s | 0.6 s | 0.8 s | 1 s | 1.4 s |
+|---|---|---|---|---|---|
+| Before, with a latency that rises gradually | 1.1 to 1.3 s | 3.3 to 5.6 s | 4.3 to 6.1 s | 5.1 to 13 s | 2.9 to 22 s |
+| Now | 1.0 to 1.3 s | 1.2 to 1.8 s | 1.8 to 2.2 s | 1.9 to 3.1 s | 3.4 to 4.2 s |
+| Now, with a latency that rises at once | 1.0 to 1.2 s | 1.5 to 1.7 s | 1.8 to 3.6 s | 2.2 to 4.7 s | 3.4 to 8.8 s |
+
+**Cost.** On such a network, an election round takes up to 8 s instead of 1 s.
+
+**Test.** `bound_takes_a_few_latencies_on_a_slow_network`, which was expected to fail before.

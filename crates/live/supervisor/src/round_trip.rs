@@ -22,12 +22,11 @@ impl RoundTripMeter {
     /// Takes each message that is sent or received.
     pub fn record_message(&mut self, message: &Message<Entry>, is_received: bool, tick: u64) {
         let Message::BLE(BLEMessage { from, msg, .. }) = message else { return };
+        let last_round = self.rounds.front().map(|&(round, _)| round);
         match msg {
-            HeartbeatMsg::Request(request) if !is_received => {
-                if self.rounds.front().is_none_or(|&(round, _)| round != request.round) {
-                    self.rounds.push_front((request.round, tick));
-                    self.rounds.truncate(MAX_ROUND_COUNT);
-                }
+            HeartbeatMsg::Request(request) if !is_received && Some(request.round) != last_round => {
+                self.rounds.push_front((request.round, tick));
+                self.rounds.truncate(MAX_ROUND_COUNT);
             }
             HeartbeatMsg::Reply(reply) if is_received => {
                 if let Some((_, sent_at)) = self.rounds.iter().find(|(round, _)| *round == reply.round) {
