@@ -9,7 +9,8 @@
 **Fix.** Hosts log their saved slots on the wall clock too, and the nodes read the published slot from a table of their host. The coordinator may be absent, so each process sends its confirmations to all others.
 A process that has not confirmed within a second is left out until it has caught up. That includes the process itself, so records still appear if the log has no majority.
 
-The first version showed nothing while the host's own agent was stopped, and `stop_that_is_reported_many_slots_late_disturbs_the_run_on_the_wall_clock` failed. A node now publishes a slot itself after 3 s.
+The first version showed nothing while the host's own agent was stopped, and `stop_that_is_reported_many_slots_late_disturbs_the_run_on_the_wall_clock` failed. After 3 s a node now shows its slots at once, until the agent has caught up.
+With a lasting lag of 3 s instead, that test still failed: its Ctrl-C came so soon after the agent had continued that the coordinator had not recorded the stop.
 
 **Cost.** A record appears one commit and one message later, and once a second later for each process that falls silent. Each host connects to every other, which takes two threads a peer.
 The times in the results come from the nodes' events, and do not include the wait. A machine that was silent at the time cannot show a restore.

@@ -55,7 +55,7 @@ pub struct Process {
     pub environment: Environment,
     pub clock: Clock,
     /// `None` without a host agent, and on the protocol clock, where the switch reports the saved slots.
-    slot_reporter: Option<SlotReporter>,
+    slot_reporter: Option<Arc<SlotReporter>>,
     pub api: Arc<ApiHandle>,
     pub notifier: Arc<Notifier>,
     pub journal: Option<Arc<HostJournal>>,
@@ -97,6 +97,8 @@ impl Process {
         let (keys, addresses, cache_path) = (genesis.keys, genesis.addresses, arguments.genesis_cache.clone());
         let (leased_clock, backup) = (api_clock.clone(), reader.get_backup());
         let publication_table = arguments.open_publication_table(clock)?;
+        let wall_table = publication_table.clone().filter(|_| matches!(clock, Clock::Wall));
+        let slot_reporter = wall_table.map(|table| Arc::new(SlotReporter::new(table)));
         let options = ApiOptions {
             config: config.clone(),
             node: id,
@@ -129,10 +131,11 @@ impl Process {
                 move || synchronize_log(&run_directory).is_ok()
             }),
             commit_transfers: Box::new(move |transfers| commit_transfers(&run_directory, transfers).is_ok()),
-            get_published_slot: Box::new({
-                let table = publication_table.clone();
-                move || table.as_ref().map_or(Slot(u64::MAX), |table| table.get_published_slot())
-            }),
+            get_published_slot: match (slot_reporter.clone(), publication_table.clone()) {
+                (Some(reporter), _) => Box::new(move || reporter.get_published_slot()),
+                (None, Some(table)) => Box::new(move || table.get_published_slot()),
+                (None, None) => Box::new(|| Slot(u64::MAX)),
+            },
             get_latest_generation: Box::new({
                 let table = publication_table.clone();
                 move || table.as_ref().map_or(0, |table| table.get_latest_generation())
@@ -145,7 +148,7 @@ impl Process {
             may_be_unrebuilt: true,
             journal,
             clock: clock.clone(),
-            slot_reporter: publication_table.filter(|_| matches!(clock, Clock::Wall)).map(SlotReporter::new),
+            slot_reporter,
             arguments: arguments.clone(),
             replayed_log: None,
             replay_end_time: ProtocolTime::MIN,
@@ -166,14 +169,14 @@ impl Process {
     }
 
     /// Shows clients the status and the saved state of `node`, and returns that status.
-    pub fn publish_state(&mut self, node: &dyn Node, is_custody_verified: bool) -> Status {
+    pub fn publish_state(&self, node: &dyn Node, is_custody_verified: bool) -> Status {
         if let Some(snapshot) = node.get_saved_state() {
             self.api.publish_saved_state(snapshot);
         }
         let mut status = node.get_status();
         status.is_ready &= is_custody_verified;
         self.api.publish_status(status);
-        self.slot_reporter.iter_mut().for_each(|it| it.report_slot(status.saved_slot, get_monotonic_time()));
+        self.slot_reporter.iter().for_each(|it| it.report_slot(status.saved_slot, get_monotonic_time()));
         status
     }
 
