@@ -1,8 +1,7 @@
 //! The generations of the run, by which a client tells one history from another.
 
-use crate::error::{ApiError, ApiResult};
+use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::handle::{GenerationStart, Shared};
-use crate::records::create_not_ready_error;
 use axum::{Json, extract::State};
 use serde::Serialize;
 use std::sync::Arc;
@@ -33,7 +32,10 @@ pub(crate) async fn list_generations(State(shared): State<Arc<Shared>>) -> ApiRe
     // A client takes a generation that the list lacks for one of another history.
     let (latest_number, generations) = ((shared.options.get_latest_generation)(), shared.generations.lock());
     if generations.last().map_or(0, |it| it.number) < latest_number || !(shared.options.is_time_current)() {
-        return Err(create_not_ready_error("the current generation"));
+        return Err(ApiError::new(
+            ErrorCode::NotReady,
+            "not ready: the node may lack the current generation; try again",
+        ));
     }
     Ok(Json(generations.iter().map(GenerationBody::new).collect()))
 }

@@ -52,9 +52,10 @@ use crate::host::Host;
 pub use crate::input::{Input, StoredState};
 pub use crate::lineage::{BranchPoint, Lineage};
 pub use crate::log::{InvalidWrite, Log, LogWrite};
+use crate::message::Counter;
 pub use crate::message::{HostLoad, Message, SnapshotMessage};
 pub use crate::output::{Output, ShardQuery};
-use crate::publication::{Counter, Publication};
+use crate::publication::Publication;
 use crate::replica::Replica;
 pub use crate::settings::{
     CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, JoinedHost, ProcessId,

@@ -13,7 +13,6 @@ use crate::entry::{Entry, InputEntry};
 use crate::failure::Failure;
 use crate::generation::{Address, GenerationId};
 use crate::log::{CommittedBatch, Span};
-use crate::publication::Counter;
 use crate::settings::{HostIndex, JoinedHost, ProcessId};
 use crate::snapshot::{FetchPosition, SnapshotBatch};
 use crate::store::{Inventory, StoreVersions};
@@ -108,6 +107,13 @@ pub(crate) enum Body {
     Confirm(Counter, u64),
     /// The log of every process of the generation has reached this value.
     Publish(Counter, u64),
+}
+
+/// A number that only increases along the log.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Counter {
+    SavedSlot,
+    InputCount,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

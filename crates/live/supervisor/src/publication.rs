@@ -9,21 +9,13 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use slotsim_types::Slot;
 
 use crate::detector::SILENCE_TICKS;
 use crate::generation::{Address, Generation, GenerationId};
-use crate::message::{Body, Message};
+use crate::message::{Body, Counter, Message};
 use crate::output::Output;
 use crate::replica::{RETRY_TICKS, Replica};
-
-/// A number that only increases along the log.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Counter {
-    SavedSlot,
-    InputCount,
-}
 
 pub(crate) struct Publication {
     counter: Counter,
