@@ -126,3 +126,46 @@ fn builder_regains_its_state_over_a_downlink_that_is_slower_than_every_uplink() 
         assert_eq!(run.summary.get_exit_status(), 0, "{}", run.summary);
     }
 }
+
+/// Runs 7 validators and 3 builders with `settings`. In slots 10 to 44, three downlinks carry 300 kB a slot.
+fn assert_available_on_slow_downlinks(settings: &str) {
+    for seed in 1..=3 {
+        let run = run_scenario(&format!(
+            "seed = {seed}\nslots = 55\nvalidators.count = 7\nbuilders.count = 3\nprover.cost = '10%'\n{settings}
+            faults = [{{ kind = 'bandwidth', slots = '10-44', validators = '0-1', builders = '0', downlink = '200kbit/s' }}]"
+        ));
+        assert_eq!(run.summary.get_exit_status(), 0, "seed {seed}, {settings}: {}", run.summary);
+    }
+}
+
+#[test]
+fn payloads_stay_available_on_a_downlink_that_pushes_fill() {
+    for gossip in ["segmented", "announced", "whole"] {
+        assert_available_on_slow_downlinks(&format!("payload.size = '200kB'\nnetwork.gossip = '{gossip}'"));
+    }
+}
+
+/// A shard of 200 kB and its payload take two and a half slots of the link.
+#[test]
+fn payloads_stay_available_on_a_downlink_below_the_payload_rate() {
+    for gossip in ["segmented", "announced"] {
+        assert_available_on_slow_downlinks(&format!("payload.size = '600kB'\nnetwork.gossip = '{gossip}'"));
+    }
+}
+
+/// See journal/bugs/gossip-and-links/fuzz-retrieval-on-slow-downlink.md.
+#[test]
+#[should_panic(expected = "failed to return the payload")]
+fn payloads_stay_available_on_a_downlink_below_the_payload_rate_under_whole_gossip() {
+    assert_available_on_slow_downlinks("payload.size = '600kB'\nnetwork.gossip = 'whole'");
+}
+
+#[test]
+fn requests_for_withheld_payloads_starve_no_retrieval() {
+    let run = run_scenario(
+        "slots = 70\nvalidators.count = 7\nbuilders.count = 12\nprotocol.availability = 'sampling'
+        economics.proving_budget = { mean = '70%', deviation = '0%' }
+        faults = [{ kind = 'delay', amount = '200ms', slots = '41-70' }, { kind = 'withhold-payload', slots = '41-70' }]",
+    );
+    assert_eq!(run.summary.get_exit_status(), 0, "{}", run.summary);
+}

@@ -42,7 +42,7 @@ fn drop_outputs(is_dropped: fn(Slot, &Output) -> bool) -> Option<NodeWrapper> {
 }
 
 fn is_shard_request(_: Slot, output: &Output) -> bool {
-    matches!(output, Output::Send { message: Message::ShardRequest(_), .. })
+    matches!(output, Output::Send { message: Message::ShardRequest(_) | Message::RetrievalPartRequest { .. }, .. })
 }
 
 #[test]
@@ -258,7 +258,7 @@ fn run_continues_until_a_long_sync_has_ended_or_has_stopped() {
         builders = { count = 1, win_shares = [1.0] }
         payload.size = '1kB'
         network.classes = [
-            { name = 'slow', share = '25%', uplink = '1Gbit/s', downlink = '500kbit/s', access_latency = '1ms' },
+            { name = 'slow', share = '25%', uplink = '1Gbit/s', downlink = '300kbit/s', access_latency = '1ms' },
             { name = 'hosted', share = '75%', uplink = '1Gbit/s', downlink = '1Gbit/s', access_latency = '1ms' },
         ]
         faults = [{ kind = 'crash', validators = 'class:slow' }]",

@@ -1,7 +1,7 @@
 # Retries fill a downlink that carries about one payload a slot
 
-**Open.** Seed 7501, one of the seeds 5000 to 7999, violated availability. Its minimal case has one fault: `bandwidth` limits three downlinks to 200 kbit/s for 35 slots.
-`retrieval_succeeds_under_the_lowest_drawn_bandwidth` in `crates/verify/fuzz/tests/fuzz.rs` is expected to fail.
+**Fixed** [later](../gossip-and-links/fuzz-retrieval-on-slow-downlink.md). Seed 7501, one of the seeds 5000 to 7999, violated availability. Its minimal case has one fault: `bandwidth` limits three downlinks to 200 kbit/s for 35 slots.
+`retrieval_succeeds_under_the_lowest_drawn_bandwidth` in `crates/verify/fuzz/tests/fuzz.rs` was expected to fail.
 
 **Wrong guess.** We first blamed the case, because 200 kB take 8 s on that link and a retrieval has 8 slots of 600 ms. That mixed real-world time with protocol time.
 The speedup is 20, so the link carries 300 kB a slot, and 2.4 MB during a retrieval.

@@ -297,13 +297,14 @@ impl Follower {
             Message::PayloadChunk(chunk) => self.payloads.handle_chunk(context, from, chunk),
             Message::ShardDenial(payload) => self.payloads.handle_denial(context, from, &payload),
             Message::Shard(shard) => self.payloads.handle_shard(context, from, &shard),
+            Message::RetrievalPart(part) => self.payloads.handle_retrieval_part(context, from, *part),
             _ => {}
         }
     }
 
     pub fn expire_history(&mut self, context: &Context, expiry: Expiry) {
         self.chain.expire_history(context, expiry);
-        self.payloads.expire_history(expiry);
+        self.payloads.expire_history(context, expiry);
         self.requested_observations.expire_history(expiry);
     }
 }

@@ -11,6 +11,7 @@ mod builder;
 mod chain;
 mod demand;
 mod early_proof_chunks;
+mod flow_control;
 mod follower;
 mod head_query;
 mod payloads;

@@ -3,7 +3,7 @@
 use crate::{
     Aggregate, Attestation, Bid, Bitmap, Block, BlockRef, ChainSegment, Config, Digest, Evidence, Fragment,
     GossipMessage, GossipMode, Header, NodeId, NodeTime, PayloadId, Priority, Proof, ProofGossipMessage, RepairMessage,
-    Slot, SnapshotCertificate, SnapshotPage, Statement, VerificationHint,
+    ShardPart, Slot, SnapshotCertificate, SnapshotPage, Statement, VerificationHint,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use slotsim_state::Saveable;
@@ -14,6 +14,9 @@ const FRAME_OVERHEAD_BYTES: usize = 64;
 
 /// A proof up to this size is a control message, and travels inside the bids and the block that carry it.
 const MAX_SMALL_PROOF_BYTES: u32 = 8192;
+
+/// The most bytes of a shard in a [`Message::RetrievalPart`]. With its framing, a part fits in a connection's initial window.
+pub const RETRIEVAL_PART_BYTES: usize = 8192;
 
 /// A small item that its origin sends to every validator through relays.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
@@ -143,6 +146,15 @@ pub enum Message {
     /// V8: from a validator to the proposer of this slot, a vote for the parent of that proposer's block, and the prevote
     /// for that block unless it goes through relays.
     LateVote(Slot, Box<Attestation>, Option<Box<Attestation>>),
+    /// Requests a part of the recipient's own shard, for a client's retrieval that is overdue.
+    RetrievalPartRequest {
+        payload: PayloadId,
+        part_index: u32,
+    },
+    /// The response to a `RetrievalPartRequest`. It has the priority of a vote, and at most [`RETRIEVAL_PART_BYTES`] of a shard.
+    RetrievalPart(Box<ShardPart>),
+    /// `true` asks the recipient to send nothing of [`Priority::Bulk`] for two slots, and `false` ends that pause.
+    PushPause(bool),
 }
 
 /// Refuses a nested [`Message::Twin`], whose depth a sender could otherwise choose.
@@ -181,6 +193,13 @@ impl Config {
             true => self.get_proof_wire_size(proof) - Proof::WIRE_SIZE,
             false => size_of_val(&proof.systems.others[..]),
         })
+    }
+}
+
+impl Fragment {
+    /// Returns the number of [`Message::RetrievalPart`]s in which a validator sends this shard.
+    pub fn get_retrieval_part_count(&self, config: &Config) -> u32 {
+        self.get_shard_wire_size(config).div_ceil(RETRIEVAL_PART_BYTES) as u32
     }
 }
 
@@ -237,6 +256,9 @@ impl Message {
                 | Message::PayloadRequest { .. }
                 | Message::RebuildStarted(_) => PayloadId::WIRE_SIZE,
                 Message::SampleRequest { .. } => PayloadId::WIRE_SIZE + size_of::<NodeId>(),
+                Message::RetrievalPartRequest { .. } => PayloadId::WIRE_SIZE + size_of::<u32>(),
+                Message::RetrievalPart(part) => part.get_wire_size(config),
+                Message::PushPause(_) => size_of::<bool>(),
                 Message::PayloadChunk(chunk) => chunk.get_chunk_wire_size(config),
                 Message::ProofRequest(_) | Message::ProofQuery(_) | Message::ProofOffer(_) => size_of::<BlockRef>(),
                 Message::ProofPrefix(proof) => config.get_proof_wire_size(proof) - size_of::<BlockRef>(),
@@ -265,6 +287,7 @@ impl Message {
             }
     }
 
+    #[inline]
     pub fn get_priority(&self, config: &Config) -> Priority {
         match self {
             _ if self.is_gossip_chunk() => Priority::Bulk,
@@ -294,7 +317,9 @@ impl Message {
             Message::ShardRequest(payload)
             | Message::ShardDenial(payload)
             | Message::PayloadRequest { payload, .. }
+            | Message::RetrievalPartRequest { payload, .. }
             | Message::RebuildStarted(payload) => Some(payload.slot),
+            Message::RetrievalPart(part) => Some(part.fragment.payload.slot),
             Message::Shard(fragment) | Message::PayloadChunk(fragment) => Some(fragment.payload.slot),
             _ => None,
         }

@@ -55,9 +55,12 @@ fn summarize_message(message: &Message) -> MessageSummary {
         Message::Gossip(GossipMessage::Chunk(chunk)) => summarize_fragment("chunk", chunk),
         Message::Gossip(message) => create_summary("gossip_control", message.get_payload_id().map(|id| id.slot)),
         Message::Shard(shard) => summarize_fragment("shard", shard),
+        Message::RetrievalPart(part) => summarize_fragment("shard_part", &part.fragment),
+        Message::PushPause(_) => create_summary("gossip_control", None),
         Message::ShardRange(range) => summarize_fragment("shard_range", range),
         Message::ShardRequest(payload)
         | Message::SampleRequest { payload, .. }
+        | Message::RetrievalPartRequest { payload, .. }
         | Message::ShardPushRequest { payload, .. } => create_summary("shard_request", payload.slot),
         Message::PayloadRequest { payload, .. } => create_summary("payload_request", payload.slot),
         Message::ShardDenial(payload) => create_summary("shard_denial", payload.slot),

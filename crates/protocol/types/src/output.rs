@@ -69,4 +69,6 @@ pub enum ReadPurpose {
     Replay,
     /// To reopen the snapshot of the restored tip's interval (C5).
     SnapshotBlock,
+    /// To send this peer a part of a payload's shard.
+    ServeRetrievalPart { peer: NodeId, part_index: u32 },
 }

@@ -38,7 +38,6 @@ fn regression_cases_pass() {
 
 /// See journal/bugs/tests/fuzz-downlink-below-one-payload.md.
 #[test]
-#[should_panic(expected = "failed to return the payload")]
 fn retrieval_succeeds_under_the_lowest_drawn_bandwidth() {
     let text = include_str!("downlink-below-one-payload.toml");
     assert_cases_pass(rayon::iter::once(("200 kbit/s".into(), text.into())));

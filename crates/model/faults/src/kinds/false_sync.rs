@@ -60,6 +60,7 @@ impl ResponseForgery {
             _ if *to == context.node => {}
             Message::SyncResponse(segment) => *segment = self.falsify_segment(context, segment),
             Message::Shard(fragment) | Message::PayloadChunk(fragment) => corrupt_fragment(fragment),
+            Message::RetrievalPart(part) => corrupt_fragment(&mut part.fragment),
             Message::Repair(message) => falsify_repair_message(message),
             Message::Announcement(Announcement::Proof(proof)) if is_proof_request => {
                 *proof = forgery::alter_post_state(proof)

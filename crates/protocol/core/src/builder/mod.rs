@@ -108,6 +108,7 @@ impl Builder {
         self.publisher.publish_deferred_proofs(context, follower, &mut self.executor);
         self.shard_supply.advance(context, follower);
         self.executor.advance(context, follower);
+        follower.payloads.flow_control.is_recovering_state = self.executor.is_recovering();
         if let Some(saved) = self.executor.get_saved_state() {
             follower.chain.recovery_order.state_slot = saved.slot;
         }
@@ -123,13 +124,12 @@ impl Builder {
         }
         self.bidder.advance(context, follower, &mut self.executor, &self.mempool);
     }
-}
 
-impl Node for Builder {
-    fn handle_input(&mut self, context: &mut Context, input: Input) {
+    fn route_input(&mut self, context: &mut Context, input: Input) {
         let follower = &mut self.follower;
         match input {
             Input::Message { from, received_at, message } => {
+                follower.payloads.flow_control.record_message(context, from, received_at, &message);
                 return self.handle_message(context, from, received_at, message);
             }
             Input::Start(stored) => {
@@ -178,6 +178,14 @@ impl Node for Builder {
             input => follower.handle_input(context, input),
         }
         self.advance(context);
+    }
+}
+
+impl Node for Builder {
+    fn handle_input(&mut self, context: &mut Context, input: Input) {
+        let first_output_index = context.outputs.len();
+        self.route_input(context, input);
+        self.follower.payloads.flow_control.filter_outputs(context, first_output_index);
     }
 
     fn is_timer_obsolete(&self, timer: Timer) -> bool {

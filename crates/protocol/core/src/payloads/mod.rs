@@ -5,20 +5,23 @@
 
 mod cache;
 mod download;
+mod overdue;
 mod rebuild;
 pub mod scheduler;
 mod snapshot_rebuild;
 
+use crate::flow_control::{self, FlowControl};
 use cache::PayloadCache;
 use download::Download;
+use overdue::OverdueRetrievals;
 use rebuild::{RebuildPriority, Rebuilds};
 use scheduler::{CollectionResult, RequestPolicy, ShardResponse};
 use slotsim_gossip::PayloadGossip;
 use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Context, EncodedPayload, Expiry, Fragment, GossipMessage, Message, Nanos, NodeId, NodeTime, Output,
-    Payload, PayloadId, PayloadPart, RetrievalError, ShardPart, Slot, Timer,
+    Bitmap, Context, EncodedPayload, Expiry, Fragment, Message, Nanos, NodeId, NodeTime, Output, Payload, PayloadId,
+    PayloadPart, RetrievalError, ShardPart, Slot, Timer,
 };
 use snapshot_rebuild::SnapshotRebuild;
 use std::{collections::VecDeque, sync::Arc};
@@ -33,6 +36,8 @@ const MAX_CLIENT_RETRIEVALS: usize = 40;
 const CLIENT_TIMEOUT_SLOTS: u32 = 8;
 /// After this many observation deadlines, a client's retrieval takes precedence over gossip on a congested downlink.
 const CLIENT_PRECEDENCE_SLOTS: u32 = 2;
+/// A client's retrieval is overdue after a slot divided by this, or at once on a saturated downlink.
+const OVERDUE_DIVISOR: Nanos = 3;
 
 /// Who waits for a retrieval.
 #[derive(Clone, Copy, PartialEq, Eq, Saveable)]
@@ -88,10 +93,12 @@ impl Retrieval {
 #[derive(Saveable)]
 pub struct Payloads {
     pub gossip: PayloadGossip,
+    pub flow_control: FlowControl,
     pub results: VecDeque<RetrievalResult>,
     cache: PayloadCache,
     retrievals: Vec<Retrieval>,
     rebuilds: Option<Box<Rebuilds>>,
+    overdue: Option<Box<OverdueRetrievals>>,
     /// The certified snapshots that this node may retrieve. They are coded like payloads.
     snapshots: Vec<PayloadId>,
     timer_count: u64,
@@ -112,6 +119,8 @@ impl Payloads {
             cache: PayloadCache::default(),
             retrievals: Vec::new(),
             rebuilds: None,
+            overdue: None,
+            flow_control: FlowControl::default(),
             snapshots: Vec::new(),
             timer_count: 0,
             round_trip_time: 0,
@@ -181,8 +190,10 @@ impl Payloads {
         self.gossip.prune(context, slot - 1);
         self.slow_sources = [std::mem::take(&mut self.slow_sources[1]), Bitmap::default()];
         self.expire_client_requests(context);
+        self.flow_control.handle_deadline(context);
+        self.update_reservation(context);
         // Without requests, gossip gets none of the duplicates by which it detects the backlog.
-        if self.is_downlink_reserved(context) {
+        if self.flow_control.is_reserved() {
             self.gossip.extend_backoff(context);
         }
         self.update_policies(context);
@@ -211,27 +222,58 @@ impl Payloads {
         }
     }
 
-    /// Removes other requests for payloads from the outputs after `first_index` while their responses crowd out a client's
-    /// shards. A validator whose downlink cannot carry both then misses some votes, and keeps the promise of availability.
-    #[inline]
-    pub fn reserve_downlink(&self, context: &mut Context, first_index: usize) {
-        if self.is_downlink_reserved(context) {
-            let is_request = |output: &mut Output| {
-                let Output::Send { message, .. } = output else { return false };
-                matches!(
-                    message,
-                    Message::Gossip(GossipMessage::Request { .. } | GossipMessage::IWant(_))
-                        | Message::PayloadRequest { .. }
-                )
-            };
-            context.outputs.extract_if(first_index.., is_request).for_each(drop);
-        }
+    /// Reserves a congested downlink for the clients' retrievals that have precedence, and releases it when they have ended.
+    fn update_reservation(&mut self, context: &mut Context) {
+        let has_precedence = |retrieval: &Retrieval| retrieval.client_age_slots >= Some(CLIENT_PRECEDENCE_SLOTS);
+        // The reservation itself removes the signs of congestion.
+        let is_congested = self.flow_control.is_reserved()
+            || self.flow_control.is_saturated(context)
+            || self.gossip.is_congested(context);
+        let waits_for_pushes =
+            !overdue::has_part_priority(context.config) && !flow_control::is_disabled(context.config);
+        let is_needed = self.retrievals.iter().any(has_precedence) || (self.overdue.is_some() && waits_for_pushes);
+        self.flow_control.set_reserved(context, is_congested && is_needed);
     }
 
-    #[inline]
-    fn is_downlink_reserved(&self, context: &Context) -> bool {
-        let has_precedence = |retrieval: &Retrieval| retrieval.client_age_slots >= Some(CLIENT_PRECEDENCE_SLOTS);
-        self.retrievals.iter().any(has_precedence) && self.gossip.is_congested(context)
+    /// Sets the timer at which the rebuild `index`, for which a client has begun to wait, is overdue.
+    fn set_overdue_timer(&mut self, context: &mut Context, index: usize) {
+        let timing = &context.config.timing;
+        let is_saturated = self.flow_control.is_saturated(context);
+        let timeout = if is_saturated { 0 } else { timing.round_to_tick(timing.slot_duration / OVERDUE_DIVISOR) };
+        self.retrievals[index].timer_id = start_timer(context, &mut self.timer_count, timeout);
+    }
+
+    fn start_overdue_retrieval(&mut self, context: &mut Context, payload: PayloadId) {
+        let node = context.node;
+        if context.config.is_validator(node) {
+            context.send(node, Message::ShardRequest(payload));
+        }
+        let holders = iter_holders(context, &payload).filter(|&holder| holder != node).collect();
+        let is_first = self.overdue.is_none();
+        let overdue = self.overdue.get_or_insert_with(|| OverdueRetrievals::new(context));
+        overdue.add_retrieval(payload, holders);
+        if is_first {
+            overdue.timer_id = start_timer(context, &mut self.timer_count, overdue.get_timer_delay(context));
+        }
+        self.request_parts(context);
+    }
+
+    /// Forgets the overdue retrievals for which no client waits any longer, and continues the others.
+    fn request_parts(&mut self, context: &mut Context) {
+        let Some(overdue) = &mut self.overdue else { return };
+        overdue.retain_retrievals(|payload| {
+            self.retrievals.iter().any(|it| it.payload == *payload && it.client_age_slots.is_some())
+        });
+        self.rebuilds.iter().for_each(|rebuilds| overdue.send_requests(context, &rebuilds.scheduler));
+        self.overdue.take_if(|overdue| overdue.is_empty());
+        self.update_reservation(context);
+    }
+
+    pub fn handle_retrieval_part(&mut self, context: &mut Context, from: NodeId, part: ShardPart) {
+        if let Some(shard) = self.overdue.as_mut().and_then(|overdue| overdue.add_part(context, from, part)) {
+            self.handle_shard(context, from, &shard);
+        }
+        self.request_parts(context);
     }
 
     pub fn has_slow_source(&self) -> bool {
@@ -289,7 +331,12 @@ impl Payloads {
         if is_held {
             return self.finish_retrieval(context, &payload);
         }
-        let Stage::Download(download) = stage else { return self.update_policies(context) };
+        let Stage::Download(download) = stage else {
+            if requester == Requester::Client && is_new && matches!(stage, Stage::Rebuild) {
+                self.set_overdue_timer(context, index);
+            }
+            return self.update_policies(context);
+        };
         match requester {
             // A peer that asks has chosen this node as the one that rebuilds.
             Requester::Peer(..) | Requester::Client => self.start_rebuild(context, index),
@@ -341,10 +388,13 @@ impl Payloads {
         let retrieval = &mut self.retrievals[index];
         if self.snapshots.contains(&retrieval.payload) {
             retrieval.stage =
-                Stage::Snapshot(SnapshotRebuild::new(iter_holders(context, &retrieval.payload).collect()));
+                Stage::Snapshot(SnapshotRebuild::new(context.now, iter_holders(context, &retrieval.payload).collect()));
             return self.advance_retrieval(context, index);
         }
         retrieval.stage = Stage::Rebuild;
+        if retrieval.client_age_slots.is_some() {
+            self.set_overdue_timer(context, index);
+        }
         let retrieval = &self.retrievals[index];
         self.start_collection(context, retrieval.payload, self.select_policy(context, retrieval));
     }
@@ -386,9 +436,14 @@ impl Payloads {
         let mut retrievals = self.retrievals.iter().filter(|retrieval| matches!(retrieval.stage, Stage::Rebuild));
         let first = retrievals.clone().min_by_key(|retrieval| retrieval.client_age_slots.is_none());
         let only_retrieval = first.filter(|_| self.gossip.is_congested(context));
+        let overdue = self.overdue.as_ref().filter(|_| self.flow_control.is_saturated(context));
+        let progressing_payloads = overdue.map(|overdue| overdue.list_progressing(context)).unwrap_or_default();
         rebuilds.send_requests(
             context,
-            |payload| only_retrieval.is_none_or(|retrieval| retrieval.payload == *payload),
+            |payload| {
+                only_retrieval.is_none_or(|retrieval| retrieval.payload == *payload)
+                    && !progressing_payloads.contains(payload)
+            },
             |context, timeout| start_timer(context, &mut self.timer_count, timeout),
         );
         if let Some(&Retrieval { payload, .. }) = retrievals.find(|it| rebuilds.scheduler.has_timed_out(&it.payload)) {
@@ -408,6 +463,7 @@ impl Payloads {
                 self.answer_requester(context, *payload, requester, error);
             }
             self.end_collection(payload);
+            self.request_parts(context);
             self.request_shards(context);
         }
     }
@@ -561,6 +617,11 @@ impl Payloads {
     pub fn handle_timer(&mut self, context: &mut Context, timer_id: u64) {
         if let Some(index) = self.retrievals.iter().position(|retrieval| retrieval.timer_id == timer_id) {
             self.advance_retrieval(context, index);
+        } else if let Some(overdue) = self.overdue.as_mut().filter(|overdue| overdue.timer_id == timer_id) {
+            overdue.expire_requests(context);
+            overdue.timer_id = start_timer(context, &mut self.timer_count, overdue.get_timer_delay(context));
+            self.request_parts(context);
+            self.request_shards(context);
         } else if self.rebuilds.as_mut().is_some_and(|rebuilds| rebuilds.handle_timer(context, timer_id)) {
             self.request_shards(context);
         }
@@ -570,6 +631,7 @@ impl Payloads {
     fn advance_retrieval(&mut self, context: &mut Context, index: usize) {
         let payload = self.retrievals[index].payload;
         let is_held = self.get_payload(&payload).is_some();
+        let has_client = self.retrievals[index].client_age_slots.is_some();
         match &mut self.retrievals[index].stage {
             Stage::Download(download) => {
                 if let Some(source) =
@@ -591,6 +653,7 @@ impl Payloads {
                 let timeout = rebuild.request_parts(context, payload);
                 self.set_timer(context, index, timeout);
             }
+            Stage::Rebuild if has_client => self.start_overdue_retrieval(context, payload),
             Stage::Rebuild => {}
         }
     }
@@ -601,7 +664,8 @@ impl Payloads {
         self.retrievals[index].timer_id = start_timer(context, &mut self.timer_count, timeout.max(min_timeout));
     }
 
-    pub fn expire_history(&mut self, expiry: Expiry) {
+    pub fn expire_history(&mut self, context: &Context, expiry: Expiry) {
+        self.flow_control.expire_history(context);
         expiry.advance_counter(&mut self.timer_count);
         if self.retrievals.is_empty() {
             self.round_trip_time = 0;

@@ -72,6 +72,8 @@ struct PendingRequest {
     payload: PayloadId,
     byte_count: u32,
     attempt: u32,
+    /// It bypassed the window, and takes no room in it. Otherwise requests that get no answer could keep every window full.
+    is_urgent: bool,
     state: RequestState,
     /// When `state` ends.
     deadline: Nanos,
@@ -196,6 +198,12 @@ impl ShardScheduler {
         self.collections.iter().any(|it| it.payload == *payload && !it.holders.contains(validator))
     }
 
+    /// Returns the validators whose shards of `payload` have arrived, and how many more are needed.
+    pub fn find_progress(&self, config: &Config, payload: &PayloadId) -> Option<(&Bitmap, usize)> {
+        let collection = self.collections.iter().find(|collection| collection.payload == *payload)?;
+        Some((&collection.holders, config.count_missing_holders(&collection.shards)))
+    }
+
     /// Returns whether every attempt that the policy of `payload` allows has timed out.
     pub fn has_timed_out(&self, payload: &PayloadId) -> bool {
         let is_exhausted = |it: &Collection| {
@@ -301,7 +309,10 @@ impl ShardScheduler {
             let timeout = timeout.min(policy.max_retry_timeout);
             let (deadline, retry_at) = (now + policy.hedge_timeout.min(timeout), now + timeout);
             let state = RequestState::Active;
-            self.insert_request(validator, PendingRequest { payload, byte_count, attempt, state, deadline, retry_at });
+            self.insert_request(
+                validator,
+                PendingRequest { payload, byte_count, attempt, is_urgent: policy.is_urgent, state, deadline, retry_at },
+            );
             requests.push(ShardRequest { validator, payload, timeout });
         }
     }
@@ -311,7 +322,7 @@ impl ShardScheduler {
     }
 
     fn fits_window(&self, validator: NodeId, byte_count: u32, window_size: usize) -> bool {
-        let requests = self.iter_requests(validator).filter(|request| request.state != RequestState::Failed);
+        let requests = self.iter_requests(validator).filter(|it| it.state != RequestState::Failed && !it.is_urgent);
         let total_bytes = requests.clone().fold(byte_count, |total, request| total.saturating_add(request.byte_count));
         let request_count = requests.count();
         request_count == 0 || (request_count < window_size && total_bytes <= PEER_WINDOW_BYTES)

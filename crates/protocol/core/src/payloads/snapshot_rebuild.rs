@@ -5,8 +5,8 @@
 
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Bitmap, Blob, Context, Fragment, MAX_SNAPSHOT_EXTENSION_FACTOR, Message, Nanos, NodeId, PayloadId, RepairMessage,
-    ShardPart,
+    Bitmap, Blob, Context, Fragment, MAX_SNAPSHOT_EXTENSION_FACTOR, Message, Nanos, NodeId, NodeTime, PayloadId,
+    RepairMessage, ShardPart,
 };
 use std::collections::BTreeMap;
 
@@ -25,6 +25,10 @@ pub struct SnapshotRebuild {
     visit_count: u32,
     has_progressed: bool,
     timeout: Nanos,
+    /// The time of the first requests.
+    started_at: NodeTime,
+    /// The time from the first requests to the first part, which shows the rate of the downlink.
+    first_response_time: Option<Nanos>,
     /// Every validator, in the order of the requests.
     validators: Vec<NodeId>,
     holders: Bitmap,
@@ -36,14 +40,22 @@ fn request_part(context: &mut Context, holder: NodeId, snapshot: PayloadId, part
 }
 
 impl SnapshotRebuild {
-    pub fn new(validators: Vec<NodeId>) -> SnapshotRebuild {
-        SnapshotRebuild { validators, ..SnapshotRebuild::default() }
+    pub fn new(started_at: NodeTime, validators: Vec<NodeId>) -> SnapshotRebuild {
+        SnapshotRebuild { started_at, validators, ..SnapshotRebuild::default() }
     }
 
     /// Unless a part has arrived since the previous call, resumes the partial shards and asks for few more shards than
     /// are missing. Returns the time until the next call.
     pub fn request_parts(&mut self, context: &mut Context, snapshot: PayloadId) -> Nanos {
+        let slot_duration = context.config.timing.slot_duration;
         if std::mem::take(&mut self.has_progressed) {
+            return self.timeout.max(self.get_response_timeout(slot_duration));
+        }
+        // If no holder has answered, the parts are probably on a slow downlink, and further requests would only fill it.
+        if !self.partial_shards.is_empty()
+            && self.first_response_time.is_none()
+            && !context.has_timed_out(self.started_at, slot_duration)
+        {
             return self.timeout;
         }
         let (config, node, validator_count) = (context.config, context.node, context.config.validator_count);
@@ -75,7 +87,12 @@ impl SnapshotRebuild {
         let pass = self.visit_count / validator_count;
         self.timeout =
             transfer_time + (config.timing.relay_timeout * Nanos::from(1 + pass)).min(config.timing.slot_duration);
-        self.timeout
+        self.timeout.max(self.get_response_timeout(slot_duration))
+    }
+
+    /// Returns how long the gap between two parts can be on the downlink that delivered the first.
+    fn get_response_timeout(&self, slot_duration: Nanos) -> Nanos {
+        self.first_response_time.map_or(0, |time| (2 * time).min(slot_duration))
     }
 
     /// Requests the part after `part`, or returns the unverified shard that `part` completes.
@@ -88,6 +105,7 @@ impl SnapshotRebuild {
         partial.data.extend_from_slice(&part.fragment.data.0);
         partial.part_count += 1;
         self.has_progressed = true;
+        self.first_response_time.get_or_insert(context.now.signed_duration_since(self.started_at));
         if partial.part_count < context.config.get_shard_part_count(&snapshot, from, context.node) {
             request_part(context, from, snapshot, partial.part_count);
             return None;

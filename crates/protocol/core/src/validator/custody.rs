@@ -9,7 +9,7 @@ use slotsim_spec::draws;
 use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Availability, Bitmap, BlockRef, Context, Fragment, Message, NodeId, NodeTime, Output, PayloadId,
-    PayloadPart, Read, ReadPurpose, Slot, StatementKind, StoredState, View, Write, derive_index,
+    PayloadPart, Read, ReadPurpose, ShardPart, Slot, StatementKind, StoredState, View, Write, derive_index,
 };
 use smallvec::SmallVec;
 use std::{collections::VecDeque, sync::Arc};
@@ -222,9 +222,21 @@ impl Custody {
         }
     }
 
+    fn find_shard_in_memory(&self, payload: &PayloadId) -> Option<&Fragment> {
+        self.find_shard(payload).map(|held| &held.shard).or_else(|| self.repair.find_unstored_shard(payload))
+    }
+
+    pub fn serve_retrieval_part(&self, context: &mut Context, peer: NodeId, payload: PayloadId, part_index: u32) {
+        if let Some(shard) = self.find_shard_in_memory(&payload) {
+            send_retrieval_part(context, peer, shard, part_index);
+        } else {
+            let purpose = ReadPurpose::ServeRetrievalPart { peer, part_index };
+            context.outputs.push(Output::Read { purpose, read: Read::Shard(payload) });
+        }
+    }
+
     pub fn serve_shard(&mut self, context: &mut Context, follower: &mut Follower, peer: NodeId, payload: PayloadId) {
-        let held_shard = self.find_shard(&payload).map(|held| &held.shard);
-        if let Some(shard) = held_shard.or_else(|| self.repair.find_unstored_shard(&payload)) {
+        if let Some(shard) = self.find_shard_in_memory(&payload) {
             context.send(peer, Message::Shard(shard.clone()));
         } else if payload.slot < follower.chain.get_tip_slot() {
             self.pending_reads.push_back((peer, payload));
@@ -266,5 +278,11 @@ impl Custody {
         self.waiting_peers.clear();
         self.early_shards.retain(|(_, held)| held.shard.payload.slot.0.abs_diff(context.get_slot().0) <= 1);
         self.repair.handle_deadline(context, follower);
+    }
+}
+
+pub fn send_retrieval_part(context: &mut Context, peer: NodeId, shard: &Fragment, part_index: u32) {
+    if let Some(part) = ShardPart::new(shard, part_index, shard.get_retrieval_part_count(context.config)) {
+        context.send(peer, Message::RetrievalPart(Box::new(part)));
     }
 }

@@ -115,6 +115,9 @@ impl Validator {
                 return self.snapshots.handle_message(context, follower, from, message);
             }
             Message::ShardRequest(payload) => return self.custody.serve_shard(context, follower, from, payload),
+            Message::RetrievalPartRequest { payload, part_index } => {
+                return self.custody.serve_retrieval_part(context, from, payload, part_index);
+            }
             Message::ShardRange(range) => {
                 let Some(shard) = shard_relay::forward_shards(context, from, &range) else { return };
                 return self.handle_message(context, from, received_at, Message::Shard(shard));
@@ -258,7 +261,10 @@ impl Node for Validator {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
         let first_output_index = context.outputs.len();
         match input {
-            Input::Message { from, received_at, message } => self.handle_message(context, from, received_at, message),
+            Input::Message { from, received_at, message } => {
+                self.follower.payloads.flow_control.record_message(context, from, received_at, &message);
+                self.handle_message(context, from, received_at, message)
+            }
             Input::Timer(Timer::Uploads) => return self.uploads.handle_timer(context),
             Input::Timer(timer) => self.handle_timer(context, timer),
             Input::ClockStepped(step) => self.handle_clock_step(context, step),
@@ -284,6 +290,10 @@ impl Node for Validator {
                 purpose: ReadPurpose::ServePart { peer, part_index },
                 result: ReadResult::Shard(Some(shard)),
             } => snapshots::send_shard_part(context, peer, &shard, part_index),
+            Input::ReadCompleted {
+                purpose: ReadPurpose::ServeRetrievalPart { peer, part_index },
+                result: ReadResult::Shard(Some(shard)),
+            } => custody::send_retrieval_part(context, peer, &shard, part_index),
             Input::ShardLost(id) if self.snapshots.is_snapshot(&id) => self.snapshots.forget_shard(&id),
             Input::ShardLost(payload) => self.custody.repair.add_missing_shard(payload),
             Input::ShardFound(payload) => self.custody.repair.remove_missing_shard(context, &payload),
@@ -292,7 +302,7 @@ impl Node for Validator {
             }
             input => self.follower.handle_input(context, input),
         }
-        self.follower.payloads.reserve_downlink(context, first_output_index);
+        self.follower.payloads.flow_control.filter_outputs(context, first_output_index);
         self.uploads.pace_outputs(context, first_output_index);
     }
 
@@ -301,6 +311,7 @@ impl Node for Validator {
         match (input, stage) {
             (Input::Message { message: Message::Gossip(_), .. } | Input::Timer(Timer::Gossip(_)), _) => {
                 payloads.gossip.prefetch_state(input, stage);
+                prefetch_value(&payloads.flow_control);
                 prefetch_value(&payloads.results);
                 prefetch_value(&self.proposer);
                 chain.tree.prefetch_last_entry(stage);

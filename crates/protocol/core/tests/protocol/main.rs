@@ -11,6 +11,7 @@ mod fuzz_regressions;
 mod hints;
 mod observations;
 mod outcomes;
+mod overdue_retrievals;
 mod proposers;
 mod recovery;
 mod repair;

@@ -40,13 +40,15 @@ fn list_successes(cluster: &Cluster) -> Vec<bool> {
 }
 
 fn drop_shards(_slot: u64, message: &Message) -> Option<Nanos> {
-    (!matches!(message, Message::Shard(_))).then_some(0)
+    (!matches!(message, Message::Shard(_) | Message::RetrievalPart(_))).then_some(0)
 }
 
 #[test]
 fn retrieval_succeeds_if_shards_become_reachable_after_six_slots() {
     let (mut cluster, ..) = start_retrieval(|slot, message| {
-        (slot >= REQUEST_SLOT + 6 || !matches!(message, Message::Shard(_) | Message::RebuildStarted(_))).then_some(0)
+        let is_delivered =
+            slot >= REQUEST_SLOT + 6 || !matches!(message, Message::Shard(_) | Message::RebuildStarted(_));
+        (is_delivered && !matches!(message, Message::RetrievalPart(_))).then_some(0)
     });
     cluster.run_until_slot(REQUEST_SLOT + 8);
     assert_eq!(list_successes(&cluster), [true]);
@@ -179,15 +181,15 @@ fn count_failures_on_slow_connections(transfer_slots: Nanos) -> usize {
     let config = cluster.protocol.config.clone();
     cluster.run_until_slot(70);
     let ids: Vec<PayloadId> = cluster.hosts[0].disk.shards.keys().copied().filter(|id| id.slot.0 <= 60).collect();
-    let mut finish_times = [ProtocolTime::ZERO; 11];
+    let (mut finish_times, payload_length) = ([ProtocolTime::ZERO; 11], ids[0].length);
     cluster.filter = Box::new(move |now, from, to, message| match message {
-        Message::Shard(fragment) | Message::PayloadChunk(fragment)
-            if to == CLIENT_NODE && fragment.payload.slot.0 <= 60 =>
+        Message::Shard(_) | Message::PayloadChunk(_) | Message::RetrievalPart(_)
+            if to == CLIENT_NODE && message.get_retrieval_slot() <= Some(Slot(60)) =>
         {
             let (finish_time, slot_duration) = (&mut finish_times[from.as_usize()], config.timing.slot_duration);
             let start = Some(now.max(*finish_time)).filter(|&start| start - now <= slot_duration)?;
             let byte_count = message.get_wire_size(&config) as Nanos;
-            *finish_time = start + transfer_slots * slot_duration * byte_count / Nanos::from(fragment.payload.length);
+            *finish_time = start + transfer_slots * slot_duration * byte_count / Nanos::from(payload_length);
             Some(*finish_time - now)
         }
         _ => Some(0),

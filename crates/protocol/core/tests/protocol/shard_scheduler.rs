@@ -116,3 +116,12 @@ fn total_limit_passes_to_the_next_collection_after_a_timeout_or_a_cancellation()
     test.scheduler.cancel_requests(&payloads[1]);
     assert_eq!(test.poll_requests(100), [(1, 2), (1, 3)]);
 }
+
+#[test]
+fn unanswered_urgent_requests_leave_the_windows_to_other_collections() {
+    let mut test = TestScheduler::new(usize::MAX);
+    test.start_collection(2, 1000, RequestPolicy { spare_count: 10, is_urgent: true, ..POLICY });
+    assert_eq!(test.poll_requests(0).len(), 10);
+    test.start_collection(1, 1000, RequestPolicy { peer_window_size: 1, ..POLICY });
+    assert_eq!(test.poll_requests(1), [(1, 0), (1, 1), (1, 2), (1, 3)]);
+}

@@ -1,0 +1,258 @@
+//! The clients' retrievals that whole shards have not completed in time.
+//!
+//! A slow link drops a large shard, or queues it behind pushed chunks. These retrievals therefore request small parts, which
+//! have the highest priority. All of them share one window, which follows the round-trip time, so that a vote waits for few parts.
+
+use super::scheduler::ShardScheduler;
+use slotsim_state::Saveable;
+use slotsim_types::{
+    Blob, Config, Context, Fragment, GossipMode, MAX_CHUNK_BYTES, Message, Nanos, NodeId, NodeTime, PayloadId,
+    RETRIEVAL_PART_BYTES, ShardPart,
+};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+const MIN_WINDOW_BYTES: usize = 4 * RETRIEVAL_PART_BYTES;
+const MAX_WINDOW_BYTES: usize = 32 * RETRIEVAL_PART_BYTES;
+/// The window grows while a response waits in queues for at most the delay bound divided by this.
+const QUEUE_DELAY_DIVISOR: Nanos = 6;
+/// A holder that has sent parts is replaced after this many timeouts without another. One that has sent none, after one.
+const MAX_TIMEOUT_COUNT: Nanos = 4;
+
+/// Returns whether parts overtake chunks. Under `whole` gossip they share a queue.
+pub fn has_part_priority(config: &Config) -> bool {
+    config.gossip.mode != GossipMode::Whole
+}
+
+/// A part that waits behind chunks has a long round trip, which a smaller window would not shorten.
+fn get_min_window_bytes(config: &Config) -> usize {
+    if has_part_priority(config) { MIN_WINDOW_BYTES } else { MAX_WINDOW_BYTES }
+}
+
+#[derive(Clone, Copy, Saveable)]
+struct PartRequest {
+    sent_at: NodeTime,
+    /// Its response does not show the round-trip time, because it may answer the earlier request.
+    is_repeated: bool,
+}
+
+/// The transfer of one validator's shard.
+#[derive(Saveable)]
+struct Transfer {
+    part_count: u32,
+    /// The wire size of a part.
+    part_bytes: usize,
+    /// The parts from this index on have never been requested.
+    next_index: u32,
+    /// The requests in the window, by the index of their part.
+    requests: BTreeMap<u32, PartRequest>,
+    /// The requests that have timed out.
+    expired_requests: BTreeMap<u32, PartRequest>,
+    parts: BTreeMap<u32, Blob>,
+    /// The time of the latest part, or of the first request since this holder's turn came.
+    last_active_at: NodeTime,
+}
+
+impl Transfer {
+    fn new(context: &Context, payload: PayloadId, holder: NodeId) -> Transfer {
+        let shard = Fragment { payload, index: holder.0, data: Blob::default() };
+        let part_count = shard.get_retrieval_part_count(context.config);
+        Transfer {
+            part_count,
+            part_bytes: ShardPart { part_index: 0, part_count, fragment: shard }.get_wire_size(context.config),
+            next_index: 0,
+            requests: BTreeMap::new(),
+            expired_requests: BTreeMap::new(),
+            parts: BTreeMap::new(),
+            last_active_at: context.now,
+        }
+    }
+
+    fn is_retrying(&self) -> bool {
+        !self.expired_requests.is_empty() || self.requests.values().any(|request| request.is_repeated)
+    }
+
+    /// Adds a request to the window and returns its part, unless every missing part has one.
+    fn start_request(&mut self, now: NodeTime) -> Option<u32> {
+        let expired_index = self.expired_requests.pop_first().map(|(index, _)| index);
+        let index = expired_index.or((self.next_index < self.part_count).then_some(self.next_index))?;
+        self.next_index = self.next_index.max(index + 1);
+        self.requests.insert(index, PartRequest { sent_at: now, is_repeated: expired_index.is_some() });
+        Some(index)
+    }
+}
+
+#[derive(Saveable)]
+struct OverdueRetrieval {
+    payload: PayloadId,
+    /// As many holders are asked, from the front, as shards are missing.
+    holders: VecDeque<NodeId>,
+    transfers: BTreeMap<NodeId, Transfer>,
+    last_part_at: Option<NodeTime>,
+}
+
+impl OverdueRetrieval {
+    fn has_recent_part(&self, context: &Context, timeout: Nanos) -> bool {
+        self.last_part_at.is_some_and(|received_at| !context.has_timed_out(received_at, timeout))
+    }
+
+    /// Frees the window of the requests that have timed out, replaces silent holders, and returns whether there was a timeout.
+    fn expire_requests(&mut self, context: &Context, timeout: Nanos) -> bool {
+        let (mut has_timeout, mut silent_holders) = (false, BTreeSet::new());
+        for (&holder, transfer) in &mut self.transfers {
+            let request_count = transfer.requests.len();
+            let expired = transfer.requests.extract_if(.., |_, it| context.has_timed_out(it.sent_at, timeout));
+            transfer.expired_requests.extend(expired);
+            if transfer.requests.len() < request_count {
+                has_timeout = true;
+                let timeout_count = if transfer.parts.is_empty() { 1 } else { MAX_TIMEOUT_COUNT };
+                if context.has_timed_out(transfer.last_active_at, timeout_count * timeout) {
+                    silent_holders.insert(holder);
+                }
+            }
+        }
+        self.holders.make_contiguous().sort_by_key(|holder| silent_holders.contains(holder));
+        has_timeout
+    }
+
+    /// Sends requests to the first `holder_count` holders in turn, until `free_bytes` is used up. One with a
+    /// request that has timed out does not count, so the next holder is asked as well.
+    fn send_requests(&mut self, context: &mut Context, holder_count: usize, free_bytes: &mut usize) {
+        let payload = self.payload;
+        for max_request_count in 1.. {
+            let mut has_more_parts = false;
+            let mut reliable_count = 0;
+            for &holder in &self.holders {
+                if *free_bytes == 0 || reliable_count == holder_count {
+                    break;
+                }
+                let transfer = self.transfers.entry(holder).or_insert_with(|| Transfer::new(context, payload, holder));
+                reliable_count += usize::from(!transfer.is_retrying());
+                if transfer.requests.len() >= max_request_count {
+                    has_more_parts = true;
+                } else if let Some(part_index) = transfer.start_request(context.now) {
+                    context.send(holder, Message::RetrievalPartRequest { payload, part_index });
+                    (*free_bytes, has_more_parts) = (free_bytes.saturating_sub(transfer.part_bytes), true);
+                }
+            }
+            if !has_more_parts {
+                return;
+            }
+        }
+    }
+}
+
+/// It exists only while a retrieval is overdue.
+#[derive(Saveable)]
+pub struct OverdueRetrievals {
+    /// The first gets the window first. They are in the order of their deadlines, except that one without responses goes last.
+    retrievals: Vec<OverdueRetrieval>,
+    window_bytes: usize,
+    min_round_trip_time: Nanos,
+    timeout: Nanos,
+    /// The id of the only timer that counts.
+    pub timer_id: u64,
+}
+
+impl OverdueRetrievals {
+    pub fn new(context: &Context) -> Box<OverdueRetrievals> {
+        let (config, timing) = (context.config, &context.config.timing);
+        let timeout = if has_part_priority(config) {
+            timing.round_to_tick(timing.slot_duration / 6)
+        } else {
+            timing.slot_duration
+        };
+        Box::new(OverdueRetrievals {
+            retrievals: Vec::new(),
+            window_bytes: get_min_window_bytes(config),
+            min_round_trip_time: Nanos::MAX,
+            timeout,
+            timer_id: 0,
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.retrievals.is_empty()
+    }
+
+    pub fn add_retrieval(&mut self, payload: PayloadId, holders: VecDeque<NodeId>) {
+        if self.retrievals.iter().all(|retrieval| retrieval.payload != payload) {
+            self.retrievals.push(OverdueRetrieval { payload, holders, transfers: BTreeMap::new(), last_part_at: None });
+        }
+    }
+
+    pub fn retain_retrievals(&mut self, is_needed: impl Fn(&PayloadId) -> bool) {
+        self.retrievals.retain(|retrieval| is_needed(&retrieval.payload));
+    }
+
+    /// Returns the payloads whose parts are arriving, and those that wait for one of them.
+    pub fn list_progressing(&self, context: &Context) -> Vec<PayloadId> {
+        let retrievals = self.retrievals.iter().skip_while(|it| !it.has_recent_part(context, self.timeout));
+        retrievals.map(|retrieval| retrieval.payload).collect()
+    }
+
+    /// Returns the time until the next call of [`Self::expire_requests`].
+    pub fn get_timer_delay(&self, context: &Context) -> Nanos {
+        context.config.timing.round_to_tick(self.timeout.min(context.config.timing.slot_duration / 2) / 2)
+    }
+
+    pub fn expire_requests(&mut self, context: &Context) {
+        let timeout = self.timeout;
+        let is_stalled = |it: &mut OverdueRetrieval| {
+            it.expire_requests(context, timeout) && !it.has_recent_part(context, MAX_TIMEOUT_COUNT * timeout)
+        };
+        let stalled: Vec<_> = self.retrievals.extract_if(.., is_stalled).collect();
+        if !stalled.is_empty() {
+            // The round trip may have become longer than the timeout.
+            self.timeout = (2 * timeout).min(context.config.timing.slot_duration).max(timeout);
+        }
+        self.retrievals.extend(stalled);
+    }
+
+    /// Fills the window. `scheduler` has the shards that have arrived, whole or in parts.
+    pub fn send_requests(&mut self, context: &mut Context, scheduler: &ShardScheduler) {
+        let transfers = self.retrievals.iter().flat_map(|retrieval| retrieval.transfers.values());
+        let used_bytes = transfers.map(|transfer| transfer.requests.len() * transfer.part_bytes).sum();
+        let mut free_bytes = self.window_bytes.saturating_sub(used_bytes);
+        for retrieval in &mut self.retrievals {
+            let Some((holders, missing_count)) = scheduler.find_progress(context.config, &retrieval.payload) else {
+                continue;
+            };
+            retrieval.holders.retain(|&holder| !holders.contains(holder));
+            retrieval.transfers.retain(|&holder, _| !holders.contains(holder));
+            retrieval.send_requests(context, missing_count, &mut free_bytes);
+        }
+    }
+
+    /// Returns the unverified shard that `part` completes. Its holder is not asked again.
+    pub fn add_part(&mut self, context: &Context, from: NodeId, part: ShardPart) -> Option<Fragment> {
+        let ShardPart { part_index, fragment: Fragment { payload, data, .. }, .. } = part;
+        let retrieval = self.retrievals.iter_mut().find(|retrieval| retrieval.payload == payload)?;
+        let transfer = retrieval.transfers.get_mut(&from).filter(|_| data.0.len() <= MAX_CHUNK_BYTES as usize)?;
+        let request =
+            transfer.requests.remove(&part_index).or_else(|| transfer.expired_requests.remove(&part_index))?;
+        transfer.parts.insert(part_index, data);
+        (transfer.last_active_at, retrieval.last_part_at) = (context.now, Some(context.now));
+        let (part_bytes, mut shard) = (transfer.part_bytes, None);
+        if transfer.parts.len() == transfer.part_count as usize {
+            let data: Vec<u8> = transfer.parts.values().flat_map(|data| data.0.iter().copied()).collect();
+            shard = Some(Fragment { payload, index: from.0, data: Blob(data.into()) });
+            retrieval.transfers.remove(&from);
+            retrieval.holders.retain(|&holder| holder != from);
+        }
+        if !request.is_repeated && context.now >= request.sent_at {
+            self.record_round_trip(context, context.now - request.sent_at, part_bytes);
+        }
+        shard
+    }
+
+    fn record_round_trip(&mut self, context: &Context, round_trip_time: Nanos, part_bytes: usize) {
+        let (config, timing) = (context.config, &context.config.timing);
+        self.min_round_trip_time = self.min_round_trip_time.min(round_trip_time);
+        let has_queue = round_trip_time - self.min_round_trip_time > config.get_delay_bound() / QUEUE_DELAY_DIVISOR;
+        let window_bytes = if has_queue { self.window_bytes - part_bytes } else { self.window_bytes + part_bytes };
+        self.window_bytes = window_bytes.clamp(get_min_window_bytes(config), MAX_WINDOW_BYTES);
+        // Holders differ in their round trips, so the timeout falls slowly.
+        let timeout = (2 * round_trip_time + timing.relay_timeout).max(timing.round_to_tick(self.timeout * 7 / 8));
+        self.timeout = timeout.min(2 * timing.slot_duration);
+    }
+}
