@@ -20,3 +20,20 @@ cancels the waits for failed hosts. That case was not reproduced on a cluster. I
 **Script.** The unchanged script passed in 5 of 5 runs.
 
 **Cost.** None.
+
+## A second cause, in 0.6.0
+
+**Found by.** An independent test of several hosts, by a model, which ran the same script again.
+
+**Symptom.** In 5 of 45 failovers with stalled nodes the replay never finished, and `--host-timeout` stopped the run.
+
+**Cause.** The switch pairs a node's reports with its grants by their order. A node that waited for the log's bound during a grant,
+and got `StartReplay` instead, sent no report. The switch then took the replay's first report for that of the old grant and dropped it.
+Any replay could meet this, also on one machine. With one or two such nodes the watchdog replaced them after `--failover-timeout`,
+and with more [it did not](scale-three-hung-nodes-stop-run.md).
+
+**Fix.** The node answers a cancelled grant with an empty report. Every other path from a grant already ends with a report or an exit.
+
+**Test.** `grant_that_a_replay_cancels_gets_a_report`, which was seen to fail without the fix.
+
+**Cost.** None.

@@ -18,7 +18,7 @@ use slotsim_switch::{
 use slotsim_types::{Availability, Blob, Config, GossipMessage, Message};
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
-use std::{mem, sync::Arc, time::Duration};
+use std::{iter, mem, sync::Arc, time::Duration};
 
 pub enum SwitchMessage {
     Command(Command),
@@ -81,7 +81,11 @@ impl SwitchConnection {
             self.cancellation = Some(match self.read_frame()? {
                 Some(SwitchMessage::Command(command)) => return Ok(Some(command)),
                 Some(SwitchMessage::Grant(..)) => bail!("received a grant during another one"),
-                Some(SwitchMessage::Request(Request::StartReplay(replay))) => Some(replay),
+                Some(SwitchMessage::Request(Request::StartReplay(replay))) => {
+                    // The switch pairs each grant with one report, and drops this one, because the clock was rewound.
+                    self.send_report(NodeReport::default(), iter::empty())?;
+                    Some(replay)
+                }
                 Some(SwitchMessage::Request(request)) => {
                     self.refuse_request(&request, "it has a grant")?;
                     continue;

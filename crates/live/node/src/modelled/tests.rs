@@ -1,13 +1,15 @@
-//! The order of a validator's syncs on the protocol clock.
+//! A node's syncs and reports on the protocol clock.
 
 use super::connection::SwitchConnection;
 use super::engine::{EngineState, LiveEngine};
 use crate::clock::Clock;
+use crate::recovery::requests::{Replay, Request, encode_values};
 use crate::test_support::{create_arguments, create_process, create_view_event, inject_sync_failure};
 use slotsim_clock::ClockTable;
 use slotsim_machine::Storage;
-use slotsim_types::{BlockRef, ProtocolTime, SafetyState, Slot, Write};
-use std::{iter, os::unix::net::UnixStream, sync::Arc, thread};
+use slotsim_switch::{FrameReader, FrameWriter, FromNode, Packet, ToNode};
+use slotsim_types::{BlockRef, Config, ProtocolTime, SafetyState, Slot, Write};
+use std::{iter, os::unix::net::UnixStream, sync::Arc, thread, time::Duration};
 
 /// A vote is sent only after the flush of its lock. Validator 1 does not sync its event log.
 #[test]
@@ -36,4 +38,28 @@ fn lock_on_a_later_block_is_flushed_only_after_the_sync_of_a_frozen_view() {
         let result = engine.sync_writes(&mut (), iter::once(Write::Safety(safety)));
         assert_eq!(result.is_err(), expected_to_wait, "validator {id}, lock in slot {lock_slot}: {result:?}");
     }
+}
+
+/// The switch pairs reports with grants by their order, so it would drop the replay's first report as that of the old grant.
+#[test]
+fn grant_that_a_replay_cancels_gets_a_report() {
+    let (node_socket, switch_socket) = UnixStream::pair().unwrap();
+    let mut connection = SwitchConnection::new(node_socket.into(), &Config::new_uniform(4, 1));
+    let request = Request::StartReplay(Box::new(Replay {
+        start_time: ProtocolTime::ZERO,
+        end_time: ProtocolTime::from_nanos(1),
+        part: None,
+        is_store_lost: false,
+        is_unverified: false,
+        generation: (1, 1),
+    }));
+    let mut writer = FrameWriter::default();
+    writer.queue_frame(&ToNode::Request, &Packet::wrap_values(encode_values(&request)));
+    writer.write_frames(&switch_socket).unwrap();
+
+    assert!(connection.poll_command(Duration::ZERO).is_err());
+    assert!(matches!(connection.cancellation, Some(Some(_))));
+    drop(connection);
+    let frame = FrameReader::<FromNode>::default().read_frame(&switch_socket);
+    assert!(matches!(&frame, Ok((FromNode::Report(_), packets)) if packets.is_empty()), "{frame:?}");
 }
