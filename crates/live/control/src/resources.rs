@@ -3,6 +3,7 @@
 use std::fs::OpenOptions;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use nix::sys::resource::{UsageWho, getrusage};
@@ -54,6 +55,21 @@ impl CpuTime {
 /// Returns the CPU time of all threads of `pid`; 0 if the process no longer exists.
 fn get_cpu_seconds(pid: Pid) -> f64 {
     clock_getcpuclockid(pid).and_then(|clock| clock.now()).map_or(0.0, |time| time.num_nanoseconds() as f64 / 1e9)
+}
+
+/// What the main thread of a process does. A node's API runs on other threads.
+#[derive(Clone, Copy)]
+pub struct ThreadActivity {
+    pub cpu_time: Duration,
+    /// Whether it is in an uninterruptible sleep, which no signal ends.
+    pub is_waiting_for_disk: bool,
+}
+
+/// Returns `None` if the process no longer exists.
+pub fn read_thread_activity(pid: Pid) -> Option<ThreadActivity> {
+    let stat = Process::new(pid.as_raw()).ok()?.task_main_thread().ok()?.stat().ok()?;
+    let cpu_time = Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second() as u32;
+    Some(ThreadActivity { cpu_time, is_waiting_for_disk: stat.state == 'D' })
 }
 
 /// One of this many validators gets its exact private memory measured.

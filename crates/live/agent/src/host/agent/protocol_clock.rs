@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use slotsim_control::resources::read_thread_activity;
 use slotsim_rebuild::Rebuilder;
 use slotsim_supervisor::{Failure, HostLoad, Input};
 use slotsim_switch::Generation as SwitchGeneration;
@@ -90,7 +91,7 @@ impl Agent {
         }
     }
 
-    /// Reports for what the clock waits, and ends the nodes that hang alone.
+    /// Reports for what the clock waits, and ends the nodes that hang.
     fn watch_nodes(&mut self, clock: &ProtocolClock) {
         let awaited_nodes: BTreeMap<_, _> = clock.switch.read_scheduler(|scheduler| {
             let nodes =
@@ -104,6 +105,7 @@ impl Agent {
         let diagnosis = self.watchdog.diagnose_host(
             &self.context.config,
             (&awaited_nodes, self.nodes.len()),
+            |id| read_thread_activity(self.nodes.get(&id)?.get_pid()?),
             write_step_count + self.idle_disk_count,
             self.plan.failover_timeout,
             self.stopwatch.read_time(),
