@@ -14,13 +14,15 @@ use slotsim_results::{
 const BUNDLE_FILE: &str = "bundle.json";
 
 /// The files that a run can write before its plan and its recording.
-const SETUP_FILES: [&str; 8] = [
+const SETUP_FILES: [&str; 10] = [
     SCENARIO_FILE,
     MANIFEST_FILE,
     REPORT_FILE,
     BUNDLE_FILE,
     "disk-probe",
     "launcher.json",
+    "setup.json",
+    "setup.json.tmp",
     "genesis.json",
     "plan.json.tmp",
 ];

@@ -167,3 +167,53 @@ fn run_on_several_hosts_that_ends_before_its_plan_is_resumed() {
     workspace.assert_promises_hold(&workspace.execute("resume out"));
     assert!(workspace.get_path("out/host-data/host-1").exists() && !workspace.get_path("out/setup.json").exists());
 }
+
+#[test]
+#[ignore = "needs many processes"]
+fn host_joins_after_the_bundle_was_made_readable() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(1));
+    let (run, [_first_host]) = spawn_hosts(&workspace, &format!("{options} {NO_FAILOVER}"));
+    fs::set_permissions(workspace.get_path("out/bundle.json"), Permissions::from_mode(0o640)).unwrap();
+    let _second_host = spawn_joining_host(&workspace, "first.json", 3);
+    wait_for_hosts(&workspace, &[0, 1]);
+    assert_eq!(interrupt_run(&workspace, run).1, []);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn resume_continues_although_a_host_that_has_left_cannot_start() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(3));
+    let (run, [first_host, second_host, third_host]) = spawn_hosts(&workspace, &format!("{options} {NO_FAILOVER}"));
+    third_host.send_signal(Signal::SIGTERM);
+    assert_output(&third_host.wait_for_output(), 0, "its nodes have moved");
+    wait_for_hosts(&workspace, &[0, 1]);
+    let generation = workspace.read_generation();
+    [run, first_host, second_host].into_iter().for_each(kill_process);
+    erase_directory(&workspace.get_path("out"));
+    let run = workspace.spawn("resume out --bundle first.json --failover-timeout 10s");
+    let script = r#"ulimit -n 100 && exec "$0" host first.json --index 2 --directory disks"#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script]).arg(workspace.get_program_path()).current_dir(workspace.get_path(""));
+    assert_output(&command.output().unwrap(), 2, "has 100");
+    let _hosts = [0, 1].map(|index| spawn_host(&workspace, index));
+    wait_for_recovery(&workspace, generation, &[0, 1]);
+    assert_output(&interrupt_run(&workspace, run).0, 3, "host 2 (127.0.0.4) cannot start");
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn resume_from_a_bundle_does_not_begin_the_run_again_on_empty_hosts() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(2));
+    let (run, hosts) = spawn_hosts::<2>(&workspace, &format!("{options} {NO_FAILOVER}"));
+    let generation = workspace.read_generation();
+    [run].into_iter().chain(hosts).for_each(kill_process);
+    erase_directory(&workspace.get_path("out"));
+    write_launcher(&workspace, "[ $i -lt 2 ] || exit");
+    for option in ["--bundle first.json", ""] {
+        let run = workspace.spawn(&format!("resume out {option} --launcher ./launch"));
+        assert_output(&run.wait_for_output(), 2, "no host has the run's log");
+    }
+    let run = workspace.spawn("resume out --launcher ./launch --host-directory disks");
+    wait_for_recovery(&workspace, generation, &[0, 1]);
+    interrupt_run(&workspace, run);
+}

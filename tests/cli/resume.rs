@@ -54,6 +54,7 @@ pub fn skip_to_time(workspace: &Workspace, time: i64) {
         reached_time: None,
         replay: None,
         is_standby: false,
+        is_from_bundle: false,
     };
     let create_transport = || Transport::Local(format!("slotsim-test-{}", generation.id));
     let (host, outputs) = SupervisorHandle::start_host(&host_root, settings.clone(), 0, 1, create_transport()).unwrap();

@@ -1,7 +1,7 @@
 //! Where each node runs.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use slotsim_node::NodeAddress;
@@ -48,12 +48,12 @@ impl Membership {
     }
 
     /// Returns the address of each node's API, from those in the genesis file. A node that moves gets the next unused port of
-    /// its new machine. `joined_ips` has the machines of the hosts that follow the `initial_host_count` first ones.
+    /// its new machine. `joined_addresses` has the services of the hosts that follow the `initial_host_count` first ones.
     pub fn list_api_addresses(
         &self,
         genesis_addresses: &[NodeAddress],
         initial_host_count: usize,
-        joined_ips: &[IpAddr],
+        joined_addresses: &[SocketAddr],
     ) -> Vec<SocketAddr> {
         let mut addresses: Vec<_> = genesis_addresses.iter().map(|address| address.api).collect();
         if self.moves.is_empty() {
@@ -67,7 +67,11 @@ impl Membership {
         let (first_port, mut used_addresses) = (addresses[0].port(), HashSet::<_>::from_iter(addresses.clone()));
         for &NodeMove { node, to_host, .. } in &self.moves {
             let ip = match to_host.checked_sub(initial_host_count) {
-                Some(position) => joined_ips[position],
+                Some(position) => {
+                    // A later join must not change the result of an earlier move.
+                    used_addresses.extend(&joined_addresses[..=position]);
+                    joined_addresses[position].ip()
+                }
                 None => genesis_addresses[to_host].api.ip(),
             };
             let (min_port, last_port) = port_ranges.entry(ip).or_insert((first_port, first_port - 1));
@@ -112,7 +116,16 @@ mod tests {
         let moves = [(0, 1), (1, 0)].repeat(2).into_iter();
         let moves = moves.map(|(from_host, to_host)| NodeMove { node: NodeId(0), from_host, to_host }).collect();
         let membership = Membership { moves, ..Membership::default() };
-        let addresses = membership.list_api_addresses(&genesis_addresses, 1, &[[127, 0, 0, 2].into()]);
+        let addresses = membership.list_api_addresses(&genesis_addresses, 1, &[([127, 0, 0, 2], 32_760).into()]);
         assert_eq!([addresses[0].port(), addresses[1].port()], [32_764, 32_766]);
+    }
+
+    #[test]
+    fn moved_node_does_not_get_the_port_of_a_joined_host() {
+        let (_, genesis_addresses) = crate::bundle::assign_addresses(&[0; 2], &["127.0.0.1".into()], 20_000).unwrap();
+        let moves = [0, 1].map(|node| NodeMove { node: NodeId(node), from_host: 0, to_host: 1 }).into();
+        let service_address = SocketAddr::from(([127, 0, 0, 2], genesis_addresses[0].api.port()));
+        let membership = Membership { moves, ..Membership::default() };
+        assert!(!membership.list_api_addresses(&genesis_addresses, 1, &[service_address]).contains(&service_address));
     }
 }

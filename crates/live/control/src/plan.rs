@@ -65,6 +65,9 @@ pub struct Plan {
     /// On one machine: the keys and the recording may be incomplete, and no node has been started.
     #[serde(default)]
     pub is_setup_pending: bool,
+    /// `resume --bundle` has created the run directory, so only the hosts know how far the run has come.
+    #[serde(default)]
+    pub is_from_bundle: bool,
     pub is_stop_requested: bool,
     /// The stop was requested before the end of the run.
     #[serde(default)]
@@ -312,8 +315,8 @@ impl Plan {
 
     /// Returns the address of each node's API.
     pub fn list_api_addresses(&self, genesis: &Genesis) -> Vec<SocketAddr> {
-        let joined_ips = Vec::from_iter(self.joined_hosts.iter().map(|host| host.address.ip()));
-        self.membership.list_api_addresses(&genesis.addresses, self.get_initial_host_count(), &joined_ips)
+        let joined_addresses = Vec::from_iter(self.joined_hosts.iter().map(|host| host.address));
+        self.membership.list_api_addresses(&genesis.addresses, self.get_initial_host_count(), &joined_addresses)
     }
 
     /// Returns the nodes that a host had when it left the run.

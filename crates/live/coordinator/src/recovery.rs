@@ -12,7 +12,6 @@ use parking_lot::{Mutex, MutexGuard};
 use slotsim_agent::lease::LEASE_EXPIRY_DELAY;
 use slotsim_agent::requests::create_transport;
 use slotsim_clock::ClockMode;
-use slotsim_control::bundle::Bundle;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::log_follower::LogFollower;
 use slotsim_control::plan::{AppliedLog, Plan, merge_joined_hosts};
@@ -96,6 +95,7 @@ pub fn create_coordinator_settings(plan: &Plan, config: &Config) -> Result<Coord
         reached_time: (plan.checked_time > ProtocolTime::ZERO).then(|| plan.checked_time - 1),
         replay: (plan.clock != ClockMode::Wall).then_some(replay),
         is_standby: false,
+        is_from_bundle: plan.is_from_bundle,
     })
 }
 
@@ -189,8 +189,9 @@ impl Recovery {
     fn describe_cause(&self, cause: &Cause) -> String {
         let describe_host = |index| {
             let root = self.cluster_client.as_ref()?.get_contact(index).report.layout.get_root().to_owned();
-            root.is_absolute()
-                .then(|| format!("; {} last ran in {}", self.plan.get_copy().get_host_name(index), root.display()))
+            root.is_absolute().then(|| {
+                format!("; {} was last started in {}", self.plan.get_copy().get_host_name(index), root.display())
+            })
         };
         cause.to_string() + &String::from_iter(cause.list_hosts().into_iter().filter_map(describe_host))
     }
@@ -205,12 +206,12 @@ impl Recovery {
                 Output::RaiseBound(bound) => self.get_status().bound = bound,
                 Output::Start(lineage) => {
                     self.record_start(&lineage);
-                    self.update_bundle()?;
+                    self.update_bundle();
                 }
                 Output::LearnHosts(hosts) => {
                     self.cluster_client.iter().for_each(|client| client.add_hosts(&hosts));
                     self.plan.update(|plan| merge_joined_hosts(&mut plan.joined_hosts, &hosts))?;
-                    self.update_bundle()?;
+                    self.update_bundle();
                 }
                 Output::SlowHosts(hosts) => {
                     let names = hosts.into_iter().map(|host| self.plan.get_copy().get_host_name(host)).collect();
@@ -288,17 +289,20 @@ impl Recovery {
     }
 
     /// Keeps `bundle.json` current for the machines that join or take over.
-    fn update_bundle(&self) -> Result<()> {
-        let (plan, layout) = (self.plan.get_copy(), &self.plan.layout);
+    fn update_bundle(&self) {
+        let Some(client) = &self.cluster_client else { return };
+        let (plan, mut bundle) = (self.plan.get_copy(), client.bundle.lock());
         if plan.joined_hosts.is_empty() {
-            return Ok(());
+            return;
         }
-        let mut bundle = Bundle::read_file(&layout.get_bundle_path())?;
         let previous_plan = bundle.plan.clone();
         bundle.copy_hosts(&plan);
         let has_changed = bundle.plan.joined_hosts != previous_plan.joined_hosts
             || bundle.plan.iter_remaining_hosts().ne(previous_plan.iter_remaining_hosts());
-        if has_changed { bundle.write_file(layout) } else { Ok(()) }
+        // An older bundle still lets a machine find the run.
+        if has_changed && let Err(error) = bundle.write_file(&self.plan.layout) {
+            self.get_status().notifications.push(Notification::Warning(format!("{error:#}")));
+        }
     }
 
     fn record_start(&self, lineage: &Lineage) {

@@ -12,7 +12,7 @@ use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::Bundle;
 use slotsim_control::layout::Layout;
-use slotsim_control::plan::merge_joined_hosts;
+use slotsim_control::plan::{Plan, merge_joined_hosts};
 use slotsim_control::setup::parse_scenario;
 use slotsim_node::Genesis;
 use slotsim_preflight::{check_coordinator_disk, estimate_coordinator_disk, wait_for_disk_space};
@@ -84,7 +84,7 @@ impl BundledRun {
         let layout = Layout::new(path)?;
         Recorder::create(&directory, options)?;
         self.0.write_file(&layout)?;
-        plan.write(&layout)?;
+        Plan { is_from_bundle: true, ..plan.clone() }.write(&layout)?;
         // This file comes last, so that `open` refuses a directory whose creation was cut short.
         genesis.write_file(&layout.get_genesis_path())
     }

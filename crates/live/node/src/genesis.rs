@@ -1,17 +1,18 @@
-//! The two files that a node starts from: the run's genesis file and its own secret file. Both are versioned JSON.
+//! The two files that a node starts from: the run's genesis file and its own secret file. Both are versioned JSON with
+//! a checksum.
 
 use crate::NodeAddress;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use slotsim_backend::{PublicKeys, SecretKey};
-use slotsim_files::{Durability, replace_file_with_mode};
+use slotsim_files::{Durability, add_checksum, has_wrong_checksum, replace_file_with_mode};
 use slotsim_types::Config;
 use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::{path::Path, sync::Arc};
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 /// The economics of a resolved scenario without that table.
 const UNRECORDED_ECONOMICS: &str = r#"
@@ -116,7 +117,7 @@ pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 pub fn serialize_versioned(contents: &impl Serialize) -> Result<Vec<u8>> {
-    Ok(serde_json::to_vec(&Versioned { format_version: FORMAT_VERSION, contents })?)
+    Ok(add_checksum(&serde_json::to_string(&Versioned { format_version: FORMAT_VERSION, contents })?).into_bytes())
 }
 
 fn write_versioned(path: &Path, contents: &impl Serialize, mode: u32) -> Result<()> {
@@ -130,6 +131,12 @@ fn read_versioned<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Parses the contents of a versioned JSON file. Errors name `path`.
 pub fn parse_versioned<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result<T> {
+    // A tool that copies the text may add a line break.
+    ensure!(
+        !has_wrong_checksum(bytes.trim_ascii_end()),
+        "{} is corrupt or was edited; restore it from another copy",
+        path.display()
+    );
     let describe_failure = || format!("cannot parse {}", path.display());
     let Versioned::<serde::de::IgnoredAny> { format_version, .. } =
         serde_json::from_slice(bytes).with_context(describe_failure)?;
@@ -139,4 +146,24 @@ pub fn parse_versioned<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result
         path.display()
     );
     Ok(serde_json::from_slice::<Versioned<T>>(bytes).with_context(describe_failure)?.contents)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flipped_bit_never_changes_the_contents() {
+        let (expected, path) = (String::from("seed = 1"), Path::new("bundle.json"));
+        let bytes = serialize_versioned(&expected).unwrap();
+        assert_eq!(parse_versioned::<String>(&[&bytes[..], b"\r\n"].concat(), path).unwrap(), expected);
+        for bit_index in 0..8 * bytes.len() {
+            let mut damaged_bytes = bytes.clone();
+            damaged_bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(
+                parse_versioned::<String>(&damaged_bytes, path).ok().is_none_or(|it| it == expected),
+                "bit {bit_index}"
+            );
+        }
+    }
 }

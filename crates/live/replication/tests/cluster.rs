@@ -106,6 +106,7 @@ impl Cluster {
             reached_time: None,
             replay: None,
             is_standby: false,
+            is_from_bundle: false,
         };
         let result =
             SupervisorHandle::start_coordinator(path.parent().unwrap(), settings, timeouts, process, transport);

@@ -22,6 +22,11 @@ pub enum Cause {
         hosts = format_hosts(.0)
     )]
     NoMajority(BTreeSet<HostIndex>),
+    #[error(
+        "no host has the run's log; pass the directory with the hosts' data as --host-directory, or as --directory of \
+         `slotsim host`"
+    )]
+    NoLog(BTreeSet<HostIndex>),
     /// A majority needs the logs of these hosts, which have lost durable entries.
     #[error(
         "supervisor.log or supervisor.inputs of {hosts} is damaged, and the run's log has no majority without it; restore \
@@ -73,6 +78,7 @@ impl Cause {
         match self {
             Cause::SilentHosts(hosts)
             | Cause::NoMajority(hosts)
+            | Cause::NoLog(hosts)
             | Cause::DamagedLog(hosts)
             | Cause::RunComplete(hosts)
             | Cause::OtherTimeline(hosts)

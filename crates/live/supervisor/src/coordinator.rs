@@ -290,6 +290,9 @@ impl Coordinator {
         if self.settings.is_standby && latest_log.started_generation.is_none() {
             return self.confirm_refusal(replica, Cause::NoMajority(self.remaining_hosts.clone()));
         }
+        if self.settings.is_from_bundle && latest_log.started_generation.is_none() {
+            return self.confirm_refusal(replica, Cause::NoLog(self.remaining_hosts.clone()));
+        }
         // A coordinator that cannot succeed must not seal the hosts of one that works.
         if let Err(cause) = survey.check_quorum(&replica.settings, latest_log, &self.settings.declared_lost_hosts) {
             return self.confirm_refusal(replica, cause);

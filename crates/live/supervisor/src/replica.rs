@@ -160,6 +160,16 @@ impl Replica {
         }
     }
 
+    /// Returns whether `entry` would add a second host at the address of one that has joined.
+    fn is_address_conflict(&self, entry: &Entry) -> bool {
+        let Entry::Join(host) = entry else { return false };
+        // `resume` can have given a host another address than the log has.
+        let get_address = |logged: &JoinedHost| {
+            self.settings.joined_hosts.iter().find(|it| *it == logged).map_or(logged.address, |it| it.address)
+        };
+        self.state.joined_hosts.iter().any(|it| get_address(it) == host.address)
+    }
+
     pub fn list_joined_hosts(&self) -> Range<HostIndex> {
         self.settings.initial_host_count..self.settings.initial_host_count + self.joined_hosts.len()
     }
@@ -274,6 +284,9 @@ impl Replica {
     }
 
     fn send_proposal(&mut self, entry: Entry) {
+        if self.is_address_conflict(&entry) {
+            return;
+        }
         let Some(session) = &mut self.session else { return };
         let voter = session.voters[session.consensus.as_ref().map_or(session.contact, Consensus::get_leader)];
         let Some(consensus) = session.consensus.as_mut().filter(|_| voter == self.address) else {
@@ -348,7 +361,11 @@ impl Replica {
         if self.state.bound > previous_bound {
             self.outputs.push(Output::RaiseBound(self.state.bound));
         }
-        self.proposals.retain(|(entry, _)| !matches!(entry, Entry::Start(_)) && !self.state.contains_entry(entry));
+        let mut proposals = std::mem::take(&mut self.proposals);
+        proposals.retain(|(entry, _)| {
+            !matches!(entry, Entry::Start(_)) && !self.state.contains_entry(entry) && !self.is_address_conflict(entry)
+        });
+        self.proposals = proposals;
     }
 }
 
@@ -357,6 +374,7 @@ fn includes_entry(earlier: &Entry, entry: &Entry) -> bool {
     match (earlier, entry) {
         (Entry::Bound(earlier), Entry::Bound(time)) => time <= earlier,
         (Entry::SavedSlot(earlier), Entry::SavedSlot(slot)) => slot <= earlier,
+        (Entry::Join(earlier), Entry::Join(host)) => earlier == host || earlier.address == host.address,
         (Entry::Start(_), _) => false,
         _ => earlier == entry,
     }

@@ -99,6 +99,8 @@ pub struct CoordinatorSettings {
     pub replay: Option<ReplaySettings>,
     /// `--standby`: it only polls, until the hosts have heard no coordinator for `failover_timeout`.
     pub is_standby: bool,
+    /// The coordinator's directory has no record of the run's progress, so a log without a generation does not show a new run.
+    pub is_from_bundle: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -59,7 +59,6 @@ pub struct ClusterHosts {
     stored_times: Vec<ProtocolTime>,
     published_pids: Vec<(NodeId, Option<i32>)>,
     files_updated_at: Instant,
-    is_resumed: bool,
 }
 
 impl ClusterHosts {
@@ -77,15 +76,12 @@ impl ClusterHosts {
         let slot_duration = genesis.config.timing.slot_duration;
         cluster_client.spawn_for_each_host(move |client, index| send_plans(client, index, slot_duration));
         Ok(ClusterHosts {
-            launcher: launch
-                .map(|launch| LaunchedHosts::start(launch, layout, &cluster_client.get_plan()))
-                .transpose()?,
+            launcher: launch.map(|launch| LaunchedHosts::start(launch, layout, &cluster_client)).transpose()?,
             stored_times: states.iter().map(|state| state.time).collect(),
             layout: layout.clone(),
             hosts: vec![KnownHost::default(); states.len()],
             published_pids: Vec::new(),
             files_updated_at: Instant::now(),
-            is_resumed: cluster_client.get_plan().generation.number > 0,
             genesis,
             cluster_client,
         })
@@ -155,7 +151,8 @@ impl ClusterHosts {
     /// and otherwise lets the others replace it. A new run and the wall clock need every host.
     fn can_start_without_failed_hosts(&self, plan: &Plan) -> bool {
         let has_failed = |&index: &usize| self.cluster_client.get_contact(index).exit_cause.is_some();
-        (self.is_resumed && plan.clock != ClockMode::Wall)
+        (plan.generation.number > 0 || plan.is_from_bundle)
+            && plan.clock != ClockMode::Wall
             && 2 * plan.iter_members().filter(has_failed).count() < plan.iter_members().count()
     }
 

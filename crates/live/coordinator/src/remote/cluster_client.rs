@@ -16,7 +16,7 @@ use slotsim_agent::audit::{ShardSearch, Stores};
 use slotsim_agent::messages::{HostReport, Request};
 use slotsim_channel::Client;
 use slotsim_clock::ClockMode;
-use slotsim_control::bundle::ClusterSettings;
+use slotsim_control::bundle::{Bundle, ClusterSettings};
 use slotsim_control::host_state::ClockFigures;
 use slotsim_control::plan::{Plan, PlanVersion};
 use slotsim_control::stopwatch::ProcessStopwatch;
@@ -88,6 +88,8 @@ impl HostContact {
 
 pub struct ClusterClient {
     pub cluster: ClusterSettings,
+    /// The user may move the file or change its mode during the run.
+    pub bundle: Mutex<Bundle>,
     /// Gives the times of [`HostContact`].
     pub stopwatch: ProcessStopwatch,
     config: Arc<Config>,
@@ -118,6 +120,7 @@ impl ClusterClient {
         is_interrupted: Arc<AtomicBool>,
     ) -> Result<Arc<ClusterClient>> {
         let client = Arc::new(ClusterClient {
+            bundle: Bundle::read_file(&plan.layout.get_bundle_path())?.into(),
             hosts: boxcar::Vec::new(),
             host_tasks: Mutex::default(),
             pool: ThreadPoolBuilder::new()

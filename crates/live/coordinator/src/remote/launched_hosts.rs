@@ -88,7 +88,11 @@ fn has_handed_over(plan: &Plan, host: HostIndex) -> bool {
 }
 
 impl LaunchedHosts {
-    pub fn start(Launch { launcher, assignment }: Launch, layout: &Layout, plan: &Plan) -> Result<LaunchedHosts> {
+    pub fn start(
+        Launch { launcher, assignment }: Launch,
+        layout: &Layout,
+        client: &ClusterClient,
+    ) -> Result<LaunchedHosts> {
         let create_machine = |hosts| Machine { hosts, ..Machine::default() };
         let mut machines = Vec::from_iter(assignment.into_iter().flatten().map(create_machine));
         let create_task = |(machine, name): (&mut Machine, &String)| match machine.hosts.is_empty() {
@@ -97,8 +101,12 @@ impl LaunchedHosts {
         };
         let tasks = machines.iter_mut().zip(&launcher.machines).map(create_task).collect::<Result<Vec<_>>>()?;
         // `resume` continues without a machine that `ssh` cannot reach, as it does after any failure of a host.
-        let is_required = !launcher.is_ssh() || plan.generation.number == 0;
-        let children = if tasks.is_empty() { Vec::new() } else { launcher.spawn_tasks(layout, tasks)? };
+        let is_required = !launcher.is_ssh() || client.get_plan().generation.number == 0;
+        let children = if tasks.is_empty() {
+            Vec::new()
+        } else {
+            launcher.spawn_tasks(layout, &mut client.bundle.lock(), tasks)?
+        };
         let children = children.into_iter().map(|child| (child, is_required)).collect();
         let launched_hosts = machines.iter().flat_map(|machine| &machine.hosts).copied().collect();
         machines.resize_with(launcher.machines.len(), Machine::default);
@@ -142,7 +150,7 @@ impl LaunchedHosts {
         if names.is_empty() {
             return Ok(None);
         }
-        Ok(Some(match self.launcher.spawn_tasks(&self.layout, tasks.clone()) {
+        Ok(Some(match self.launcher.spawn_tasks(&self.layout, &mut client.bundle.lock(), tasks.clone()) {
             Ok(children) => {
                 self.children.extend(children.into_iter().map(|child| (child, false)));
                 format!("the launcher starts a host again on {}", names.join(", "))

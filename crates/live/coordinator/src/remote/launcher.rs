@@ -128,8 +128,10 @@ impl Launcher {
     }
 
     /// Runs `slotsim host` on the machines, with the bundle and their `tasks` as its standard input.
-    pub fn spawn_tasks(&self, layout: &Layout, tasks: Vec<MachineTask>) -> Result<Vec<Child>> {
-        let bundle = Bundle { tasks, ..Bundle::read_file(&layout.get_bundle_path())? };
+    pub fn spawn_tasks(&self, layout: &Layout, bundle: &mut Bundle, tasks: Vec<MachineTask>) -> Result<Vec<Child>> {
+        bundle.tasks = tasks;
+        let (input, tasks) = (bundle.serialize_input(), std::mem::take(&mut bundle.tasks));
+        let input = input?;
         let directory = self.host_directory.clone().unwrap_or_else(|| layout.get_host_data_directory());
         let commands = match &self.method {
             LaunchMethod::Command(text) => {
@@ -144,11 +146,10 @@ impl Launcher {
                 vec![command]
             }
             LaunchMethod::Ssh => {
-                let positions = (0..bundle.tasks.len()).filter(|&it| bundle.tasks[it] != MachineTask::Run(Vec::new()));
+                let positions = (0..tasks.len()).filter(|&it| tasks[it] != MachineTask::Run(Vec::new()));
                 positions.map(|it| create_ssh_command(&self.machines[it], it, &directory)).collect::<Result<_>>()?
             }
         };
-        let input = bundle.serialize_input()?;
         let spawn_command = |mut command: Command| {
             if let Some(path) = self.working_directory.as_ref().filter(|path| path.is_dir()) {
                 command.current_dir(path);

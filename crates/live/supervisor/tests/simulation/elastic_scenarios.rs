@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use slotsim_supervisor::{Cause, LossCause, WITNESS_TIMEOUT};
+use slotsim_supervisor::{Cause, Input, JoinedHost, LossCause, WITNESS_TIMEOUT};
 use slotsim_types::NodeId;
 
 use crate::checker::Excess;
@@ -177,4 +177,19 @@ fn restart_after_a_planned_move_whose_replay_differs_loses_no_store() {
     request_join(&mut world, 0);
     run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
     assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
+}
+
+#[test]
+fn attempts_to_join_from_one_address_add_one_host() {
+    for tick_count in [0, 1, 300] {
+        let mut world = start_elastic_run(3, 2);
+        for (id, host) in [(1, 0), (2, 1)] {
+            let joined_host = JoinedHost { id, name: String::new(), address: ([127, 0, 0, 4], 10_239).into() };
+            world.join_ids.push(id);
+            world.machines[host].process.as_mut().unwrap().inputs.push_back(Input::Join(joined_host));
+            run_ticks(&mut world, tick_count);
+        }
+        run_ticks(&mut world, 300);
+        assert_eq!(count_nodes(&world), [(0, 6), (1, 6), (2, 6), (3, 6)], "{tick_count} ticks apart");
+    }
 }

@@ -1,6 +1,7 @@
 //! Hosts that join, leave or are slow.
 
 use std::collections::BTreeSet;
+use std::net::Ipv6Addr;
 
 use slotsim_supervisor::{HostLoad, Input, JoinedHost};
 
@@ -29,7 +30,7 @@ pub fn request_join(world: &mut World, host: usize) {
     world.join_ids.extend(is_new.then(|| world.rng.u64(..)));
     let id = if is_new { world.join_ids.last() } else { world.rng.choice(&world.join_ids) };
     if let Some((process, &id)) = world.machines[host].process.as_mut().zip(id) {
-        let address = ([127, 0, 0, 1], 0).into();
+        let address = (Ipv6Addr::from(u128::from(id)), 0).into();
         process.inputs.push_back(Input::Join(JoinedHost { id, name: String::new(), address }));
     }
 }

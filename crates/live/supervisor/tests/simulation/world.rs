@@ -179,6 +179,7 @@ impl World {
                     is_directory_shared: false,
                 }),
                 is_standby,
+                is_from_bundle: false,
             };
             let joined_hosts =
                 if machine.disk.writes.is_empty() { &self.bundle_hosts } else { &machine.disk.joined_hosts };
