@@ -75,12 +75,14 @@ fn unreadable_checkpoint_is_kept_for_the_next_resume() {
 }
 
 #[test]
-#[ignore = "needs much CPU time"]
 fn final_audit_on_several_hosts_finds_a_payload_whose_shards_are_all_damaged() {
-    const DAMAGED_SLOT: u64 = 200;
-    let (workspace, (options, _ports)) = (Workspace::new(300, ""), create_host_options());
-    let (run, _hosts) = spawn_cluster(&workspace, &format!("{OPTIONS} {options} --checkpoint-interval 500ms"));
-    workspace.wait_for_saved_slot(0, 298);
+    const DAMAGED_SLOT: u64 = 3;
+    /// No validator's periodic scrub takes a step in this slot.
+    const FINAL_SLOT: u64 = 15;
+    let (workspace, (options, _ports)) = (Workspace::new(FINAL_SLOT - 2, ""), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &format!("{OPTIONS} {options}"));
+    run.hold_clock_at(FINAL_SLOT);
+    (0..7).for_each(|index| workspace.wait_for_saved_slot(index, FINAL_SLOT - 2));
     for endpoint in &workspace.read_endpoints()[..7] {
         let file = File::options().write(true).open(endpoint.data_directory.join("shards-0000000000")).unwrap();
         // Erases the slot's index entry.
@@ -91,8 +93,9 @@ fn final_audit_on_several_hosts_finds_a_payload_whose_shards_are_all_damaged() {
         }
     }
     let output = run.wait_for_output();
-    // The scrub or a client's request may find the damage first, which stops the run.
+    // A delayed step of a scrub may find the damage first. That stops the run, or a replay writes the shards again.
     match output.status.code() {
+        Some(0) => assert!(workspace.read_generation() > 1, "{}", get_text(&output)),
         Some(3) => assert_output(&output, 3, "cannot be rebuilt"),
         _ => assert_output(&output, 1, "payload lost"),
     }
