@@ -307,6 +307,7 @@ impl DataService {
         let end_time = now.min(cursor.time.max(ProtocolTime::ZERO).saturating_add(MAX_BATCH_DURATION)).max(cursor.time);
         let mut entries = Vec::new();
         reader.iter_mut().map(|reader| &mut reader.tail).chain([&mut tail]).try_for_each(|tail| {
+            tail.clock_table.clone_from(&plan.clock_table);
             tail.replayable_after = plan.get_earliest_replay_time().filter(|_| generation == plan.generation);
             tail.read_until(end_time)
         })?;

@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use backon::BlockingRetryable;
 use rayon::prelude::*;
+use slotsim_clock::ClockTable;
 use slotsim_control::layout::Layout;
 use slotsim_node::{EventLogError, EventLogReader, LogEntry, LogItem};
 use slotsim_results::Measurement;
@@ -141,6 +143,8 @@ pub struct LogTail {
     logs: Vec<NodeLog>,
     /// A gap after an entry that is later than this is an error and no recorded loss, because a replay can fill it.
     pub replayable_after: Option<ProtocolTime>,
+    /// It has the lengths of the logs. While a replay is possible, a shorter log is an error too.
+    pub clock_table: Option<Arc<ClockTable>>,
 }
 
 impl LogTail {
@@ -175,7 +179,7 @@ impl LogTail {
             Ok(log)
         };
         let logs = Vec::from_iter(nodes).into_par_iter().map(open_log).collect::<Result<_>>()?;
-        Ok(LogTail { logs, replayable_after: None })
+        Ok(LogTail { logs, replayable_after: None, clock_table: None })
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -200,9 +204,13 @@ impl LogTail {
     /// Reads the entries before `watermark` into memory.
     pub fn read_until(&mut self, watermark: ProtocolTime) -> Result<()> {
         self.logs.par_iter_mut().with_min_len(4 * MIN_TASK_NODE_COUNT).try_for_each(|log| {
-            while log.pending.back().is_none_or(|entry| entry.time < watermark)
-                && log.read_entries(self.replayable_after.is_some_and(|time| log.end_time > time))?
-            {}
+            let table = self.clock_table.as_ref().filter(|_| self.replayable_after.is_some());
+            let written_length = table.map_or(0, |table| table.get_event_log_length(log.node));
+            while log.pending.back().is_none_or(|entry| entry.time < watermark) {
+                if !log.read_entries(self.replayable_after.is_some_and(|time| log.end_time > time))? {
+                    return Ok(log.reader.check_length(written_length)?);
+                }
+            }
             Ok(())
         })
     }
@@ -347,6 +355,26 @@ mod tests {
             let entries = [LogEntry { time: WATERMARK, item }];
             let loss = is_unobserved.then(|| create_entry(ProtocolTime::ZERO, Measurement::NodeUnobserved));
             assert_eq!(read_tail_from(ProtocolTime::ZERO, &entries), Vec::from_iter(loss.into_iter().chain(entries)));
+        }
+    }
+
+    #[test]
+    fn log_that_is_shorter_than_its_node_has_written_is_damaged_also_for_a_new_reader() {
+        let (directory, config) = (tempfile::tempdir().unwrap(), Config::new_uniform(4, 1));
+        let (layout, table) = (Layout::new(directory.path()).unwrap(), Arc::new(ClockTable::create().unwrap()));
+        std::fs::create_dir_all(layout.get_node_directory(&config, NODE)).unwrap();
+        let path = layout.get_node_arguments(&config, NODE).event_log;
+        let mut log = EventLogWriter::open(&path).unwrap();
+        log.append_entry(&create_start(ProtocolTime::from_nanos(10)));
+        log.write_frames().unwrap();
+        table.set_event_log_length(NODE, log.get_length());
+        let bytes = std::fs::read(&path).unwrap();
+        for length in 0..=bytes.len() {
+            std::fs::write(&path, &bytes[..length]).unwrap();
+            let mut tail = LogTail::open(&layout, &config, [NODE].into_iter(), ProtocolTime::ZERO, None).unwrap();
+            (tail.replayable_after, tail.clock_table) = (Some(ProtocolTime::ZERO), Some(table.clone()));
+            let is_damaged = tail.read_until(WATERMARK).is_err_and(|error| is_log_damaged(&error));
+            assert_eq!(is_damaged, length < bytes.len(), "{length} bytes");
         }
     }
 }

@@ -3,7 +3,7 @@
 use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use slotsim_types::{
-    AtomicBootTime, AtomicMonotonicTime, AtomicProtocolTime, BootTime, MonotonicTime, ProtocolTime, Slot,
+    AtomicBootTime, AtomicMonotonicTime, AtomicProtocolTime, BootTime, MonotonicTime, NodeId, ProtocolTime, Slot,
 };
 use std::fs::File;
 use std::io;
@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// The table keeps the wall time at which each of this many recent slots began.
 const SLOT_HISTORY_LENGTH: usize = 256;
+/// It exceeds the number of nodes of any run. Only the pages in use take memory.
+const MAX_NODE_COUNT: usize = 1 << 17;
 
 #[repr(C)]
 struct Fields {
@@ -33,6 +35,8 @@ struct Fields {
     lease_end: AtomicBootTime,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
     slot_starts: [(AtomicU64, AtomicMonotonicTime); SLOT_HISTORY_LENGTH],
+    /// Indexed by node.
+    event_log_lengths: [AtomicU64; MAX_NODE_COUNT],
 }
 
 /// A mapping of a host's clock. It lives in memory only, for as long as any process has it open.
@@ -103,6 +107,15 @@ impl ClockTable {
 
     pub fn raise_watermark(&self, time: ProtocolTime) {
         self.get_fields().watermark.fetch_max(time, SeqCst);
+    }
+
+    /// Returns the length of the event log of `node` after its latest write, or 0. A shorter file is damaged.
+    pub fn get_event_log_length(&self, node: NodeId) -> u64 {
+        self.get_fields().event_log_lengths[node.as_usize()].load(SeqCst)
+    }
+
+    pub fn set_event_log_length(&self, node: NodeId, length: u64) {
+        self.get_fields().event_log_lengths[node.as_usize()].store(length, SeqCst);
     }
 
     /// Returns a watermark before which every flush is durable too, so that the events may leave the host.

@@ -39,6 +39,7 @@ impl EventSource for LocalEvents {
                 tail.insert(LogTail::open(&plan.layout, config, iter_nodes(config), *start_time, replay_start)?)
             }
         };
+        tail.clock_table.clone_from(&plan.get_copy().clock_table);
         tail.replayable_after = plan.get_copy().get_earliest_replay_time();
         tail.consume_until(end_time, |node, entry| sink.add_entry(node, entry))
     }

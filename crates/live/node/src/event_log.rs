@@ -178,6 +178,11 @@ impl EventLogReader {
         }
     }
 
+    /// Returns [`EventLogError::Discontinuity`] if the reader, which is at the end of its file, has not reached `length`.
+    pub fn check_length(&self, length: u64) -> Result<(), EventLogError> {
+        if self.offset < length { Err(EventLogError::Discontinuity { path: self.path.clone() }) } else { Ok(()) }
+    }
+
     fn wrap_error(&self, source: io::Error) -> EventLogError {
         EventLogError::Io { path: self.path.clone(), source }
     }
@@ -409,6 +414,11 @@ impl EventLogWriter {
             Ok(true) => Err(EventLogError::Missing { path: self.path.clone() }),
             Err(source) => Err(EventLogError::Io { path: self.path.clone(), source }),
         }
+    }
+
+    /// Returns the length of the file after the latest write.
+    pub fn get_length(&self) -> u64 {
+        self.offset
     }
 
     pub(crate) fn is_sync_requested(&self) -> bool {

@@ -1,5 +1,6 @@
 //! What a node tells the checker and its clients, on either clock.
 
+use crate::clock::Clock;
 use crate::process::Process;
 use crate::{LogEntry, LogItem, NodeError};
 use anyhow::Context;
@@ -67,7 +68,14 @@ impl Process {
         }
         match &self.replayed_log {
             Some(log) => log.check_events(),
-            None => Ok(self.log.write_frames()?),
+            None => Ok(self.log.write_frames().map(|()| self.publish_log_length())?),
+        }
+    }
+
+    /// Lets the log's reader tell a truncated file from a node that has no further events. A replay may shorten the file.
+    pub fn publish_log_length(&self) {
+        if let Clock::Protocol(table) = &self.clock {
+            table.set_event_log_length(self.id, if self.is_replaying() { 0 } else { self.log.get_length() });
         }
     }
 }

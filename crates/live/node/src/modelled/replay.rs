@@ -62,6 +62,7 @@ impl<'a> ModelDriver<'a> {
             process.replayed_log.insert(ReplayedLog::open(&process.arguments.event_log, start_time, is_compared)?);
         early_entries.into_iter().flatten().for_each(|entry| log.append_entry(entry));
         process.arguments.generation = Some(generation);
+        process.publish_log_length();
         let (arguments, config, checkpoint) = (&process.arguments, process.config.clone(), checkpoint.as_ref());
         let mut store = match open_store {
             Some(mut store) => store.rewind(checkpoint).map(|()| store)?,
@@ -106,6 +107,7 @@ impl<'a> ModelDriver<'a> {
             }
             store.finish_replay(process.arguments.generation)?;
             process.log = log.write_file()?;
+            process.publish_log_length();
         }
         self.has_unpublished_state = true;
         let machine = &self.state.machine;

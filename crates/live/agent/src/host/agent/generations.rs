@@ -220,6 +220,8 @@ impl Agent {
         }
         if let Some(clock) = &context.clock {
             let nodes = Vec::from_iter(self.nodes.keys().copied());
+            // The takeover has recorded what the logs lack.
+            nodes.iter().for_each(|&node| clock.table.set_event_log_length(node, 0));
             context.get_rebuilder()?.restart_from_stores(context.connect_hosts(&lineage.node_hosts), &nodes)?;
             clock.switch.rewind_clock(start.time, start.time);
             clock.table.raise_time(start.time);
