@@ -169,3 +169,20 @@ fn requests_for_withheld_payloads_starve_no_retrieval() {
     );
     assert_eq!(run.summary.get_exit_status(), 0, "{}", run.summary);
 }
+
+/// The link carries 150 kB a slot, which is at most 1.35 MB in a retrieval. Under `whole`, a payload that would fit fails too.
+#[test]
+fn violation_says_whether_the_downlink_could_not_carry_the_payload_alone() {
+    for (size, gossip, is_impossible) in [("2MB", "segmented", true), ("1MB", "whole", false)] {
+        let run = run_scenario(&format!(
+            "slots = 45\nvalidators.count = 7\nbuilders.count = 3\nprover.cost = '10%'\npayload.size = '{size}'
+            network = {{ gossip = '{gossip}', transport = 'ideal' }}
+            faults = [{{ kind = 'bandwidth', slots = '10-45', builders = '0', downlink = '100kbit/s' }}]"
+        ));
+        let violation = run.summary.promises.availability.first_violation.expect("availability holds");
+        let capacity = violation.message.split_once("it lacked 2000000 bytes, and its downlink could carry only ");
+        let capacity = capacity.map(|(_, rest)| rest.split(' ').next().unwrap().parse::<u64>().unwrap());
+        assert_eq!(violation.message.contains("could carry only"), is_impossible, "{}", violation.message);
+        assert_eq!(capacity.is_some_and(|it| (1_200_000..=1_350_000).contains(&it)), is_impossible, "{capacity:?}");
+    }
+}

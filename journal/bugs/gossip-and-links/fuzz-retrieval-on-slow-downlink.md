@@ -38,12 +38,13 @@ In the last row, the failed retrievals fell from 215 to 22 under `segmented`, an
 
 **What no protocol can do.** A link of 200 kbit/s carries 300 kB in a slot of 12 s, and 2.4 MB in 8 slots. No node can return a larger payload, or two of 2 MB that are requested together.
 The failure that we traced in the last two rows under `segmented` was of the second kind: parts filled over 90% of the link throughout. The checker still reports these as violations.
+If the link could not carry the payload even alone, the violation says so with both sizes (`violation_says_whether_the_downlink_could_not_carry_the_payload_alone`).
 
 **Open.** Under `whole`, a downlink that carries less than one payload a slot still fails retrievals. Peers have written whole payloads and shards to their connections before a pause can reach them, and each
 takes the link several slots. We tried pausing the builders' shards too, renewing every pause in each slot, and pausing newly grafted peers. All three are kept, but do not suffice.
 `payloads_stay_available_on_a_downlink_below_the_payload_rate_under_whole_gossip` is expected to fail.
 
-**Cost.** There are three new messages, and no stored format changes. The rows of runs with a saturated downlink or an overdue retrieval change. A node that reserves its downlink misses votes or bids.
+**Cost.** There are three new messages, and the recording has a new entry for the capacity of a downlink. The rows of runs with a saturated downlink or an overdue retrieval change. A node that reserves its downlink misses votes or bids.
 Up to 32 KiB of parts can precede a vote on a slow link, and 256 KiB under `whole`. `standard` keeps its digest over 300 virtual slots, and `quickstart` keeps its own.
 
 **Tests.** The five cases failed before: `retrieval_succeeds_under_the_lowest_drawn_bandwidth`, and the regression cases `shard-exceeds-link-queue`, `retrieval-needs-most-of-downlink`, `whole-pushes-starve-retrieval`

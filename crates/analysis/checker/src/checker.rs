@@ -92,6 +92,7 @@ impl Checker {
                 self.apply_availability_outputs();
             }
             Entry::Retrieval(audit) => availability.check_failed_retrieval(run, audit),
+            Entry::DownlinkCapacity(byte_count) => availability.set_downlink_capacity(*byte_count),
             Entry::Custody(audit) => self.apply_custody_audit(audit),
             Entry::State(audit) => recovery.check_state_audit(run, audit, Occasion::End),
             Entry::UnreadState(unread) => recovery.add_unread_state(run, unread),
@@ -272,6 +273,7 @@ impl Checker {
         }
         run.timeline.unrepaired.clone_from(&audit.unrepaired);
         self.availability.check_custody_audit(run, audit);
+        self.apply_availability_outputs();
     }
 
     /// Makes the verified slots final that both began and were saved during `last_slot` or before.
@@ -304,6 +306,9 @@ impl Checker {
                     self.fault_model.check_faulty_validators(&self.run, &lost_disks, &Bitmap::default())
                 }
                 AvailabilityOutput::DisksWithoutShard(_) => {}
+                AvailabilityOutput::FaultyWithoutShard { lost_disks, former_byzantine } => {
+                    self.fault_model.check_lost_payload(&self.run, &lost_disks, &former_byzantine)
+                }
             }
         }
     }

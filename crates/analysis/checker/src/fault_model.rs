@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use slotsim_state::Saveable;
 use slotsim_types::Bitmap;
 
+const LOST_DISK_DESCRIPTION: &str = "with a lost disk that was not yet repaired";
+
 /// One way in which a run exceeded the fault model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Saveable)]
 pub struct ModelExcess {
@@ -19,7 +21,7 @@ pub struct ModelExcess {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Saveable)]
 #[serde(rename_all = "kebab-case")]
 pub enum ExcessCause {
-    /// W validators were Byzantine or had an unrepaired disk loss.
+    /// W validators were Byzantine, had an unrepaired disk loss, or lacked a lost payload's shard since they were Byzantine.
     FaultyValidators,
     /// W validators were those or had a clock behind by more than `clock_skew`. Only validity depends on this limit.
     SlowClocks,
@@ -45,7 +47,7 @@ impl FaultModel {
         let byzantine = &run.timeline.byzantine.validators;
         let mut faulty = byzantine.clone();
         faulty.union_with(lost_disks);
-        let mut groups = vec![(byzantine, "Byzantine"), (lost_disks, "with a lost disk that was not yet repaired")];
+        let mut groups = vec![(byzantine, "Byzantine"), (lost_disks, LOST_DISK_DESCRIPTION)];
         if run.config.sum_stake(&faulty) >= run.witness_threshold {
             self.add_excess(run, ExcessCause::FaultyValidators, run.config.sum_stake(&faulty), &groups);
         }
@@ -53,6 +55,20 @@ impl FaultModel {
         if run.config.sum_stake(&faulty) >= run.witness_threshold && !slow_clocks.is_empty() {
             groups.push((slow_clocks, "with a clock behind by more than clock_skew"));
             self.add_excess(run, ExcessCause::SlowClocks, run.config.sum_stake(&faulty), &groups);
+        }
+    }
+
+    /// Records an excess if W validators are faulty for a lost payload. `former_byzantine` are those whose fault has ended, and
+    /// that have not repaired their shard of it. They may have prevoted without that shard, so it never had a spare one.
+    pub(crate) fn check_lost_payload(&mut self, run: &RunHistory, lost_disks: &Bitmap, former_byzantine: &Bitmap) {
+        let groups = [
+            (&run.timeline.byzantine.validators, "Byzantine"),
+            (former_byzantine, "formerly Byzantine, with a shard that was not yet repaired"),
+            (lost_disks, LOST_DISK_DESCRIPTION),
+        ];
+        let faulty_stake = run.config.sum_stake(&groups.iter().flat_map(|(validators, _)| validators.iter()).collect());
+        if faulty_stake >= run.witness_threshold && !former_byzantine.is_empty() {
+            self.add_excess(run, ExcessCause::FaultyValidators, faulty_stake, &groups);
         }
     }
 

@@ -94,6 +94,8 @@ pub enum Entry {
     TracePrefixes(BTreeMap<String, (u64, [u8; 32])>),
     /// Something else has changed the file with this name, and the run could not write it again.
     ChangedFile(String),
+    /// The bytes that the node's downlink could carry during the next `Retrieval`, if they are fewer than the payload has.
+    DownlinkCapacity(u64),
 }
 
 /// A retrieval of the payload of `slot` by `node` that has failed and is yet to be audited.

@@ -249,6 +249,11 @@ impl ScheduleReader {
         self.config.iter_validators().map(get_probability).collect()
     }
 
+    /// See [`FaultSchedule::compute_downlink_capacity`].
+    pub fn compute_downlink_capacity(&self, node: NodeId, times: Range<ProtocolTime>) -> Option<u64> {
+        self.faults.load().compute_downlink_capacity(node, times)
+    }
+
     fn compute_answer_probability(&self, rules: &[NetworkRule], node: NodeId, validator: NodeId) -> f64 {
         let (mut probability, mut delay) = (1.0, 0);
         for (from, to) in [(node, validator), (validator, node)] {

@@ -29,7 +29,7 @@ pub(super) struct AuditedFailure {
 
 impl AuditedFailure {
     /// `audit` is that of a failure in the current batch of `run`.
-    pub fn new(run: &RunHistory, audit: &RetrievalAudit) -> AuditedFailure {
+    pub fn new(run: &RunHistory, audit: &RetrievalAudit, downlink_capacity: Option<u64>) -> AuditedFailure {
         let is_cut_off = |node: NodeId| run.timeline.nodes[node.as_usize()].was_cut_off_since(audit.first_slot);
         let is_reachable = |holder: NodeId| {
             holder == audit.node
@@ -47,7 +47,8 @@ impl AuditedFailure {
                 .timeline
                 .list_validators(|node, state| is_reachable(node) && !state.has_lost_disk_since(audit.slot)),
             description: describe_failure(run, audit.node),
-            overload_description: run.timeline.describe_overload(audit.first_slot),
+            overload_description: describe_insufficient_downlink(run, audit, downlink_capacity)
+                .unwrap_or_else(|| run.timeline.describe_overload(audit.first_slot)),
         }
     }
 
@@ -93,6 +94,19 @@ impl AuditedFailure {
         };
         Some(format!("{}, {circumstance}{}", self.description, self.overload_description))
     }
+}
+
+/// Returns the clause that a failure gains if no protocol could have prevented it. `capacity` is in bytes. It excuses nothing.
+fn describe_insufficient_downlink(run: &RunHistory, audit: &RetrievalAudit, capacity: Option<u64>) -> Option<String> {
+    let (capacity, length) = (capacity?, run.chain.get_proven_payload(audit.slot)?.length);
+    let is_holder = audit.holders.iter().any(|&(holder, _)| holder == audit.node);
+    let held_bytes = if is_holder { run.config.get_validator_shard_length(length, audit.node) } else { 0 };
+    let missing_bytes = u64::from(length.saturating_sub(held_bytes));
+    (capacity < missing_bytes).then(|| {
+        format!(
+            "; it lacked {missing_bytes} bytes, and its downlink could carry only {capacity} in that time, even if it carried nothing else"
+        )
+    })
 }
 
 /// Describes a failure of `node` in the current batch.

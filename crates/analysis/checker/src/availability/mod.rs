@@ -23,6 +23,8 @@ pub(crate) enum AvailabilityOutput {
     UnavailableAtSave { slot: Slot, holder_count: usize },
     /// These validators lacked their shard of one payload after disk losses, so they were faulty at the same time.
     DisksWithoutShard(Bitmap),
+    /// The validators that lacked their shard of a lost payload, and whose fault had begun or lasted after its slot.
+    FaultyWithoutShard { lost_disks: Bitmap, former_byzantine: Bitmap },
 }
 
 #[derive(Default, Saveable)]
@@ -72,6 +74,10 @@ impl AvailabilityChecker {
 
     pub(crate) fn check_failed_retrieval(&mut self, run: &RunHistory, audit: &RetrievalAudit) {
         self.retrievals.check_failed_retrieval(run, &mut self.result, audit);
+    }
+
+    pub(crate) fn set_downlink_capacity(&mut self, byte_count: u64) {
+        self.retrievals.downlink_capacity = Some(byte_count);
     }
 
     pub(crate) fn check_unaudited_retrievals(&mut self, run: &RunHistory) {
@@ -229,6 +235,11 @@ impl AvailabilityChecker {
             let message =
                 format!("payload lost: {holder_count} shards remained {occasion}, and {required_count} are required");
             self.result.add_violation(ViolationKind::PayloadLost, slot, message);
+            let timeline = &run.timeline;
+            let lost_disks = timeline.list_validators(|_, state| state.has_lost_disk_since(slot)).subtract(holders);
+            let byzantine = timeline.list_validators(|_, state| state.was_byzantine_since(slot)).subtract(holders);
+            let former_byzantine = byzantine.subtract(&timeline.byzantine.validators);
+            self.outputs.push(AvailabilityOutput::FaultyWithoutShard { lost_disks, former_byzantine });
         }
     }
 }

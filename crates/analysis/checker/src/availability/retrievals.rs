@@ -24,6 +24,8 @@ pub(super) struct Retrievals {
     pending_failures: Vec<(NodeId, Slot)>,
     /// The failures that are violations unless later batches show that their audits counted shards from after them.
     postponed_failures: Vec<AuditedFailure>,
+    /// The `Entry::DownlinkCapacity` of the next audit.
+    pub downlink_capacity: Option<u64>,
     /// The recording has [`ShardWrites`].
     are_disks_ahead: bool,
     /// The last slot with a fault that drops or holds messages.
@@ -123,10 +125,10 @@ impl Retrievals {
     }
 
     pub fn check_failed_retrieval(&mut self, run: &RunHistory, verdict: &mut PromiseResult, audit: &RetrievalAudit) {
-        let failures = &mut self.pending_failures;
+        let (failures, downlink_capacity) = (&mut self.pending_failures, self.downlink_capacity.take());
         let Some(index) = failures.iter().position(|&failure| failure == (audit.node, audit.slot)) else { return };
         failures.remove(index);
-        let failure = AuditedFailure::new(run, audit);
+        let failure = AuditedFailure::new(run, audit, downlink_capacity);
         // A released node is paused in effect. It may be the asked one, or one that has no part in the failure.
         let is_undecidable = self.forced_release_slot >= Some(audit.first_slot);
         if !self.is_retrievable(run, audit.slot) || failure.describe_violation(run).is_none() {

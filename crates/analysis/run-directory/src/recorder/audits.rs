@@ -12,6 +12,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 /// The disks that are tried in one batch when the first cannot supply the committed blocks.
 const MAX_CHAIN_SOURCE_COUNT: usize = 8;
+/// A node has at least this long to return a payload.
+const RETRIEVAL_TIMEOUT_SLOTS: i64 = 8;
 const HOLDINGS_PER_ENTRY: usize = 1024;
 
 impl Recorder {
@@ -91,6 +93,12 @@ impl Recorder {
             let Some(payload) = self.analysis.checker.run.chain.get_proven_payload(slot) else { continue };
             let holders = holders.unwrap_or_else(|| audit.get_shard_holders(payload));
             let retrieval = self.audit_retrieval(node, slot, requested_at..failed_at + 1, holders);
+            // A node that gives up early had the whole timeout.
+            let end = failed_at.max(requested_at + RETRIEVAL_TIMEOUT_SLOTS * self.options.config.timing.slot_duration);
+            let capacity = self.schedule.compute_downlink_capacity(node, requested_at..end);
+            if let Some(byte_count) = capacity.filter(|&byte_count| byte_count < payload.length.into()) {
+                self.add_audit_entry(Entry::DownlinkCapacity(byte_count), audit)?;
+            }
             self.add_audit_entry(Entry::Retrieval(retrieval), audit)?;
         }
         Ok(())

@@ -332,6 +332,19 @@ impl FaultSchedule {
         }
     }
 
+    /// Returns the bytes of data that the downlink of `node` can carry during `times`, or `None` if links are not modelled.
+    pub fn compute_downlink_capacity(&self, node: NodeId, times: Range<ProtocolTime>) -> Option<u64> {
+        const SAMPLE_BYTES: usize = 1 << 24;
+        let change_times: Vec<_> = self.iter_change_times(times.clone()).chain([times.end]).collect();
+        let compute_capacity = |[start, end]: &[ProtocolTime; 2]| {
+            let limited_topology = self.limit_topology(*start);
+            let topology = limited_topology.as_deref().unwrap_or(&self.context.topology);
+            (*end - *start) as f64 * SAMPLE_BYTES as f64 / topology.get_download_time(node, SAMPLE_BYTES).max(1) as f64
+        };
+        let capacity: f64 = change_times.array_windows().map(compute_capacity).sum();
+        (!self.context.topology.is_host_network()).then_some(capacity.round() as u64)
+    }
+
     fn limit_topology(&self, time: ProtocolTime) -> Option<Arc<Topology>> {
         let mut topology = None;
         for occurrence in self.list_occurrences(Scope::Node, time) {
