@@ -94,7 +94,9 @@ fn payload_that_a_third_could_make_unretrievable_is_a_violation_without_any_fail
     for (keys, expected_status) in [
         ("coding_rate = '1/3'", PromiseStatus::Holds),
         ("coding_rate = '1/2'", PromiseStatus::Violated),
-        ("coding_rate = '1/2'\ncustody_count = 2", PromiseStatus::Holds),
+        // The 4 holders that remain have 5 distinct shards if they are consecutive, and K is 6.
+        ("coding_rate = '1/2'\ncustody_count = 2", PromiseStatus::Violated),
+        ("coding_rate = '1/2'\ncustody_count = 3", PromiseStatus::Holds),
         ("coding_rate = '2/3'\ncustody_count = 2", PromiseStatus::Violated),
     ] {
         let summary = run_protocol(12, keys, &format_fault("crash", "5-20", "validators = '0-3'")).summary;
