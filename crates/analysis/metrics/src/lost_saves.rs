@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 struct Outage {
     /// The node was paused or behind the chain. The saves of any other node are no later than the measured ones.
     is_delayed: bool,
-    /// The node measures no save of a slot before this restart, with or without the failure.
-    previous_restart_slot: Option<Slot>,
+    /// The node measures no save of a slot before this one, with or without the failure.
+    first_timed_slot: Slot,
 }
 
 #[derive(Default, Saveable)]
@@ -47,7 +47,7 @@ impl LostSaves {
             if outage.is_delayed && (has_restarted || state.is_down) {
                 let saved_slot = if has_restarted { state.saved_slot_before_start } else { state.saved_slot };
                 let first_slot = saved_slot.max(self.released_slot) + 1;
-                let first_slot = first_slot.max(outage.previous_restart_slot.unwrap_or_default());
+                let first_slot = first_slot.max(outage.first_timed_slot);
                 for slot in first_slot.0..current_slot.0 + u64::from(!has_restarted) {
                     self.nodes.entry(Slot(slot)).or_default().insert(node);
                 }
@@ -59,15 +59,14 @@ impl LostSaves {
     fn open_outage(&mut self, run: &RunHistory, node: NodeId, chain_saved_slot: Slot) {
         let state = &run.timeline.nodes[node.as_usize()];
         let is_delayed = state.saved_slot < chain_saved_slot || run.timeline.conditions.paused.contains(node);
-        self.outages.entry(node).or_insert(Outage { is_delayed, previous_restart_slot: state.restart_slot });
+        self.outages.entry(node).or_insert(Outage { is_delayed, first_timed_slot: state.first_timed_slot });
     }
 
     /// Counts the lost saves of `slot`. A node that was only presumed down can still report its save.
     pub fn count_saves(&self, run: &RunHistory, slot: Slot) -> u64 {
         let states = self.nodes.get(&slot).into_iter().flat_map(Bitmap::iter);
         let states = states.map(|node| &run.timeline.nodes[node.as_usize()]);
-        states.filter(|state| state.is_down && state.saved_slot < slot || state.restart_slot > Some(slot)).count()
-            as u64
+        states.filter(|state| state.is_down && state.saved_slot < slot || state.first_timed_slot > slot).count() as u64
     }
 
     /// Forgets `slot`, whose row is written.

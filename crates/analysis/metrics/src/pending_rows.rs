@@ -22,11 +22,11 @@ struct PendingRow {
 }
 
 impl PendingRow {
-    /// Counts the nodes that have been up since the row's slot, and have yet to save its block.
+    /// Counts the nodes that are up, time their save of the row's slot, and have yet to save its block.
     fn count_missing_saves(&self, run: &RunHistory) -> u64 {
         let slot = Slot(self.row.slot);
         let nodes = run.timeline.nodes.iter().filter(|state| {
-            self.row.block_id.is_some() && state.saved_slot < slot && !state.is_down && state.restart_slot <= Some(slot)
+            self.row.block_id.is_some() && state.saved_slot < slot && !state.is_down && state.first_timed_slot <= slot
         });
         nodes.count() as u64
     }

@@ -213,12 +213,12 @@ impl OpenBatch {
         views.into_iter().for_each(|(slot, stake)| self.add_count(slot, CounterKind::EarlyViews, stake));
     }
 
-    /// Groups nodes with equal histories. `start_slots` holds the slot of each node's latest start: a record, payload
-    /// or proof of an earlier slot is catch-up, and gives no sample. `get_receivers` returns the validators that had an
-    /// item before this batch.
+    /// Groups nodes with equal histories. `start_slots` holds the slot of each node's latest start, and the first slot
+    /// whose save it times. A payload or proof before the former, or a record before the latter, is catch-up and gives no
+    /// sample. `get_receivers` returns the validators that had an item before this batch.
     pub fn seal<'a>(
         mut self,
-        mut start_slots: Vec<Slot>,
+        mut start_slots: Vec<(Slot, Slot)>,
         get_receivers: impl Fn(&ArrivalKey) -> Option<&'a Bitmap>,
     ) -> (SlotBatch, Arrivals, UnroundedSamples) {
         // A count of 0 differs from an absent one: see `SlotBatch::get_queue_drop_count`.
@@ -229,15 +229,17 @@ impl OpenBatch {
         let mut history_indices: HashMap<Vec<u32>, usize> = HashMap::new();
         let mut save_bins: Vec<Vec<u16>> = vec![Vec::new(); self.actions.len()];
         let (mut begin, mut history_index, mut action_indices) = (0, 0, Vec::new());
-        for (end, start_slot) in ends.into_iter().zip(&mut start_slots) {
+        for (end, (start_slot, first_timed_slot)) in ends.into_iter().zip(&mut start_slots) {
             let node_steps = &steps[std::mem::replace(&mut begin, end)..end];
             let Some(first_step) = node_steps.first() else { continue };
             action_indices.clear();
             for step in node_steps {
                 action_indices.push(step.action_index);
                 match &self.actions[step.action_index as usize] {
-                    Action::Started { is_restart: true, .. } => *start_slot = self.slot,
-                    Action::Saved(record) if record.slot >= *start_slot && record.outcome != Outcome::Empty => {
+                    Action::Started { is_restart: true, .. } => {
+                        (*start_slot, *first_timed_slot) = (self.slot, self.slot)
+                    }
+                    Action::Saved(record) if record.slot >= *first_timed_slot && record.outcome != Outcome::Empty => {
                         save_bins[step.action_index as usize].push(step.bin)
                     }
                     _ => {}
@@ -259,7 +261,7 @@ impl OpenBatch {
         }
         let groups = self.arrivals.iter_mut().map(|(key, arrivals)| {
             let is_sample =
-                |arrival: &Arrival| arrival.is_for_view || key.slot >= start_slots[arrival.validator.as_usize()];
+                |arrival: &Arrival| arrival.is_for_view || key.slot >= start_slots[arrival.validator.as_usize()].0;
             arrivals.retain(is_sample);
             (*key, ArrivalGroup::new(arrivals, get_receivers(key)))
         });

@@ -62,3 +62,17 @@ fn sizes_costs_and_latencies_equal_those_of_a_queue_of_single_transactions() {
         }
     }
 }
+
+#[test]
+fn block_that_waits_for_crashed_nodes_has_a_time_to_save_and_latencies() {
+    for (window, min_ms) in [("slots = '11-20'", 12_000.0), ("slots = 11, duration = '100ms'", 1200.0)] {
+        let outcome = run_on_uniform_network(&format!(
+            "slots = 40\nvalidators.count = 7\nbuilders.count = 2\ntransactions = {{ rate = 0.1, size = '250B' }}
+             faults = [{{ kind = 'crash', validators = 'all', builders = 'all', {window} }}]"
+        ));
+        let (row, summary) = (&outcome.rows[9], &outcome.summary);
+        assert!(row.get_proven_bytes() > 0 && row.time_to_save_p50_ms > Some(min_ms), "{row:?}");
+        assert!(summary.time_to_save_ms.unwrap().max >= row.time_to_save_max_ms, "{summary}");
+        assert_eq!(summary.histograms.unsaved_transaction_count, Some(0), "{window}");
+    }
+}

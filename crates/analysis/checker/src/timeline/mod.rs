@@ -158,8 +158,17 @@ impl Timeline {
         }
     }
 
+    /// Makes the nodes that restarted in the current batch time their saves of the slots after `saved_slot`, the chain's.
+    fn time_pending_saves(&mut self, saved_slot: Slot) {
+        for state in self.nodes.iter_mut().filter(|state| state.restart_slot == Some(self.current_slot)) {
+            state.first_timed_slot = state.first_timed_slot.min(saved_slot + 1);
+        }
+    }
+
     /// Ends the catch-up of the nodes that have reached `saved_slot`, and returns the slot of the restart of each.
+    /// Call it at the end of each batch.
     pub(crate) fn end_catch_ups(&mut self, saved_slot: Slot) -> Vec<Slot> {
+        self.time_pending_saves(saved_slot);
         let mut restart_slots = Vec::new();
         for state in self.nodes.iter_mut().filter(|state| state.is_catching_up && !state.is_down) {
             if state.saved_slot >= saved_slot && !state.is_lagging {
@@ -187,9 +196,9 @@ impl Timeline {
         self.unobserved = self.unobserved.iter().filter(|node| self.nodes[node.as_usize()].is_unobserved).collect();
     }
 
-    /// Returns the slot of each node's latest start.
-    pub fn list_start_slots(&self) -> Vec<Slot> {
-        self.nodes.iter().map(|state| state.restart_slot.unwrap_or_default()).collect()
+    /// Returns the slot of each node's latest start, and its [`NodeState::first_timed_slot`].
+    pub fn list_start_slots(&self) -> Vec<(Slot, Slot)> {
+        self.nodes.iter().map(|state| (state.restart_slot.unwrap_or_default(), state.first_timed_slot)).collect()
     }
 
     pub(crate) fn count_honest(&self, nodes: &Bitmap) -> usize {

@@ -40,6 +40,9 @@ pub struct NodeState {
     /// The store was replaced by a copy since then.
     is_disk_replaced: bool,
     pub restart_slot: Option<Slot>,
+    /// The first slot whose save has a time to save. The node catches up with an earlier one, which the chain had saved by the
+    /// end of `restart_slot`.
+    pub first_timed_slot: Slot,
     /// The last slot in which the validator's clock was behind by more than `clock_skew`.
     pub slow_clock_slot: Option<Slot>,
     pub disk_loss_slot: Option<Slot>,
@@ -82,7 +85,7 @@ impl NodeState {
             Action::Started { saved_slot, is_restart } => {
                 self.apply_start(saved_slot, current_slot);
                 if is_restart {
-                    self.restart_slot = Some(current_slot);
+                    (self.restart_slot, self.first_timed_slot) = (Some(current_slot), current_slot);
                     (self.is_catching_up, self.is_lagging, self.is_recovering) = (true, false, role.is_validator);
                 }
             }
