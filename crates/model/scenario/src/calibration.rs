@@ -4,7 +4,7 @@
 use crate::economics::{ProvingBudget, limit_decision_time};
 use crate::periods::{append_period, list_periods};
 use crate::settings::{CostOverride, LatePayloadSettings, ProvingBudgetSettings, SizeOverride};
-use crate::{FaultSettings, Scenario, Settings};
+use crate::{FaultSettings, Scenario, ScenarioWorkload, Settings};
 use slotsim_types::{Digest, Nanos, Slot};
 use slotsim_values::distribution::Distribution;
 use slotsim_values::selection::IndexRanges;
@@ -26,6 +26,9 @@ const BUDGET_SLOT_COUNTS: [PilotLength; 3] =
 const PAYLOAD_SAMPLE_COUNT: PilotLength = PilotLength { min: 8, max: 32 };
 /// A sampled payload follows this many of its predecessors in the run, because their backlog can delay it.
 const PREDECESSOR_COUNT: usize = 2;
+
+/// The bisections of the smallest late payload, which leave an error of under 2% of the smallest late whole one.
+const SIZE_BISECTION_COUNT: usize = 6;
 
 /// Above this many validators, the pilots get shorter in proportion, down to their minimum lengths.
 const FULL_LENGTH_VALIDATOR_COUNT: f64 = 1024.0;
@@ -143,10 +146,13 @@ fn measure_budget<E>(
     if are_proofs_certain && are_payloads_certain {
         return Ok(None);
     }
-    let late_payloads =
+    let mut late_payloads =
         if are_payloads_certain { None } else { measure_late_payloads(settings, &sizes, &mut run_blocks)? };
+    if let Some(late) = late_payloads.as_mut().filter(|_| workload.has_partial_blocks()) {
+        late.min_size = measure_min_late_size(settings, *late, &mut run_blocks)?;
+    }
     let create_block = |slot, proving_time| PilotBlock {
-        payload_bytes: workload.get_payload_bytes(slot),
+        payload_bytes: choose_pilot_size(settings, &workload, late_payloads, slot, proving_time),
         proving_time,
         decision_time: None,
     };
@@ -174,8 +180,9 @@ fn calibrate_release<E>(
     if !economics.has_rational_builder() {
         return Ok(());
     }
+    let late_payloads = budget.late_payloads;
     let create_block = |slot, time: f64| PilotBlock {
-        payload_bytes: workload.get_payload_bytes(slot),
+        payload_bytes: choose_pilot_size(settings, &workload, late_payloads, slot, time),
         proving_time: time.min(workload.compute_min_proving_time(slot) / slot_duration),
         decision_time: Some(time),
     };
@@ -208,6 +215,27 @@ fn calibrate_release<E>(
     Ok(())
 }
 
+/// Returns the payload of a pilot that tests a proof of `slot` at `time`, a share of the slot. A payload that is usually late
+/// would say nothing about the proof. It is replaced by the part that can be proven by then, and by less if that is late too.
+fn choose_pilot_size(
+    settings: &Settings,
+    workload: &ScenarioWorkload,
+    late_payloads: Option<LatePayloadSettings>,
+    slot: Slot,
+    time: f64,
+) -> u32 {
+    let size = workload.get_payload_bytes(slot);
+    match late_payloads.filter(|late| late.probability.as_f64() > 0.5 && u64::from(size) >= late.min_size.0) {
+        None => size,
+        // Only the whole payloads were tried, so any other size may be late.
+        Some(_) if !workload.has_partial_blocks() => 0,
+        Some(late) => {
+            let fitting_share = time * settings.timing.slot.0 as f64 / workload.compute_min_proving_time(slot);
+            ((fitting_share * f64::from(size)) as u32).min(late.min_size.0 as u32 / 2)
+        }
+    }
+}
+
 /// Returns the result of [`estimate_threshold`] for the blocks that `create_block` makes from a slot of the run and a time.
 /// Only the times from `min_time` to `max_time` matter. Times are shares of the slot.
 fn measure_threshold<E>(
@@ -224,7 +252,7 @@ fn measure_threshold<E>(
         let slots = (1..=settings.slots).cycle().take(slot_count).enumerate();
         let blocks =
             Vec::from_iter(slots.map(|(index, slot)| create_block(Slot(slot), start + (index as f64 + 0.5) * step)));
-        (mean, deviation) = estimate_threshold(&run_blocks(&blocks)?, start, step);
+        (mean, deviation) = estimate_threshold(&run_blocks(&blocks)?, start, step, deadline);
         // A few trials can hide the deviation, which grows with the time of a proof's delivery.
         let margin = (2.5 * deviation).max((deadline - mean).abs() / 2.0) + 1.5 * step;
         (start, end) = ((mean - margin).max(0.0), (mean + margin).min(1.0));
@@ -256,6 +284,25 @@ fn measure_late_payloads<E>(
     let create_block = |&payload_bytes| PilotBlock { payload_bytes, proving_time: 0.0, decision_time: None };
     let outcomes = run_blocks(&Vec::from_iter(pilot_sizes.iter().map(create_block)))?;
     Ok(estimate_late_payloads(sample_indices.into_iter().map(|index| (pilot_sizes[index], outcomes[index])).collect()))
+}
+
+/// Bisects the sizes below `late.min_size`, for the smallest that is late at least half as often as `late` says.
+fn measure_min_late_size<E>(
+    settings: &Settings,
+    late: LatePayloadSettings,
+    run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
+) -> Result<Size, E> {
+    let (mut timely_size, mut late_size) = (0u32, late.min_size.0 as u32);
+    for _ in 0..SIZE_BISECTION_COUNT {
+        let block =
+            PilotBlock { payload_bytes: timely_size.midpoint(late_size), proving_time: 0.0, decision_time: None };
+        let outcomes = run_blocks(&vec![block; SCREENING_SLOT_COUNT.resolve_count(settings)])?;
+        let late_count = outcomes.iter().filter(|&&outcome| outcome == PilotOutcome::PayloadLate).count();
+        let is_late = late_count as f64 >= late.probability.as_f64() / 2.0 * outcomes.len() as f64;
+        *if is_late { &mut late_size } else { &mut timely_size } = block.payload_bytes;
+    }
+    // A size between the two may be late, and so is bid as late.
+    Ok(Size(late_size.min(timely_size + 1).into()))
 }
 
 /// Returns `sample_count` indices of `sizes`, by increasing size. The probability of an index is proportional to its size,
@@ -312,11 +359,12 @@ fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
 /// Returns the mean and the standard deviation of the proving time above which the blocks of a pilot run are no-ops.
 /// The mean is the area under the share of proven blocks (Spearman and Kärber). The outcomes on the other side of the
 /// mean add up to the mean absolute deviation.
-fn estimate_threshold(outcomes: &[PilotOutcome], start: f64, step: f64) -> (f64, f64) {
-    // A slot that says nothing about the proof repeats the previous outcome.
+fn estimate_threshold(outcomes: &[PilotOutcome], start: f64, step: f64, deadline: f64) -> (f64, f64) {
+    // A slot that says nothing about the proof repeats the previous outcome, unless its proof follows the deadline.
     let mut is_proven = true;
-    let trials = Vec::from_iter(outcomes.iter().map(|&outcome| {
-        is_proven = outcome.is_proven() || (outcome != PilotOutcome::ProofLate && is_proven);
+    let trials = Vec::from_iter(outcomes.iter().enumerate().map(|(index, &outcome)| {
+        let can_be_timely = outcome != PilotOutcome::ProofLate && start + (index as f64 + 1.0) * step <= deadline;
+        is_proven = outcome.is_proven() || (can_be_timely && is_proven);
         is_proven
     }));
     let count_proven = |trials: &[bool]| trials.iter().filter(|&&is_proven| is_proven).count();

@@ -267,7 +267,7 @@ fn estimate_proof_delivery_time(config: &Config) -> Nanos {
             let hop_latency = ANNOUNCED_HOP_ROUND_TRIP_COUNT * gossip.round_trip_time;
             return config.timing.round_to_tick(hop_time) + hop_latency * Nanos::from(hop_count);
         }
-        return config.timing.round_to_tick(hop_time) * Nanos::from(hop_count);
+        return config.timing.round_to_tick(hop_time + gossip.round_trip_time / 2) * Nanos::from(hop_count);
     }
     // The builder sends two copies for each group, and a relay one for each member.
     let copy_count = 3 * config.validator_count.isqrt() as usize;

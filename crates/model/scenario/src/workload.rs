@@ -4,7 +4,7 @@ use crate::data_files::{WorkloadRow, parse_workload_rows};
 use crate::economics::Economics;
 use crate::proof_systems::SystemFactors;
 use crate::settings::{RowOrder, Settings, Strategy};
-use crate::{InjectedCost, SharedFaultSchedule};
+use crate::{FaultKind, InjectedCost, SharedFaultSchedule};
 use rangemap::RangeInclusiveMap;
 use slotsim_types::{
     BidBasis, BidPlan, MILLISECOND, Nanos, NodeId, ProofOption, Slot, Workload, derive_index, derive_random,
@@ -22,6 +22,9 @@ const DEFAULT_MIN_SIZE: Size = Size(50_000);
 /// A bid is between these shares of the bid with an expected profit of zero.
 const MIN_BID_SHARE: f64 = 0.8;
 const MAX_BID_SHARE: f64 = 1.0;
+
+/// Builders bid for a block as if it were worth at least this many gwei. Smaller bids would tie, and ignore the win shares.
+const MIN_BID_BASIS: u64 = 1000;
 
 /// A builder expects a `slow-builder` fault to continue once it has lasted for this many slots.
 const SLOWDOWN_DETECTION_SLOTS: u64 = 3;
@@ -142,7 +145,7 @@ impl ScenarioWorkload {
         }
     }
 
-    /// Returns what the whole block of `slot` is worth when the builders bid, in gwei. No bid exceeds it.
+    /// Returns what the whole block of `slot` is worth when the builders bid, in gwei.
     pub fn get_block_value(&self, slot: Slot) -> u64 {
         self.select_period(slot).compute_block_value(slot, 1.0)
     }
@@ -224,8 +227,10 @@ impl ScenarioWorkload {
     fn get_bid_value(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> u64 {
         if self.faults.load().get_builder_faults(slot, builder).bids_whole_value {
             // No bid exceeds the value of its block, but another builder may offer a larger block.
-            let builders = (self.validator_count..).take(self.win_shares.len()).map(NodeId);
-            return builders.map(|builder| self.get_fitted_value(slot, builder, basis)).fold(0, u64::max);
+            return self
+                .iter_builders()
+                .map(|builder| self.get_fitted_value(slot, builder, basis))
+                .fold(MIN_BID_BASIS, u64::max);
         }
         let builder_index = self.get_builder_index(builder);
         let uniform = convert_to_uniform(derive_random(self.seed, "bid", &[slot.0, builder_index as u64]));
@@ -242,25 +247,47 @@ impl ScenarioWorkload {
                 basis,
             );
         }
-        (self.compute_block_value(slot, kept_share) as f64 * bid_share) as u64
+        (self.compute_block_value(slot, kept_share).max(MIN_BID_BASIS) as f64 * bid_share) as u64
     }
 
     /// Returns the proving time that `builder` expects for a whole block. It does not foresee the faults of `slot`.
     fn estimate_proving_time(&self, slot: Slot, builder: NodeId) -> f64 {
-        let faults = self.faults.load();
-        let slowdown = (1..=SLOWDOWN_DETECTION_SLOTS).try_fold(f64::INFINITY, |factor, age| {
-            Some(factor.min(faults.get_builder_faults(slot - age, builder).proving_time_factor?))
-        });
-        self.draw_threshold_cost(slot) / self.get_speed(builder) * slowdown.unwrap_or(1.0)
+        self.draw_threshold_cost(slot) / self.get_speed(builder) * self.find_slowdown(slot, builder).unwrap_or(1.0)
     }
 
-    /// Returns the lowest and the highest proving budget on which a bid of slots 1 to `slot_count` depends, without faults.
+    /// Returns the factor of the `slow-builder` fault that `builder` expects to continue in `slot`.
+    fn find_slowdown(&self, slot: Slot, builder: NodeId) -> Option<f64> {
+        let faults = self.faults.load();
+        (1..=SLOWDOWN_DETECTION_SLOTS).try_fold(f64::INFINITY, |factor, age| {
+            Some(factor.min(faults.get_builder_faults(slot - age, builder).proving_time_factor?))
+        })
+    }
+
+    fn iter_builders(&self) -> impl Iterator<Item = NodeId> {
+        (self.validator_count..).take(self.win_shares.len()).map(NodeId)
+    }
+
+    /// Returns whether a builder can offer less than the whole block of a slot.
+    pub(crate) fn has_partial_blocks(&self) -> bool {
+        self.transaction_size.is_some() || self.economics.strategies.contains(&Strategy::FitDeadline)
+    }
+
+    /// Returns the lowest and the highest proving budget on which a bid of slots 1 to `slot_count` depends.
     pub(crate) fn compute_relevant_budgets(&self, slot_count: u64) -> (f64, f64) {
         let costs = (1..=slot_count).map(|slot| self.draw_threshold_cost(Slot(slot)));
         let (min_cost, max_cost) = costs.fold((f64::MAX, 0.0), |(min, max), cost| (cost.min(min), cost.max(max)));
         let min_cost = if self.transaction_size.is_some() { 0.0 } else { min_cost };
         let speeds = (0..self.win_shares.len()).map(|index| get_listed_speed(&self.speeds, index));
-        self.economics.compute_relevant_budgets(min_cost / self.max_speed, max_cost / speeds.fold(f64::MAX, f64::min))
+        let (mut min_time, mut max_time) = (min_cost / self.max_speed, max_cost / speeds.fold(f64::MAX, f64::min));
+        if self.faults.load().has_fault(FaultKind::SlowBuilder) {
+            for slot in (1..=slot_count).map(Slot) {
+                for builder in self.iter_builders().filter(|&builder| self.find_slowdown(slot, builder).is_some()) {
+                    let time = self.estimate_proving_time(slot, builder);
+                    (min_time, max_time) = (min_time.min(time), max_time.max(time));
+                }
+            }
+        }
+        self.economics.compute_relevant_budgets(min_time, max_time)
     }
 
     /// Returns the time in which the fastest builder completes the proof of a whole block of `slot`.

@@ -189,3 +189,49 @@ fn chances_match_outcomes_with_unequal_proof_systems() {
         ));
     }
 }
+
+#[test]
+fn builders_fit_their_blocks_before_the_deadline_if_whole_payloads_are_late() {
+    let rows = run_scenario(
+        "slots = 20\nvalidators.count = 10\ntiming = { slot = '3s', speedup = 1 }\nprover.cost = '32s'
+         builders = { count = 2, strategies = [{ builders = 'all', strategy = 'fit-deadline' }] }
+         payload = { max_size = '16MB', size = '16MB' }
+         network.classes = [
+             { name = 'home', share = '100%', uplink = '25Mbit/s', downlink = '50Mbit/s', access_latency = '10ms' },
+             { name = 'hosted', share = '0%', uplink = '1Gbit/s', downlink = '1Gbit/s', access_latency = '1ms' },
+         ]",
+    )
+    .rows;
+    for row in rows {
+        // The budget is two hops below the deadline of 2,250 ms, and the default margin is 20%.
+        assert!(row.outcome == RowOutcome::Proven && row.proving_cost_ms > Some(1500.0), "{row:?}");
+        assert!(row.bid_value.unwrap() as f64 >= 0.8 * row.block_value.unwrap() as f64, "{row:?}");
+    }
+}
+
+#[test]
+fn partly_filled_block_is_bid_by_the_chance_of_its_own_size() {
+    for (rate, outcome, bid_shares) in [(550, RowOutcome::Noop, 0.0..0.2), (1, RowOutcome::Proven, 0.8..1.0)] {
+        let rows = run_scenario(&format!(
+            "slots = 8\nvalidators.count = 10\nbuilders.count = 2\ntiming.payload_deadline = '8%'
+             payload = {{ max_size = '16MB', size = '16MB' }}\ntransactions = {{ rate = {rate}, size = '2100B' }}"
+        ))
+        .rows;
+        for row in rows {
+            let bid_share = row.bid_value.unwrap() as f64 / row.block_value.unwrap() as f64;
+            assert!(row.outcome == outcome && bid_shares.contains(&bid_share), "{bid_share} for {row:?}");
+        }
+    }
+}
+
+#[test]
+fn lasting_slow_builder_wins_as_often_as_one_of_that_speed() {
+    let list_winners = |setting: &str| {
+        let settings =
+            "slots = 40\nvalidators.count = 7\nbuilders.count = 4\npayload.size = '5kB'\nprover.cost = '170ms'";
+        Vec::from_iter(run_scenario(&format!("{settings}\n{setting}")).rows.iter().map(|row| row.builder))
+    };
+    let expected = list_winners("builders.speeds = [0.2]");
+    assert!(expected.iter().filter(|&&builder| builder == Some(0)).count() > 10, "{expected:?}");
+    assert_eq!(list_winners("faults = [{ kind = 'slow-builder', builders = '0', factor = 5 }]"), expected);
+}

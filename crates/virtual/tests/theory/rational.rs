@@ -15,6 +15,10 @@ fn run_rational_builders(settings: &str) -> Vec<SlotRow> {
 #[test]
 fn default_decision_time_lets_the_proof_reach_a_quorum() {
     for settings in [
+        // A configured budget skips the pilots, so the time is the estimate.
+        "prover.proof_wire_size = '9kB'\nnetwork.gossip = 'whole'
+         economics.proving_budget = { mean = '75%', deviation = '0%' }",
+        "prover.proof_wire_size = '9kB'\nnetwork.gossip = 'whole'",
         "prover.proof_wire_size = '300kB'\nnetwork.packet_loss = '3%'",
         "protocol.proof_threshold = 2
          prover.systems = [{ name = 'a', proof_wire_size = '1MB', cost_factor = 0.5 }, { name = 'b' }]",

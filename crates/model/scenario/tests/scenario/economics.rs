@@ -124,3 +124,10 @@ fn proving_budget_under_announced_gossip_covers_the_measured_delivery() {
         assert!((measured_ms..2 * measured_ms).contains(&estimate_ms), "{estimate_ms} ms for {size}");
     }
 }
+
+#[test]
+fn block_without_value_keeps_the_win_shares() {
+    let table = r#"workload.table = { source = "a.csv", csv = "proving_ms,payload_bytes,block_value\n1000,5000,0\n" }"#;
+    let (found, expected) = (list_winners(&parse_scenario(table), 500), list_winners(&parse_scenario(""), 500));
+    assert!(found.iter().zip(&expected).filter(|(found, expected)| found != expected).count() < 10, "{found:?}");
+}
