@@ -1,4 +1,6 @@
 //! `supervisor.inputs`: one frame for each input that a snapshot has removed from the log.
+//!
+//! A process reads the file only at its start. Peers get the inputs from memory, so later damage to the file stops no fetch.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -13,7 +15,7 @@ use slotsim_supervisor::InputEntry;
 use crate::frame::{decode_frame, encode_frame};
 
 pub const ARCHIVE_FILE_NAME: &str = "supervisor.inputs";
-/// The distance between two indexed positions, and thus the size of a read.
+/// The distance between two indexed positions, and thus the size of a batch.
 const BATCH_BYTES: u64 = 1 << 20;
 
 /// The end of a prefix of the archive.
@@ -52,14 +54,14 @@ impl Index {
 
 pub(crate) struct Archive {
     path: PathBuf,
-    /// Open if it has inputs, so that a deletion of the file loses nothing while the process runs.
-    file: Option<File>,
+    /// The frames of all inputs.
+    bytes: Vec<u8>,
     index: Index,
 }
 
 impl Archive {
     pub fn create_empty(directory: &Path) -> Archive {
-        Archive { path: directory.join(ARCHIVE_FILE_NAME), file: None, index: Index::default() }
+        Archive { path: directory.join(ARCHIVE_FILE_NAME), bytes: Vec::new(), index: Index::default() }
     }
 
     /// Returns `None` unless the file begins with `input_count` inputs that have `checksum`.
@@ -69,7 +71,7 @@ impl Archive {
         checksum: u32,
     ) -> Result<Option<(Archive, Vec<InputEntry>)>> {
         let (mut archive, mut inputs) = (Archive::create_empty(directory), Vec::new());
-        let bytes = match fs::read(&archive.path) {
+        let mut bytes = match fs::read(&archive.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             result => result.with_context(|| format!("cannot read {}", archive.path.display()))?,
         };
@@ -77,11 +79,8 @@ impl Archive {
             archive.index.add_frame(frame);
             inputs.push(input);
         }
-        if !inputs.is_empty() {
-            archive
-                .open_file()
-                .with_context(|| format!("cannot open {ARCHIVE_FILE_NAME} in {}", directory.display()))?;
-        }
+        bytes.truncate(archive.index.get_end().offset as usize);
+        archive.bytes = bytes;
         Ok((inputs.len() == input_count && archive.get_checksum() == checksum).then_some((archive, inputs)))
     }
 
@@ -89,44 +88,37 @@ impl Archive {
         self.index.get_end().checksum
     }
 
-    fn open_file(&mut self) -> io::Result<&File> {
-        let file = match self.file.take() {
-            Some(file) => file,
-            None => File::options().read(true).write(true).create(true).truncate(false).open(&self.path)?,
-        };
-        Ok(self.file.insert(file))
-    }
-
     /// Makes `new_inputs` the last of `input_count` durable ones. They follow the archive's inputs, or replace all of them.
     pub fn write_inputs(&mut self, input_count: usize, new_inputs: &[InputEntry]) -> io::Result<()> {
         let mut index = if new_inputs.len() == input_count { Index::default() } else { self.index.clone() };
-        let end = index.get_end();
+        let (end, mut bytes) = (index.get_end(), Vec::new());
         if end.input_count < input_count {
-            let frames = new_inputs.iter().map(encode_frame).inspect(|frame| index.add_frame(frame));
-            let (bytes, file) = (Vec::from_iter(frames).concat(), self.open_file()?);
+            bytes =
+                Vec::from_iter(new_inputs.iter().map(encode_frame).inspect(|frame| index.add_frame(frame))).concat();
+            let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+            // The file may have been deleted or truncated.
+            if file.metadata()?.len() < end.offset {
+                file.write_all_at(&self.bytes, 0)?;
+            }
             file.write_all_at(&bytes, end.offset)?;
             file.set_len(index.get_end().offset)?;
             file.sync_data()?;
             sync_parent_directory(&self.path)?;
         }
+        self.bytes.splice(end.offset as usize.., bytes);
         self.index = index;
         Ok(())
     }
 
     /// Returns the first inputs of `range`.
-    pub fn read_batch(&mut self, range: Range<usize>) -> io::Result<Vec<InputEntry>> {
+    pub fn read_batch(&self, range: Range<usize>) -> Vec<InputEntry> {
         if range.is_empty() {
-            return Ok(Vec::new());
+            return Vec::new();
         }
         let next = self.index.0.partition_point(|position| position.input_count <= range.start);
-        let Some(&[start, end]) = self.index.0.get(next - 1..=next) else { return Ok(Vec::new()) };
-        let mut bytes = vec![0; (end.offset - start.offset) as usize];
-        self.open_file()?.read_exact_at(&mut bytes, start.offset)?;
-        if extend_checksum(start.checksum, &bytes) != end.checksum {
-            return Err(io::Error::other(format!("bytes {} to {} are damaged", start.offset, end.offset)));
-        }
-        let inputs = iter_frames(&bytes).map(|(input, _)| input);
-        Ok(inputs.skip(range.start - start.input_count).take(range.len()).collect())
+        let Some(&[start, end]) = self.index.0.get(next - 1..=next) else { return Vec::new() };
+        let inputs = iter_frames(&self.bytes[start.offset as usize..end.offset as usize]).map(|(input, _)| input);
+        inputs.skip(range.start - start.input_count).take(range.len()).collect()
     }
 }
 

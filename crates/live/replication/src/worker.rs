@@ -1,7 +1,6 @@
 //! The thread that drives the supervisor: it makes the ticks, writes the log and sends the messages.
 
 use std::collections::HashMap;
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -12,7 +11,6 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use slotsim_supervisor::{Address, HostIndex, Input, LogWrite, Message, Output, ProcessId, Supervisor, TICK_INTERVAL};
 
-use crate::archive::ARCHIVE_FILE_NAME;
 use crate::log_file::LogFile;
 use crate::submissions::Submissions;
 use crate::transport::{Connector, Mailboxes, start_collector, start_sender};
@@ -76,12 +74,7 @@ impl Worker {
             if (is_tick_due || is_last_batch || !writes.is_empty()) && !self.write_with_retries(&writes) {
                 break;
             }
-            if let Err(error) = outputs.into_iter().try_for_each(|output| self.execute_output(output)) {
-                let path = self.directory.join(ARCHIVE_FILE_NAME);
-                let message = format!("cannot read {}: {error}; start this process again", path.display());
-                *self.shared.write_error.lock() = Some(message);
-                break;
-            }
+            outputs.into_iter().for_each(|output| self.execute_output(output));
             if is_last_batch {
                 break;
             }
@@ -139,7 +132,7 @@ impl Worker {
         }
     }
 
-    fn execute_output(&mut self, output: Output) -> io::Result<()> {
+    fn execute_output(&mut self, output: Output) {
         self.shared.submissions.lock().record_output(&output, self.shared.process);
         match output {
             Output::Send { to: Address::Coordinator(process), message } => {
@@ -152,11 +145,10 @@ impl Worker {
                 _ = self.senders[&host].try_send(message);
             }
             Output::SendSnapshot { to, message } => {
-                let inputs = self.file.archive.read_batch(message.get_input_range())?;
-                self.execute_output(Output::Send { to, message: message.attach_inputs(inputs) })?;
+                let inputs = self.file.archive.read_batch(message.get_input_range());
+                self.execute_output(Output::Send { to, message: message.attach_inputs(inputs) });
             }
             other => _ = self.outputs.send(other),
         }
-        Ok(())
     }
 }

@@ -342,3 +342,22 @@ fn archived_inputs_reach_an_empty_coordinator_and_a_host_with_a_damaged_archive(
         cluster.stop_processes();
     }
 }
+
+#[test]
+fn running_processes_supply_the_inputs_although_every_archive_is_damaged() {
+    let (mut cluster, inputs) = create_compacted_run();
+    cluster.start_processes(7);
+    cluster.wait_for_start().unwrap();
+    for path in ["coordinator", "0", "1"].map(|name| cluster.get_log_path(name).with_file_name(ARCHIVE_FILE_NAME)) {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[1_500_000] ^= 1;
+        fs::write(&path, bytes).unwrap();
+    }
+    cluster.get_host(2).stop();
+    fs::remove_dir_all(cluster.get_log_path(2).parent().unwrap()).unwrap();
+    cluster.start_host(2, 7);
+    cluster.wait_for_start().unwrap();
+    cluster.get_host(2).commit_input(ProtocolTime::ZERO, Vec::new(), TIMEOUT).unwrap();
+    let archive = fs::read(cluster.get_log_path(2).with_file_name(ARCHIVE_FILE_NAME)).unwrap();
+    assert!(archive.len() > inputs[..inputs.len() - 2].concat().len(), "the archive has {} bytes", archive.len());
+}
