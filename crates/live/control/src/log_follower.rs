@@ -1,6 +1,7 @@
 //! Applies the replicated log in one process, which is a host or the coordinator.
 
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use slotsim_input_log::{InputEntry, LoggedInput};
@@ -11,6 +12,12 @@ use crate::input_copies::{InputCopies, MemoryCopy};
 use crate::layout::Layout;
 use crate::plan::{AppliedLog, Plan};
 use slotsim_types::ProtocolTime;
+
+/// One sync of the input log's file covers at most this many outputs.
+const MAX_BATCH_OUTPUT_COUNT: usize = 4096;
+
+/// An output of the supervisor, and the log after it if the plan needs that.
+pub type AppliedOutput = (Output, Option<Arc<AppliedLog>>);
 
 pub struct LogFollower {
     /// The directory whose input log this process writes. On one machine that is the job of the agent alone.
@@ -71,8 +78,27 @@ impl LogFollower {
         })
     }
 
-    /// Takes every output of the supervisor, and keeps the input log's file current. Returns the log if the plan needs it.
-    pub fn apply_output(&mut self, output: &Output) -> Result<Option<Arc<AppliedLog>>> {
+    /// Waits for the next outputs of the supervisor, and returns them once the input log has their inputs. Returns `None` when
+    /// the supervisor has stopped. All queued inputs share one sync, so a slow disk makes batches larger and not the queue.
+    pub fn receive_outputs(&mut self, outputs: &Receiver<Output>) -> Result<Option<Vec<AppliedOutput>>> {
+        let Ok(first_output) = outputs.recv() else { return Ok(None) };
+        let mut batch = Vec::new();
+        for output in [first_output].into_iter().chain(outputs.try_iter()).take(MAX_BATCH_OUTPUT_COUNT) {
+            // Its answer depends on the schedule as of that output.
+            let is_last = matches!(output, Output::ListFaultyValidators { .. });
+            let log = self.apply_output(&output)?;
+            batch.push((output, log));
+            if is_last {
+                break;
+            }
+        }
+        if let Some(copies) = &mut self.copies {
+            copies.append_entries(&std::mem::take(&mut self.unwritten_entries))?;
+        }
+        Ok(Some(batch))
+    }
+
+    fn apply_output(&mut self, output: &Output) -> Result<Option<Arc<AppliedLog>>> {
         let has_changed = match output {
             Output::ApplyInput(entry) => {
                 let entry = decode_input(entry, &self.schedule)?;
@@ -93,9 +119,7 @@ impl LogFollower {
             }
             _ => false,
         };
-        if let Some(copies) = &mut self.copies {
-            copies.append_entries(&std::mem::take(&mut self.unwritten_entries))?;
-        } else if let (Some(layout), Output::Start(_)) = (&self.layout, output) {
+        if let (None, Some(layout), Output::Start(_)) = (&self.copies, &self.layout, output) {
             let entries = std::mem::take(&mut self.unwritten_entries);
             self.copies = Some(InputCopies::create(self.memory_copy.clone(), layout.get_root(), &entries)?);
         }
@@ -112,5 +136,33 @@ impl LogFollower {
                 .for_each(|command| _ = schedule.apply_command(command));
         }
         Ok(schedule.load().clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_input_log::{FILE_NAME, InputLogReader};
+
+    use super::*;
+    use crate::setup::parse_scenario;
+
+    #[test]
+    fn queued_inputs_share_one_append() {
+        let (directory, (sender, outputs)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+        let (layout, scenario) = (Layout::new(directory.path()).unwrap(), parse_scenario("").unwrap());
+        let mut follower =
+            LogFollower::new(Some(layout), MemoryCopy::create().unwrap(), &scenario, &Plan::default()).unwrap();
+        sender.send(Output::Start(Lineage::default())).unwrap();
+        for request_id in 1..=100 {
+            let (time, data) = (ProtocolTime::ZERO, LoggedInput::Transfers([].into()).encode().into());
+            let input = slotsim_supervisor::InputEntry { process: 1, request_id, time, data, is_transient: false };
+            sender.send(Output::ApplyInput(input)).unwrap();
+            sender.send(Output::AcknowledgeInputs(request_id as usize)).unwrap();
+        }
+        drop(sender);
+        while follower.receive_outputs(&outputs).unwrap().is_some() {}
+        let mut reader = InputLogReader::follow(&directory.path().join(FILE_NAME));
+        let frames = std::iter::from_fn(|| reader.read_entries().unwrap());
+        assert_eq!(Vec::from_iter(frames.map(|entries| entries.len())), [100]);
     }
 }

@@ -197,11 +197,17 @@ impl Recovery {
     }
 
     fn follow_outputs(self: &Arc<Self>, mut follower: LogFollower, outputs: Receiver<Output>) -> Result<()> {
-        for output in outputs {
+        let mut batch = Vec::new().into_iter();
+        loop {
+            let Some((output, log)) = batch.next() else {
+                let Some(next_batch) = follower.receive_outputs(&outputs)? else { return Ok(()) };
+                batch = next_batch.into_iter();
+                continue;
+            };
             if let (Output::Start(lineage), Some(client)) = (&output, &self.cluster_client) {
                 self.adopt_clock(lineage, client);
             }
-            follower.apply_output(&output)?.into_iter().try_for_each(|log| self.apply_log(log))?;
+            log.into_iter().try_for_each(|log| self.apply_log(log))?;
             match output {
                 Output::RaiseBound(bound) => self.get_status().bound = bound,
                 Output::Start(lineage) => {
@@ -261,7 +267,6 @@ impl Recovery {
                 _ => {}
             }
         }
-        Ok(())
     }
 
     /// Continues the clock of the hosts that already run, and starts the mirror of the protocol clock.

@@ -17,7 +17,7 @@ use slotsim_control::bundle::{Bundle, ClusterSettings};
 use slotsim_control::host_state::HostState;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::layout::Layout;
-use slotsim_control::log_follower::LogFollower;
+use slotsim_control::log_follower::{AppliedOutput, LogFollower};
 use slotsim_control::plan::Plan;
 use slotsim_control::setup::parse_scenario;
 use slotsim_node::{Genesis, READY_PREFIX};
@@ -129,18 +129,20 @@ impl HostProcess {
         )?;
         let (plan, events, read_barrier) = (self.plan.clone(), self.event_sender.clone(), self.read_barrier.clone());
         let cluster = self.bundle.as_ref().map(|bundle| bundle.cluster.clone());
-        let mut convert_output = move |output: Output| match follower.apply_output(&output) {
-            Ok(log) => {
-                if let (Output::LearnHosts(hosts), Some(cluster)) = (&output, &cluster) {
-                    cluster.learn_hosts(hosts);
-                }
-                log.into_iter().for_each(|log| plan.lock().apply_log(log));
-                read_barrier.record_output(&output);
-                AgentEvent::Supervisor(output)
+        let convert_output = move |(output, log): AppliedOutput| {
+            if let (Output::LearnHosts(hosts), Some(cluster)) = (&output, &cluster) {
+                cluster.learn_hosts(hosts);
             }
-            Err(error) => AgentEvent::Failed(error),
+            log.into_iter().for_each(|log| plan.lock().apply_log(log));
+            read_barrier.record_output(&output);
+            AgentEvent::Supervisor(output)
         };
-        thread::spawn(move || outputs.into_iter().try_for_each(|output| events.send(convert_output(output)).ok()));
+        thread::spawn(move || {
+            std::iter::from_fn(|| follower.receive_outputs(&outputs).transpose()).try_for_each(|result| match result {
+                Ok(batch) => batch.into_iter().try_for_each(|output| events.send(convert_output(output)).ok()),
+                Err(error) => events.send(AgentEvent::Failed(error)).ok(),
+            })
+        });
         Ok(supervisor)
     }
 
