@@ -83,13 +83,12 @@ pub fn create_coordinator_settings(plan: &Plan, config: &Config) -> Result<Coord
         checkpoint_spacing: CheckpointSpacing::new(config),
         is_directory_shared: plan.hosts.is_empty(),
     };
-    let can_hosts_join = !plan.hosts.is_empty() && plan.clock != ClockMode::Wall;
     Ok(CoordinatorSettings {
         failover_timeout: plan.failover_timeout,
         host_timeout: plan.host_timeout,
         is_start_manual: false,
         lease_duration: LEASE_EXPIRY_DELAY,
-        witness_timeout: if can_hosts_join { WITNESS_TIMEOUT } else { Duration::ZERO },
+        witness_timeout: if plan.hosts.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT },
         declared_lost_hosts: BTreeSet::new(),
         surplus_hosts: plan.surplus_hosts.clone(),
         reached_time: (plan.checked_time > ProtocolTime::ZERO).then(|| plan.checked_time - 1),

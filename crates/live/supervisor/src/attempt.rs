@@ -245,9 +245,15 @@ impl Attempt {
             has_started: host.has_started,
         });
         let survey = Survey::new(replica.process, &own_log, hosts);
-        let mut positions = self.sealed_hosts.values().flat_map(|host| &host.seen_positions).chain(&self.seen_position);
-        self.has_lost_entries =
-            settings.declared_lost_hosts.is_empty() && positions.any(|it| it.is_after(survey.get_latest_log()));
+        let own_position = self.seen_position.map(|position| (replica.address, position));
+        let mut positions = self.sealed_hosts.values().flat_map(|host| &host.seen_positions).chain(&own_position);
+        // A coordinator may have seen the entries on any declared host, and a host has them itself.
+        let is_loss_accepted = |witness: &Address| match witness {
+            Address::Host(host) => settings.declared_lost_hosts.contains(host),
+            Address::Coordinator(_) => !settings.declared_lost_hosts.is_empty(),
+        };
+        self.has_lost_entries = positions
+            .any(|(witness, position)| !is_loss_accepted(witness) && position.is_after(survey.get_latest_log()));
         let (source, longest_log) = survey.get_longest_log();
         if self.log.get_committed_length() < longest_log.committed_length {
             self.enter_phase(replica, Phase::Fetching(source));

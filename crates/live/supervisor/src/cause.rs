@@ -17,8 +17,8 @@ pub enum Cause {
     SilentHosts(BTreeSet<HostIndex>),
     /// These hosts do not answer, or answer without the run's log.
     #[error(
-        "the run's log has no majority without the data of {hosts}; start each with its latest directory, or pass it to \
-         `resume --lost-hosts`",
+        "the run's log has no majority without the data of {hosts}; start each with its latest directory, and pass a host \
+         to `resume --lost-hosts` only if its data is destroyed",
         hosts = format_hosts(.0)
     )]
     NoMajority(BTreeSet<HostIndex>),
@@ -68,6 +68,12 @@ pub enum Cause {
         hosts = format_hosts(.0)
     )]
     RunComplete(BTreeSet<HostIndex>),
+    #[error(
+        "another coordinator still runs {hosts}, so the hosts in --lost-hosts may continue the run with it; stop that \
+         coordinator and those hosts first",
+        hosts = format_hosts(.0)
+    )]
+    OtherCoordinator(BTreeSet<HostIndex>),
     #[error("another coordinator has taken over the run")]
     Replaced,
 }
@@ -81,6 +87,7 @@ impl Cause {
             | Cause::NoLog(hosts)
             | Cause::DamagedLog(hosts)
             | Cause::RunComplete(hosts)
+            | Cause::OtherCoordinator(hosts)
             | Cause::OtherTimeline(hosts)
             | Cause::OutdatedLog(hosts) => hosts.clone(),
             Cause::TooManyLosses { losses, .. } | Cause::TooFewShards { losses, .. } | Cause::ForeignStores(losses) => {

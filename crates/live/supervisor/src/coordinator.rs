@@ -272,6 +272,16 @@ impl Coordinator {
         if !replica.has_had_generation() && self.detector.has_unheard_host(replica.tick) {
             return Ok(());
         }
+        // Declared hosts that are only cut off from this coordinator could continue the run with the other one.
+        let witness_ticks = convert_to_ticks(self.settings.witness_timeout);
+        let has_other_coordinator =
+            |status: &HostStatus| status.other_coordinator_silence_ticks.is_some_and(|it| it < witness_ticks);
+        let busy_hosts = self.statuses.iter().filter(|(_, status)| has_other_coordinator(status));
+        let busy_hosts = BTreeSet::from_iter(busy_hosts.map(|(&host, _)| host));
+        if !busy_hosts.is_empty() && !absent_hosts.is_disjoint(&self.settings.declared_lost_hosts) {
+            self.report_wait(replica, Cause::OtherCoordinator(busy_hosts));
+            return Ok(());
+        }
         members.extend(self.spare_hosts.iter().map(|&host| (host, self.statuses[&host].process)));
         members.retain(|host, _| !departing_hosts.contains(host));
         let own_log = replica.log.create_summary();
@@ -280,10 +290,10 @@ impl Coordinator {
         // So may the log of a host that has joined later, which only its own report can reveal.
         let has_listened = |host: &HostIndex| {
             let status = &self.statuses[host];
-            status.has_started || status.uptime_ticks >= convert_to_ticks(self.settings.witness_timeout)
+            status.has_started || status.uptime_ticks >= witness_ticks
         };
-        if !replica.has_had_generation() && latest_log.started_generation.is_some() && !members.keys().any(has_listened)
-        {
+        let may_have_joins = !replica.settings.is_wall_clock && latest_log.started_generation.is_some();
+        if !replica.has_had_generation() && may_have_joins && !members.keys().any(has_listened) {
             return Ok(());
         }
         // A standby continues a run, and never begins one again on hosts that have lost it.

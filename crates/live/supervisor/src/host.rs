@@ -34,6 +34,8 @@ pub(crate) struct Host {
     verification: Option<Verification>,
     /// The tick of the latest seal, or poll of a coordinator that is no standby.
     coordinator_heard_at: u64,
+    /// The tick of the latest poll by the coordinator of the last generation that has started here.
+    own_coordinator_heard_at: u64,
     silent_peers: BTreeSet<HostIndex>,
     witnesses: Witnesses,
     load: Option<HostLoad>,
@@ -94,7 +96,14 @@ impl Host {
                 if !is_standby {
                     self.coordinator_heard_at = replica.tick;
                 }
+                let own_coordinator = replica.state.get_generation().map(|it| Address::Coordinator(it.coordinator));
+                if own_coordinator == Some(from) {
+                    self.own_coordinator_heard_at = replica.tick;
+                }
                 let status = HostStatus {
+                    other_coordinator_silence_ticks: own_coordinator
+                        .filter(|&coordinator| coordinator != from)
+                        .map(|_| replica.tick - self.own_coordinator_heard_at),
                     tick,
                     process: replica.process,
                     uptime_ticks: replica.tick,

@@ -133,6 +133,9 @@ pub(crate) struct HostStatus {
     pub is_leaving: bool,
     /// For how long only standbys have polled.
     pub coordinator_silence_ticks: u64,
+    /// For how long the coordinator of the host's last generation has not polled. `None` if that gets this status, or there
+    /// was no generation.
+    pub other_coordinator_silence_ticks: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -157,5 +160,5 @@ pub(crate) struct SealedHost {
     pub failures: BTreeSet<Failure>,
     pub recorded_versions: StoreVersions,
     /// Those of the processes that poll the host or report to it.
-    pub seen_positions: Vec<CommitPosition>,
+    pub seen_positions: Vec<(Address, CommitPosition)>,
 }

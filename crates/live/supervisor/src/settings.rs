@@ -87,7 +87,8 @@ pub struct CoordinatorSettings {
     pub is_start_manual: bool,
     /// How long a host may still answer clients after the members of a new generation have fenced it.
     pub lease_duration: Duration,
-    /// How long some host must have run before a stopped run continues. See [`WITNESS_TIMEOUT`].
+    /// How long some host must have run before a stopped run continues, and for how long another coordinator must have been
+    /// silent before `declared_lost_hosts` are left out. See [`WITNESS_TIMEOUT`].
     pub witness_timeout: Duration,
     /// `--lost-hosts`: this coordinator's first generation does not need the logs of these hosts.
     pub declared_lost_hosts: BTreeSet<HostIndex>,

@@ -43,7 +43,7 @@ impl Witnesses {
     }
 
     /// Returns those of the processes that still poll, so that stopping one withdraws its position.
-    pub fn list_positions(&self) -> Vec<CommitPosition> {
-        self.0.values().map(|&(position, _)| position).collect()
+    pub fn list_positions(&self) -> Vec<(Address, CommitPosition)> {
+        self.0.iter().map(|(&sender, &(position, _))| (sender, position)).collect()
     }
 }

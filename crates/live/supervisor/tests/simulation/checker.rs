@@ -258,14 +258,14 @@ impl Checker {
     }
 
     /// Returns false for a host that has joined, if every host of `fork` is an old copy and none of its logs has that member,
-    /// and that member could not report or the user has accepted a loss.
+    /// and that member could not report or is declared lost.
     fn knows_member(&self, fork: &Fork, host: usize) -> bool {
         let has_member = |snapshot: &Snapshot| {
             let (lineage, ..) = snapshot.disk.read_state().log.read_contents(&self.settings);
             lineage.generations.iter().any(|(generation, _)| generation.members.contains_key(&host))
         };
         host < self.settings.initial_host_count
-            || (fork.witnesses.contains(&host) && fork.declared_lost_hosts.is_empty())
+            || (fork.witnesses.contains(&host) && !fork.declared_lost_hosts.contains(&host))
             || fork.hosts.values().any(|it| !it.disk.is_restored)
             || fork.hosts.values().chain([fork.coordinator]).any(has_member)
     }

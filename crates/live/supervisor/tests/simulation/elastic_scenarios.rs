@@ -150,6 +150,8 @@ fn backup_from_before_a_join_is_refused_for_as_long_as_a_joined_host_runs() {
         }
         restart_from_copies(&mut world, [0, 3], &backup);
         assert_eq!(assert_refused(&mut world), Cause::LostEntries);
+        world.start_process_with_lost_hosts(3, [0].into());
+        assert_eq!(assert_refused(&mut world), Cause::LostEntries);
 
         cut_power(&mut world);
         restart_machines(&mut world, [0, 3]);

@@ -1,6 +1,6 @@
 //! Histories in which a coordinator is lost, stalled or replaced.
 
-use slotsim_supervisor::Cause;
+use slotsim_supervisor::{Cause, WITNESS_TIMEOUT};
 
 use crate::checker::Excess;
 use crate::driver::{run_step, run_ticks};
@@ -163,4 +163,23 @@ fn replaced_coordinator_cannot_resume_a_run_that_one_host_knows_to_be_complete()
     let is_unchanged =
         |(disk, expected): (Disk, Disk)| disk.writes == expected.writes && disk.stores == expected.stores;
     assert!(world.copy_disks().into_iter().zip(expected_disks).all(is_unchanged));
+}
+
+/// The second coordinator reaches only host 0, which has most validators. The other two are a majority of the log.
+#[test]
+fn declared_hosts_are_left_out_only_once_their_coordinator_is_silent() {
+    for mode in [Mode::Replay, Mode::WallClock] {
+        let mut world = World::with_node_hosts(1, [vec![0; 12], vec![1, 2]].concat(), mode);
+        let (first, second) = (3, 4);
+        world.witness_timeout = WITNESS_TIMEOUT;
+        assert_running(&mut world);
+        [1, 2].into_iter().for_each(|host| world.cut_until[second][host] = u64::MAX);
+        world.start_process_with_lost_hosts(second, [1, 2].into());
+        run_ticks(&mut world, 2 * HOST_TIMEOUT_TICKS);
+        assert_eq!((world.checker.attempts.len(), &world.cause), (1, &Some(Cause::OtherCoordinator([0].into()))));
+
+        [1, 2, first].into_iter().for_each(|index| world.machines[index].process = None);
+        world.start_process_with_lost_hosts(second, [1, 2].into());
+        run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    }
 }
