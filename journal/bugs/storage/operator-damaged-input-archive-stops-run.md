@@ -11,4 +11,4 @@ Passing the fetch to another peer was rejected: the installation of a generation
 
 **Cost.** Each process needs the archive's size in memory, beside the copy of the input log that it already had.
 
-**Test.** `running_processes_supply_the_inputs_although_every_archive_is_damaged`, which timed out without the fix.
+**Test.** `running_processes_supply_the_inputs_although_every_archive_is_damaged`, which failed without the fix.
