@@ -65,9 +65,9 @@ pub(crate) fn read_object(file: &mut impl Read, hash: Hash) -> io::Result<Bytes>
 
 /// Returns `None` if `result` shows that a file is absent or damaged. After any other error the file may be intact.
 pub fn discard_damage<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    use io::ErrorKind::{InvalidData, NotADirectory, NotFound, UnexpectedEof};
     match result {
-        Err(error) if matches!(error.kind(), NotFound | InvalidData | UnexpectedEof) => Ok(None),
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | InvalidData | UnexpectedEof) => Ok(None),
         result => result.map(Some),
     }
 }
