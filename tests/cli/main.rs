@@ -30,6 +30,7 @@ mod inspect;
 mod interruption;
 mod io_errors;
 mod locking;
+mod other_build;
 mod power_loss;
 mod refused_resume;
 mod repair;

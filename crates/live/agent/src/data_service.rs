@@ -137,6 +137,7 @@ impl DataService {
     fn create_status(&self, plan: &Plan) -> HostStatus {
         HostStatus {
             process_id: self.process_id,
+            build_id: slotsim_results::get_build_id().ok(),
             plan_version: plan.get_version(),
             is_admitted: plan.is_admitted(),
             is_stop_requested: plan.is_stop_requested,

@@ -114,6 +114,8 @@ impl PartRequest {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct HostStatus {
     pub process_id: ProcessId,
+    #[serde(default)]
+    pub build_id: Option<slotsim_types::Digest>,
     pub plan_version: PlanVersion,
     pub is_admitted: bool,
     pub is_stop_requested: bool,

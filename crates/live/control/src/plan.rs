@@ -12,7 +12,7 @@ use slotsim_clock::{ClockMode, ClockTable, Schedule, get_monotonic_time};
 use slotsim_node::Genesis;
 use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
 use slotsim_supervisor::{GenerationId, HostIndex, JoinedHost, Lineage, ProcessId, Replay, Settings};
-use slotsim_types::{Config, MonotonicTime, NodeId, ProtocolTime, Slot};
+use slotsim_types::{Config, Digest, MonotonicTime, NodeId, ProtocolTime, Slot};
 
 use crate::layout::{Durability, Layout, iter_nodes, read_json, write_checked_json};
 use crate::membership::{Membership, list_initial_hosts};
@@ -32,6 +32,9 @@ pub type EncodedProof = (Slot, Vec<u8>);
 pub struct Plan {
     #[serde(default)]
     pub coordinator_id: ProcessId,
+    /// The build of that coordinator, which the hosts of a run with checkpoints must have too.
+    #[serde(default)]
+    pub build_id: Option<Digest>,
     /// Increases with every change by that coordinator.
     pub revision: u64,
     /// The names of the hosts; empty for a run on loopback.

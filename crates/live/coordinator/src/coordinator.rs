@@ -108,6 +108,7 @@ impl OpenRun<'_> {
         let OpenRun { directory, scenario, genesis, mut plan, mut recorder, cluster, launcher, started_at, .. } = self;
         raise_soft_limits()?;
         plan.coordinator_id = u64::from_le_bytes(generate_random_bytes()?).max(1);
+        plan.build_id = Some(slotsim_results::get_build_id()?);
         (plan.checked_time, plan.origin) = (recorder.get_watermark().max(ProtocolTime::ZERO), Some(plan.get_origin()));
         plan.saved_slot = recorder.get_progress().saved_slot;
         if plan.clock == ClockMode::Wall {

@@ -230,6 +230,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
             && !hosts.iter().any(|host| host.is_exiting);
         let recorder = self.read_recording()?;
         let launcher = if has_running_hosts {
+            crate::remote::check_builds(&self.plan, &hosts).map_err(StartError::from)?;
             if changes.hosts.is_some() || changes.first_port.is_some() {
                 self.warn("the run's hosts are still running, so the options that start them are ignored");
             }

@@ -24,7 +24,7 @@ use slotsim_types::Slot;
 use crate::checking::create_recorder_options;
 use crate::options::DeploymentChanges;
 use crate::recovery::create_coordinator_settings;
-use crate::remote::introduce_standby;
+use crate::remote::{check_builds, introduce_standby, list_admitted_hosts};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A coordinator that runs reaches a new host well within this time.
@@ -93,7 +93,9 @@ impl BundledRun {
         let (mut plan, log_directory) = (self.0.plan.clone(), tempfile::tempdir()?);
         changes.update_plan(&mut plan);
         let cluster = &self.0.cluster;
+        check_builds(&plan, &list_admitted_hosts(cluster))?;
         plan.coordinator_id = u64::from_le_bytes(generate_random_bytes()?).max(1);
+        plan.build_id = Some(slotsim_results::get_build_id()?);
         plan.joined_hosts = cluster.list_joined_hosts();
         let (supervisor, outputs) = SupervisorHandle::start_coordinator(
             log_directory.path(),

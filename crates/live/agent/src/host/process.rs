@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -114,6 +114,11 @@ impl HostProcess {
     /// from a coordinator.
     pub fn start_supervisor(&self) -> Result<SupervisorHandle> {
         let plan = self.plan.lock().clone();
+        // Only the build that has written a checkpoint can read it.
+        ensure!(
+            self.clock.is_none() || plan.build_id == Some(slotsim_results::get_build_id()?),
+            "the coordinator has another build of slotsim; copy its binary"
+        );
         let transport = match &self.bundle {
             Some(bundle) => create_transport(bundle.cluster.clone()),
             None => Transport::Local(plan.get_supervisor_socket_name()),

@@ -24,4 +24,4 @@ pub use failure_service::serve_failures;
 pub use launched_hosts::Launch;
 pub use launcher::Launcher;
 pub use relocation::{describe_assignment, list_current_machines, relocate_hosts};
-pub use survey::{are_hosts_silent, introduce_standby, list_admitted_hosts, release_hosts};
+pub use survey::{are_hosts_silent, check_builds, introduce_standby, list_admitted_hosts, release_hosts};

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use slotsim_agent::messages::{HostStatus, Json, Request};
 use slotsim_agent::requests::call_hosts;
 use slotsim_channel::Client;
+use slotsim_clock::ClockMode;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::plan::{Plan, PlanUpdate};
 use slotsim_supervisor::ProcessId;
@@ -24,6 +25,16 @@ fn request_status(client: &mut Client) -> Result<HostStatus> {
 pub fn list_admitted_hosts(cluster: &ClusterSettings) -> Vec<HostStatus> {
     let statuses = call_hosts(cluster, |mut client| request_status(&mut client));
     statuses.into_iter().flatten().filter(|status| status.is_admitted).collect()
+}
+
+/// Fails if this process could share no checkpoint with the running `hosts`.
+pub fn check_builds(plan: &Plan, hosts: &[HostStatus]) -> Result<()> {
+    let build_id = slotsim_results::get_build_id()?;
+    ensure!(
+        plan.clock == ClockMode::Wall || hosts.iter().all(|host| host.build_id == Some(build_id)),
+        "the running hosts have another build of slotsim; copy their binary, or stop them first"
+    );
+    Ok(())
 }
 
 /// Returns whether every remaining host of `plan` neither answers nor refuses a connection, so that all may still be running.
