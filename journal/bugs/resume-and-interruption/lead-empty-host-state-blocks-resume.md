@@ -8,4 +8,4 @@
 
 **Fix.** `HostState::read`, which all of them call, takes an empty file for an absent one. For other damage it says that the file may be deleted.
 
-**Tests.** `empty_report_counts_as_absent_and_a_damaged_one_names_the_remedy` in `host_state.rs`. It was not run against the old code; the finder's script showed the bug there and passes now.
+**Tests.** `empty_report_counts_as_absent_and_a_damaged_one_names_the_remedy` in `host_state.rs`. It failed without the fix.

@@ -15,3 +15,6 @@ budget would be cheaper, but it would leave checkpoints that count as complete a
 
 **Tests.** `new_part_replaces_the_damaged_objects_that_it_shares_with_an_earlier_one` and `writer_replaces_its_own_damaged_objects`. Both
 failed without the fix.
+
+**A deadlock that the fix caused.** The verification ran on the thread pool while it held the deletion lock. A deletion that waited for that lock blocked the writes of other parts, which occupied every thread of the pool.
+The host then stored no further checkpoint. A new process test hit this in 2 of 7 runs on three loaded cores. The lock is now released first. `deletion_does_not_wait_for_the_verification_of_a_new_part` failed without that.

@@ -131,3 +131,21 @@ fn part_that_cannot_be_read_is_neither_damaged_nor_deleted() {
     fs::rename(&moved_path, &path).unwrap();
     assert!(store.read_state(create_id(1)).unwrap() == create_state(1));
 }
+
+/// A waiting deletion blocks the writes of objects, which can occupy every thread that the verification needs.
+#[test]
+fn deletion_does_not_wait_for_the_verification_of_a_new_part() {
+    let (directory, store) = create_store(&[1]);
+    let path = list_files(&directory).into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let (sender, deletions) = std::sync::mpsc::channel();
+    let result = std::thread::scope(|scope| {
+        scope.spawn(|| store.begin_part(&encode_part(2).read_header().unwrap()).unwrap());
+        // This returns once the verification has opened the object, whose read then blocks.
+        let _writer = fs::File::options().write(true).open(&path).unwrap();
+        scope.spawn(|| sender.send(store.retain_parts(|_| true).is_ok()));
+        deletions.recv_timeout(std::time::Duration::from_secs(60))
+    });
+    assert_eq!(result, Ok(true));
+}

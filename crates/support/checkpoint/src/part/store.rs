@@ -185,9 +185,11 @@ impl PartStore {
 
 impl PartTarget for PartStore {
     fn begin_part(&self, frame: &[u8]) -> io::Result<Vec<Hash>> {
-        let (header, _guard) = (read_header::<PartHeader>(&mut &frame[..], &self.identity)?, self.deletion_lock.read());
+        let (header, guard) = (read_header::<PartHeader>(&mut &frame[..], &self.identity)?, self.deletion_lock.read());
         DirBuilder::new().recursive(true).mode(0o700).create(get_object_directory(&self.parent_directory))?;
         replace_file(&self.get_header_path(header.id, PENDING_EXTENSION), frame, Durability::Unsynced)?;
+        // The header keeps the objects from now on. The threads of the pool may themselves be waiting for this lock.
+        drop(guard);
         // An object may have been damaged since its last use, and no later part would then be loadable.
         Ok(header.list_objects().into_par_iter().filter(|&hash| self.read_object(hash).is_err()).collect())
     }
