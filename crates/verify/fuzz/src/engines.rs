@@ -1,9 +1,10 @@
 //! Runs one case on both engines, and compares their results.
 
 use crate::check::{Failure, reject_case, run_scenario};
-use crate::process_kills::kill_node_processes;
+use crate::process_kills::{disrupt_coordinator, kill_node_processes};
 use slotsim_results::{RunDirectory, SlotRow, Summary, is_model_column};
 use slotsim_types::derive_index;
+use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
@@ -12,8 +13,8 @@ const CHECKPOINT_INTERVALS: [&str; 3] = ["100ms", "300ms", "2s"];
 const SCHEDULES: [&str; 4] = ["guided", "guided", "guided", "conservative"];
 
 /// Runs the scenario in `text` on the virtual engine, and on the live engine of the `slotsim` program at `executable`.
-/// The live run draws a schedule, takes frequent checkpoints, and loses node processes.
-/// Fails unless their rows, their `model_digest` and their exit statuses are equal.
+/// The live run draws a schedule, takes frequent checkpoints, loses node processes, and has its coordinator suspended or killed.
+/// Fails unless their rows, their `model_digest`, their verdicts and their exit statuses are equal.
 pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure> {
     let (scenario, expected) = run_scenario(text)?;
     let (summary, rows) = run_live(text, executable, scenario.get_settings().seed, expected.rows.len())?;
@@ -24,7 +25,15 @@ pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure
         return Err(Failure::LiveRun(format!("the guiding run has differed:\n{summary}")));
     }
     let describe_totals = |summary: &Summary| {
-        format!("model_digest {:?} and exit status {}", summary.model_digest, summary.get_exit_status())
+        let verdicts = summary.promises.iter().map(|(name, promise)| (name, promise.status, promise.violation_count));
+        format!(
+            "model_digest {:?}, the verdicts {:?}, {} lost payloads, an excess of the fault model in slot {:?} and exit status {}",
+            summary.model_digest,
+            Vec::from_iter(verdicts),
+            summary.lost_payload_count,
+            summary.fault_model_exceeded_in_slot,
+            summary.get_exit_status()
+        )
     };
     let [expected_totals, totals] = [&expected.summary, &summary].map(describe_totals);
     match find_row_difference(&expected.rows, &rows) {
@@ -39,21 +48,29 @@ pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure
 fn run_live(text: &str, executable: &Path, seed: u64, slot_count: usize) -> Result<(Summary, Vec<SlotRow>), Failure> {
     let directory = tempfile::Builder::new().prefix("slotsim-fuzz-").tempdir().map_err(reject_case)?;
     let path = directory.path().canonicalize().map_err(reject_case)?;
-    let [case_path, output_directory] = ["case.toml", "run"].map(|name| path.join(name));
-    std::fs::write(&case_path, text).map_err(reject_case)?;
+    let [case_path, log_path, output_directory] = ["case.toml", "stderr.log", "run"].map(|name| path.join(name));
+    fs::write(&case_path, text).map_err(reject_case)?;
     let mut command = Command::new(executable);
     command.arg("run").arg(case_path).args(["--engine", "live", "--clock", "fast", "--output"]).arg(&output_directory);
     let interval = CHECKPOINT_INTERVALS[derive_index(seed, "checkpoint-interval", &[], CHECKPOINT_INTERVALS.len())];
     let schedule = SCHEDULES[derive_index(seed, "schedule", &[], SCHEDULES.len())];
-    command.args(["--checkpoint-interval", interval, "--schedule", schedule]).stdin(Stdio::null());
-    let output = thread::scope(|scope| {
-        let run = scope.spawn(|| command.output());
+    command.args(["--checkpoint-interval", interval, "--schedule", schedule]);
+    let spawn_command = |command: &mut Command| {
+        let log = File::options().create(true).append(true).open(&log_path)?;
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn()
+    };
+    let finish_run = || match disrupt_coordinator(spawn_command(&mut command)?, &output_directory, seed, slot_count)? {
+        Some(status) => Ok(status),
+        None => spawn_command(Command::new(executable).arg("resume").arg(&output_directory))?.wait(),
+    };
+    let status = thread::scope(|scope| {
+        let run = scope.spawn(finish_run);
         kill_node_processes(&output_directory, seed, slot_count, || run.is_finished());
-        run.join().expect("`Command::output` does not panic").map_err(reject_case)
+        run.join().expect("waiting for a process does not panic").map_err(reject_case)
     })?;
     let results = RunDirectory::open(&output_directory).and_then(|run| Ok((run.read_summary()?, run.read_rows()?)));
     results
-        .map_err(|_| Failure::LiveRun(format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim())))
+        .map_err(|_| Failure::LiveRun(format!("{status}: {}", fs::read_to_string(log_path).unwrap_or_default().trim())))
 }
 
 /// Describes the first cell in which a virtual and a live run differ, among the columns that both engines share.

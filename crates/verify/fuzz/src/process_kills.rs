@@ -1,14 +1,18 @@
-//! Kills node processes of a live run in seeded slots. No fault asks for that, so it must change no row.
+//! Kills and suspends processes of a live run in seeded slots. No fault asks for that, so it must change no row.
 
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use slotsim_types::derive_index;
-use std::{fs, path::Path, thread, time::Duration};
+use std::process::{Child, ExitStatus};
+use std::{fs, io, path::Path, thread, time::Duration};
 
 const MAX_KILL_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The limit on the wall time between a kill's slot, or the previous kill, and that kill.
 const MAX_DELAY_MILLISECONDS: usize = 300;
+const MAX_STALL_COUNT: usize = 16;
+/// The nodes of a small run reach the checker's limit within this time.
+const STALL_DURATION: Duration = Duration::from_millis(150);
 
 #[derive(Deserialize)]
 struct Endpoint {
@@ -39,6 +43,37 @@ pub fn kill_node_processes(run_directory: &Path, seed: u64, slot_count: usize, h
     }
 }
 
+/// Suspends `coordinator` repeatedly, so that its checker lags, and returns its exit status. In a quarter of the runs, it
+/// kills that process in the first half of the slots, and returns `None`.
+pub fn disrupt_coordinator(
+    mut coordinator: Child,
+    run_directory: &Path,
+    seed: u64,
+    slot_count: usize,
+) -> io::Result<Option<ExitStatus>> {
+    let draw = |stream, bound: usize| derive_index(seed, stream, &[], bound.max(1));
+    let (stall_slot, mut stall_count) = (1 + draw("stall-slot", slot_count), draw("stall-count", MAX_STALL_COUNT + 1));
+    let kill_slot = (draw("kill-coordinator", 4) == 0).then(|| 1 + draw("kill-coordinator-slot", slot_count / 2));
+    // The id remains that of `coordinator` until a wait has returned its status.
+    let pid = Pid::from_child(&coordinator);
+    loop {
+        if let Some(status) = coordinator.try_wait()? {
+            return Ok(Some(status));
+        }
+        let row_count = count_rows(run_directory);
+        if kill_slot.is_some_and(|slot| row_count >= slot) {
+            return coordinator.kill().and_then(|()| coordinator.wait()).map(|_| None);
+        }
+        if row_count >= stall_slot && stall_count > 0 {
+            stall_count -= 1;
+            kill_process(pid, Signal::STOP)?;
+            thread::sleep(STALL_DURATION);
+            kill_process(pid, Signal::CONT)?;
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
 fn count_rows(run_directory: &Path) -> usize {
     fs::read_to_string(run_directory.join("slots.csv")).map_or(0, |text| text.lines().skip(1).count())
 }
@@ -52,7 +87,7 @@ fn read_pids(run_directory: &Path) -> Vec<Pid> {
 /// Does nothing if the process has ended, also if another one has got its `pid`.
 #[cfg(target_os = "linux")]
 fn kill_process_of_run(run_directory: &Path, pid: Pid) {
-    use rustix::process::{PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+    use rustix::process::{PidfdFlags, pidfd_open, pidfd_send_signal};
     use std::os::unix::ffi::OsStrExt;
 
     let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { return };
