@@ -29,6 +29,7 @@ mod input;
 mod inspect;
 mod interruption;
 mod io_errors;
+mod lagging_checker;
 mod locking;
 mod other_build;
 mod power_loss;

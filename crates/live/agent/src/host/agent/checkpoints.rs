@@ -43,8 +43,12 @@ impl Agent {
     pub(super) fn take_due_checkpoint(&mut self, clock: &ProtocolClock) {
         let watermark = clock.get_watermark();
         self.abandon_checkpoint(|time| time < watermark);
-        let is_due =
-            |plan: &mut CheckpointPlan| plan.id.time == watermark && self.nodes.values().all(HostedNode::is_settled);
+        // An action that still waits for the checker abandons the checkpoint later.
+        let is_due = |plan: &mut CheckpointPlan| {
+            plan.id.time == watermark
+                && self.nodes.values().all(HostedNode::is_settled)
+                && self.timeline.find_action_time(watermark + 1) > watermark
+        };
         let Some(plan) = self.planned_checkpoint.take_if(is_due) else { return };
         let mut nodes = CheckpointNodes::default();
         for node in self.nodes.values() {

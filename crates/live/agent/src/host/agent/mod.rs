@@ -306,7 +306,9 @@ impl Agent {
         if let Some(replay) = &self.replay {
             return self.skip_actions(replay.end_time - 1, &Vec::from_iter(self.nodes.keys().copied()));
         }
-        let actions: Vec<_> = self.timeline.take_due_actions(now).collect();
+        // The checker needs the watermark at the end of a slot, and must read the disks before the actions at that time.
+        let is_held = self.context.clock.as_ref().is_some_and(|clock| clock.table.get_checker_limit() == now - 1);
+        let actions: Vec<_> = self.timeline.take_due_actions(if is_held { now - 1 } else { now }).collect();
         // A node handles its crash just before the clock reaches it.
         self.abandon_checkpoint(|time| actions.iter().any(|action| action.time == time));
         self.apply_actions(&actions);
