@@ -183,7 +183,7 @@ pub enum Response {
         code: String,
         message: String,
     },
-    /// A success whose body does not parse or verify.
+    /// A success whose body does not parse or verify, or a download that a running node has not ended in time.
     Invalid(String),
     /// The connection failed, as it does when a node is down.
     Disconnected,

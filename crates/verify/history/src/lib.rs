@@ -9,6 +9,7 @@
 mod certificate;
 mod check;
 mod clients;
+mod download_timeout;
 #[cfg(test)]
 mod format_tests;
 mod history;

@@ -8,6 +8,8 @@ pub const ACCOUNT_COUNT: u32 = 100_000;
 pub const CLIENT_ACCOUNT_COUNT: u32 = 1000;
 pub const INITIAL_BALANCE: u64 = 1_000_000_000_000;
 pub const TRANSFER_BYTES: usize = 104;
+/// The builder's node id, which precedes the transfers of a payload.
+pub const PREFIX_BYTES: usize = 4;
 const MAX_RECEIPT_COUNT: usize = 32_768;
 const STATE_PAGE_BYTES: usize = 65_536;
 
@@ -129,7 +131,7 @@ impl State {
     /// Returns the client transfers that executed.
     pub fn execute_payload(&mut self, slot: u64, payload: &[u8]) -> Vec<Transfer> {
         let mut client_transfers = Vec::new();
-        for bytes in payload.get(4..).unwrap_or_default().chunks_exact(TRANSFER_BYTES) {
+        for bytes in payload.get(PREFIX_BYTES..).unwrap_or_default().chunks_exact(TRANSFER_BYTES) {
             let [from, to, amount, nonce] = [0..4, 4..8, 8..16, 16..24].map(|range| decode_integer(&bytes[range]));
             let transfer = Transfer { from: from as u32, to: to as u32, amount, nonce };
             if self.execute_transfer(&transfer) && transfer.from < CLIENT_ACCOUNT_COUNT {

@@ -3,6 +3,7 @@
 use crate::{
     Digest, Entry, HistoryWriter, Operation, Outcome, Record, Request, Response,
     certificate::{CertificatePage, Verifier},
+    download_timeout::wait_for_download_timeout,
     payload,
 };
 use anyhow::{Result, bail, ensure};
@@ -25,7 +26,7 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-/// Longer than a node's own timeout for a payload request at the default slot length.
+/// A download may take longer while its node answers other requests.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Shorter than a node's idle timeout.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -110,10 +111,12 @@ impl Transport {
 
     /// Returns the body of a success, or else the response to record.
     pub async fn fetch_body(&self, node: u32, path: &str, body: Option<Vec<u8>>) -> Result<Bytes, Response> {
-        let exchange = async {
-            read_body(self.open_request(node, path, None, body).await.map_err(|_| Response::Disconnected)?).await
-        };
+        let exchange = self.fetch_without_timeout(node, path, body);
         tokio::time::timeout(REQUEST_TIMEOUT, exchange).await.unwrap_or(Err(Response::TimedOut))
+    }
+
+    async fn fetch_without_timeout(&self, node: u32, path: &str, body: Option<Vec<u8>>) -> Result<Bytes, Response> {
+        read_body(self.open_request(node, path, None, body).await.map_err(|_| Response::Disconnected)?).await
     }
 }
 
@@ -214,7 +217,10 @@ impl Session {
             Request::Event { .. } | Request::Malformed { .. } => unreachable!("{request:?} has its own client"),
         };
         let start_us = get_time_us();
-        let result = self.transport.fetch_body(node, &path, body).await;
+        let result = match request {
+            Request::Payload { .. } => self.download_payload(client, node, &path).await,
+            _ => self.transport.fetch_body(node, &path, body).await,
+        };
         let mut end_us = get_time_us();
         let (response, body) = match result {
             Ok(body) if matches!(request, Request::Certificate { .. }) => {
@@ -231,6 +237,15 @@ impl Session {
         };
         self.append_operation(Operation { client, node, start_us, end_us, request, response: response.clone() });
         (response, body)
+    }
+
+    async fn download_payload(&self, client: u32, node: u32, path: &str) -> Result<Bytes, Response> {
+        let fetch_status = async || Box::pin(self.send_request(client, node, Request::Status)).await.0;
+        tokio::select! {
+            biased;
+            result = self.transport.fetch_without_timeout(node, path, None) => result,
+            response = wait_for_download_timeout(self.get_slot_duration(), fetch_status) => Err(response),
+        }
     }
 
     /// Returns the record in `body` once the pages that continue it have led to a vote certificate. Sets `end_us` to the

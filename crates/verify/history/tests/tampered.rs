@@ -472,3 +472,53 @@ fn rejects_the_loss_of_an_acknowledged_transfer_if_payloads_had_room_for_it() {
         assert_eq!(check_default(&entries).verdicts[&Transfers].violation_count, expected_count);
     }
 }
+
+/// Returns the number of lost transfers. An executable one is acknowledged in slot 0 of the run's clock, after which a node reports
+/// `saved_slot`. Eight payloads have `length` bytes.
+fn count_lost_transfers(length: usize, saved_slot: u64) -> u64 {
+    let mut entries = create_history();
+    let status = Response::Status { is_caught_up: true, ready: true, slot: 0, run_time_ms: Some(600), saved_slot };
+    let submission = Request::Submit(Transfer { nonce: 1, ..TRANSFER });
+    let operations = [(submission, Response::Receipt { slot: None }), (Request::Status, status)];
+    entries.splice(1..1, operations.map(|(request, response)| create_operation(0, 3, request, response)));
+    for slot in [1].into_iter().chain(4..=LAST_SLOT) {
+        // Slot 4 holds a client's transfer.
+        let length = length + if slot == 4 { 104 } else { 0 };
+        let payload = Response::Payload { length, commitment: create_digest(2, slot) };
+        entries.push(create_operation(11, 2, Request::Payload { slot }, payload));
+    }
+    check_default(&entries).verdicts[&Transfers].violation_count
+}
+
+#[test]
+fn payload_has_room_for_a_transfer_from_212_bytes() {
+    assert_eq!([207, 208, 211, 212].map(|length| count_lost_transfers(length, 0)), [0, 0, 0, 1]);
+}
+
+#[test]
+fn payload_that_was_saved_ahead_of_the_run_clock_has_not_missed_a_later_transfer() {
+    assert_eq!([0, 1].map(|saved_slot| count_lost_transfers(1000, saved_slot)), [1, 0]);
+}
+
+#[test]
+fn download_without_a_valid_answer_violates_availability() {
+    assert_violation(&append_operation(Request::Payload { slot: 1 }, Response::Invalid(String::new())), Availability);
+}
+
+#[test]
+fn running_node_that_fails_every_download_is_missing_data() {
+    let status =
+        Response::Status { is_caught_up: true, ready: true, slot: 12, run_time_ms: None, saved_slot: LAST_SLOT };
+    for failure in [Response::Disconnected, create_error(503, "overloaded"), create_error(503, "disk_error")] {
+        // Node 2 has returned a payload, and node 0 has not.
+        for (node, status, expected_status) in [(0, &status, 3), (0, &Response::Disconnected, 0), (2, &status, 0)] {
+            let mut entries = create_history();
+            for _ in 0..8 {
+                entries.push(create_operation(12, node, Request::Payload { slot: 1 }, failure.clone()));
+                entries.push(create_operation(12, node, Request::Status, status.clone()));
+            }
+            let report = check_default(&entries);
+            assert_eq!(report.get_exit_status(), expected_status, "node {node}, {failure:?}: {report}");
+        }
+    }
+}

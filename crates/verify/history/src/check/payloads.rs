@@ -2,7 +2,10 @@
 
 use super::{CheckOptions, History, Verdict, iter_operations, records};
 use crate::{Entry, Operation, Outcome, Request, Response};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+/// A restart or a burst can fail a few downloads of a node that is running just afterwards.
+const MAX_UNEXPLAINED_FAILURE_COUNT: usize = 7;
 
 /// Promise 2, as far as a client can see it: each record has a verified certificate and proof, and each post-state is
 /// the result of executing the payload. Only the run's own checker can see whether a proof was on time.
@@ -69,6 +72,7 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
             (Response::Payload { commitment, .. }, _) => {
                 record.outcome == Outcome::Proven && record.payload_commitment == Some(*commitment)
             }
+            (Response::Invalid(_), _) => false,
             (_, Some("empty_slot")) => record.outcome == Outcome::Empty,
             (_, Some("noop_slot")) => record.outcome == Outcome::Noop,
             (_, Some("payload_expired")) if is_retention_known => may_have_expired(operation, slot),
@@ -95,6 +99,7 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
         };
         verdict.require(is_correct, || format!("{}; the slot is {:?}", describe_request(), record.outcome));
     }
+    check_serving_nodes(history, verdict);
     let Some((final_slot, entries)) = history.final_audit else {
         return verdict.report_missing_data("the last session has no final audit".into());
     };
@@ -110,6 +115,34 @@ pub fn check_availability(history: &History, options: &CheckOptions, verdict: &m
     for (slot, record) in history.chain.range(..=final_slot) {
         if record.outcome == Outcome::Proven && !retrieved_slots.contains(slot) {
             verdict.report_missing_data(format!("the final audit did not retrieve the payload of slot {slot}"));
+        }
+    }
+}
+
+/// Reports a running node that has never returned a payload. The auditors would get each one from another node.
+fn check_serving_nodes(history: &History, verdict: &mut Verdict) {
+    #[derive(Default)]
+    struct Downloads {
+        has_succeeded: bool,
+        /// Whether the node's latest operation is a failed download.
+        has_just_failed: bool,
+        /// The failed downloads whose next operation shows that the node is running.
+        failure_count: usize,
+    }
+    let mut nodes: BTreeMap<u32, Downloads> = BTreeMap::new();
+    for operation in iter_operations(history.entries) {
+        let downloads = nodes.entry(operation.node).or_default();
+        let is_running = operation.response.get_caught_up_slot().is_some() || !operation.get_records().is_empty();
+        downloads.failure_count += usize::from(downloads.has_just_failed && is_running);
+        downloads.has_succeeded |= matches!(operation.response, Response::Payload { .. });
+        downloads.has_just_failed = matches!(operation.request, Request::Payload { .. })
+            && (operation.response == Response::Disconnected
+                || matches!(operation.get_error_code(), Some("overloaded" | "disk_error")));
+    }
+    for (node, Downloads { has_succeeded, failure_count, .. }) in nodes {
+        if !has_succeeded && failure_count > MAX_UNEXPLAINED_FAILURE_COUNT {
+            verdict
+                .report_missing_data(format!("node {node} failed {failure_count} downloads, and returned no payload"));
         }
     }
 }

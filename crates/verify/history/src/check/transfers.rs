@@ -1,9 +1,12 @@
 //! Transfers execute exactly once, no acknowledged one is lost, and receipts and accounts agree with the clients' own execution.
 
-use super::{History, Verdict, iter_operations, records::RunningMaximum};
+use super::{
+    History, Verdict, iter_operations,
+    records::{RunningMaximum, get_reported_slot},
+};
 use crate::{
     Entry, Operation, Request, Response, Transfer,
-    payload::{Account, State, TRANSFER_BYTES},
+    payload::{Account, PREFIX_BYTES, State, TRANSFER_BYTES},
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -67,9 +70,19 @@ fn check_acknowledged_transfers(
     let mut slots_with_room = BTreeSet::new();
     for operation in iter_operations(history.entries) {
         if let (Request::Payload { slot }, Response::Payload { length, .. }) = (&operation.request, &operation.response)
-            && executions.get(slot).is_some_and(|transfers| (transfers.len() + 2) * TRANSFER_BYTES <= *length)
+            && executions
+                .get(slot)
+                .is_some_and(|transfers| PREFIX_BYTES + (transfers.len() + 2) * TRANSFER_BYTES <= *length)
         {
             slots_with_room.insert(*slot);
+        }
+    }
+    // The start time of each reading of the run's clock, and the highest slot that any node had reported by its end.
+    let (mut saved_slots, mut saved_slot) = (BTreeMap::new(), 0);
+    for operation in iter_operations(history.entries) {
+        saved_slot = saved_slot.max(get_reported_slot(operation));
+        if matches!(operation.response, Response::Status { run_time_ms: Some(_), .. }) {
+            saved_slots.entry(operation.start_us).or_insert(saved_slot);
         }
     }
     let first_index =
@@ -80,7 +93,10 @@ fn check_acknowledged_transfers(
         {
             let is_executable = (final_state.get_account(transfer.from))
                 .is_some_and(|sender| sender.nonce == transfer.nonce && sender.balance >= transfer.amount);
-            let acknowledged_slot = history.clock.get_slot_bounds(operation.end_us).1 as u64;
+            // The nodes' clocks number the slots, and may be ahead of the run's clock.
+            let unsaved_slot =
+                saved_slots.range(operation.end_us..).next().map_or(0, |(_, slot)| slot.saturating_add(1));
+            let acknowledged_slot = unsaved_slot.max(history.clock.get_slot_bounds(operation.end_us).1 as u64);
             let last_missed_slot = slots_with_room.range(acknowledged_slot..).nth(MAX_MISSED_PAYLOAD_COUNT - 1);
             verdict.require(!is_executable || last_missed_slot.is_none(), || {
                 format!("{}; it never executed", operation.describe())

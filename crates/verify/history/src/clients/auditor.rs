@@ -16,6 +16,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The target interval between two readings of the run's clock, in slots of that clock.
 const CLOCK_INTERVAL_SLOTS: f64 = 0.5;
 const MIN_CLOCK_DELAY: Duration = Duration::from_millis(1);
+/// Shorter than the default `--idle-timeout`, which the other clients may sleep through if slots are long.
+const MAX_CLOCK_DELAY: Duration = Duration::from_secs(6);
 /// The delay grows slowly, because a fast clock that waits for its host may skip again at any time.
 const MAX_CLOCK_DELAY_GROWTH: f64 = 1.25;
 
@@ -79,7 +81,7 @@ async fn send_attempt(session: Rc<Session>, client: u32, node: u32, request: Req
 fn compute_clock_delay(delay: Duration, elapsed_run_time: Duration, slot_duration: Duration) -> Duration {
     let interval = slot_duration.mul_f64(CLOCK_INTERVAL_SLOTS);
     let factor = interval.div_duration_f64(elapsed_run_time).min(MAX_CLOCK_DELAY_GROWTH);
-    delay.mul_f64(factor).min(interval).max(MIN_CLOCK_DELAY)
+    delay.mul_f64(factor).min(interval).clamp(MIN_CLOCK_DELAY, MAX_CLOCK_DELAY)
 }
 
 /// Records statuses at the pace of the run's clock, so that the checker can bound the slots of each request. The other
@@ -167,5 +169,11 @@ mod tests {
             }
             assert_eq!((delay.as_secs_f64() * 1000.0).round(), expected_ms, "speed {speed}");
         }
+    }
+
+    #[test]
+    fn clock_delay_stays_below_the_idle_timeout_with_long_slots() {
+        let delay = Duration::from_secs(14);
+        assert!(compute_clock_delay(delay, delay, Duration::from_secs(120)) < delay);
     }
 }
