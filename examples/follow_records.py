@@ -29,10 +29,13 @@ CIPHERSUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 BLOCK_DOMAIN = b"slotsim/block"
 VOTE_KIND = 1
 PUBLIC_KEY_BYTES = 192
-# A node that streams no record for this long may be on the minority side of a partition.
+EXTENSION_MARKER = b"extended"
+TOTALS_BYTES = 20
+# A node that streams no record for the longer of these two may be on the minority side of a partition.
 STALL_TIMEOUT_SECONDS = 10.0
-# The client exits after this long without a record from any node.
-RUN_TIMEOUT_SECONDS = 60.0
+STALL_TIMEOUT_SLOTS = 8
+# The client exits once every attempt has failed for this long. A failover takes up to 90 s at the default timeouts.
+RUN_TIMEOUT_SECONDS = 120.0
 # One node uses at most this much of that timeout, because this process may have been suspended meanwhile.
 MAX_ATTEMPT_SECONDS = 2 * STALL_TIMEOUT_SECONDS
 
@@ -61,10 +64,12 @@ class Header:
     @classmethod
     def decode(cls, data: bytes) -> "Header":
         """Decode canonical header bytes and compute the block id from them."""
+        block_id = blake3(struct.pack("<I", len(BLOCK_DOMAIN)) + BLOCK_DOMAIN + data).hexdigest()
+        if data.startswith(EXTENSION_MARKER):
+            data = data[len(EXTENSION_MARKER) + TOTALS_BYTES :]
         slot, _, _, parent_slot, parent_id, word_count = struct.unpack_from("<QBQQ32sI", data)
         has_proof = data[61 + 8 * word_count + 48] == 1
         pre_state, commitment, _, _, builder_node, _ = struct.unpack("<32s32sIqIQ", data[-88:])
-        block_id = blake3(struct.pack("<I", len(BLOCK_DOMAIN)) + BLOCK_DOMAIN + data).hexdigest()
         return cls(
             block_id, slot, parent_slot, parent_id.hex(), has_proof, pre_state.hex(), commitment.hex(), builder_node
         )
@@ -76,6 +81,7 @@ class Verifier:
     def __init__(self, genesis: Json) -> None:
         self.chain_id = bytes.fromhex(genesis["chain_id"])
         self.quorum: int = genesis["quorum"]
+        self.slot_seconds: float = genesis["slot_duration_ns"] / 1e9
         self.state_root: str = genesis["state_root"]
         keys = bytes.fromhex(genesis["public_keys"]["bls"])
         # Each coordinate is encoded as (c1, c0), and the library expects (c0, c1).
@@ -85,12 +91,14 @@ class Verifier:
             )
             for start in range(0, len(keys), PUBLIC_KEY_BYTES)
         ]
+        self.stakes: list[int] = genesis.get("stakes") or [1] * len(self.public_keys)
 
     def verify_certificate(self, certificate: Json, header: Header) -> None:
         """Check that a quorum voted for `header`."""
         bitmap = int.from_bytes(bytes.fromhex(certificate["signers"]), "little")
         keys = [key for index, key in enumerate(self.public_keys) if bitmap >> index & 1]
-        require(len(keys) >= self.quorum, f"the certificate has {len(keys)} signers; expected {self.quorum}")
+        stake = sum(stake for index, stake in enumerate(self.stakes) if bitmap >> index & 1)
+        require(stake >= self.quorum, f"the certificate's signers have a stake of {stake}; expected {self.quorum}")
         statement = struct.pack("<BQQ32s", VOTE_KIND, header.slot, header.slot, bytes.fromhex(header.id))
         message = G1Point.hash_to_curve(self.chain_id + statement, CIPHERSUITE)
         signature = G1Point.from_compressed_bytes(bytes.fromhex(certificate["signature"]))
@@ -158,7 +166,8 @@ def follow_records(urls: Iterator[str], chain_id: str | None) -> Iterator[Json]:
                 with client.stream("GET", "/v1/events", headers={"Last-Event-ID": str(last_slot)}) as response:
                     response.raise_for_status()
                     print(f"following {url} from slot {last_slot + 1}", file=sys.stderr)
-                    stall_deadline = time.monotonic() + STALL_TIMEOUT_SECONDS
+                    stall_timeout = max(STALL_TIMEOUT_SECONDS, STALL_TIMEOUT_SLOTS * verifier.slot_seconds)
+                    stall_deadline = time.monotonic() + stall_timeout
                     # Lines rather than events, because keep-alive comments must advance the stall check.
                     for line in response.iter_lines():
                         if line.startswith("data:"):
@@ -167,8 +176,11 @@ def follow_records(urls: Iterator[str], chain_id: str | None) -> Iterator[Json]:
                             yield record
                             # The timeouts start only now, because the consumer may have blocked.
                             last_slot, stalled_seconds, stall_start = last_slot + 1, 0.0, time.monotonic()
-                            stall_deadline = stall_start + STALL_TIMEOUT_SECONDS
-                        require(time.monotonic() < stall_deadline, f"no record for {STALL_TIMEOUT_SECONDS} s")
+                            stall_deadline = stall_start + stall_timeout
+                        elif line == ":":
+                            # The node waits for the record, which a stall of finality can delay without a bound.
+                            stalled_seconds, stall_start = 0.0, time.monotonic()
+                        require(time.monotonic() < stall_deadline, f"no record for {stall_timeout} s")
         except (httpx.HTTPError, ValueError, LookupError, TypeError, struct.error) as error:
             print(f"leaving {url}: {error}", file=sys.stderr)
         time.sleep(0.1)
