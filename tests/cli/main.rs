@@ -31,6 +31,7 @@ mod interruption;
 mod io_errors;
 mod lagging_checker;
 mod locking;
+mod memory;
 mod other_build;
 mod power_loss;
 mod refused_resume;

@@ -3,6 +3,7 @@
 use crate::{
     error::{ApiError, ApiResult, ErrorCode},
     ledger::Ledger,
+    log_search::LogSearch,
     payload_cache::{PayloadCache, ShardJob},
     transfer_pool::TransferPool,
 };
@@ -45,6 +46,7 @@ const MIN_PAYLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 type CommitTransfers = dyn Fn(&[Transfer]) -> bool + Send + Sync;
+type IterTransfers = dyn Fn() -> Box<dyn Iterator<Item = Transfer>> + Send + Sync;
 type ReadTransfers = dyn Fn() -> Option<Arc<[Transfer]>> + Send + Sync;
 
 /// What the server needs from its node.
@@ -79,6 +81,8 @@ pub struct ApiOptions {
     pub commit_transfers: Box<CommitTransfers>,
     /// Returns the next transfers of the input log, from its start; `None` at its current end.
     pub read_logged_transfers: Box<ReadTransfers>,
+    /// Reads every transfer of the input log again, from its start. It blocks on the disk.
+    pub iter_logged_transfers: Box<IterTransfers>,
     /// Blocks until `read_logged_transfers` has every transfer that was committed before the call. Returns false if it fails.
     pub synchronize_log: Box<dyn Fn() -> bool + Send + Sync>,
     /// Returns the latest slot whose record clients may see. It never decreases.
@@ -129,6 +133,7 @@ pub(crate) struct Shared {
     pub payloads: PayloadCache,
     pub ledger: Mutex<Ledger>,
     transfer_pool: Mutex<TransferPool>,
+    pub log_search: LogSearch,
     pub submissions: mpsc::Sender<Submission>,
     /// The start and the result of the latest call of [`ApiOptions::synchronize_log`]. It is locked during a call.
     pub last_barrier: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
@@ -160,6 +165,7 @@ impl Shared {
             is_paused: watch::Sender::default(),
             ledger: Mutex::default(),
             transfer_pool: Mutex::default(),
+            log_search: LogSearch::default(),
             submissions,
             last_barrier: Arc::default(),
             is_stopping: watch::Sender::default(),
@@ -296,6 +302,11 @@ impl ApiHandle {
     /// Returns whether a download has rebuilt a payload since the previous call, and so has freed several times its size.
     pub fn take_rebuild_flag(&self) -> bool {
         self.shared.has_rebuilt.swap(false, Ordering::Relaxed)
+    }
+
+    /// Drops the cached payloads that no client has requested since the previous call, and returns whether there were any.
+    pub fn evict_unused_payloads(&self) -> bool {
+        self.shared.payloads.evict_unused()
     }
 
     pub fn get_counters(&self) -> &Counters {

@@ -14,6 +14,7 @@ mod events;
 mod generations;
 mod handle;
 mod ledger;
+mod log_search;
 mod metrics;
 mod origin;
 mod payload_cache;

@@ -44,8 +44,8 @@ pub(crate) struct ShardJob {
 
 pub(crate) struct PayloadCache {
     retrievals: Mutex<HashMap<PayloadId, Weak<Retrieval>>>,
-    /// The most recently used first.
-    cached: Mutex<VecDeque<Arc<Retrieval>>>,
+    /// The most recently used first, each with whether it was used since the last [`Self::evict_unused`].
+    cached: Mutex<VecDeque<(Arc<Retrieval>, bool)>>,
     /// The permits of `buffers` bound its length.
     jobs: mpsc::UnboundedSender<ShardJob>,
     /// Queued retrievals that ask whether the node holds their payload.
@@ -118,9 +118,16 @@ impl PayloadCache {
 
     pub fn mark_used(&self, retrieval: &Arc<Retrieval>) {
         let mut cached = self.cached.lock();
-        cached.retain(|other| !Arc::ptr_eq(other, retrieval));
+        cached.retain(|(other, _)| !Arc::ptr_eq(other, retrieval));
         cached.truncate(CACHED_BUFFERS - 1);
-        cached.push_front(retrieval.clone());
+        cached.push_front((retrieval.clone(), true));
+    }
+
+    pub fn evict_unused(&self) -> bool {
+        let mut cached = self.cached.lock();
+        let previous_count = cached.len();
+        cached.retain_mut(|(_, is_used)| std::mem::take(is_used));
+        cached.len() < previous_count
     }
 }
 

@@ -5,6 +5,7 @@ use crate::{
     error::{ApiError, ApiResult, ErrorCode, Path},
     handle::Shared,
     payload_cache::{Retrieval, RetrievalState},
+    records::create_not_ready_error,
     retrieval::{create_timeout_error, run_retrieval},
     spill::PART_BYTES,
     timeout::wait_while_progressing,
@@ -126,11 +127,15 @@ fn find_payload_id(shared: &Shared, slot: Slot) -> ApiResult<PayloadId> {
 }
 
 fn check_custody(shared: &Shared, slot: Slot) -> ApiResult<()> {
-    let config = &shared.options.config;
-    if is_custody_expired(config, slot, shared.progress.borrow().status.saved_slot) {
+    let (config, status) = (&shared.options.config, shared.get_progress().status);
+    if is_custody_expired(config, slot, status.saved_slot) {
         let retention_slots = config.custody_retention_slots.unwrap_or_default();
         let message = format!("the payload of slot {slot} has expired: custody lasts {retention_slots} slots");
         return Err(ApiError::new(ErrorCode::PayloadExpired, message));
+    }
+    // Other nodes may have called the payload expired, and so may this one before its restart.
+    if !status.is_caught_up && is_custody_expired(config, slot, (shared.options.get_published_slot)()) {
+        return Err(create_not_ready_error(&format!("the records that may have expired the payload of slot {slot}")));
     }
     Ok(())
 }

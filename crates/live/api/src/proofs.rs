@@ -1,7 +1,7 @@
 //! What a client needs to verify a record without trusting the node. Bytes and digests are hexadecimal.
 
 use crate::{
-    error::{ApiError, ApiResult, Path},
+    error::{ApiError, ApiResult, ErrorCode, Path},
     handle::Shared,
     records::{RecordBody, create_corruption_error},
 };
@@ -231,7 +231,7 @@ pub(crate) async fn get_proof(
 #[utoipa::path(get, path = "/v1/slots/{slot}/certificate", params(("slot" = u64, Path)), responses(
     (status = 200, description = "The chain and its certificate", body = SlotCertificateBody),
     (status = 404, description = "The slot is not saved yet", body = ApiError),
-    (status = 503, description = "The node is recovering and lacks the record", body = ApiError),
+    (status = 503, description = "The node is recovering and lacks the record, or its certificate is not published yet", body = ApiError),
 ))]
 pub(crate) async fn get_certificate(
     State(shared): State<Arc<Shared>>,
@@ -240,12 +240,18 @@ pub(crate) async fn get_certificate(
     let (slot, config) = (Slot(slot), &shared.options.config);
     let record = shared.read_saved_slot(slot)?.record.into();
     let mut body = SlotCertificateBody { record, blocks: Vec::new(), vote_certificate: None };
-    let mut chain = shared.options.reader.iter_voted_blocks(slot - 1);
+    let (mut chain, saved_slot) =
+        (shared.options.reader.iter_voted_blocks(slot - 1), shared.get_progress().status.saved_slot);
     while body.vote_certificate.is_none() && body.blocks.len() < MAX_CHAIN_BLOCKS {
         let (block, certificate) = shared.check_read(chain.next().ok_or_else(|| create_corruption_error(slot))?)?;
         body.blocks.push(BlockBody::new(config, &block));
         body.vote_certificate =
             certificate.filter(|_| block.slot > slot).map(|certificate| VoteCertificateBody::new(config, &certificate));
+        // A certificate shows the records below its block, and a page without one continues at the record of its last block.
+        if saved_slot < if body.vote_certificate.is_some() { block.slot - 1 } else { block.slot } {
+            let message = format!("this node's certificate of slot {slot} is not published yet; try another node");
+            return Err(ApiError::new(ErrorCode::NotReady, message));
+        }
     }
     Ok(Json(body))
 }

@@ -262,6 +262,7 @@ mod tests {
             synchronize_log: Box::new(|| false),
             commit_transfers: Box::new(|_| false),
             read_logged_transfers: Box::new(|| None),
+            iter_logged_transfers: Box::new(|| unreachable!()),
             get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
             wake_node: Box::new(|| {}),

@@ -2,7 +2,7 @@
 
 use crate::{
     client_socket::ClientSocket,
-    descriptors::count_spare_descriptors,
+    descriptors::{MAX_REJECTED_CONNECTIONS, get_descriptor_shares},
     error::{ApiError, ErrorCode},
     events,
     handle::{ApiHandle, ApiOptions, Shared},
@@ -40,15 +40,15 @@ use tokio::{
     sync::{Notify, Semaphore, mpsc, oneshot},
 };
 
-/// Clients get at most half of the spare descriptors, so that they cannot make the node's disk or transport fail.
 const MAX_CONNECTIONS: u64 = 1280;
-/// Connections over the limit that are being answered with an error. Further ones wait in the listen backlog.
-const MAX_REJECTED_CONNECTIONS: usize = 32;
 const REJECTED_HEADER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time for the head of a request. It also closes idle connections.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel closes a connection whose client accepts no data for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for at most half of the connections. A client's kernel accepts no data until its receive buffer of 128 KiB or more
+/// is nearly empty, so until then a slow reader cannot be told from a stalled one.
+const LONG_STALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// Bounds the head of a request, and the response bytes queued in the process.
 const MAX_BUFFER_BYTES: usize = 16_384;
 const SEND_BUFFER_BYTES: usize = 131_072;
@@ -97,7 +97,8 @@ fn create_runtime() -> io::Result<tokio::runtime::Runtime> {
 }
 
 async fn accept_connections(listener: TcpListener, shared: Arc<Shared>) {
-    let connection_limit = MAX_CONNECTIONS.min(count_spare_descriptors(&shared.options.config) / 2) as usize;
+    let connection_limit =
+        MAX_CONNECTIONS.min(get_descriptor_shares(&shared.options.config).client_connections) as usize;
     let socket_permits = Arc::new(Semaphore::new(connection_limit + MAX_REJECTED_CONNECTIONS));
     // Most nodes never have a client, and so never build the router.
     let router_state = shared.clone();
@@ -110,7 +111,10 @@ async fn accept_connections(listener: TcpListener, shared: Arc<Shared>) {
         };
         let (router, shared) = (router.clone(), shared.clone());
         if shared.connection_count.load(Ordering::Relaxed) < connection_limit {
-            shared.connection_count.fetch_add(1, Ordering::Relaxed);
+            if shared.connection_count.fetch_add(1, Ordering::Relaxed) < connection_limit / 2 {
+                // After a failure the socket keeps the listener's timeout.
+                let _ = SockRef::from(&stream).set_tcp_user_timeout(Some(LONG_STALL_TIMEOUT));
+            }
             tokio::spawn(async move {
                 serve_connection(stream, &shared, || Router::clone(&router), HEADER_TIMEOUT, true).await;
                 shared.connection_count.fetch_sub(1, Ordering::Relaxed);

@@ -1,7 +1,7 @@
 //! Drives the node's scheduler of shard requests in wall time, for all of its downloads.
 
 use crate::{
-    descriptors::count_spare_descriptors,
+    descriptors::get_descriptor_shares,
     handle::Shared,
     payload_cache::ShardJob,
     request_queue::{RequestBatch, RequestQueue},
@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-/// The connections to validators. They take at most a quarter of the spare descriptors.
+/// The connections to validators.
 const MAX_CONNECTIONS: u64 = 64;
 /// The requests that have a connection or wait for one.
 const MAX_REQUEST_COUNT: usize = 8192;
@@ -57,7 +57,8 @@ struct ShardFetcher {
 }
 
 pub(crate) async fn run_shard_fetcher(shared: Arc<Shared>, mut jobs: mpsc::UnboundedReceiver<ShardJob>) {
-    let max_connection_count = MAX_CONNECTIONS.min(count_spare_descriptors(&shared.options.config) / 4) as usize;
+    let max_connection_count =
+        MAX_CONNECTIONS.min(get_descriptor_shares(&shared.options.config).shard_connections) as usize;
     let mut fetcher = ShardFetcher {
         shared,
         scheduler: ShardScheduler::new(MAX_REQUEST_COUNT),

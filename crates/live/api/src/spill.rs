@@ -1,6 +1,6 @@
 //! Temporary files for the payloads of downloads that do not fit in memory.
 
-use crate::descriptors::count_spare_descriptors;
+use crate::descriptors::get_descriptor_shares;
 use bytes::Bytes;
 use slotsim_types::Config;
 use std::{fs::File, io::Write, os::unix::fs::FileExt, path::Path};
@@ -13,9 +13,9 @@ const MAX_TOTAL_BYTES: u64 = 1 << 30;
 /// No file is written to a disk with less free space, so that clients cannot make the node's store fail.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 30;
 
-/// Returns how many files may exist at a time. They get at most an eighth of the spare descriptors.
+/// Returns how many files may exist at a time.
 pub(crate) fn get_max_file_count(config: &Config) -> usize {
-    MAX_FILES.min(MAX_TOTAL_BYTES / u64::from(config.max_payload_bytes)).min(count_spare_descriptors(config) / 8)
+    MAX_FILES.min(MAX_TOTAL_BYTES / u64::from(config.max_payload_bytes)).min(get_descriptor_shares(config).spill_files)
         as usize
 }
 

@@ -3,6 +3,7 @@
 use crate::{
     error::{ApiError, ApiResult, ErrorCode, Path},
     handle::{Shared, Submission},
+    log_search::is_replaced_in_log,
     origin::check_post_headers,
     records::create_not_ready_error,
     submissions::wait_for_read_barrier,
@@ -218,7 +219,18 @@ async fn find_current_receipt(shared: &Arc<Shared>, id: Digest) -> ApiResult<Opt
             format!("transfer {id} is unknown here, and this host cannot confirm that its input log is current");
         return Err(ApiError::new(ErrorCode::NotReady, message));
     }
-    find_receipt(shared, id)
+    let (receipt, snapshot) = (find_receipt(shared, id)?, get_saved_state(shared)?);
+    if receipt.is_none()
+        && shared.lock_transfer_pool(&snapshot).has_forgotten_transfers(&snapshot)
+        && is_replaced_in_log(shared.clone(), id).await.ok_or_else(|| create_not_ready_error("the latest state"))?
+    {
+        return Err(create_replaced_error(id));
+    }
+    Ok(receipt)
+}
+
+fn create_replaced_error(id: Digest) -> ApiError {
+    ApiError::new(ErrorCode::NonceUsed, format!("another transfer has used the nonce of transfer {id}"))
 }
 
 /// Looks `id` up in the saved state and in this host's copy of the input log.
@@ -229,9 +241,7 @@ fn find_receipt(shared: &Shared, id: Digest) -> ApiResult<Option<Json<ReceiptBod
     }
     match shared.lock_transfer_pool(&snapshot).get_status(&id) {
         Some(PoolStatus::Pending) => Ok(Some(ReceiptBody::new(id, None))),
-        Some(PoolStatus::Replaced) => {
-            Err(ApiError::new(ErrorCode::NonceUsed, format!("another transfer has used the nonce of transfer {id}")))
-        }
+        Some(PoolStatus::Replaced) => Err(create_replaced_error(id)),
         None => Ok(None),
     }
 }

@@ -16,7 +16,7 @@ pub const MAX_PENDING_TRANSFERS: usize = 10_000;
 const MAX_TOTAL_TRANSFERS: usize = 3 * MAX_PENDING_TRANSFERS;
 /// Every sender may have this many transfers even in a full pool, so that no sender can exclude another.
 const RESERVED_TRANSFERS_PER_SENDER: usize = 16;
-/// It exceeds the number of transfers that one update can remove.
+/// Earlier ones are found in the input log.
 const MAX_REPLACED_TRANSFERS: usize = 65_536;
 
 /// The status of a transfer that has no receipt.
@@ -32,8 +32,7 @@ pub struct TransferPool {
     senders: BTreeMap<u32, SenderQueue>,
     pending_ids: BTreeSet<Digest>,
     executable_count: usize,
-    /// The most recent first.
-    replaced_ids: VecDeque<Digest>,
+    replaced: ReplacedTransfers,
     /// The slot of the latest state that the pool was updated with.
     state_slot: Slot,
 }
@@ -61,11 +60,28 @@ struct PendingTransfer {
     state_slot: Slot,
 }
 
+#[derive(Default)]
+struct ReplacedTransfers {
+    /// The most recent first.
+    ids: VecDeque<Digest>,
+    /// The replaced transfers that `ids` lacks had lost their nonces in the state of this slot.
+    forgotten_slot: Option<Slot>,
+}
+
 /// Records that `saved` has used the nonce of `transfer`, which was unused in the state of `unused_slot`.
-fn record_removal(replaced_ids: &mut VecDeque<Digest>, transfer: &Transfer, unused_slot: Slot, saved: &Snapshot) {
-    if saved.state.has_receipts_since(unused_slot) && saved.state.get_execution_slot(&transfer.get_id()).is_none() {
-        replaced_ids.truncate(MAX_REPLACED_TRANSFERS - 1);
-        replaced_ids.push_front(transfer.get_id());
+fn record_removal(replaced: &mut ReplacedTransfers, transfer: &Transfer, unused_slot: Slot, saved: &Snapshot) {
+    let id = transfer.get_id();
+    if saved.state.get_execution_slot(&id).is_some() {
+        return;
+    }
+    // Otherwise the transfer may have executed, and its receipt has expired.
+    let is_replaced = saved.state.has_receipts_since(unused_slot);
+    if is_replaced {
+        replaced.ids.push_front(id);
+    }
+    if !is_replaced || replaced.ids.len() == MAX_REPLACED_TRANSFERS {
+        replaced.ids.truncate(MAX_REPLACED_TRANSFERS - 1);
+        replaced.forgotten_slot = replaced.forgotten_slot.max(Some(saved.slot));
     }
 }
 
@@ -136,7 +152,7 @@ impl TransferPool {
     pub fn insert_transfer(&mut self, transfer: Transfer, unused_slot: Slot, saved: &Snapshot) {
         let Transfer { from, to, amount, nonce } = transfer;
         let Some(account) = saved.state.get_account(from).filter(|account| account.nonce <= nonce) else {
-            return record_removal(&mut self.replaced_ids, &transfer, unused_slot, saved);
+            return record_removal(&mut self.replaced, &transfer, unused_slot, saved);
         };
         if !self.pending_ids.insert(transfer.get_id()) {
             return;
@@ -166,7 +182,12 @@ impl TransferPool {
         if self.is_pending(id) {
             return Some(PoolStatus::Pending);
         }
-        self.replaced_ids.contains(id).then_some(PoolStatus::Replaced)
+        self.replaced.ids.contains(id).then_some(PoolStatus::Replaced)
+    }
+
+    /// Returns whether [`Self::get_status`] may be `None` for a transfer whose replacement has a receipt in `saved`.
+    pub fn has_forgotten_transfers(&self, saved: &Snapshot) -> bool {
+        self.replaced.forgotten_slot.is_some_and(|slot| saved.state.has_receipts_since(slot))
     }
 
     /// Removes the transfers whose nonce `saved` has used, and classifies the others again.
@@ -182,7 +203,7 @@ impl TransferPool {
                     return true;
                 }
                 self.pending_ids.remove(&pending.transfer.get_id());
-                record_removal(&mut self.replaced_ids, &pending.transfer, pending.state_slot, saved);
+                record_removal(&mut self.replaced, &pending.transfer, pending.state_slot, saved);
                 false
             });
             self.executable_count -= std::mem::take(&mut sender.executable_count);

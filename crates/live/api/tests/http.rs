@@ -8,7 +8,7 @@ use common::*;
 use mock_validators::{MockResponse, MockValidators};
 use serde_json::{Value, json};
 use slotsim_api::{ApiHandle, ApiOptions, GenerationStart, MAX_PENDING_TRANSFERS, start_server};
-use slotsim_backend::{GENESIS_BALANCE, KeySet, RealBackend};
+use slotsim_backend::{GENESIS_BALANCE, KeySet, MAX_RECEIPT_COUNT, RealBackend};
 use slotsim_journal::HostJournal;
 use slotsim_store::Store;
 use slotsim_types::{ProtocolTime, Write, *};
@@ -93,6 +93,7 @@ impl TestNode {
             list_api_addresses: Box::new(move || [validator_address; 5].into()),
             commit_transfers: Box::new(move |transfers| sender.send(transfers.to_vec()).is_ok()),
             read_logged_transfers: Box::new(move || log_reader.lock().try_recv().ok()),
+            iter_logged_transfers: Box::new(|| unreachable!("the pool has forgotten no transfer")),
             synchronize_log: Box::new(|| true),
             get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
@@ -211,6 +212,12 @@ impl TestNode {
         self.wait_for_metric("http_memory_payloads", memory_count);
         self.wait_for_metric("http_spilled_payloads", file_count);
     }
+}
+
+fn raise_descriptor_limit() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let raised_limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, raised_limit).unwrap();
 }
 
 fn read_head(reader: &mut BufReader<TcpStream>) -> Vec<String> {
@@ -846,9 +853,7 @@ fn input_log_decides_admission_and_status_of_a_transfer() {
 
 #[test]
 fn serves_streams_up_to_the_connection_limit_and_rejects_the_next() {
-    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let raised_limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, raised_limit).unwrap();
+    raise_descriptor_limit();
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 1);
     let mut streams: Vec<_> = (0..1280).map(|_| node.send_request("GET", "/v1/events", "", "")).collect();
@@ -887,14 +892,23 @@ fn closes_connections_whose_request_is_incomplete() {
 
 #[test]
 #[ignore = "waits for the stall timeout of 30 s"]
-fn closes_a_connection_whose_client_accepts_no_data() {
+fn closes_a_connection_whose_client_accepts_no_data_unless_half_of_the_connections_were_free() {
+    raise_descriptor_limit();
     let node = TestNode::start(NodeId(0));
     node.publish_status(true, 20);
-    let _stalled_client = node.send_request("GET", "/v1/slots/11/payload", "", "");
-    node.release_shards(&node.large_payloads[0]);
+    let payload = &node.large_payloads[0];
+    node.release_shards(payload);
+    // The server sees no difference between this client and one that reads 4 kB a second.
+    let mut slow_client = node.request_payload(payload);
+    slow_client.fill_buf().unwrap();
+    let mut streams: Vec<_> = (1..640).map(|_| node.send_request("GET", "/v1/events?from=20", "", "")).collect();
+    assert!(streams.iter_mut().all(|stream| read_event_slots(stream, 1) == [20]));
+    let mut stalled_client = node.request_payload(payload);
     // The count includes the connection of this request.
-    assert_eq!(node.read_metric("http_connections"), 2);
-    node.wait_for_metric("http_connections", 1);
+    assert_eq!(node.read_metric("http_connections"), 642);
+    node.wait_for_metric("http_connections", 641);
+    node.assert_download(slow_client, payload);
+    assert_eq!(stalled_client.read_to_end(&mut Vec::new()).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
 }
 
 #[test]
@@ -1069,4 +1083,102 @@ fn response_follows_a_sync_of_the_host_journal_unless_only_the_published_slot_ha
         assert_eq!(node.get_json("/v1/status").1["saved_slot"], saved_slot);
         assert_eq!(owner.is_durable(ticket), expected);
     }
+}
+
+/// Returns a node whose host publishes the slot in the returned value.
+fn start_node_with_published_slot(slot: u64) -> (TestNode, Arc<AtomicU64>) {
+    let published_slot = Arc::new(AtomicU64::new(slot));
+    let node = TestNode::start_with(NodeId(0), |options| {
+        let slot = published_slot.clone();
+        options.get_published_slot = Box::new(move || Slot(slot.load(Ordering::Relaxed)));
+    });
+    (node, published_slot)
+}
+
+#[test]
+fn payload_expires_only_by_a_published_slot() {
+    let (node, published_slot) = start_node_with_published_slot(104);
+    node.release_shards(&node.payload);
+    [104, 105].into_iter().for_each(|slot| node.publish_status(true, slot));
+    node.assert_download(node.request_payload(&node.payload), &node.payload);
+    published_slot.store(105, Ordering::Relaxed);
+    node.assert_error("/v1/slots/4/payload", 410, "payload_expired");
+}
+
+#[test]
+fn recovering_node_serves_no_payload_that_has_expired_by_the_published_slot() {
+    let (node, published_slot) = start_node_with_published_slot(104);
+    node.release_shards(&node.payload);
+    node.publish_status(false, 10);
+    node.assert_download(node.request_payload(&node.payload), &node.payload);
+    published_slot.store(105, Ordering::Relaxed);
+    assert_eq!(read_response(node.request_payload(&node.payload)).0, 503);
+}
+
+#[test]
+fn certificate_shows_no_record_above_the_published_slot() {
+    let (node, published_slot) = start_node_with_published_slot(0);
+    [0, 199].into_iter().for_each(|slot| node.publish_status(true, slot));
+    // The certificate of slot 1 is that of block 5. The page of slot 7 ends with block 38, and has none.
+    for (slot, min_published_slot) in [(1, 4), (7, 38)] {
+        let path = format!("/v1/slots/{slot}/certificate");
+        published_slot.store(min_published_slot - 1, Ordering::Relaxed);
+        node.assert_error(&path, 503, "not_ready");
+        published_slot.store(min_published_slot, Ordering::Relaxed);
+        assert_eq!(node.get_json(&path).0, 200);
+    }
+}
+
+/// Starts a builder whose input log has `logged`, and whose state has executed `executed`.
+fn start_builder_with_history(logged: Vec<Transfer>, executed: &[Transfer]) -> TestNode {
+    let node = TestNode::start_with(BUILDER, |options| {
+        let logged = logged.clone();
+        options.iter_logged_transfers = Box::new(move || Box::new(logged.clone().into_iter()));
+    });
+    node.logged_transfers.send(logged.into()).unwrap();
+    let mut saved = Snapshot { slot: Slot(1), state: node.backend.create_genesis_state() };
+    for batch in executed.chunks(17_000) {
+        let payload = node.backend.build_payload(&*saved.state, saved.slot, BUILDER, 2_000_000, batch).get_payload();
+        saved = Snapshot { slot: saved.slot + 1, state: saved.state.execute(&payload) };
+    }
+    assert_eq!(saved.state.get_account(1).unwrap().nonce, executed.len() as u64);
+    node.api.publish_saved_state(saved.clone());
+    node.publish_status(true, saved.slot.0 - 1);
+    node
+}
+
+#[test]
+fn transfer_of_the_input_log_is_replaced_while_its_replacement_has_a_receipt() {
+    let create_transfer = |nonce, amount| Transfer { from: 1, to: 2, amount, nonce };
+    let executed = Vec::from_iter((0..=MAX_RECEIPT_COUNT as u64).map(|nonce| create_transfer(nonce, 1)));
+    let logged = [&[create_transfer(0, 2), create_transfer(1, 2)], &executed[..], &[create_transfer(1, 3)]].concat();
+    let node = start_builder_with_history(logged, &executed);
+    // The receipt of nonce 0 has expired, and the last transfer is not in the log.
+    for (nonce, amount, expected) in [(1, 1, 200), (1, 2, 409), (1, 3, 409), (0, 1, 404), (0, 2, 404), (1, 4, 404)] {
+        let response = node.get_json(&format!("/v1/transactions/{}", create_transfer(nonce, amount).get_id()));
+        assert_eq!(response.0, expected, "nonce {nonce}, amount {amount}: {}", response.1);
+    }
+}
+
+#[test]
+fn transfer_stays_replaced_whatever_the_number_of_later_replacements() {
+    let logged = Vec::from_iter((0..70_000).map(|amount| Transfer { from: 1, to: 2, amount, nonce: 0 }));
+    let node = start_builder_with_history(logged.clone(), &logged[1..2]);
+    for transfer in [logged[0], logged[69_999]] {
+        node.assert_error(&format!("/v1/transactions/{}", transfer.get_id()), 409, "nonce_used");
+    }
+}
+
+#[test]
+fn cached_payload_is_evicted_after_a_period_without_a_request() {
+    let node = TestNode::start(NodeId(0));
+    node.publish_status(true, 10);
+    node.release_shards(&node.payload);
+    for _ in 0..2 {
+        node.assert_download(node.request_payload(&node.payload), &node.payload);
+        assert!(!node.api.evict_unused_payloads());
+    }
+    assert_eq!(node.read_metric("payload_retrievals_total"), 1);
+    assert!(node.api.evict_unused_payloads());
+    node.wait_for_buffer_counts(0, 0);
 }

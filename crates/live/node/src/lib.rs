@@ -47,5 +47,6 @@ pub use recovery::{
 };
 pub use slotsim_api::GenerationStart;
 pub use startup::{BUFFERED_PAYLOAD_COUNT, run_forked_node, run_node};
+pub use sys::release_freed_memory;
 pub use template::{NodeTemplate, serve_forks};
 pub use transfer_socket::serve_transfers;

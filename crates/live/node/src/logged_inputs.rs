@@ -33,18 +33,27 @@ pub fn create_transfer_reader(
     path: Option<&Path>,
     table: Option<Arc<ClockTable>>,
 ) -> impl Fn() -> Option<Arc<[Transfer]>> + use<> {
-    let reader = Mutex::new((follow_input_log_until(path, Arc::new(AtomicProtocolTime::new(ProtocolTime::MAX))), 0));
+    let reader = Mutex::new((follow_transfer_batches(path), 0));
     move || {
-        let (entries, batch_count) = &mut *reader.lock().expect("no reader panics");
+        let (batches, batch_count) = &mut *reader.lock().expect("no reader panics");
         if table.as_ref().is_some_and(|table| table.get_acknowledged_batch_count() <= *batch_count) {
             return None;
         }
-        let transfers = entries.find_map(|entry| match entry.input {
-            LoggedInput::Transfers(transfers) => Some(transfers),
-            _ => None,
-        });
-        transfers.inspect(|_| *batch_count += 1)
+        batches.next().inspect(|_| *batch_count += 1)
     }
+}
+
+/// Implements [`slotsim_api::ApiOptions::iter_logged_transfers`].
+pub fn iter_logged_transfers(path: Option<&Path>) -> Box<dyn Iterator<Item = Transfer>> {
+    Box::new(follow_transfer_batches(path).flat_map(|batch| batch.to_vec()))
+}
+
+fn follow_transfer_batches(path: Option<&Path>) -> impl Iterator<Item = Arc<[Transfer]>> + use<> {
+    let entries = follow_input_log_until(path, Arc::new(AtomicProtocolTime::new(ProtocolTime::MAX)));
+    entries.filter_map(|entry| match entry.input {
+        LoggedInput::Transfers(transfers) => Some(transfers),
+        _ => None,
+    })
 }
 
 #[cfg(test)]

@@ -15,7 +15,8 @@ impl Process {
     /// Releases memory, and returns the payloads whose shards the store has found damaged.
     pub fn run_maintenance(&mut self, time: ProtocolTime, store: &mut Store) -> Result<Vec<PayloadId>, NodeError> {
         let is_trim_due = (self.config.get_slot_at(time).0 + u64::from(self.id.0)).is_multiple_of(TRIM_INTERVAL_SLOTS);
-        self.has_rebuilt |= self.api.take_rebuild_flag();
+        // The run's own probe would otherwise fill the download cache of every node.
+        self.has_rebuilt |= self.api.take_rebuild_flag() | self.api.evict_unused_payloads();
         if self.config.is_validator(self.id) && (std::mem::take(&mut self.has_rebuilt) || is_trim_due) {
             sys::release_freed_memory();
         }

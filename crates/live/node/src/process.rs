@@ -3,7 +3,7 @@
 use crate::api_addresses::read_api_addresses;
 use crate::clock::{self, Clock};
 use crate::environment::Environment;
-use crate::logged_inputs::create_transfer_reader;
+use crate::logged_inputs::{create_transfer_reader, iter_logged_transfers};
 use crate::replayed_log::ReplayedLog;
 use crate::slot_reporter::SlotReporter;
 use crate::sys::Notifier;
@@ -122,6 +122,10 @@ impl Process {
                 move |time| list_sources(time.max(clock.get_time()))
             }),
             list_api_addresses: Box::new(move || read_api_addresses(cache_path.as_deref(), &addresses)),
+            iter_logged_transfers: Box::new({
+                let path = arguments.input_log.clone();
+                move || iter_logged_transfers(path.as_deref())
+            }),
             read_logged_transfers: Box::new(create_transfer_reader(
                 arguments.input_log.as_deref(),
                 publication_table.clone(),

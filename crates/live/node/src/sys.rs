@@ -41,7 +41,7 @@ pub fn retain_freed_memory() {
     }
 }
 
-/// Returns to the kernel the freed memory that [`retain_freed_memory`] has kept.
+/// Returns to the kernel the freed memory that the allocator has kept, in every arena.
 pub fn release_freed_memory() {
     // SAFETY: `malloc_trim` takes no pointer and is thread-safe.
     #[cfg(target_env = "gnu")]

@@ -90,6 +90,8 @@ impl Agent {
                 thread::spawn(move || {
                     let result = context.finish_replay(&switch, &nodes, &restarts);
                     _ = events.send(AgentEvent::ReplayFinished(generation, result));
+                    // Each replay's threads get other arenas, so the next one would not reuse what this one has freed.
+                    slotsim_node::release_freed_memory();
                 });
             }
             _ => {}
