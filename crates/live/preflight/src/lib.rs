@@ -6,6 +6,7 @@ mod checkpoints;
 pub mod duration;
 mod memory;
 mod shared_disk;
+mod threads;
 mod usage;
 
 use std::fmt;
@@ -134,9 +135,22 @@ impl Preflight {
         first_slot: Slot,
         directory: &Path,
     ) -> Result<Preflight> {
+        Preflight::estimate_in_cluster(scenario, nodes, &[], clock, first_slot, directory)
+    }
+
+    /// Like [`Self::estimate`], for one of several hosts. `other_hosts` has the nodes of each of the others.
+    pub fn estimate_in_cluster(
+        scenario: &Scenario,
+        nodes: &[NodeId],
+        other_hosts: &[Vec<NodeId>],
+        clock: ClockMode,
+        first_slot: Slot,
+        directory: &Path,
+    ) -> Result<Preflight> {
         check_path_encoding(directory)?;
         raise_soft_limits()?;
         let mut workload = HostWorkload::new(scenario, nodes, clock, first_slot)?;
+        workload.set_other_hosts(scenario, nodes, other_hosts);
         if let Ok(layout) = Layout::new(directory) {
             workload.stored_bytes = measure_disk_bytes(layout.get_nodes_directory()) as f64;
             workload.recovery_bytes = measure_disk_bytes(layout.get_hosts_directory()) as f64;
@@ -341,6 +355,35 @@ mod tests {
             slotsim_files::sync_path(&path).unwrap();
             assert!(estimate_bytes() + file_bytes <= previous_bytes + 1, "{name} counts twice");
         }
+    }
+
+    #[test]
+    fn disk_estimate_includes_the_spare_shards_of_a_host_with_most_of_the_stake() {
+        let text = "slots = 1000\nvalidators.count = 12\nbuilders.count = 1\npayload.size = \"1MB\"";
+        let (scenario, directory) = (parse_scenario(text).unwrap(), tempfile::tempdir().unwrap());
+        let estimate_added_bytes = |hosts: &[std::ops::Range<u32>]| {
+            let hosts = Vec::from_iter(hosts.iter().map(|nodes| Vec::from_iter(nodes.clone().map(NodeId))));
+            let estimate_bytes = |others| {
+                Preflight::estimate_in_cluster(&scenario, &hosts[0], others, ClockMode::Fast, Slot(0), directory.path())
+                    .unwrap()
+                    .get_disk_bytes()
+            };
+            estimate_bytes(&hosts[1..]) - estimate_bytes(&[])
+        };
+        // Four shards rebuild a payload, so two spare ones take 0.5 MB a slot.
+        let added_bytes = [[0..10, 10..11, 11..13], [10..11, 0..10, 11..13], [0..8, 8..10, 10..13]];
+        assert_eq!(added_bytes.map(|hosts| estimate_added_bytes(&hosts) / 100_000_000), [10, 5, 0]);
+        assert_eq!(estimate_added_bytes(&[0..10, 10..13]), 0);
+    }
+
+    #[test]
+    fn thread_estimate_covers_the_measured_peak() {
+        let scenario = parse_scenario("slots = 10\nvalidators.count = 7\nbuilders.count = 2").unwrap();
+        let nodes = Vec::from_iter((0..9).map(NodeId));
+        let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Fast, Slot::GENESIS).unwrap();
+        // The peak on three cores was 106, of which 6 were in pools of one thread a core.
+        let expected_count = 100 + 2 * std::thread::available_parallelism().unwrap().get();
+        assert!(workload.estimate_usage(&scenario).get_amount(Limit::Threads) >= expected_count as f64);
     }
 
     #[test]

@@ -7,13 +7,13 @@ use slotsim_clock::ClockMode;
 use slotsim_control::setup::create_unkeyed_config;
 use slotsim_results::{MAX_TRACE_BYTES, estimate_remaining_bytes, estimate_trace_bytes};
 use slotsim_scenario::Scenario;
-use slotsim_switch::count_workers;
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
 
 use super::Limit;
 use super::memory::MemoryEstimate;
-use crate::checkpoints::CheckpointEstimate;
+use crate::checkpoints::{CheckpointEstimate, compute_spare_share};
 use crate::duration::SlotWork;
+use crate::threads::ThreadEstimate;
 
 // Unit costs, measured as described in journal/decisions/supervisor.md.
 const NODE_CPU_SECONDS_PER_SLOT: f64 = 0.006;
@@ -24,11 +24,6 @@ const WHOLE_GOSSIP_COPY_COUNT: f64 = 4.0;
 const EVENT_LOG_BYTES_PER_SLOT: f64 = 270.0;
 /// The bytes of traced entries in the event logs divided by the estimate of their trace. A run measured 1/15.
 const TRACED_ENTRY_SHARE: f64 = 0.1;
-/// On the protocol clock a node has three threads, and a few have more for a proof or for clients' reads.
-const THREADS_PER_NODE: f64 = 3.05;
-const WALL_CLOCK_THREADS_PER_NODE: f64 = 7.0;
-/// The threads of the coordinator and the host agent, besides the switch and a pool of one thread a core in each.
-const SUPERVISOR_THREAD_COUNT: f64 = 29.0;
 /// On the protocol clock a node has up to 18 descriptors besides those for clients, and one in the switch.
 const DESCRIPTORS_PER_NODE: f64 = 24.0;
 const WALL_CLOCK_DESCRIPTORS_PER_NODE: f64 = 100.0;
@@ -51,6 +46,8 @@ pub struct HostWorkload {
     /// Whether `directory` is on a file system whose pages the kernel cannot reclaim.
     pub are_files_in_memory: bool,
     pool_thread_count: f64,
+    other_host_count: usize,
+    spare_share: f64,
 }
 
 pub struct UsageEstimate {
@@ -94,7 +91,15 @@ impl HostWorkload {
             directory: PathBuf::new(),
             are_files_in_memory: false,
             pool_thread_count,
+            other_host_count: 0,
+            spare_share: 0.0,
         })
+    }
+
+    /// `nodes` are this host's, and `other_hosts` has those of each other host.
+    pub fn set_other_hosts(&mut self, scenario: &Scenario, nodes: &[NodeId], other_hosts: &[Vec<NodeId>]) {
+        self.other_host_count = other_hosts.len();
+        self.spare_share = compute_spare_share(&create_unkeyed_config(scenario), nodes, other_hosts);
     }
 
     pub fn estimate_usage(&self, scenario: &Scenario) -> UsageEstimate {
@@ -139,16 +144,13 @@ impl HostWorkload {
                 * TRACED_ENTRY_SHARE
                 * estimate_trace_bytes(scenario, first_slot).saturating_sub(covered_bytes) as f64
         });
-        let (threads_per_node, descriptors_per_node) = match clock {
-            ClockMode::Wall => (WALL_CLOCK_THREADS_PER_NODE, WALL_CLOCK_DESCRIPTORS_PER_NODE),
-            _ => (THREADS_PER_NODE, DESCRIPTORS_PER_NODE),
-        };
         // Without a switch, a builder connects to the nodes of every host.
-        let (worker_count, transport_descriptor_count) = match clock {
-            ClockMode::Wall => (0, config.get_node_count() as f64),
-            _ => (count_workers(pool_thread_count as usize), node_count),
+        let (descriptors_per_node, transport_descriptor_count) = match clock {
+            ClockMode::Wall => (WALL_CLOCK_DESCRIPTORS_PER_NODE, config.get_node_count() as f64),
+            _ => (DESCRIPTORS_PER_NODE, node_count),
         };
-        let supervisor_thread_count = SUPERVISOR_THREAD_COUNT + worker_count as f64;
+        let (counts, system_count) = ([validator_count, builder_count], config.get_proof_system_count());
+        let threads = ThreadEstimate::new(clock, counts, self.other_host_count, pool_thread_count, system_count);
         let memory = MemoryEstimate::new(scenario, &config, clock);
         let host_count = (config.get_node_count() as f64 / node_count).round() as usize;
         let journal_bytes = match clock {
@@ -157,7 +159,7 @@ impl HostWorkload {
         };
         let checkpoints = match clock {
             ClockMode::Wall => CheckpointEstimate::default(),
-            _ => CheckpointEstimate::new(scenario, (&config, clock), [validator_count, builder_count], payload_bytes),
+            _ => CheckpointEstimate::new(scenario, (&config, clock), counts, payload_bytes, self.spare_share),
         };
         // What the stores have beyond their estimate may be undo data.
         let existing_recovery_bytes = self.recovery_bytes + (stored_bytes - existing_bytes).min(checkpoints.undo_bytes);
@@ -171,12 +173,11 @@ impl HostWorkload {
             memory_bytes: memory.get_total_bytes(validator_count, builder_count)
                 + checkpoints.memory_bytes
                 + file_memory_bytes,
-            address_space_bytes: memory
-                .get_address_space_bytes(node_count, supervisor_thread_count + pool_thread_count),
+            address_space_bytes: memory.get_address_space_bytes(node_count, threads.agent_count),
             disk_bytes,
             descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
             descriptor_count: node_count * descriptors_per_node + SPARE_DESCRIPTOR_COUNT,
-            thread_count: node_count * threads_per_node + supervisor_thread_count + 2.0 * pool_thread_count,
+            thread_count: threads.total_count,
             slot_work: SlotWork::new(&config, cpu_seconds_per_slot, proving_seconds),
         }
     }
