@@ -3,7 +3,6 @@
 use crate::{
     error::{ApiError, ApiResult, ErrorCode},
     ledger::Ledger,
-    log_search::LogSearch,
     payload_cache::{PayloadCache, ShardJob},
     transfer_pool::TransferPool,
 };
@@ -15,7 +14,7 @@ use slotsim_backend::PublicKeys;
 use slotsim_journal::{HostJournal, Ticket};
 use slotsim_store::{Reader, StoreError};
 use slotsim_types::{
-    Backend, Bitmap, Config, Nanos, NodeId, Payload, PayloadId, ProtocolTime, Slot, Snapshot, Status, Transfer,
+    Backend, Bitmap, Config, Digest, Nanos, NodeId, Payload, PayloadId, ProtocolTime, Slot, Snapshot, Status, Transfer,
 };
 use std::{
     convert::Infallible,
@@ -133,7 +132,10 @@ pub(crate) struct Shared {
     pub payloads: PayloadCache,
     pub ledger: Mutex<Ledger>,
     transfer_pool: Mutex<TransferPool>,
-    pub log_search: LogSearch,
+    /// The requests that share the next search of the input log.
+    pub log_queries: Mutex<Vec<(Digest, oneshot::Sender<bool>)>>,
+    /// It is locked during such a search.
+    pub log_search_lock: Arc<tokio::sync::Mutex<()>>,
     pub submissions: mpsc::Sender<Submission>,
     /// The start and the result of the latest call of [`ApiOptions::synchronize_log`]. It is locked during a call.
     pub last_barrier: Arc<tokio::sync::Mutex<Option<(Instant, bool)>>>,
@@ -165,7 +167,8 @@ impl Shared {
             is_paused: watch::Sender::default(),
             ledger: Mutex::default(),
             transfer_pool: Mutex::default(),
-            log_search: LogSearch::default(),
+            log_queries: Mutex::default(),
+            log_search_lock: Arc::default(),
             submissions,
             last_barrier: Arc::default(),
             is_stopping: watch::Sender::default(),

@@ -3,7 +3,6 @@
 //! Any number of transfers can share a nonce, so only the log can hold all those whose replacement still has a receipt.
 
 use crate::handle::Shared;
-use parking_lot::Mutex;
 use slotsim_types::{Digest, Snapshot, Transfer};
 use std::{
     collections::{HashMap, HashSet},
@@ -11,25 +10,17 @@ use std::{
 };
 use tokio::sync::oneshot;
 
-#[derive(Default)]
-pub(crate) struct LogSearch {
-    /// The requests that share the next search.
-    queries: Mutex<Vec<(Digest, oneshot::Sender<bool>)>>,
-    /// It is locked during a search.
-    lock: Arc<tokio::sync::Mutex<()>>,
-}
-
 /// Returns whether a transfer that has a receipt has used the nonce of the logged transfer `id`; `None` if the builder has
 /// lost its state meanwhile.
 pub(crate) async fn is_replaced_in_log(shared: Arc<Shared>, id: Digest) -> Option<bool> {
     let (sender, receiver) = oneshot::channel();
     {
-        let mut queries = shared.log_search.queries.lock();
+        let mut queries = shared.log_queries.lock();
         queries.retain(|(_, sender)| !sender.is_closed());
         queries.push((id, sender));
     }
-    let guard = shared.log_search.lock.clone().lock_owned().await;
-    let queries = std::mem::take(&mut *shared.log_search.queries.lock());
+    let guard = shared.log_search_lock.clone().lock_owned().await;
+    let queries = std::mem::take(&mut *shared.log_queries.lock());
     if let Some(saved) = shared.get_published_state().filter(|_| !queries.is_empty()) {
         // The task owns the lock, so a client that disconnects causes no second search beside this one.
         tokio::task::spawn_blocking(move || {

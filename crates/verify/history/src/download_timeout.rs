@@ -1,6 +1,6 @@
 //! Decides when a client abandons a download. A node's own timeout follows the run's clock, so no wall time bounds it.
 
-use crate::{Response, session::REQUEST_TIMEOUT};
+use crate::Response;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -12,11 +12,15 @@ const MARGIN: Duration = Duration::from_secs(10);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the response to record for a download that has not ended: `TimedOut` if its node has stopped answering
-/// `fetch_status`, and `Invalid` if the node has kept running beyond its own timeout.
-pub async fn wait_for_download_timeout(slot_duration: Duration, fetch_status: impl AsyncFn() -> Response) -> Response {
+/// `fetch_status` after `min_timeout`, and `Invalid` if the node has kept running beyond its own timeout.
+pub async fn wait_for_download_timeout(
+    slot_duration: Duration,
+    min_timeout: Duration,
+    fetch_status: impl AsyncFn() -> Response,
+) -> Response {
     // The timeout applies once to the node's queue and once to the retrieval.
     let timeout = 2 * MIN_NODE_TIMEOUT.max(NODE_TIMEOUT_SLOTS * slot_duration) + MARGIN;
-    let (min_deadline, mut elapsed, mut previous_time_ms) = (Instant::now() + REQUEST_TIMEOUT, Duration::ZERO, None);
+    let (min_deadline, mut elapsed, mut previous_time_ms) = (Instant::now() + min_timeout, Duration::ZERO, None);
     while elapsed < timeout {
         sleep(STATUS_INTERVAL).await;
         let Response::Status { run_time_ms, .. } = fetch_status().await else {
@@ -51,7 +55,8 @@ mod tests {
                 saved_slot: 0,
             })
         };
-        let response = wait_for_download_timeout(Duration::from_secs(slot_seconds), fetch_status).await;
+        let response =
+            wait_for_download_timeout(Duration::from_secs(slot_seconds), Duration::from_secs(15), fetch_status).await;
         (start.elapsed().as_secs(), matches!(response, Response::Invalid(_)))
     }
 

@@ -244,7 +244,7 @@ impl Session {
         tokio::select! {
             biased;
             result = self.transport.fetch_without_timeout(node, path, None) => result,
-            response = wait_for_download_timeout(self.get_slot_duration(), fetch_status) => Err(response),
+            response = wait_for_download_timeout(self.get_slot_duration(), REQUEST_TIMEOUT, fetch_status) => Err(response),
         }
     }
 
