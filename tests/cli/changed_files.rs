@@ -7,18 +7,25 @@ use std::io::Write;
 use nix::sys::signal::Signal;
 use serde_json::Value;
 use slotsim_recording::{Entry, SealedFile};
+use slotsim_results::{SlotRow, convert_csv_to_parquet};
+use slotsim_types::Digest;
 
 use crate::cluster::{Workspace, assert_output, wait_until};
 use crate::resume::read_files;
 
 /// Applies `edit_manifest` to the manifest of the run `name`, and seals it as if another version had written it.
 pub fn rewrite_sealed_manifest(workspace: &Workspace, name: &str, edit_manifest: impl FnOnce(&mut Value)) {
-    let [path, recording_path] = ["manifest.json", "evidence.bin"].map(|file| workspace.get_path(name).join(file));
+    let path = workspace.get_path(name).join("manifest.json");
     let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     edit_manifest(&mut manifest);
     fs::write(path, manifest.to_string()).unwrap();
     manifest.as_object_mut().unwrap().remove("state");
-    let seal = BTreeMap::from([("manifest.json".into(), SealedFile::Document(manifest.to_string()))]);
+    append_seal(workspace, name, "manifest.json", SealedFile::Document(manifest.to_string()));
+}
+
+fn append_seal(workspace: &Workspace, run_name: &str, file_name: &str, file: SealedFile) {
+    let (seal, recording_path) =
+        (BTreeMap::from([(file_name.into(), file)]), workspace.get_path(run_name).join("evidence.bin"));
     let body = snap::raw::Encoder::new().compress_vec(&borsh::to_vec(&Entry::Seal(seal)).unwrap()).unwrap();
     let prefix = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
     let mut recording = fs::File::options().append(true).open(recording_path).unwrap();
@@ -77,4 +84,18 @@ fn edited_inputs_of_a_virtual_run_are_refused_and_change_no_file() {
     fs::write(workspace.get_path("out/scenario.toml"), read_text("scenario.toml") + "# A comment is no edit.\n")
         .unwrap();
     workspace.assert_promises_hold(&workspace.execute("resume out"));
+}
+
+/// Versions before 0.7.0 sealed the table as they read it back.
+#[test]
+fn check_reports_a_table_that_was_sealed_with_its_damage() {
+    let workspace = Workspace::new(4, "");
+    assert_output(&workspace.execute("run small.toml --engine virtual --output out"), 0, "");
+    let path = workspace.get_path("out/slots.csv");
+    let text = fs::read_to_string(&path).unwrap().replacen(",proven,", ",noop,", 1);
+    fs::write(&path, &text).unwrap();
+    convert_csv_to_parquet(&path, &path.with_extension("parquet"), SlotRow::COLUMNS).unwrap();
+    let add_line = |digest, line: &str| Digest::compute("slotsim/seal", &(digest, Vec::from_iter(line.split(','))));
+    append_seal(&workspace, "out", "slots.csv", SealedFile::Digest(text.lines().fold(Digest::default(), add_line)));
+    assert_output(&workspace.execute("check out"), 1, "slots.csv differs from the recording");
 }
