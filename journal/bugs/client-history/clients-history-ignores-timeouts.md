@@ -7,8 +7,7 @@
 **Cause.** The recorder abandoned a download after 15 s, before the node's timeout of 8 slots, and the check skips an abandoned download
 because its node may be paused.
 
-**Fix.** While a download is open, its client asks the node for its status every second. After 15 s it abandons the download only if the
-node does not answer. A node that keeps running for twice its own timeout and 10 s more, on both clocks, violates availability. A running
+**Fix.** While a download is open, its client asks the node for its status every second. After 15 s it abandons the download only if the node has moved or has missed an answer. A node that keeps running for twice its own timeout and 10 s more, on both clocks, violates availability. A running
 node that fails eight downloads and never returns a payload makes the history incomplete.
 
 **Also.** With long slots every client could sleep through the idle timeout of 15 s, so the clock is now read at least every 6 s. The 300

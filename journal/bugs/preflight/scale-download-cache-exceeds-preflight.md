@@ -17,6 +17,6 @@ outside the estimate. The growth of builders from 22 to 60 MB in 50,000 slots wa
 
 **Test.** `cached_payload_is_evicted_after_a_period_without_a_request` tests the cache.
 `node_drops_a_downloaded_payload_from_its_cache` failed without the fix. In `agent_releases_the_memory_of_its_replays` the agent had 115 MB
-without it and 31 MB with it, against a limit of 80 MB.
+without it and 31 MB with it, against a limit of 80 MB. The finder's script measured 1,552 MB.
 
 **Cost.** A payload that is requested again after more than a slot or two is rebuilt again.

@@ -2,7 +2,7 @@
 
 use crate::Response;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// A node's timeout is the longer of these two.
 const NODE_TIMEOUT_SLOTS: u32 = 8;
@@ -11,8 +11,8 @@ const MIN_NODE_TIMEOUT: Duration = Duration::from_secs(10);
 const MARGIN: Duration = Duration::from_secs(10);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the response to record for a download that has not ended: `TimedOut` if its node has stopped answering
-/// `fetch_status` after `min_timeout`, and `Invalid` if the node has kept running beyond its own timeout.
+/// Returns the response to record for a download that has not ended: `TimedOut`, no sooner than `min_timeout`, once a call of
+/// `fetch_status` has failed, and `Invalid` if the node has kept running beyond its own timeout.
 pub async fn wait_for_download_timeout(
     slot_duration: Duration,
     min_timeout: Duration,
@@ -24,10 +24,8 @@ pub async fn wait_for_download_timeout(
     while elapsed < timeout {
         sleep(STATUS_INTERVAL).await;
         let Response::Status { run_time_ms, .. } = fetch_status().await else {
-            if Instant::now() < min_deadline {
-                previous_time_ms = None;
-                continue;
-            }
+            // The node may return on another host, while the download's connection stays silent.
+            sleep_until(min_deadline).await;
             return Response::TimedOut;
         };
         // Only time that has passed on both clocks counts, and a pause of either process counts as one interval.
@@ -71,6 +69,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn download_times_out_once_its_node_stops_answering() {
         assert_eq!(measure_timeout(12, |_| None).await, (15, false));
+        assert_eq!(measure_timeout(12, |seconds| (seconds != 3).then_some(seconds)).await, (15, false));
         assert_eq!(measure_timeout(12, |seconds| (seconds < 40).then_some(seconds)).await, (40, false));
     }
 }

@@ -240,7 +240,12 @@ impl Session {
     }
 
     async fn download_payload(&self, client: u32, node: u32, path: &str) -> Result<Bytes, Response> {
-        let fetch_status = async || Box::pin(self.send_request(client, node, Request::Status)).await.0;
+        let address = &self.transport.addresses[node as usize];
+        let first_address = address.get();
+        let fetch_status = async || match address.get() == first_address {
+            true => Box::pin(self.send_request(client, node, Request::Status)).await.0,
+            false => Response::Disconnected,
+        };
         tokio::select! {
             biased;
             result = self.transport.fetch_without_timeout(node, path, None) => result,
