@@ -26,10 +26,10 @@ A planned move discards intact stores, so it must not make the run much more fra
 - A host that leaves is excluded at once if it has at most half of the validators. Its alternative is SIGKILL.
 - The old directory stays until a checkpoint after the rebuild.
 
-One hole remains. If the replay of a planned move differs, the moved stores count as lost for the restart, and with Byzantine validators that can exceed the limit. The run then stops. Seed 28287 of an early version of the simulation showed it, and
-`restart_after_a_planned_move_whose_replay_differs_loses_no_store` is expected to fail.
+In 0.6.0 one hole remained. If the replay of a planned move differed, the moved stores counted as lost for the restart, and with Byzantine validators that could exceed the limit. The run then stopped. Seed 28287 of an early version of the simulation showed it.
+The first option below [has been built since](../bugs/failover/planned-move-loses-stores.md), except for a departed host.
 
-| Option | Why it is not built |
+| Option | Why 0.6.0 did not have it |
 |---|---|
 | Move the nodes back to their old directories | The log would need an entry that revokes a loss, and a proof that no moved node has signed since. A mistake there forks the chain, while the hole only stops a run whose replay has already shown another bug. A departed host has also exited by then. |
 | Count the Byzantine validators in the limit of a step | A run with a third of them could then never hand a host over. |

@@ -105,8 +105,11 @@ fn every_host_is_replaced_and_a_standby_with_the_first_bundle_takes_over() {
     // Only the coordinator is still at an address of this bundle.
     let _third_host = spawn_joining_host(&workspace, "first.json", 4);
     wait_for_hosts(&workspace, &[1, 2]);
-    let moved_directory = workspace.get_path("disks/host-1/moved-nodes");
-    wait_until("the moved stores are deleted", || fs::read_dir(&moved_directory).unwrap().next().is_none());
+    let count_entries = |path| fs::read_dir(workspace.get_path(path)).ok().map(Iterator::count);
+    wait_until("the moved stores are deleted", || {
+        count_entries("disks/host-1/nodes") == count_nodes(&workspace).get(&1).copied()
+            && count_entries("disks/host-1/moved-nodes") == Some(0)
+    });
 
     kill_process(run);
     erase_directory(&workspace.get_path("out"));

@@ -32,6 +32,7 @@ mod io_errors;
 mod lagging_checker;
 mod locking;
 mod memory;
+mod move_reversal;
 mod other_build;
 mod power_loss;
 mod refused_resume;

@@ -26,7 +26,8 @@ pub fn describe_start(plan: &Plan, lineage: &Lineage) -> Vec<Notification> {
     for index in BTreeSet::from_iter(start.moves.iter().map(|it| it.from_host)) {
         let (name, count) = (plan.get_host_name(index), start.moves.iter().filter(|it| it.from_host == index).count());
         messages.push(match (is_planned, generation.members.contains_key(&index)) {
-            (false, _) => Warning(format!("{name} is lost; its nodes start on the other hosts")),
+            (false, true) => Notice(format!("{name} returns {count} of its nodes to their previous hosts")),
+            (false, false) => Warning(format!("{name} is lost; its nodes start on the other hosts")),
             (true, false) => Notice(format!("{name} has handed over its nodes, and leaves")),
             (true, true) => Notice(format!("{name} hands {count} of its nodes to other hosts")),
         });

@@ -68,6 +68,16 @@ impl Start {
     pub fn get_replay(&self) -> Option<&Replay> {
         if let StartMode::Replay(replay) = &self.mode { Some(replay) } else { None }
     }
+
+    /// Iterates over the moves that leave an intact store on the previous host.
+    pub fn iter_planned_moves(&self) -> impl Iterator<Item = &NodeMove> {
+        self.moves.iter().filter(|it| self.losses.get(&it.node) == Some(&LossCause::Moved))
+    }
+
+    /// Returns whether `node` moves back to the store that the previous generation's planned move has left.
+    pub fn is_returning(&self, node: NodeId) -> bool {
+        !self.losses.contains_key(&node) && self.moves.iter().any(|it| it.node == node)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

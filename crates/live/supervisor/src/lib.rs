@@ -23,6 +23,7 @@ mod input;
 mod lineage;
 mod log;
 mod message;
+mod move_reversal;
 mod output;
 mod placement;
 mod publication;

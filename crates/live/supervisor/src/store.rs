@@ -41,7 +41,7 @@ pub struct StoreReport {
 /// A host's answer to [`Output::Fence`](crate::Output::Fence).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
-    /// Every store in the host's directory. Those of other hosts' nodes are ignored.
+    /// Every store in the host's directory. Those of other hosts' nodes count only if a planned move is reversed.
     pub stores: BTreeMap<NodeId, StoreReport>,
     /// The nodes that have not been `ready` since their host was last in `restarted_hosts`. Only the wall clock needs them.
     pub unready_nodes: BTreeSet<NodeId>,

@@ -10,6 +10,7 @@ use crate::checkpoint::{Checkpoint, PartHolders, Party, Verification, select_hol
 use crate::entry::{LossCause, NodeMove, Replay, RestartCause, Start, StartMode};
 use crate::failure::Failure;
 use crate::message::SealedHost;
+use crate::move_reversal::reverse_planned_moves;
 use crate::placement::Placement;
 use crate::replica::Replica;
 use crate::settings::{CoordinatorSettings, HostIndex, ReplaySettings, Settings};
@@ -86,9 +87,15 @@ impl Assessment {
         &CoordinatorSettings { reached_time: recording_time, ref declared_lost_hosts, ref replay, .. }: &CoordinatorSettings,
     ) -> Result<Assessment, Cause> {
         let is_common = |build: &String| hosts.values().flat_map(|host| &host.inventory.build).all(|it| it == build);
+        let failures =
+            hosts.values().flat_map(|host| &host.failures).chain(&failure_record.failures).cloned().collect();
+        let all_records = Vec::from_iter(hosts.values().map(|host| &host.recorded_versions).chain([own_records]));
+        let (moves, reversed_state) = reverse_planned_moves(state, hosts, &failures, &all_records).unzip();
+        let state = reversed_state.as_ref().unwrap_or(state);
         let mut assessment = Assessment {
+            moves: moves.unwrap_or_default(),
             build: replay.as_ref().map(|it| it.build.clone()).filter(is_common),
-            failures: hosts.values().flat_map(|host| &host.failures).chain(&failure_record.failures).cloned().collect(),
+            failures,
             part_owners: state.checkpoint.iter().flat_map(|it| state.lineage.list_node_hosts_at(it.id)).collect(),
             node_hosts: state.lineage.node_hosts.clone(),
             saved_slot: state.saved_slot,
@@ -97,7 +104,6 @@ impl Assessment {
             ..Assessment::default()
         };
         let is_wall_clock_running = settings.is_wall_clock && assessment.restarted_hosts != assessment.members;
-        let all_records = Vec::from_iter(hosts.values().map(|host| &host.recorded_versions).chain([own_records]));
         let mut reached_time = Some(state.bound);
         let previous_start_time = state.lineage.generations.last().map(|(_, restart)| restart.time);
         // The wall clock cannot wait for its bound.
@@ -117,7 +123,9 @@ impl Assessment {
             // A peer may have recorded a flush that a running node has made since the inventory.
             let records = if host.is_running { &[&host.recorded_versions][..] } else { &all_records };
             let store = host.inventory.stores.get(&node);
-            let loss = validate_store(state, records, node, store);
+            // The records of a node that moves back are those of its other store.
+            let is_returning = assessment.moves.iter().any(|it| it.node == node);
+            let loss = validate_store(state, if is_returning { &[] } else { records }, node, store);
             if let Some(cause) = loss {
                 assessment.add_loss(node, cause);
             }
@@ -193,7 +201,7 @@ impl Assessment {
     pub fn move_orphans(&mut self, settings: &Settings, placement: &Placement) {
         // On the wall clock nodes have fixed addresses, so they stay down until their host returns.
         if !settings.is_wall_clock {
-            self.moves = placement.list_orphan_moves(&self.node_hosts, &self.members);
+            self.moves.extend(placement.list_orphan_moves(&self.node_hosts, &self.members));
         }
     }
 

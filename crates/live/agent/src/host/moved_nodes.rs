@@ -1,32 +1,54 @@
 //! The directories of nodes that a host has handed to another. They stay until their stores have been rebuilt there.
+//!
+//! If the replay of the move differs, the nodes return to them. They therefore keep their names until a later checkpoint.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use slotsim_control::layout::create_directory;
-use slotsim_supervisor::Lineage;
+use slotsim_supervisor::{GenerationId, Lineage, NodeMove, StoreReport};
+use slotsim_types::NodeId;
 
 use super::jobs::JobContext;
 
+/// Returns each node that has left the host `host_index` and has not returned, with the generation of that move.
+fn list_departures(lineage: &Lineage, host_index: usize) -> BTreeMap<NodeId, GenerationId> {
+    let mut departures = BTreeMap::new();
+    for (generation, start) in &lineage.generations {
+        departures
+            .extend(start.moves.iter().filter(|it| it.from_host == host_index).map(|it| (it.node, generation.id)));
+    }
+    departures.retain(|node, _| lineage.node_hosts[node.as_usize()] != host_index);
+    departures
+}
+
 impl JobContext {
-    /// Renames those directories, so that a node which moves back starts without files. Their nodes must have exited.
-    pub fn isolate_moved_nodes(&self, lineage: &Lineage) -> Result<()> {
+    /// Renames the directories of the nodes that have left up to `last_generation`, so that a node which moves back starts
+    /// without files. Those nodes must have exited, and their moves must be final.
+    pub fn isolate_moved_nodes(&self, lineage: &Lineage, last_generation: GenerationId) -> Result<()> {
         let parent = self.layout.get_moved_nodes_directory();
-        for (generation, start) in &lineage.generations {
-            let nodes = start.moves.iter().filter(|it| it.from_host == self.host_index).map(|it| it.node);
-            for node in nodes.filter(|node| lineage.node_hosts[node.as_usize()] != self.host_index) {
-                let (source, target) = (
-                    self.layout.get_node_directory(&self.config, node),
-                    parent.join(format!("node-{node}-generation-{}", generation.id.number)),
-                );
-                if source.exists() && !target.exists() {
-                    create_directory(&parent)?;
-                    fs::rename(&source, target).with_context(|| format!("cannot rename {}", source.display()))?;
-                }
+        for (node, generation) in list_departures(lineage, self.host_index) {
+            let (source, target) = (
+                self.layout.get_node_directory(&self.config, node),
+                parent.join(format!("node-{node}-generation-{}", generation.number)),
+            );
+            if generation <= last_generation && source.exists() && !target.exists() {
+                create_directory(&parent)?;
+                fs::rename(&source, target).with_context(|| format!("cannot rename {}", source.display()))?;
             }
         }
         Ok(())
+    }
+
+    /// Reads the stores that the planned moves of `generation` have left here, to which their nodes may return.
+    pub fn read_moved_stores(&self, lineage: &Lineage, generation: GenerationId) -> Result<Vec<(NodeId, StoreReport)>> {
+        let starts = lineage.generations.iter().filter(|(it, _)| it.id == generation);
+        let moves =
+            starts.flat_map(|(_, start)| start.iter_planned_moves()).filter(|it| it.from_host == self.host_index);
+        let read_store = |it: &NodeMove| Ok(self.stores.read_report(it.node)?.map(|report| (it.node, report)));
+        moves.map(read_store).filter_map(Result::transpose).collect()
     }
 
     pub fn list_moved_directories(&self) -> Vec<PathBuf> {

@@ -126,7 +126,7 @@ impl JobContext {
         {
             return self.classify_error(error, &replay.checkpoint, &owners);
         }
-        self.isolate_moved_nodes(lineage)?;
+        self.isolate_moved_nodes(lineage, checkpoint.generation)?;
         self.write_node_files(stopped_nodes)?;
         stopped_nodes.par_iter().try_for_each(|&node| {
             let loss = start.losses.get(&node);

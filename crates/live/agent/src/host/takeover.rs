@@ -37,7 +37,8 @@ impl Takeover<'_> {
     fn find_loss(&self, node: NodeId) -> Result<Option<(LossCause, GenerationId)>> {
         let (mut generations, JobContext { stores, host_index, .. }) =
             (self.lineage.generations.iter().rev(), self.context);
-        let loss = generations.find_map(|(it, restart)| Some((it.id, *restart.losses.get(&node)?)));
+        let change = generations.find(|(_, start)| start.losses.contains_key(&node) || start.is_returning(node));
+        let loss = change.and_then(|(it, start)| Some((it.id, *start.losses.get(&node)?)));
         let Some((lost_in, cause)) = loss else { return Ok(None) };
         let stamped_in =
             stores.get_report(node).map_or_else(|| stores.read_generation(node), |it| Ok(it.version.generation))?;
@@ -80,9 +81,10 @@ impl Takeover<'_> {
                 .par_iter()
                 .try_for_each(|node| self.apply_loss(*node, ProtocolTime::ZERO).and_then(|()| adopt_store(node)));
         };
-        let moves =
-            self.lineage.generations.last().iter().flat_map(|(_, restart)| restart.moves.clone()).collect::<Vec<_>>();
-        let find_previous_host = |node| moves.iter().find(|it| it.node == node).map(|it| it.from_host);
+        let find_previous_host = |node| {
+            let (_, start) = self.lineage.generations.last().filter(|(_, start)| !start.is_returning(node))?;
+            start.moves.iter().find(|it| it.node == node).map(|it| it.from_host)
+        };
         let resident_nodes = nodes.par_iter().filter(|&&node| find_previous_host(node).is_none());
         let log_end_time = resident_nodes
             .map(|&node| self.close_event_log(node))

@@ -171,7 +171,6 @@ fn slow_host_keeps_a_share_in_proportion_to_its_speed() {
 
 /// The previous hosts still have the stores of the moved nodes.
 #[test]
-#[should_panic(expected = "TooManyLosses")]
 fn restart_after_a_planned_move_whose_replay_differs_loses_no_store() {
     let mut world = start_elastic_run(3, 1);
     world.checker.recoveries.byzantine_validators = (0..7).map(NodeId).collect();

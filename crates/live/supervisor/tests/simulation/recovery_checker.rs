@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use slotsim_supervisor::{
-    Checkpoint, CheckpointId, Generation, Lineage, LossCause, Party, Replay, Settings, Start, StoreVersions,
+    Checkpoint, CheckpointId, Generation, Lineage, LossCause, NodeMove, Party, Replay, Settings, Start, StoreVersions,
 };
 use slotsim_types::{NodeId, ProtocolTime};
 
@@ -82,7 +82,7 @@ impl RecoveryChecker {
         } else if start.time > ProtocolTime::ZERO {
             self.last_restart = Some(position);
         }
-        self.latest_stores.retain(|node, _| !start.losses.contains_key(node));
+        self.latest_stores.retain(|node, _| !start.losses.contains_key(node) && !start.is_returning(*node));
     }
 
     pub fn check_completion(&mut self, id: CheckpointId, generation: &Generation) {
@@ -102,6 +102,7 @@ impl RecoveryChecker {
         (generation, start): (&Generation, &Start),
     ) -> bool {
         assert!(attempt.hosts.keys().eq(generation.members.keys()), "a member was not fenced");
+        let lineage = &self.check_returns(lineage, attempt, start);
         self.check_stores(settings, lineage, attempt, start);
         check_planned_moves(settings, attempt, start);
         let builds = BTreeSet::from_iter(attempt.iter_snapshots().map(|it| it.build));
@@ -125,6 +126,26 @@ impl RecoveryChecker {
         is_excessive
     }
 
+    /// Returns `lineage` with the nodes on the hosts from whose stores they continue. A node may return only to the store that it
+    /// has left in the previous generation, and only if some host has not finished the replay of that.
+    fn check_returns(&self, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) -> Lineage {
+        let mut result = lineage.clone();
+        for &NodeMove { node, from_host, to_host } in start.moves.iter().filter(|it| start.is_returning(it.node)) {
+            let (previous, previous_start) = lineage.generations.last().unwrap();
+            let planned_move = NodeMove { node, from_host: to_host, to_host: from_host };
+            assert!(
+                previous_start.iter_planned_moves().any(|it| *it == planned_move),
+                "node {node} has no store there"
+            );
+            assert!(start.get_replay().is_none(), "node {node} returns in a replay");
+            assert!(attempt.iter_snapshots().any(|it| it.has_replay_failed), "node {node} may have run since its move");
+            let store = attempt.hosts[&to_host].disk.stores[&node];
+            assert!(store.report.version.generation < previous.id, "node {node} returns to a later store");
+            result.node_hosts[node.as_usize()] = to_host;
+        }
+        result
+    }
+
     fn check_stores(&self, settings: &Settings, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) {
         for (node, host) in (0..).map(NodeId).zip(&lineage.node_hosts) {
             let (Some(snapshot), loss) = (attempt.hosts.get(host), start.losses.get(&node)) else {
@@ -145,7 +166,10 @@ impl RecoveryChecker {
                 continue;
             }
             let records = attempt.iter_snapshots().filter_map(|it| it.recorded_versions.get(&node));
-            let mut records = records.filter(|it| lineage.generations.iter().any(|(own, _)| own.id == it.generation));
+            let records = records.filter(|it| lineage.generations.iter().any(|(own, _)| own.id == it.generation));
+            // The records of the previous generation are those of the store that a returning node leaves.
+            let left_generation = lineage.generations.last().filter(|_| start.is_returning(node)).map(|(it, _)| it.id);
+            let mut records = records.filter(|it| Some(it.generation) != left_generation);
             let is_outdated = !snapshot.is_running && records.any(|version| *version > store.report.version);
             let is_completed = replay.is_some_and(|replay| replay.outdated_nodes.contains(&node));
             assert!(

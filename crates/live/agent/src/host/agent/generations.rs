@@ -48,6 +48,12 @@ impl Agent {
             }
             Output::TakeCheckpoint(plan) if !self.is_halted => self.plan_checkpoint(plan),
             Output::CheckpointComplete(checkpoint) if self.state.generation.is_some() => {
+                // The next checkpoint or replay repeats a rename that has failed.
+                _ = self
+                    .plan
+                    .log
+                    .as_ref()
+                    .map(|log| self.context.isolate_moved_nodes(&log.lineage, checkpoint.id.generation));
                 self.prune_checkpoints(checkpoint.id, checkpoint.id)
             }
             Output::Start(lineage) => self.start_generation(&lineage)?,
@@ -127,7 +133,14 @@ impl Agent {
             NodeState::Down => stores.read_report(node.id).transpose().map(|report| Ok((node.id, report?))),
             _ => stores.get_report(node.id).map(|report| Ok((node.id, report))),
         };
-        self.nodes.values().filter_map(get_report).collect()
+        let mut reports: BTreeMap<_, _> = self.nodes.values().filter_map(get_report).collect::<Result<_>>()?;
+        // The processes of the moved nodes end before the replay is prepared.
+        if let Some((log, generation)) = self.plan.log.as_ref().zip(self.state.generation)
+            && !self.replay.as_ref().is_some_and(|it| matches!(it.phase, ReplayPhase::StoppingLostNodes(_)))
+        {
+            reports.extend(self.context.read_moved_stores(&log.lineage, generation)?);
+        }
+        Ok(reports)
     }
 
     fn start_generation(&mut self, lineage: &Lineage) -> Result<()> {
@@ -183,6 +196,8 @@ impl Agent {
             },
         };
         if context.clock.is_some() {
+            let moved_nodes = self.nodes.keys().filter(|id| lineage.node_hosts[id.as_usize()] != context.host_index);
+            moved_nodes.for_each(|&id| context.stores.forget_store(id));
             (self.nodes, self.replay) = Default::default();
         }
         let new_nodes = self.list_new_nodes(lineage);
