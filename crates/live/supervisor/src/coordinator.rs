@@ -119,7 +119,12 @@ impl Coordinator {
         if self.statuses.get(&host).is_some_and(|previous| previous.tick >= status.tick) {
             return Ok(());
         }
-        self.detector.record_answer(host, &status.silent_peers, replica.tick);
+        // The links that an attempt has closed by its seals count as broken only while it lasts.
+        let silent_peers = match self.attempt {
+            Some(_) => &status.silent_peers,
+            None => &(&status.silent_peers - &status.refusing_peers),
+        };
+        self.detector.record_answer(host, silent_peers, replica.tick);
         self.seen_position = self.seen_position.max(CommitPosition::new(&status.log).filter(|_| status.has_started));
         let process = status.process;
         if self.statuses.insert(host, status).is_some_and(|previous| previous.process == process) {

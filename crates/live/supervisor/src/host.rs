@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crate::checkpoint::Verification;
 use crate::generation::Address;
 use crate::input::Input;
+use crate::links::Links;
 use crate::log::Span;
 use crate::message::{Body, HostLoad, HostStatus, Message, SealedHost};
 use crate::output::Output;
@@ -36,7 +37,7 @@ pub(crate) struct Host {
     coordinator_heard_at: u64,
     /// The tick of the latest poll by the coordinator of the last generation that has started here.
     own_coordinator_heard_at: u64,
-    silent_peers: BTreeSet<HostIndex>,
+    links: Links,
     witnesses: Witnesses,
     load: Option<HostLoad>,
     is_leaving: bool,
@@ -68,6 +69,7 @@ impl Host {
             Input::Load(load) => self.load = Some(load),
             Input::Leave => self.is_leaving = true,
             Input::Tick => {
+                self.links.send_probes(replica);
                 let silence_ticks = replica.tick - self.coordinator_heard_at;
                 if silence_ticks >= RETRY_TICKS {
                     report_position(replica);
@@ -78,7 +80,7 @@ impl Host {
             }
             Input::StoreVersions(versions) => publish_versions(replica, versions),
             // A wall clock does not wait for a link.
-            Input::SilentPeers(peers) if !replica.settings.is_wall_clock => self.silent_peers = peers,
+            Input::SilentPeers(peers) if !replica.settings.is_wall_clock => self.links.silent_peers = peers,
             Input::DirectoryChanged(stored) => {
                 (replica.log, replica.recorded_versions) = (stored.log, stored.recorded_versions);
                 (replica.needs_recovery, self.pending_suffix) = (true, None);
@@ -110,7 +112,8 @@ impl Host {
                     generation: replica.generation,
                     log: replica.log.create_summary(),
                     has_started: replica.has_had_generation(),
-                    silent_peers: self.silent_peers.clone(),
+                    silent_peers: self.links.silent_peers.clone(),
+                    refusing_peers: self.links.list_refusing_peers(replica.tick),
                     needs_recovery: replica.needs_recovery,
                     stored_parts: replica.stored_parts.clone(),
                     load: self.load,
@@ -130,6 +133,7 @@ impl Host {
                 self.versions_at_seal.clone_from(&replica.recorded_versions);
                 replica.seal_log(generation);
                 replica.learn_hosts(&joined_hosts);
+                self.links.set_members(members.clone());
                 let members = Arc::unwrap_or_clone(members);
                 replica.outputs.push(Output::Fence { generation, members, must_stop_nodes });
             }
@@ -153,6 +157,8 @@ impl Host {
             Body::Exclude(host) if generation >= replica.generation && replica.address == Address::Host(host) => {
                 replica.outputs.push(Output::Exit)
             }
+            Body::ProbeLink { sender, recipient } => self.links.answer_probe(replica, from, sender, recipient),
+            Body::RefuseLink => self.links.record_refusal(from, replica.tick),
             Body::RefuseHandover => self.refuse_handover(replica),
             _ => replica.handle_message(message),
         }

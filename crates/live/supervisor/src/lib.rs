@@ -21,6 +21,7 @@ mod generation;
 mod host;
 mod input;
 mod lineage;
+mod links;
 mod log;
 mod message;
 mod move_reversal;

@@ -35,6 +35,11 @@ impl Message {
             Body::Confirm(Counter::InputCount, _) | Body::Publish(Counter::InputCount, _) | Body::ReportPosition(_)
         )
     }
+
+    /// Returns whether it only asks for the cause of a peer's silence.
+    pub fn is_link_probe(&self) -> bool {
+        matches!(self.body, Body::ProbeLink { .. })
+    }
 }
 
 /// A message that still lacks its archived inputs.
@@ -107,6 +112,14 @@ pub(crate) enum Body {
     Confirm(Counter, u64),
     /// The log of every process of the generation has reached this value.
     Publish(Counter, u64),
+
+    /// A host asks a silent peer whether their seals have separated them. These are the processes in the sender's seal.
+    ProbeLink {
+        sender: ProcessId,
+        recipient: ProcessId,
+    },
+    /// The answer if they have.
+    RefuseLink,
 }
 
 /// A number that only increases along the log.
@@ -127,6 +140,8 @@ pub(crate) struct HostStatus {
     /// Whether any generation has started with this process.
     pub has_started: bool,
     pub silent_peers: BTreeSet<HostIndex>,
+    /// The peers that the network reaches, but that a seal has separated from this process.
+    pub refusing_peers: BTreeSet<HostIndex>,
     pub needs_recovery: bool,
     pub stored_parts: StoredParts,
     pub load: Option<HostLoad>,

@@ -37,10 +37,19 @@ pub fn run_step(world: &mut World) {
     }
 }
 
+/// Two processes have a session only if the latest fence of each has the other as a member.
+fn is_peer_silent(world: &World, index: usize, peer: usize) -> bool {
+    let processes = world.machines[index].process.as_ref().zip(world.machines[peer].process.as_ref());
+    let has_session =
+        processes.is_some_and(|(own, other)| own.peers[&peer] == other.id && other.peers.get(&index) == Some(&own.id));
+    world.step < world.cut_until[peer][index] || (world.has_peer_sessions && !has_session)
+}
+
 fn run_process(world: &mut World, index: usize) {
-    let Some(process) = &mut world.machines[index].process else { return };
+    let Some(process) = &world.machines[index].process else { return };
     if (world.step + index as u64).is_multiple_of(STEPS_PER_TICK) && process.outputs.is_empty() {
-        let peers = process.peers.iter().copied().filter(|&peer| world.step < world.cut_until[peer][index]).collect();
+        let peers = process.peers.keys().copied().filter(|&peer| is_peer_silent(world, index, peer)).collect();
+        let process = world.machines[index].process.as_mut().unwrap();
         process.inputs.extend([Input::SilentPeers(peers), Input::Tick]);
         if (world.step / STEPS_PER_TICK).is_multiple_of(VERSION_REPORT_TICKS) && process.node_count > 0 {
             let report = create_version_report(&world.machines[index]);
@@ -111,6 +120,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 }
             }
             Output::Send { message, .. } if message.is_restore_guard() && !world.has_restore_guards => {}
+            Output::Send { message, .. } if message.is_link_probe() && !world.has_peer_sessions => {}
             Output::Send { to, message } => send_message(world, index, to, message),
             Output::SendSnapshot { to, message } => {
                 let inputs =
@@ -147,7 +157,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 (disk.is_restored, world.cause, started_lineage) = (false, None, Some(lineage));
             }
             Output::Fence { generation, members, must_stop_nodes } => {
-                (process.is_active, process.peers) = (false, members.into_keys().collect());
+                (process.is_active, process.peers) = (false, members);
                 if must_stop_nodes {
                     (process.running_nodes, process.node_count) = (BTreeSet::new(), 0);
                 }

@@ -231,7 +231,7 @@ pub fn create_foreign_disks(world: &mut World, backup: &[Disk]) -> Vec<Disk> {
     let mut copy =
         World::with_spare_machines(world.rng.u64(..), world.settings.node_hosts.clone(), world.mode, spare_count);
     (copy.build, copy.has_clients, copy.known_host_count) = (world.build, world.has_clients, world.known_host_count);
-    copy.has_restore_guards = world.has_restore_guards;
+    (copy.has_restore_guards, copy.has_peer_sessions) = (world.has_restore_guards, world.has_peer_sessions);
     // The checker of the copy lacks the history before the backup.
     copy.checker.excess = Some(Excess::LogLost);
     for _ in 0..world.rng.usize(1..4) {

@@ -35,6 +35,8 @@ pub enum Traffic {
     Clients,
     /// See [`World::has_restore_guards`].
     RestoreGuards,
+    /// See [`World::has_peer_sessions`].
+    LinkProbes,
 }
 
 pub fn run_history(seed: u64, traffic: Traffic) -> (Outcome, World) {
@@ -94,6 +96,7 @@ fn run_first_timeline(seed: u64, traffic: Traffic, is_elastic: bool) -> (Outcome
     world.checker.recoveries.byzantine_validators.extend((rng.u8(..4) == 0).then_some(NodeId(3)));
     (world.transient_probability, world.has_clients) = (0.2, traffic >= Traffic::Clients);
     world.has_restore_guards = traffic >= Traffic::RestoreGuards;
+    world.has_peer_sessions = traffic >= Traffic::LinkProbes;
     if world.has_restore_guards {
         world.witness_timeout = WITNESS_TIMEOUT;
         world.start_process(host_count);

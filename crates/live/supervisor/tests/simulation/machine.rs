@@ -123,7 +123,8 @@ pub struct Process {
     pub is_active: bool,
     /// The sender of the latest message.
     pub sender: Option<Address>,
-    pub peers: Vec<usize>,
+    /// The members of the latest fence.
+    pub peers: BTreeMap<usize, u64>,
     pub knowledge: Knowledge,
     pub published_slot: Slot,
     pub acknowledged_count: usize,
@@ -167,7 +168,7 @@ impl Process {
             generation: None,
             is_active: false,
             sender: None,
-            peers: Vec::new(),
+            peers: BTreeMap::new(),
             knowledge: Knowledge::default(),
             published_slot: Slot::GENESIS,
             acknowledged_count: 0,

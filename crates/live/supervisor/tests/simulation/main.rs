@@ -41,12 +41,12 @@ fn is_traced() -> bool {
 
 #[test]
 fn random_histories_keep_every_property() {
-    check_histories(|seed| run_history(seed, Traffic::RestoreGuards));
+    check_histories(|seed| run_history(seed, Traffic::LinkProbes));
 }
 
 #[test]
 fn elastic_histories_keep_every_property() {
-    let totals = check_histories(|seed| run_elastic_history(seed, Traffic::RestoreGuards));
+    let totals = check_histories(|seed| run_elastic_history(seed, Traffic::LinkProbes));
     assert!(is_traced() || 4 * totals["planned generations"] > SEEDS.clone().count(), "too few nodes have moved");
 }
 

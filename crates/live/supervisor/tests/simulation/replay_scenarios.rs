@@ -250,3 +250,22 @@ fn recovery_whose_steps_together_exceed_the_timeout_continues() {
     world.lost_message_patterns = &[];
     assert!(assert_running(&mut world).get_replay().is_some());
 }
+
+/// The attempt seals one side of the cut, which then stays silent to the other.
+#[test]
+fn run_continues_with_every_host_once_the_cut_behind_a_refused_failover_has_healed() {
+    for restarted_host in [None, Some(0)] {
+        // Host 2 has ten of the twelve validators.
+        let mut world = World::with_node_hosts(1, (0..2).chain([2; 11]).collect(), Mode::Replay);
+        wait_for_checkpoint(&mut world);
+        let set_cut = |world: &mut World, end| {
+            (0..2).for_each(|host| (world.cut_until[host][2], world.cut_until[2][host]) = (end, end));
+        };
+        set_cut(&mut world, u64::MAX);
+        run_until(&mut world, |world| matches!(world.cause, Some(Cause::TooFewShards { .. })));
+        restart_machines(&mut world, restarted_host);
+        run_ticks(&mut world, 3);
+        set_cut(&mut world, 0);
+        assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
+    }
+}

@@ -42,6 +42,8 @@ pub struct World {
     pub witness_timeout: Duration,
     /// Whether any [restore guard](slotsim_supervisor::Message::is_restore_guard) arrives.
     pub has_restore_guards: bool,
+    /// Whether a fence also silences the link to each process outside it, and the hosts probe silent links.
+    pub has_peer_sessions: bool,
     pub defect: Option<Defect>,
     /// The stores as the nodes have last written them, which a replay reproduces.
     pub model_stores: BTreeMap<NodeId, Store>,
@@ -117,6 +119,7 @@ impl World {
             checkpoint_ticks: [1, 10, 30, 100][seed as usize % 4],
             witness_timeout: Duration::ZERO,
             has_restore_guards: true,
+            has_peer_sessions: true,
             defect: None,
             model_stores: BTreeMap::new(),
             rebuild_probability: 0.1,
