@@ -44,6 +44,7 @@ mod run;
 mod schedules;
 mod search;
 mod stale_state;
+mod stopping;
 mod store_damage;
 mod sweep;
 mod takeover;

@@ -206,6 +206,11 @@ impl Plan {
 
     /// Sets the derived fields.
     pub fn apply_log(&mut self, log: Arc<AppliedLog>) {
+        let admitting_generation = log.lineage.generations.last().filter(|_| !self.is_admitted());
+        if admitting_generation.is_some_and(|(generation, _)| generation.coordinator != self.coordinator_id) {
+            // The plan is from a coordinator that has been replaced, and so is its end of the run.
+            (self.is_stop_requested, self.is_interrupted, self.is_released, self.is_complete) = Default::default();
+        }
         self.membership = self.origin.insert(self.get_origin()).membership.clone();
         let mut previous_coordinator = None;
         for (generation, restart) in &log.lineage.generations {
@@ -253,15 +258,23 @@ impl Plan {
         Some(self.get_replay()?.checkpoint.id.time)
     }
 
-    /// Returns whether a host with this plan takes instructions from `coordinator_id`. Until its admission it obeys any.
+    /// Returns whether a host with this plan takes instructions from `coordinator_id`. Until its admission it cannot tell which is current.
     pub fn accepts_coordinator(&self, coordinator_id: ProcessId) -> bool {
         let latest = self.log.as_ref().and_then(|log| log.lineage.generations.last());
         latest.is_none_or(|(generation, _)| generation.coordinator == coordinator_id)
     }
 
+    /// Returns whether another coordinator has sent this plan with a later generation than that of the sender of `update`. A
+    /// coordinator without a clock may be about to begin one.
+    fn is_from_replaced_coordinator(&self, update: &PlanUpdate) -> bool {
+        let is_behind = update.plan.as_ref().is_some_and(|plan| plan.generation.number < self.generation.number);
+        let has_other_sender = ![0, update.coordinator_id].contains(&self.coordinator_id);
+        !self.is_admitted() && has_other_sender && is_behind && update.genesis_monotonic_time.is_some()
+    }
+
     /// Updates a host's copy.
     pub fn apply_update(&mut self, update: PlanUpdate) {
-        if !self.accepts_coordinator(update.coordinator_id) {
+        if !self.accepts_coordinator(update.coordinator_id) || self.is_from_replaced_coordinator(&update) {
             return;
         }
         let running_genesis = self.genesis_monotonic_time.filter(|_| self.is_admitted());
@@ -424,6 +437,39 @@ mod tests {
             });
             assert_eq!([plan.is_stop_requested, plan.genesis_monotonic_time.is_some()], [expected; 2]);
             assert_eq!(plan.generation.number, if is_admitted { 2 } else { 0 });
+        }
+    }
+
+    fn create_release(
+        coordinator_id: ProcessId,
+        number: u64,
+        genesis_monotonic_time: Option<MonotonicTime>,
+    ) -> PlanUpdate {
+        let mut plan = Plan { coordinator_id, generation: GenerationId { number, id: 0 }, ..Plan::default() };
+        plan.release_hosts();
+        PlanUpdate { coordinator_id, plan: Some(plan), genesis_monotonic_time }
+    }
+
+    #[test]
+    fn admission_revokes_the_stop_of_any_other_coordinator() {
+        for (coordinator_id, expected) in [(2, false), (1, true)] {
+            let mut plan = Plan::default();
+            plan.apply_update(create_release(coordinator_id, 1, None));
+            plan.apply_log(create_log());
+            assert_eq!([plan.is_stop_requested, plan.is_interrupted, plan.is_released], [expected; 3]);
+        }
+    }
+
+    #[test]
+    fn waiting_host_ignores_a_running_coordinator_of_an_earlier_generation_than_another() {
+        let clock = Some(MonotonicTime::ZERO);
+        // The id 0 is that of the bundle's plan.
+        for (coordinator_id, number, genesis, expected) in
+            [(1, 1, clock, false), (1, 3, clock, true), (1, 1, None, true), (0, 1, clock, true)]
+        {
+            let mut plan = Plan { coordinator_id, generation: GenerationId { number: 2, id: 0 }, ..Plan::default() };
+            plan.apply_update(create_release(9, number, genesis));
+            assert_eq!(plan.is_released, expected, "coordinator {coordinator_id}, generation {number}, {genesis:?}");
         }
     }
 

@@ -278,7 +278,7 @@ impl Coordinator<'_> {
         self.check.stop_following();
         (self.options.on_notification)(Notification::Stopping);
         shared_plan.update(|plan| (plan.is_stop_requested, plan.is_interrupted) = (true, !has_ended))?;
-        self.wait_for_stop(hosts, shared_plan.get_copy().host_timeout)?;
+        self.wait_for_stop(recovery, hosts, shared_plan.get_copy().host_timeout)?;
         // On the protocol clock, `resume` replays the rest of the slot in which the nodes have stopped.
         if (has_ended || (has_started && self.cluster_client.is_none() && plan.clock == ClockMode::Wall))
             && !self.check.has_reached_exact_end(plan.clock)
@@ -428,9 +428,10 @@ impl Coordinator<'_> {
         })
     }
 
-    fn wait_for_stop(&mut self, hosts: &mut ObservedHosts, host_timeout: Duration) -> Result<()> {
+    fn wait_for_stop(&mut self, recovery: &Recovery, hosts: &mut ObservedHosts, host_timeout: Duration) -> Result<()> {
         let (mut stopwatch, is_local) = (Stopwatch::start(), self.cluster_client.is_none());
         while !hosts.hosts.have_stopped()? {
+            recovery.check_leadership()?;
             let is_interrupt_ignored = is_local && self.is_interrupted() && hosts.states[0].phase < HostPhase::Stopping;
             let has_failed = hosts.stop_cause.is_some() || is_interrupt_ignored;
             let timeout = if has_failed { FAILED_STOP_TIMEOUT } else { host_timeout + FAILED_STOP_TIMEOUT };
@@ -444,12 +445,13 @@ impl Coordinator<'_> {
                 bail!(cause);
             }
             sleep(POLL_INTERVAL);
-            let count_steps = |states: &[HostState]| states.iter().map(|state| state.rebuild_step_count).sum::<u64>();
-            let step_count = count_steps(&hosts.states);
+            // A failure after the last slot is replayed before the nodes stop.
+            let get_progress = |state: &HostState| (state.rebuild_step_count, state.replay_time);
+            let progress = Vec::from_iter(hosts.states.iter().map(get_progress));
             hosts.read_states(self.options.on_notification)?;
             hosts.stop_cause =
                 hosts.stop_cause.take().or(hosts.states.iter().find_map(|state| state.stop_cause.clone()));
-            if !has_failed && count_steps(&hosts.states) != step_count {
+            if !has_failed && hosts.states.iter().map(get_progress).ne(progress) {
                 stopwatch = Stopwatch::start();
             }
         }

@@ -178,6 +178,12 @@ impl Recovery {
         }
     }
 
+    /// Fails once another coordinator has taken over. The hosts then ignore this one's plan.
+    pub fn check_leadership(&self) -> Result<()> {
+        let is_replaced = self.get_status().failure.as_ref().and_then(|it| it.downcast_ref()) == Some(&Cause::Replaced);
+        if is_replaced { Err(Cause::Replaced.into()) } else { Ok(()) }
+    }
+
     /// Returns why the latest attempt at a generation has failed, unless only a silent host delays it.
     pub fn describe_refusal(&self) -> Option<String> {
         let cause = self.get_status().wait_cause.clone().filter(|cause| !matches!(cause, Cause::SilentHosts(_)))?;

@@ -104,10 +104,13 @@ impl Agent {
         if self.state.phase < HostPhase::Running && (cause != ExitCause::ExternalSignal || has_failed_repeatedly) {
             bail!("start-up failed: {description}");
         }
+        // An error at the exit would follow each replay, and a signal from outside does not.
+        let needs_replay =
+            !is_stopping || (cause == ExitCause::ExternalSignal && self.has_clock_started && !self.is_aborting());
         if !has_taken_part {
             (self.state.phase, self.startup_deadline) =
                 (HostPhase::Starting, self.stopwatch.read_time() + STARTUP_TIMEOUT);
-        } else if let Some(clock) = context.clock.as_ref().filter(|_| !is_stopping) {
+        } else if let Some(clock) = context.clock.as_ref().filter(|_| needs_replay) {
             let failure = match cause {
                 _ if has_timed_out => Failure::NodeHung(id),
                 ExitCause::Defect => Failure::NodeCrashed(id),

@@ -149,6 +149,10 @@ impl Agent {
         let wall_time = self.plan.get_time().filter(|_| context.clock.is_none());
         (self.start_time, self.is_halted) = (wall_time.map_or(start.time, |time| time.max(ProtocolTime::ZERO)), false);
         if self.state.generation.is_none() {
+            // The stop was that of another coordinator, and no node has run yet.
+            if !self.is_exit_requested && !self.plan.is_stop_requested && self.stop_requested_at.take().is_some() {
+                self.state.phase = HostPhase::Starting;
+            }
             (self.started_at, self.startup_deadline) = (Instant::now(), self.stopwatch.read_time() + STARTUP_TIMEOUT);
             let (previous_journal, events) = (context.apply_previous_journal()?, self.event_sender.clone());
             context.claim_directory()?;

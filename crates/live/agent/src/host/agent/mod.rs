@@ -454,16 +454,26 @@ impl Agent {
         if self.state.phase == HostPhase::Listening && self.plan.genesis_monotonic_time.is_some() {
             self.state.phase = HostPhase::Running;
         }
-        let has_ended =
-            !(self.is_exit_requested || self.is_halted || self.plan.is_interrupted || self.plan.is_released);
+        let has_ended = !(self.is_aborting() || self.is_halted);
+        // The final check waits for a recovery that has begun, and on one machine nothing starts the agent again for that.
+        let awaits_recovery = self.is_halted && !self.is_aborting() && self.context.bundle.is_none();
         let is_rebuilding = has_ended && self.context.rebuilder.get().is_some_and(|rebuilder| !rebuilder.is_complete());
-        if self.state.phase == HostPhase::Stopping && !is_rebuilding && self.nodes.values().all(HostedNode::is_idle) {
+        if self.state.phase == HostPhase::Stopping
+            && !is_rebuilding
+            && !awaits_recovery
+            && self.nodes.values().all(HostedNode::is_idle)
+        {
             self.context.sync_node_files(&Vec::from_iter(self.nodes.keys().copied()))?;
             self.context.delete_journal();
             self.state.phase = HostPhase::Stopped;
         }
         self.is_report_due |= self.state.phase != previous_phase;
         Ok(())
+    }
+
+    /// Returns whether the nodes stop for another reason than the end of the run, so that no replay follows.
+    fn is_aborting(&self) -> bool {
+        self.is_exit_requested || self.plan.is_interrupted || self.plan.is_released
     }
 
     fn request_exit(&mut self) -> Result<()> {
