@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::entry::NodeMove;
+use slotsim_types::NodeId;
+
+use crate::entry::{LossCause, NodeMove};
 use crate::failure::Failure;
 use crate::message::SealedHost;
 use crate::settings::HostIndex;
 use crate::state::LogState;
-use crate::store::StoreVersions;
-use crate::validation::validate_store;
+use crate::store::{StoreReport, StoreVersions};
 
 /// Returns the moves that undo those of the last generation, and `state` as if those had never been made.
 pub(crate) fn reverse_planned_moves(
@@ -20,6 +21,7 @@ pub(crate) fn reverse_planned_moves(
     hosts: &BTreeMap<HostIndex, Arc<SealedHost>>,
     failures: &BTreeSet<Failure>,
     records: &[&StoreVersions],
+    validate_store: impl Fn(&LogState, &[&StoreVersions], NodeId, Option<&StoreReport>) -> Option<LossCause>,
 ) -> Option<(Vec<NodeMove>, LogState)> {
     let ((generation, start), earlier_generations) = state.lineage.generations.split_last()?;
     failures.iter().find(|failure| matches!(failure, Failure::ReplayDiffers(_)))?;

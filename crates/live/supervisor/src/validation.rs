@@ -90,7 +90,8 @@ impl Assessment {
         let failures =
             hosts.values().flat_map(|host| &host.failures).chain(&failure_record.failures).cloned().collect();
         let all_records = Vec::from_iter(hosts.values().map(|host| &host.recorded_versions).chain([own_records]));
-        let (moves, reversed_state) = reverse_planned_moves(state, hosts, &failures, &all_records).unzip();
+        let (moves, reversed_state) =
+            reverse_planned_moves(state, hosts, &failures, &all_records, validate_store).unzip();
         let state = reversed_state.as_ref().unwrap_or(state);
         let mut assessment = Assessment {
             moves: moves.unwrap_or_default(),
