@@ -5,15 +5,23 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use slotsim_results::RunDirectory;
+use slotsim_types::MILLISECOND;
 
 use crate::cluster::{Workspace, assert_output, wait_until};
+use crate::hosts::kill_process;
+
+/// Returns a workspace with the run `virtual`, in which all nodes save slot 5 and then lose their disks at the start of slot 7.
+fn create_workspace() -> Workspace {
+    let fault = "{ kind = 'crash', validators = 'all', builders = 'all', slots = 6, offset = '30%', disk = 'empty' }";
+    let workspace = Workspace::new(16, &format!("faults = [{fault}]"));
+    assert_output(&workspace.execute("run small.toml --engine virtual --output virtual"), 1, "payload lost");
+    workspace
+}
 
 #[test]
 #[ignore = "runs in real time"]
 fn loss_of_all_disks_has_the_results_of_the_virtual_run() {
-    let fault = "{ kind = 'crash', validators = 'all', builders = 'all', slots = 6, offset = '30%', disk = 'empty' }";
-    let workspace = Workspace::new(16, &format!("faults = [{fault}]"));
-    assert_output(&workspace.execute("run small.toml --engine virtual --output virtual"), 1, "payload lost");
+    let workspace = create_workspace();
     let run = workspace.spawn("run small.toml --clock fast --output out");
     wait_until("a node answers", || workspace.fetch_json(0, "/v1/status").is_some());
     // The nodes reach the checker's limit during each suspension.
@@ -24,10 +32,31 @@ fn loss_of_all_disks_has_the_results_of_the_virtual_run() {
         sleep(Duration::from_millis(5));
     }
     assert_output(&run.wait_for_output(), 1, "payload lost");
+    assert_results_of_virtual_run(&workspace);
+}
+
+/// The replay must reach the bound of the log, and so erases the disks before slot 6 is checked.
+#[test]
+#[should_panic(expected = "the live run differs from the virtual run")]
+fn resume_just_before_the_loss_of_all_disks_has_the_results_of_the_virtual_run() {
+    let workspace = create_workspace();
+    let run = workspace.spawn("run small.toml --clock fast --output out");
+    run.hold_clock_at(6);
+    // The clock reaches slot 6 only once the bound covers it.
+    let read_time = || workspace.fetch_json(0, "/v1/status")?["run_time_ms"].as_i64();
+    let slot_duration =
+        RunDirectory::open(&workspace.get_path("virtual")).unwrap().read_config().unwrap().timing.slot_duration;
+    wait_until("the clock is in slot 6", || read_time() >= Some(6 * slot_duration / MILLISECOND));
+    kill_process(run);
+    assert_output(&workspace.execute("resume out"), 1, "payload lost");
+    assert_results_of_virtual_run(&workspace);
+}
+
+fn assert_results_of_virtual_run(workspace: &Workspace) {
     let [found, expected] = ["out", "virtual"].map(|name| {
         let summary = RunDirectory::open(&workspace.get_path(name)).unwrap().read_summary().unwrap();
         let verdicts = Vec::from_iter(summary.promises.iter().map(|(_, promise)| promise.status));
         (summary.model_digest, summary.lost_payload_count, verdicts)
     });
-    assert_eq!(found, expected);
+    assert_eq!(found, expected, "the live run differs from the virtual run");
 }
