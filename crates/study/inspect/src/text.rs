@@ -47,7 +47,10 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
             (Some(time), 0) => format!("released at {time:.1} ms; no validator obtained a valid proof"),
             (time, count) => format_delivery(time, count, [row.proof_p50_ms, row.proof_p99_ms]),
         };
-        add_line("proof", proof_delivery);
+        let (threshold, system_count) = (config.get_proof_threshold(), config.get_proof_system_count());
+        let scope = (threshold > 1)
+            .then(|| format!("; it counts once it covers {threshold} of the {system_count} proof systems"));
+        add_line("proof", proof_delivery + &scope.unwrap_or_default());
         let SlotRow { timely_count, prevote_count, vote_count, .. } = row;
         let quorum = match row.timely_stake_percent {
             Some(percent) => format!("those hold {percent}% of the stake, and a quorum is two thirds of it"),
@@ -57,6 +60,12 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
             "validators",
             format!("{prevote_count} prevoted, {vote_count} voted, {timely_count} were timely; {quorum}"),
         );
+        if let Some(committee) = slotsim_report::find_committee(config) {
+            add_line(
+                "committee",
+                format!("{} timely seats of {} make a block proven", committee.threshold, committee.size),
+            );
+        }
     }
     if let Some(slot) = successor_slot {
         add_line("successor", format!("the block of slot {slot} carries this outcome"));
@@ -71,7 +80,7 @@ pub fn format_row(config: &Config, row: &SlotRow, successor_slot: Option<u64>, s
         "Slot {}: {}\n{}\n\n{}",
         row.slot,
         format_outcome(row),
-        slotsim_report::describe_reason(row),
+        slotsim_report::describe_reason(config, row),
         align_columns(&lines)
     )
 }

@@ -23,13 +23,20 @@ function describeBlock(row) {
   );
 }
 
+/** Returns the sentence for the `reason` of `row`, as `describe_reason` in explanations.rs does. */
+function describeReason({ reason, fault }, { proof_threshold }) {
+  if (reason === "proof-missing" && proof_threshold > 1) return MISSING_PROOF_REASONS.threshold;
+  if (reason === "proof-missing" && fault.split("+").includes("replay-proof")) return MISSING_PROOF_REASONS.replay;
+  return REASONS[reason];
+}
+
 /** `kind` is "payload" or "proof". */
-function describeDelivery(row, kind) {
+function describeDelivery(row, kind, { proof_threshold }) {
   const [releaseTime, count] = [row[`${kind}_release_ms`], row[`${kind}_received_count`]];
   const release = releaseTime === null ? "" : ` was released at ${formatMilliseconds(releaseTime)} and`;
   // The count leaves out the validators that received an invalid proof.
   if (kind === "proof" && count === 0) {
-    const sentence = "No validator obtained a valid proof.";
+    const sentence = `No validator obtained ${proof_threshold > 1 ? "enough valid proofs" : "a valid proof"}.`;
     return releaseTime === null ? sentence : `A proof was released at ${formatMilliseconds(releaseTime)}. ${sentence}`;
   }
   const subject = `The ${kind}`;
@@ -39,10 +46,23 @@ function describeDelivery(row, kind) {
   return `${subject}${release} reached ${formatCount(count, "validator")}${times.length > 0 ? ": " : ""}${times.join(", and ")}.`;
 }
 
+/** Returns sentences on the settings beside the quorum and the observation deadline that decide an outcome. */
+function describeThresholds({ payload_deadline_ms, proof_threshold, proof_system_count, committee }) {
+  return [
+    payload_deadline_ms !== null &&
+      `A timely view needs the payload by the payload deadline of ${formatMilliseconds(payload_deadline_ms)}.`,
+    proof_threshold > 1 &&
+      `A proof counts once it covers ${proof_threshold} of the ${proof_system_count} proof systems.`,
+    committee &&
+      `The committee decides that a block is proven if ${formatNumber(committee.threshold)} of its ` +
+        `${formatCount(committee.size, "seat")} are timely.`,
+  ];
+}
+
 function describeVotes(row, { validator_count, total_stake, quorum, observation_deadline_ms }) {
   const stakeNote = ` of ${formatNumber(total_stake)} units of stake, of which ${row.timely_stake_percent}% were timely`;
   return (
-    `${formatNumber(row.timely_count)} of ${formatNumber(validator_count)} validators were timely at the deadline of ` +
+    `${formatNumber(row.timely_count)} of ${formatNumber(validator_count)} validators were timely at the observation deadline of ` +
     `${formatMilliseconds(observation_deadline_ms)}. The block got ${formatCount(row.prevote_count, "prevote")} and ` +
     `${formatCount(row.vote_count, "vote")}; a quorum is ${formatNumber(quorum)}${total_stake > validator_count ? stakeNote : ""}.`
   );
@@ -104,12 +124,15 @@ function explainSlot(run, slot) {
     createElement("h3", {}, `Slot ${formatNumber(slot)}: ${OUTCOMES[row.outcome].label} (${row.reason})`),
     ...createParagraphs([
       [
-        REASONS[row.reason],
+        describeReason(row, parameters),
         row.loss_cause && `Cause (${row.loss_cause}): ${LOSS_CAUSES[row.loss_cause]}.`,
         ...findings,
       ],
-      [describeBlock(row), ...(hasBlock ? [describeDelivery(row, "payload"), describeDelivery(row, "proof")] : [])],
-      [hasBlock && describeVotes(row, parameters)],
+      [
+        describeBlock(row),
+        ...(hasBlock ? ["payload", "proof"].map((kind) => describeDelivery(row, kind, parameters)) : []),
+      ],
+      hasBlock ? [describeVotes(row, parameters), ...describeThresholds(parameters)] : [],
       [describeEffect(row), ...describeSaves(row, parameters), ...describeConditions(row)],
     ]),
     ...createMessageElements(run, slot),

@@ -164,9 +164,11 @@ function createTimeBaseNote({ manifest, clock }) {
 function createRunHeader({ manifest, parameters, clock, recorded_slot_ms }) {
   const scaledLength =
     parameters.slot_ms === recorded_slot_ms ? "" : ` (${formatMilliseconds(parameters.slot_ms)} in ${realTermsLabel})`;
+  const { fork_slots } = parameters;
   return createPageHeader(
-    manifest.scenario,
+    fork_slots.length > 0 ? `Fork of ${manifest.scenario}` : manifest.scenario,
     [
+      ...fork_slots.map((slot) => `changed from slot ${formatNumber(slot)}`),
       `${manifest.engine} engine${clock ? `, ${clock} clock` : ""}`,
       formatCount(parameters.validator_count, "validator"),
       formatCount(parameters.builder_count, "builder"),

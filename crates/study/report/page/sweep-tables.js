@@ -21,6 +21,14 @@ function createRunLink({ name, is_reduced, violations, slot = violations[0]?.slo
   return createElement("a", { href: `runs/${name}/report.html${parameters && `#${parameters}`}` }, name);
 }
 
+/** Says what the links of `runs` open. A run that `--keep summary` has reduced has no report. */
+function describeRunLinks(runs) {
+  if (!runs.some((run) => run.is_reduced)) return "Each link opens the report in the run's directory.";
+  if (runs.every((run) => run.is_reduced))
+    return "Each link opens the run's summary.json, because the sweep kept no reports.";
+  return "Each link opens the run's report, or its summary.json if the sweep kept no report of it.";
+}
+
 function createMeanTable(sweep) {
   const defineMetricColumn = ({ name, title, unit }, index) => ({
     name,
@@ -86,6 +94,7 @@ function createViolationSections({ axes }, runs) {
         fault_model_exceeded_in_slot,
       },
     ],
+    caption: describeRunLinks(rows),
     columns: [
       ...defineLabelColumns(axes),
       SEED_COLUMN,
@@ -120,7 +129,7 @@ function createRunTable({ axes, metrics }, runs) {
     id: "runs",
     title: "Runs",
     isWide: true,
-    caption: "Each link opens the report in the run's directory.",
+    caption: describeRunLinks(runs),
     rows: runs,
     listCsvRows: (run) => [createCsvRow(run)],
     columns: [
@@ -130,6 +139,7 @@ function createRunTable({ axes, metrics }, runs) {
         title: "Promises",
         getValue: (run) => createStatus(describeRunResult(run)),
         getSortValue: (run) => describeRunResult(run).join(),
+        getKeyword: (run) => describeRunResult(run)[0],
       },
       { title: "Report", getValue: createRunLink, getSortValue: (run) => run.name },
       ...metrics.map(defineMetricColumn),

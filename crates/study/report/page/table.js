@@ -9,16 +9,23 @@ const MAX_PRINTED_COLUMN_COUNT = 6;
 /** The filter and the sort order of each table by its id, so that a redraw and Back keep them. */
 const tableStates = new Map(history.state?.tableStates);
 
+/** Keeps the copy in the current history entry up to date, because a reload restores it. */
+function updateStoredTableStates() {
+  if (history.state) history.replaceState({ ...history.state, tableStates }, "");
+}
+addEventListener("popstate", updateStoredTableStates);
+
 const defineTextColumn = (title, key) => ({ title, getValue: (row) => row[key] });
 const defineNumberColumn = (title, key) => ({ ...defineTextColumn(title, key), isNumeric: true });
 
-/** Returns the rows that match `filter`, in order. Rows without a value are last in either direction. */
+/** Returns the result of `filterRows` with its rows in order. Rows without a value are last in either direction. */
 function selectRows(table, { filter, sortIndex, isDescending }) {
-  const rows = filterRows(table, filter);
-  if (sortIndex === null) return rows;
+  const { rows, notes } = filterRows(table, filter);
+  if (sortIndex === null) return { rows, notes };
   const compareValues = isDescending ? d3.descending : d3.ascending;
   const entries = rows.map((row) => ({ row, value: getSortValue(table.columns[sortIndex], row) }));
-  return d3.sort(entries, (first, second) => compareValues(first.value, second.value)).map(({ row }) => row);
+  const sortedEntries = d3.sort(entries, (first, second) => compareValues(first.value, second.value));
+  return { rows: sortedEntries.map(({ row }) => row), notes };
 }
 
 /** Offsets each sticky key column by the widths of those before it. */
@@ -54,7 +61,8 @@ const insertWordBreaks = (text) => text.split(/(?<=[._])/).flatMap((part) => [pa
  * Creates a table of `options.rows`. `options.listCsvRows` maps a row to those of the CSV file.
  *
  * A column has a `title`, and `getValue`, which returns a number, text or an element. Optionally it has `getSortValue`,
- * a second `name` and a `unit` for filters, `isNumeric`, and `isKey`, which keeps it in view. Key columns come first.
+ * `isNumeric`, and `isKey`, which keeps it in view. Key columns come first. For filters it may have a second `name`, a
+ * `unit`, and `getKeyword`, which returns a word that stands for a row's cell.
  */
 function createTable(options) {
   const { id, title, rows, columns, listCsvRows = (row) => [row] } = options;
@@ -69,6 +77,7 @@ function createTable(options) {
   const state = tableStates.get(id);
   const updateState = (changes) => {
     Object.assign(state, changes);
+    updateStoredTableStates();
     drawRows();
   };
   const createSortButton = (column, sortIndex) =>
@@ -78,13 +87,13 @@ function createTable(options) {
   const [header, body] = [createTableRow("th", columns, createSortButton), createElement("tbody")];
   const rowCountNote = createMutedText();
   const moreRowsButton = createButton("Show more rows", () => updateState({ rowLimit: 2 * state.rowLimit }));
-  const csvButton = createCsvButton(id, () => selectRows(options, state).flatMap(listCsvRows));
+  const csvButton = createCsvButton(id, () => selectRows(options, state).rows.flatMap(listCsvRows));
 
   function drawRows() {
     const createRow = (row) => createTableRow("td", columns, (column) => formatCell(column.getValue(row)));
-    let [matches, filterError] = [[], null];
+    let [matches, filterNotes, filterError] = [[], [], null];
     try {
-      matches = selectRows(options, state);
+      ({ rows: matches, notes: filterNotes } = selectRows(options, state));
     } catch (error) {
       if (!(error instanceof FilterError)) throw error;
       filterError = error;
@@ -99,6 +108,7 @@ function createTable(options) {
       state.filter &&
         !filterError &&
         `The filter "${state.filter}" matches ${formatNumber(matches.length)} of ${formatCount(rows.length, "row")}.`,
+      ...filterNotes,
       matches.length > state.rowLimit &&
         `These are the first ${formatCount(state.rowLimit, "row")}; the CSV file has all ${formatNumber(matches.length)}.`,
     ];

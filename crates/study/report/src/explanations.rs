@@ -2,20 +2,43 @@
 
 use crate::write_run_report;
 use anyhow::{Context, Result};
+use serde::Serialize;
 use serde_json::{Value, json};
-use slotsim_results::{RunDirectory, SlotRow, replace_file};
+use slotsim_results::{Reason, RunDirectory, SlotRow, replace_file};
+use slotsim_types::Config;
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
 const EXPLANATIONS_DIRECTORY: &str = "explanations";
 const FORMAT_VERSION: u32 = 1;
 
+#[derive(Serialize)]
+pub struct Committee {
+    pub size: u32,
+    /// The `timely` seats that make a block proven.
+    pub threshold: u32,
+}
+
+/// Returns `None` unless a committee decides the outcomes.
+pub fn find_committee(config: &Config) -> Option<Committee> {
+    let rule = &config.voting_rule;
+    (rule.name == "committee").then_some(Committee { size: rule.committee_size, threshold: rule.committee_threshold })
+}
+
 /// Returns the sentences for the `reason` and the `loss_cause` of `row`.
-pub fn describe_reason(row: &SlotRow) -> String {
+pub fn describe_reason(config: &Config, row: &SlotRow) -> String {
     let tables: Value = serde_json::from_str(include_str!("../page/reasons.json")).expect("reasons.json is valid");
     let get_text = |table: &str, name: String| tables[table][name].as_str().unwrap_or_default();
     let cause =
         row.loss_cause.map(|cause| format!(" Cause ({cause}): {}.", get_text("LOSS_CAUSES", cause.to_string())));
-    format!("{}{}", get_text("REASONS", row.reason.to_string()), cause.unwrap_or_default())
+    let is_replayed = row.fault.split('+').any(|kind| kind == "replay-proof");
+    let reason = match row.reason {
+        Reason::ProofMissing if config.get_proof_threshold() > 1 => {
+            get_text("MISSING_PROOF_REASONS", "threshold".into())
+        }
+        Reason::ProofMissing if is_replayed => get_text("MISSING_PROOF_REASONS", "replay".into()),
+        reason => get_text("REASONS", reason.to_string()),
+    };
+    format!("{reason}{}", cause.unwrap_or_default())
 }
 
 /// Stores the `timeline` of `slot`, writes the report again and returns its path.

@@ -11,7 +11,7 @@ mod page;
 mod run_data;
 mod server;
 
-pub use explanations::{add_explanation, describe_reason};
+pub use explanations::{add_explanation, describe_reason, find_committee};
 pub use server::LiveServer;
 
 use anyhow::{Result, ensure};

@@ -26,7 +26,7 @@ pub const SCRIPT: &str = concat!(
     include_str!("../page/table.js"),
     include_str!("../page/time-scale.js"),
     include_str!("../page/figure.js"),
-    "const { REASONS, LOSS_CAUSES } = ",
+    "const { REASONS, MISSING_PROOF_REASONS, LOSS_CAUSES } = ",
     include_str!("../page/reasons.json"),
     ";\n",
     include_str!("../page/arrivals.js"),

@@ -1,5 +1,6 @@
 //! What the page of a run shows, read from the run directory.
 
+use crate::explanations::{Committee, find_committee};
 use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::{Value, json, value::RawValue};
@@ -75,6 +76,12 @@ struct Parameters {
     prevote_deadline_ms: f64,
     payload_deadline_ms: Option<f64>,
     observation_deadline_ms: f64,
+    proof_threshold: usize,
+    proof_system_count: u8,
+    /// `None` unless the voting rule has one.
+    committee: Option<Committee>,
+    /// The slots from which a fork has changed the settings.
+    fork_slots: Vec<u64>,
 }
 
 impl RunData {
@@ -150,6 +157,10 @@ impl RunData {
                 prevote_deadline_ms: convert_to_milliseconds(config.timing.prevote_deadline),
                 payload_deadline_ms: config.timing.payload_deadline.map(convert_to_milliseconds),
                 observation_deadline_ms: convert_to_milliseconds(config.timing.observation_deadline),
+                proof_threshold: config.get_proof_threshold(),
+                proof_system_count: config.get_proof_system_count(),
+                committee: find_committee(&config),
+                fork_slots: scenario.get_settings().before.iter().map(|earlier| earlier.slot).collect(),
             },
             verdict,
             statistics: SlotStatistics::from_rows(&config, &rows),
