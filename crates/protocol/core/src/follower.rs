@@ -278,7 +278,9 @@ impl Follower {
                 self.update_readiness();
             }
             Message::ProofRequest(block) => self.chain.serve_proof_request(context, from, &block),
-            Message::ProofQuery(block) => proofs::handle_query(context, &mut self.chain, from, &block),
+            Message::ProofQuery(block) => {
+                proofs::handle_query(context, &self.protocol.groups, &mut self.chain, from, &block)
+            }
             Message::ProofGossip(gossip) => match gossip.proof.as_ref().map(|proof| proof.claim.block) {
                 Some(block)
                     if block.slot > self.chain.get_tip_slot() && self.chain.tree.find_entry(&block).is_none() =>

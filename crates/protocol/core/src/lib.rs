@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod aggregation;
+mod backup_relays;
 mod builder;
 mod chain;
 mod demand;

@@ -1,10 +1,11 @@
-//! F1 to F6: a valid proof that one honest node holds reaches every other.
+//! F1 to F6 and F8: a valid proof that one honest node holds reaches every other.
 //!
 //! Each group has two proof relays. They send the proof to their members and to the relays of a few other groups, so
 //! that it reaches every group within two further hops. Every other holder hands it to those relays. Where proofs are
 //! gossiped, the relays act only after the deadline, and only on a proof that gossip may not have delivered yet.
 
 use crate::aggregation::Groups;
+use crate::backup_relays;
 use crate::chain::{Chain, Entry, Forwarding};
 use slotsim_spec::{ProposerRules, auction::list_timeouts, blocks::meets_proof_threshold, draws};
 use slotsim_types::{
@@ -13,8 +14,8 @@ use slotsim_types::{
 };
 use std::sync::Arc;
 
-/// The validators that a builder or the next proposer asks for a missing proof. If a quorum is timely, all of them are
-/// late once in 6,561.
+/// The validators that a builder or the next proposer asks for a missing proof. They are drawn by stake, so if a quorum is
+/// timely, all of them are late once in 6,561.
 const URGENT_QUERY_COUNT: u32 = 8;
 const VALIDATOR_QUERY_COUNT: u32 = 2;
 
@@ -247,7 +248,7 @@ pub fn query_proof(context: &mut Context, entry: &Entry) {
 }
 
 /// F3: before the deadline, asks the next group's proof relays for a missing proof of `slot`. This validator's own may
-/// have failed after their acknowledgements, which ended the builder's retries.
+/// have failed after their acknowledgements, which ended the builder's retries. F8: a backup relay asks the builder too.
 pub fn query_next_group(context: &mut Context, groups: &Groups, chain: &Chain, slot: Slot) {
     let (config, node) = (context.config, context.node);
     let Some(group_index) = groups.get_group_index(node).filter(|_| !config.has_gossiped_proofs()) else { return };
@@ -255,6 +256,7 @@ pub fn query_next_group(context: &mut Context, groups: &Groups, chain: &Chain, s
         for relay in list_relays(groups, chain, (group_index + 1) % groups.groups.len(), slot) {
             context.send(relay, Message::ProofQuery(entry.reference));
         }
+        backup_relays::query_builder(context, entry);
     }
 }
 
@@ -304,9 +306,11 @@ pub fn is_early_query(context: &Context, peer: NodeId, slot: Slot) -> bool {
     config.is_validator(peer) && context.now < config.get_observation_deadline(slot) - config.get_delay_bound() / 2
 }
 
-pub fn handle_query(context: &mut Context, chain: &mut Chain, peer: NodeId, block: &BlockRef) {
-    if let Some(entry) = chain.tree.find_entry_mut(block)
-        && (entry.proof.is_some() || !is_early_query(context, peer, block.slot))
+pub fn handle_query(context: &mut Context, groups: &Groups, chain: &mut Chain, peer: NodeId, block: &BlockRef) {
+    let Some(entry) = chain.tree.find_entry_mut(block) else { return };
+    if entry.block.builder == context.node {
+        backup_relays::answer_query(context, groups, entry, peer);
+    } else if (entry.proof.is_some() || !is_early_query(context, peer, block.slot))
         && !entry.forwarding.waiting_peers.contains(&peer)
     {
         entry.forwarding.waiting_peers.push(peer);

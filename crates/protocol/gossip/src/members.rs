@@ -1,7 +1,7 @@
 //! Which nodes take part in gossip, and how fast they send.
 
 use slotsim_state::Saveable;
-use slotsim_types::{Availability, Config, Nanos, NodeId, SECOND};
+use slotsim_types::{Availability, Config, Nanos, NodeId, SECOND, derive_index};
 use std::ops::Range;
 
 /// The nodes that receive payloads, as ranges of node ids.
@@ -26,6 +26,19 @@ impl Members {
 
     pub fn contains(&self, node: NodeId) -> bool {
         self.all.contains(&node.0)
+    }
+
+    /// Returns whether the relays are validators with unequal stakes. Nearly all of them may then be faulty by count.
+    pub fn has_unequal_relays(&self, config: &Config) -> bool {
+        config.stakes.is_some() && config.is_validator(NodeId(self.relays.start))
+    }
+
+    /// Returns a random relay. Validators are drawn by stake.
+    pub fn draw_relay(&self, config: &Config, stream: &str, counters: &[u64]) -> NodeId {
+        match self.has_unequal_relays(config) {
+            true => config.draw_validator_by_stake(stream, counters),
+            false => NodeId(self.relays.start + derive_index(config.seed, stream, counters, self.relays.len()) as u32),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
-//! The protocol's samples of nodes. Each function iterates over a uniformly random order, of which the caller takes a
-//! prefix. An order depends only on the seed and the arguments, and needs no memory for the nodes.
+//! The protocol's samples of nodes. Most functions iterate over a random order, of which the caller takes a prefix. It is
+//! uniform unless its function says otherwise, and depends only on the seed and the arguments.
 
-use slotsim_types::{Bitmap, Config, NodeId, Permutation, Slot};
+use slotsim_types::{Bitmap, Config, NodeId, Permutation, Slot, derive_index};
 use std::ops::Range;
 
 fn shuffle_validators(config: &Config, stream: &str, counters: &[u64]) -> impl Iterator<Item = NodeId> + use<> {
@@ -30,9 +30,23 @@ pub fn iter_shard_relays(config: &Config, slot: Slot, range: Range<u32>) -> impl
     offsets.iter().map(move |offset| NodeId(range.start + offset))
 }
 
-/// F5, A1, A6: the other validators that `node` asks for a proof in `slot`.
-pub fn iter_proof_sources(config: &Config, node: NodeId, slot: Slot) -> impl Iterator<Item = NodeId> + use<> {
-    shuffle_validators(config, "proof source", &[node.0.into(), slot.0]).filter(move |&source| source != node)
+/// F5, A1, A6: the other validators that `node` asks for a proof in `slot`, drawn by stake.
+pub fn iter_proof_sources(config: &Config, node: NodeId, slot: Slot) -> impl Iterator<Item = NodeId> {
+    let counters = [node.0.into(), slot.0];
+    let units = Permutation::new(config.seed, "proof source", &counters, config.get_total_stake() as u32).iter();
+    let mut drawn = Bitmap::default();
+    units.map(|unit| config.find_stake_owner(unit as usize)).filter(move |&source| {
+        let is_new = source != node && !drawn.contains(source);
+        drawn.insert(source);
+        is_new
+    })
+}
+
+/// F8: returns whether `validator` is one of the backup relays of `slot`. Each validator is drawn independently by its stake,
+/// so that there are at most `mean_count` on average.
+pub fn is_backup_relay(config: &Config, validator: NodeId, slot: Slot, mean_count: usize) -> bool {
+    let unit = derive_index(config.seed, "backup relay", &[validator.0.into(), slot.0], config.get_total_stake());
+    unit < mean_count * config.get_stake(validator)
 }
 
 /// The validators that every node asks to rebuild the payload of `slot`.

@@ -27,6 +27,12 @@ impl Config {
         self.stakes.as_ref().map_or(NodeId(unit as u32), |stakes| stakes.find_owner(unit))
     }
 
+    /// Returns a validator with a probability in proportion to its stake. The fault model bounds the faulty stake, whereas
+    /// nearly all validators may be faulty by count.
+    pub fn draw_validator_by_stake(&self, stream: &str, counters: &[u64]) -> NodeId {
+        self.find_stake_owner(crate::derive_index(self.seed, stream, counters, self.get_total_stake()))
+    }
+
     /// Returns Q = ceil(2N/3).
     #[inline]
     pub fn get_quorum(&self) -> usize {

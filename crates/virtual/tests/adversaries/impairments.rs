@@ -38,7 +38,9 @@ fn validators_that_forward_nothing_cost_no_slot_as_a_third_and_make_origins_retr
         let rows = run_tables(&format!("[network]\ngossip = '{gossip}'\n{faults}"));
         assert!(rows[..23].iter().all(|row| row.outcome == RowOutcome::Proven), "{gossip}");
         // No relay passes a block on, so it reaches the median validator only after a relay timeout of 60 ms.
-        assert!(rows[24..27].iter().all(|row| row.block_p50_ms > Some(60.0) && row.timely_count < 31), "{gossip}");
+        assert!(rows[24..27].iter().all(|row| row.block_p50_ms > Some(60.0)), "{gossip}");
+        // Nor a proof, so the median validator gets it from the builder, which it asks at 600 ms (F8).
+        assert!(rows[24..27].iter().all(|row| row.proof_p50_ms > Some(600.0)), "{gossip}");
     }
 }
 

@@ -4,7 +4,7 @@ use super::Groups;
 use slotsim_state::Saveable;
 use slotsim_types::{Announcement, Bitmap, BroadcastId, Context, Message, NodeId, Slot, Timer};
 use smallvec::SmallVec;
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 /// Each attempt uses this many times the relays of the one before, so that the third covers a group of 36.
 pub const RELAY_GROWTH_FACTOR: usize = 6;
@@ -65,11 +65,11 @@ impl Broadcast {
         broadcast
     }
 
-    pub fn handle_acknowledgement(&mut self, groups: &Groups, relay: NodeId) {
-        if let Some(index) = groups.get_group_index(relay) {
-            self.progress[index].is_finished = true;
-            self.responsive.insert(relay);
-        }
+    /// Returns whether the acknowledgement has ended the retries for its group.
+    pub fn handle_acknowledgement(&mut self, groups: &Groups, relay: NodeId) -> bool {
+        let Some(index) = groups.get_group_index(relay) else { return false };
+        self.responsive.insert(relay);
+        !std::mem::replace(&mut self.progress[index].is_finished, true)
     }
 
     /// Returns whether every group has acknowledged, or has been addressed directly.
@@ -144,7 +144,15 @@ impl Broadcast {
                 // A retry spreads over the group, because the fastest members may all be down or faulty.
                 let count_responsive = || untried.clone().filter(|&relay| self.responsive.contains(relay)).count();
                 let step = if progress.tried_count == 0 { 1 } else { count_responsive() / progress.next_relay_count };
-                untried.step_by(step.max(1)).take(progress.next_relay_count).collect()
+                // With unequal stakes most members may be faulty, so half of a retry goes to the largest ones.
+                let mut largest = Vec::new();
+                if progress.tried_count > 0 && context.config.stakes.is_some() {
+                    largest.extend(untried.clone());
+                    largest.sort_by_key(|&relay| Reverse(context.config.get_stake(relay)));
+                    largest.truncate(progress.next_relay_count / 2);
+                }
+                let spread = untried.step_by(step.max(1)).filter(|relay| !largest.contains(relay));
+                largest.iter().copied().chain(spread).take(progress.next_relay_count).collect()
             };
             message_count += relays.len();
             for relay in relays {

@@ -64,7 +64,9 @@ impl Builder {
                 }
                 follower.import_announcement(context, from, received_at, announcement);
             }
-            Message::RelayAcknowledgement(id) => return self.publisher.handle_acknowledgement(follower, from, id),
+            Message::RelayAcknowledgement(id) => {
+                return self.publisher.handle_acknowledgement(context, follower, from, id);
+            }
             Message::SampleRequest { payload, validator } => {
                 if context.config.is_validator(validator)
                     && let Some(shard) = follower.payloads.derive_shard(context, &payload, validator)

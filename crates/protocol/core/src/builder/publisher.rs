@@ -160,9 +160,20 @@ impl Publisher {
         follower.chain.import_proof(context, proof, context.now);
     }
 
-    pub fn handle_acknowledgement(&mut self, follower: &Follower, relay: NodeId, id: BroadcastId) {
-        if let Some((_, broadcast)) = self.proof_broadcasts.iter_mut().find(|(_, broadcast)| broadcast.id == id) {
-            broadcast.handle_acknowledgement(&follower.protocol.groups, relay);
+    pub fn handle_acknowledgement(
+        &mut self,
+        context: &Context,
+        follower: &mut Follower,
+        relay: NodeId,
+        id: BroadcastId,
+    ) {
+        if let Some((_, broadcast)) = self.proof_broadcasts.iter_mut().find(|(_, broadcast)| broadcast.id == id)
+            && broadcast.handle_acknowledgement(&follower.protocol.groups, relay)
+            && !context.config.has_small_proofs()
+            && let Announcement::Proof(proof) = &broadcast.announcement
+            && let Some(entry) = follower.chain.tree.find_entry_mut(&proof.claim.block)
+        {
+            entry.forwarding.acknowledgements.push((relay, context.now));
         }
     }
 

@@ -1,7 +1,7 @@
 //! The state of proof forwarding that each entry of the block tree holds.
 
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, NodeId, ProofSystemMask};
+use slotsim_types::{Bitmap, NodeId, NodeTime, ProofSystemMask};
 
 /// A node's part in spreading the proof of one block.
 #[derive(Default, Saveable)]
@@ -14,11 +14,13 @@ pub struct Forwarding {
     pub group_systems: ProofSystemMask,
     /// Those are a complete proof.
     pub is_received_from_group: bool,
-    /// The peers whose `ProofQuery` waits for the proof.
+    /// The peers whose `ProofQuery` waits for the proof. At its builder, the backup relays that have asked (F8).
     pub waiting_peers: Vec<NodeId>,
     /// The peers that have offered a large proof and have not been asked for it, in order of arrival.
     pub offering_peers: Vec<NodeId>,
     pub is_request_scheduled: bool,
+    /// At the builder of a large proof, the first relay of each group that acknowledged it, with the time (F8).
+    pub acknowledgements: Vec<(NodeId, NodeTime)>,
     /// If [`crate::proofs::tracks_holders`], the peers that have sent an IDONTWANT for the proof or have been sent a copy.
     pub holders: Bitmap,
 }

@@ -11,7 +11,7 @@ use slotsim_state::Saveable;
 use slotsim_types::{
     Aggregate, Attestation, Bitmap, Block, Context, Event, Fragment, Message, NodeId, Output, PayloadId, PayloadPart,
     Read, ReadPurpose, RepairMessage, ShardPart, Slot, SnapshotCertificate, SnapshotCustody, SnapshotPage,
-    SnapshotWrite, Work, Write, derive_index,
+    SnapshotWrite, Work, Write,
 };
 use std::sync::Arc;
 
@@ -261,8 +261,7 @@ impl SnapshotCustodian {
                     },
                 )))
             });
-            let collector = derive_index(config.seed, "snapshot collector", &[slot.0], config.validator_count as usize);
-            context.send(NodeId(collector as u32), message);
+            context.send(config.draw_validator_by_stake("snapshot collector", &[slot.0]), message);
         }
     }
 
@@ -367,8 +366,8 @@ fn request_missed_certificate(context: &mut Context, follower: &Follower) {
     let interval = config.get_snapshot_interval();
     if follower.certified_snapshot_slot.0 / interval + 1 < tip_slot.0 / interval {
         let counters = [context.node.0.into(), context.get_slot().0];
-        let index = derive_index(config.seed, "certificate source", &counters, config.validator_count as usize);
-        context.send(NodeId(index as u32), Message::SnapshotCertificateRequest);
+        context
+            .send(config.draw_validator_by_stake("certificate source", &counters), Message::SnapshotCertificateRequest);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The static connection graph, and the mesh with which every node starts.
 
+use super::SUFFICIENT_RELAY_COUNT;
 use crate::members::Members;
 use slotsim_types::{Config, GossipConfig, GossipsubLibrary, NodeId, derive_index};
 use std::ops::Range;
@@ -28,7 +29,8 @@ impl Graph {
     /// Replays the start of a gossipsub network. Each relay dials `peer_count / 2` random relays, and each other member
     /// `peer_count`, because nobody dials it. A node accepts a GRAFT while its mesh is below `mesh_degree_high`.
     ///
-    /// Builders that outnumber the validators also dial each other.
+    /// Builders that outnumber the validators also dial each other. With unequal stakes, each member then connects to
+    /// validators that it draws by stake, which are not in its initial mesh.
     pub fn new(config: &Config) -> Graph {
         let (members, gossip) = (Members::new(config), &config.gossip);
         let mut graph = Graph { connections: vec![Vec::new(); config.get_node_count()], members: members.clone() };
@@ -47,7 +49,10 @@ impl Graph {
             }
         }
         if gossip.library == GossipsubLibrary::Go {
-            members.all.map(NodeId).for_each(|node| graph.run_first_heartbeat(gossip, node));
+            members.all.clone().map(NodeId).for_each(|node| graph.run_first_heartbeat(gossip, node));
+        }
+        if members.has_unequal_relays(config) {
+            members.all.map(NodeId).for_each(|node| graph.dial_by_stake(config, node));
         }
         graph
     }
@@ -58,17 +63,31 @@ impl Graph {
             let counters = [node.0.into(), dial_index.into(), attempt];
             NodeId(candidates.start + derive_index(config.seed, "gossip/dial", &counters, candidates.len()) as u32)
         };
-        let is_new = |&peer: &NodeId| {
-            peer != node && self.connections[node.as_usize()].iter().all(|connection| connection.peer != peer)
-        };
-        if let Some(peer) = (0..MAX_DIAL_ATTEMPT_COUNT).map(draw_peer).find(is_new) {
-            let builders =
-                self.connections[peer.as_usize()].iter().filter(|connection| config.is_builder(connection.peer));
-            let is_graftable = !config.has_builder_majority()
-                || config.is_builder(node) == config.is_builder(peer)
-                || builders.count() < MAX_GRAFTABLE_BUILDER_COUNT;
-            self.connect_nodes(&config.gossip, node, peer, is_graftable);
+        if let Some(peer) = (0..MAX_DIAL_ATTEMPT_COUNT).map(draw_peer).find(|&peer| self.is_new_peer(node, peer)) {
+            self.connect_nodes(&config.gossip, node, peer, self.is_graftable(config, node, peer));
         }
+    }
+
+    /// Connects `node` to each of `SUFFICIENT_RELAY_COUNT` draws by stake. Its uniformly drawn peers can all be down
+    /// within the fault model.
+    fn dial_by_stake(&mut self, config: &Config, node: NodeId) {
+        for dial_index in 0..SUFFICIENT_RELAY_COUNT as u64 {
+            let peer = self.members.draw_relay(config, "gossip/dial by stake", &[node.0.into(), dial_index]);
+            if self.is_new_peer(node, peer) {
+                self.add_connection(node, peer, false, self.is_graftable(config, node, peer));
+            }
+        }
+    }
+
+    fn is_new_peer(&self, node: NodeId, peer: NodeId) -> bool {
+        peer != node && self.connections[node.as_usize()].iter().all(|connection| connection.peer != peer)
+    }
+
+    fn is_graftable(&self, config: &Config, node: NodeId, peer: NodeId) -> bool {
+        let builders = self.connections[peer.as_usize()].iter().filter(|connection| config.is_builder(connection.peer));
+        !config.has_builder_majority()
+            || config.is_builder(node) == config.is_builder(peer)
+            || builders.count() < MAX_GRAFTABLE_BUILDER_COUNT
     }
 
     /// With rust-libp2p, either end grafts a new connection while its mesh is below `mesh_degree_low`.
@@ -78,6 +97,10 @@ impl Graph {
             && gossip.library == GossipsubLibrary::Rust
             && sizes.iter().any(|&size| size < gossip.mesh_degree_low)
             && sizes.iter().all(|&size| size < gossip.mesh_degree_high);
+        self.add_connection(node, peer, is_in_mesh, is_graftable);
+    }
+
+    fn add_connection(&mut self, node: NodeId, peer: NodeId, is_in_mesh: bool, is_graftable: bool) {
         for (end, peer) in [(node, peer), (peer, node)] {
             self.connections[end.as_usize()].push(Connection { peer, is_in_mesh, is_graftable });
         }

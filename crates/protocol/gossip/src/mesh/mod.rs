@@ -7,7 +7,7 @@ pub(crate) use graph::Graph;
 use crate::{members::Members, router::Entry};
 use graph::Connection;
 use slotsim_state::Saveable;
-use slotsim_types::{Context, GossipMessage, Message, NodeId, PayloadId, Slot, derive_index, derive_random};
+use slotsim_types::{Context, GossipMessage, Message, NodeId, PayloadId, Slot, derive_random};
 
 /// Slots for which a pruned peer is not grafted: gossipsub's 60 s, in slots of 12 s.
 const BACKOFF_SLOT_COUNT: u64 = 5;
@@ -15,7 +15,7 @@ const BACKOFF_SLOT_COUNT: u64 = 5;
 /// New peers that a node grafts after a slot whose payload did not reach it.
 const RECONNECT_PEER_COUNT: usize = 2;
 
-/// With a third of the relays down, all of this many are down once in 59,049 times. A node that is connected to fewer
+/// With a third of the stake down, this many draws by stake are all down once in 59,049 times. A node with fewer relays
 /// dials another one after a missed payload.
 const SUFFICIENT_RELAY_COUNT: usize = 10;
 
@@ -66,13 +66,15 @@ impl Mesh {
     }
 
     /// Returns the validators outside its mesh to which a builder publishes as well, so that they depend on no other builder.
+    /// With unequal stakes its whole mesh may be faulty, so the graftable ones are candidates too.
     pub fn sample_ungraftable_peers(&mut self, context: &Context) -> Vec<NodeId> {
-        if !context.config.has_builder_majority() {
+        let has_unequal_relays = self.members.has_unequal_relays(context.config);
+        if !context.config.has_builder_majority() && !has_unequal_relays {
             return Vec::new();
         }
         let count = context.config.gossip.mesh_degree as usize;
         let indices = self.sample_non_mesh(context, "gossip/publish", count, |peer| {
-            !peer.is_graftable && context.config.is_validator(peer.node)
+            (has_unequal_relays || !peer.is_graftable) && context.config.is_validator(peer.node)
         });
         indices.into_iter().map(|index| self.peers[index].node).collect()
     }
@@ -149,8 +151,7 @@ impl Mesh {
             return None;
         }
         let counters = [context.node.0.into(), context.get_slot().0];
-        let index = derive_index(context.config.seed, "gossip/redial", &counters, relays.len());
-        self.open_connection(context, NodeId(relays.start + index as u32))
+        self.open_connection(context, self.members.draw_relay(context.config, "gossip/redial", &counters))
     }
 
     /// Adds `node` as a temporary peer and returns its index, unless it is connected or may not be grafted.
@@ -195,7 +196,8 @@ impl Mesh {
         indices.into_iter().map(|index| self.peers[index].node).collect()
     }
 
-    /// Returns the indices of up to `count` random peers outside the mesh that satisfy `predicate`.
+    /// Returns the indices of up to `count` random peers outside the mesh that satisfy `predicate`. They are drawn by stake,
+    /// in which a builder counts as the median validator.
     fn sample_non_mesh(
         &mut self,
         context: &Context,
@@ -209,7 +211,13 @@ impl Mesh {
         self.sample_count += 1;
         let counters = [context.node.0.into(), context.get_slot().0, self.sample_count];
         let key = derive_random(context.config.seed, stream, &counters);
-        indices.sort_by_cached_key(|&index| derive_random(key, "", &[index as u64]));
+        let get_weight = |node| match &context.config.stakes {
+            Some(stakes) if context.config.is_builder(node) => stakes.get_median(),
+            _ => context.config.get_stake(node).max(1),
+        };
+        indices.sort_by_cached_key(|&index| {
+            derive_random(key, "", &[index as u64]) / get_weight(self.peers[index].node) as u64
+        });
         indices.truncate(count);
         indices
     }

@@ -99,7 +99,7 @@ impl Proposer {
         {
             duty.proof_supply.add_query(from, block);
         } else {
-            proofs::handle_query(context, chain, from, &block);
+            proofs::handle_query(context, &protocol.groups, chain, from, &block);
         }
     }
 

@@ -1,0 +1,83 @@
+//! F8: the fallback for proof relays that acknowledge a proof and do not forward it.
+//!
+//! The proof relays are the fastest validators, so all of them can be faulty at once. Backup relays are drawn by stake for each
+//! slot instead. One that lacks the proof a delay bound before the deadline gets it from the builder, and relays it to its group.
+//! Those three hops end by the deadline. A slot whose proof has arrived by then has none of these messages.
+
+use crate::aggregation::Groups;
+use crate::chain::Entry;
+use slotsim_spec::draws;
+use slotsim_types::{Announcement, BroadcastId, Config, Context, Message, NodeId, NodeTime};
+
+/// The mean number of backup relays in a group. With a third of each group's stake faulty, 2% of the groups have no honest one.
+const RELAYS_PER_GROUP: usize = 6;
+
+/// No broadcast has this id, so the builder ignores the acknowledgements of backup relays.
+const UNTRACKED_BROADCAST_ID: BroadcastId = BroadcastId(0);
+
+/// The copies for all backup relays take the builder's uplink at most half of the delay bound.
+fn is_backup_relay(config: &Config, entry: &Entry, node: NodeId) -> bool {
+    let copy_time = config.get_upload_time(entry.block.builder, config.proof_wire_bytes as usize).max(1);
+    let copy_count = (config.get_delay_bound() / 2 / copy_time) as usize;
+    let mean_count = copy_count.min(RELAYS_PER_GROUP * config.get_group_count());
+    config.is_validator(node) && draws::is_backup_relay(config, node, entry.reference.slot, mean_count)
+}
+
+/// Asks the builder of `entry` for its proof, if this validator is a backup relay.
+pub fn query_builder(context: &mut Context, entry: &Entry) {
+    if is_backup_relay(context.config, entry, context.node) {
+        context.send(entry.block.builder, Message::ProofQuery(entry.reference));
+    }
+}
+
+/// Asks `peer` to relay the proof of `entry`, which is a block of this builder. The query does not stand.
+pub fn answer_query(context: &mut Context, groups: &Groups, entry: &mut Entry, peer: NodeId) {
+    let (config, Some((proof, published_at))) = (context.config, entry.proof.clone()) else { return };
+    if !is_backup_relay(config, entry, peer) {
+        return;
+    }
+    let relays = if config.has_small_proofs() {
+        vec![peer]
+    } else if is_forward_overdue(context, groups, entry, peer, published_at) {
+        add_large_proof_query(config, groups, entry, peer)
+    } else {
+        Vec::new()
+    };
+    for relay in relays {
+        let announcement = Announcement::Proof(proof.clone());
+        context.send(relay, Message::Relay { id: UNTRACKED_BROADCAST_ID, announcement, skipped: None });
+    }
+}
+
+/// Returns whether a proof relay of the group of `peer` has had the time to forward the proof since its acknowledgement. Further
+/// copies of a large proof would delay those that the builder and the relays are still sending.
+fn is_forward_overdue(context: &Context, groups: &Groups, entry: &Entry, peer: NodeId, published_at: NodeTime) -> bool {
+    let mut acknowledgements = entry.forwarding.acknowledgements.iter();
+    acknowledgements.rfind(|&&(relay, _)| groups.are_in_one_group(relay, peer)).is_some_and(
+        |&(relay, acknowledged_at)| {
+            let transfer_time = context.config.get_proof_transfer_time(relay, groups.get_group(peer).members.len() - 1);
+            acknowledged_at >= published_at && acknowledged_at + transfer_time <= context.now
+        },
+    )
+}
+
+/// Returns the backup relays to answer after the query of `peer`: none until those that have asked hold over half of the stake
+/// of their group's backup relays. Fewer queries show slow connections rather than failed proof relays.
+fn add_large_proof_query(config: &Config, groups: &Groups, entry: &mut Entry, peer: NodeId) -> Vec<NodeId> {
+    if entry.forwarding.waiting_peers.contains(&peer) {
+        return Vec::new();
+    }
+    entry.forwarding.waiting_peers.push(peer);
+    let members = groups.get_group(peer).members.iter().copied();
+    let relays: Vec<_> = members.filter(|&member| is_backup_relay(config, entry, member)).collect();
+    let requesters: Vec<_> = relays.iter().copied().filter(|it| entry.forwarding.waiting_peers.contains(it)).collect();
+    let [total_stake, requester_stake] =
+        [&relays, &requesters].map(|nodes| nodes.iter().map(|&node| config.get_stake(node)).sum::<usize>());
+    if 2 * (requester_stake - config.get_stake(peer)) > total_stake {
+        vec![peer]
+    } else if 2 * requester_stake > total_stake {
+        requesters
+    } else {
+        Vec::new()
+    }
+}

@@ -1,0 +1,84 @@
+//! Faults of less than a third of the stake that cover the fastest validators, or nearly all validators by count.
+
+use slotsim_results::{RowOutcome, SlotRow};
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_virtual::{RunOptions, run_in_memory};
+
+/// Validators 3 to 99 have 31.6% of the stake.
+const THREE_LARGE_VALIDATORS: &str = "validators = { count = 100, stakes = [70, 70, 70] }";
+
+fn create_scenario(slot_count: u64, settings: &str, kind: &str, validators: &str) -> Scenario {
+    let text = format!(
+        "slots = {slot_count}\nbuilders.count = 5\npayload.size = '20kB'\nprover.cost = '150ms'\n{settings}
+        faults = [{{ kind = '{kind}', validators = '{validators}', slots = '3-{slot_count}' }}]"
+    );
+    Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap()
+}
+
+fn assert_blocks_proven(settings: &str, kind: &str, validators: &str) {
+    let rows = run_in_memory(&create_scenario(16, settings, kind, validators), RunOptions::default()).unwrap().rows;
+    let list_slots = |outcome| {
+        let rows = rows.iter().filter(|row| row.outcome == outcome);
+        rows.map(|row: &SlotRow| (row.slot, row.reason.to_string())).collect::<Vec<_>>()
+    };
+    assert_eq!(list_slots(RowOutcome::Noop), [], "{kind} of {validators} with {settings}");
+    // The slots of crashed proposers are empty.
+    let min_count = if kind == "crash" { 8 } else { rows.len() };
+    assert!(list_slots(RowOutcome::Proven).len() >= min_count, "lost slots: {:?}", list_slots(RowOutcome::Empty));
+}
+
+#[test]
+fn proof_bypasses_the_fastest_validators_if_they_do_not_forward() {
+    assert_blocks_proven("validators.count = 300", "no-forward", "fastest:20%");
+}
+
+#[test]
+fn proof_bypasses_small_validators_that_do_not_forward() {
+    assert_blocks_proven(THREE_LARGE_VALIDATORS, "no-forward", "3-99");
+}
+
+#[test]
+fn large_proof_bypasses_small_validators_that_do_not_forward() {
+    for seed in 1..=4 {
+        let settings = format!("seed = {seed}\n{THREE_LARGE_VALIDATORS}\nprover.proof_wire_size = '300kB'");
+        assert_blocks_proven(&settings, "no-forward", "3-99");
+    }
+}
+
+#[test]
+fn mesh_connects_the_large_validators_if_the_small_ones_crash() {
+    for mode in ["whole", "announced"] {
+        assert_blocks_proven(&format!("{THREE_LARGE_VALIDATORS}\nnetwork.gossip = '{mode}'"), "crash", "3-99");
+    }
+}
+
+/// Returns how many of 40 slots are no-ops if the small validators of a mesh forward neither payloads nor large proofs.
+fn count_mesh_noops(seed: u64) -> usize {
+    let settings = format!(
+        "seed = {seed}\n{THREE_LARGE_VALIDATORS}\nnetwork.gossip = 'announced'\nprover.proof_wire_size = '300kB'"
+    );
+    let rows =
+        run_in_memory(&create_scenario(40, &settings, "no-forward", "3-99"), RunOptions::default()).unwrap().rows;
+    rows.iter().filter(|row| row.outcome == RowOutcome::Noop).count()
+}
+
+#[test]
+fn mesh_delivers_most_blocks_if_the_small_validators_do_not_forward() {
+    let noop_count: usize = (1..=4).map(count_mesh_noops).sum();
+    assert!(noop_count <= 16, "{noop_count} of 160 slots are no-ops");
+}
+
+/// See journal/bugs/gossip-and-links/mesh-keeps-peers-that-do-not-forward.md.
+#[test]
+#[should_panic(expected = "has no-ops")]
+fn mesh_delivers_every_block_if_the_small_validators_do_not_forward() {
+    (1..=20).for_each(|seed| assert_eq!(count_mesh_noops(seed), 0, "seed {seed} has no-ops"));
+}
+
+#[test]
+fn snapshots_are_certified_while_the_small_validators_are_down() {
+    let settings = format!("{THREE_LARGE_VALIDATORS}\nprotocol.custody_retention_slots = 32");
+    let summary =
+        run_in_memory(&create_scenario(200, &settings, "crash", "3-99"), RunOptions::default()).unwrap().summary;
+    assert_eq!(summary.slots.overdue_deletion_slots.slot_count, 0);
+}
