@@ -301,7 +301,7 @@ impl Recovery {
     /// Keeps `bundle.json` current for the machines that join or take over.
     fn update_bundle(&self) {
         let Some(client) = &self.cluster_client else { return };
-        let (plan, mut bundle) = (self.plan.get_copy(), client.bundle.lock());
+        let (plan, mut bundle) = (self.plan.get_copy(), client.lock_bundle());
         if plan.joined_hosts.is_empty() {
             return;
         }

@@ -34,6 +34,7 @@ impl Coordinator<'_> {
         let Some(cluster_client) = self.cluster_client.clone() else {
             return Ok(Box::new(LocalHost::launch(self.plan.clone())?));
         };
+        cluster_client.read_bundle()?;
         let is_launching = launcher.as_ref().is_some_and(|launch| launch.assignment.is_some());
         match serve_failures(cluster_client.clone()) {
             // A run may be resumed on another machine than the one that started it.

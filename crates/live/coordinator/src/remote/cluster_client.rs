@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -89,7 +89,7 @@ impl HostContact {
 pub struct ClusterClient {
     pub cluster: ClusterSettings,
     /// The user may move the file or change its mode during the run.
-    pub bundle: Mutex<Bundle>,
+    bundle: OnceLock<Mutex<Bundle>>,
     /// Gives the times of [`HostContact`].
     pub stopwatch: ProcessStopwatch,
     config: Arc<Config>,
@@ -120,7 +120,7 @@ impl ClusterClient {
         is_interrupted: Arc<AtomicBool>,
     ) -> Result<Arc<ClusterClient>> {
         let client = Arc::new(ClusterClient {
-            bundle: Bundle::read_file(&plan.layout.get_bundle_path())?.into(),
+            bundle: OnceLock::new(),
             hosts: boxcar::Vec::new(),
             host_tasks: Mutex::default(),
             pool: ThreadPoolBuilder::new()
@@ -146,6 +146,17 @@ impl ClusterClient {
         });
         client.add_hosts(&client.get_plan().joined_hosts);
         Ok(client)
+    }
+
+    /// Call it before the hosts are launched.
+    pub fn read_bundle(&self) -> Result<()> {
+        let bundle = Bundle::read_file(&self.plan.layout.get_bundle_path())?;
+        self.bundle.get_or_init(|| bundle.into());
+        Ok(())
+    }
+
+    pub fn lock_bundle(&self) -> parking_lot::MutexGuard<'_, Bundle> {
+        self.bundle.get().expect("the coordinator has read the bundle").lock()
     }
 
     /// Call it before the plan has the hosts.

@@ -105,7 +105,7 @@ impl LaunchedHosts {
         let children = if tasks.is_empty() {
             Vec::new()
         } else {
-            launcher.spawn_tasks(layout, &mut client.bundle.lock(), tasks)?
+            launcher.spawn_tasks(layout, &mut client.lock_bundle(), tasks)?
         };
         let children = children.into_iter().map(|child| (child, is_required)).collect();
         let launched_hosts = machines.iter().flat_map(|machine| &machine.hosts).copied().collect();
@@ -150,7 +150,7 @@ impl LaunchedHosts {
         if names.is_empty() {
             return Ok(None);
         }
-        Ok(Some(match self.launcher.spawn_tasks(&self.layout, &mut client.bundle.lock(), tasks.clone()) {
+        Ok(Some(match self.launcher.spawn_tasks(&self.layout, &mut client.lock_bundle(), tasks.clone()) {
             Ok(children) => {
                 self.children.extend(children.into_iter().map(|child| (child, false)));
                 format!("the launcher starts a host again on {}", names.join(", "))

@@ -35,11 +35,13 @@ fn report_replay(plan: &SharedPlan, replay_time: Option<ProtocolTime>) {
     write_json(&plan.layout.get_host_state_path(0), &state, Durability::Unsynced).unwrap();
 }
 
-/// Replaces the log with one event in each of slots 1 to 3.
+/// Replaces the log with a start, and one event in each of slots 1 to 3.
 fn write_event_log(path: &Path, byte_counts: [u32; 3]) {
     std::fs::create_dir_all(path.parent().unwrap()).unwrap();
     _ = std::fs::remove_file(path);
     let mut log = EventLogWriter::open(path).unwrap();
+    let item = LogItem::Event(Event::Started { saved_slot: Slot::GENESIS, is_restart: false });
+    log.append_entry(&LogEntry { time: ProtocolTime::ZERO, item });
     for (slot, byte_count) in (1..).zip(byte_counts) {
         let item = LogItem::Event(Event::DuplicatesReceived { slot: Slot(slot), byte_count });
         log.append_entry(&LogEntry { time: ProtocolTime::from_nanos(slot as Nanos * SECOND), item });
