@@ -29,7 +29,6 @@ fn failed_sole_root_makes_no_block_a_noop() {
 
 /// See journal/bugs/gossip-and-links/slow-root-delays-stripe.md.
 #[test]
-#[should_panic(expected = "slot 10 of seed 1 is a no-op: payload-late")]
 fn failed_relays_of_several_regions_make_no_block_a_noop() {
     assert_no_noops("global", 40, 8);
 }

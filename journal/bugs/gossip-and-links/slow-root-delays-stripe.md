@@ -39,12 +39,28 @@ Each cell has the no-ops in 20 runs of 40 slots, and the duplicate megabytes. Un
 The last two columns multiply the duplicates of runs without any failure, which would distort every study of traffic under delay.
 Our first version had no effect with 6 validators, because it counted builders, which are also children of the publisher, as roots.
 
-**Open.** With several regions or a single stripe, the first payload after a relay fails still needs the repair's four hops. Redundant pushes or a parity stripe could remove them, at a cost in every slot. We built neither.
+**What remained.** With several regions or a single stripe, the first payload after a relay fails still needed the repair's four hops. Redundant pushes or a parity stripe could remove them, at a cost in every slot. We built neither.
 
 A model that did not write this code checked whether the five no-ops of the fourth row are outside the delay bound, and so a limit. They are not. They are slot 10 of seeds 1, 3, 4, 11 and 17.
 In each, 32 honest validators are up against a quorum of 27, and the slowest three hops take 400 ms of the 420. All 32 have the block and the proof by 578 ms, against a deadline of 780 ms.
 The median payload arrives at 917 to 959 ms. Without the crash every slot is proven. The promises hold and the reason is true, so this is a loss of progress and no wrong answer.
 
+**Fourth fix.** A node measures the time of a hop from the previous payload. If the repair's four hops would miss the deadline after its timeout, and would meet it from the block's arrival,
+the node sends its queries at once. It still requests a stripe only after an offer. A builder whose uplink could not send 16 copies in one hop is spared, as the reverted attempt suggests.
+
+Each cell has the no-ops and the total megabytes of 20 runs, with the settings of the first table.
+
+| Validators | Before | After |
+|---|---|---|
+| 40 on `global`, 8 crashed | 5, 7,108 | 0, 8,298 |
+| 40 on `global`, none crashed | 0, 8,317 | 0, 10,191 |
+| 16 on `lan`, 5 crashed | 1, 2,996 | 0, 3,700 |
+| 6 on `lan`, 1 crashed | 0, 1,897 | 0, 2,043 |
+
+The cost is up to 24% more traffic, on a network whose hops are in that band. Three variants failed. Taking half the block's delay as a hop left one no-op, because some nodes get the block directly.
+Taking all of it sent queries on networks that had time to spare. Holding the requests until the timeout left one no-op too.
+A repair that cannot finish even from the block's arrival, or whose builder has a slow uplink, can still cost the first block after a relay fails.
+
 **Tests.** The original case is `late-repair-finds-no-parent`. `slow_root_of_a_stripe_makes_no_honest_block_a_noop` has seed 161 of it, and `failed_sole_root_makes_no_block_a_noop` has the first two rows.
-`failed_relays_of_several_regions_make_no_block_a_noop` has the fourth, and is expected to fail.
+`failed_relays_of_several_regions_make_no_block_a_noop` has the fourth, and failed before the fourth fix.
 The original case no longer needs the second fix, so `late-repair-of-sole-stripe` now catches the mutant `late-subscription`.

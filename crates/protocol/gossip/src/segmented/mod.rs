@@ -1,8 +1,8 @@
 //! `segmented` gossip: cut-through push along striped trees.
 //!
 //! A node forwards each verified chunk at once to its children in the chunk's stripe ([`forest`]), so a fault-free slot
-//! costs one copy of each chunk, one timer and no control message. Delivery does not depend on the trees: a node that
-//! still lacks chunks after a timeout pulls them from random relays ([`repair`], [`serving`]). If its parent sent
+//! on a fast network costs one copy of each chunk, one timer and no control message. Delivery does not depend on the trees:
+//! a node that still lacks chunks after a timeout pulls them from random relays ([`repair`], [`serving`]). If its parent sent
 //! nothing, it subscribes to the peer that served it, until the parent returns ([`subscriptions`]).
 
 mod forest;
@@ -41,6 +41,8 @@ pub(crate) struct Segmented {
     subscriptions: Subscriptions,
     /// The time from block to payload in the latest slot with a payload, or 0 if that payload needed a download.
     push_duration: Nanos,
+    /// The mean time of a hop from the proposer to this node, for the latest payload that needed no download.
+    hop_time: Nanos,
     forest: Arc<Forest>,
 }
 
@@ -67,6 +69,7 @@ impl Segmented {
             subscribers: Subscribers::default(),
             subscriptions: Subscriptions::default(),
             push_duration: 0,
+            hop_time: 0,
             forest,
         }
     }
@@ -135,6 +138,14 @@ impl Strategy for Segmented {
             let timeout = (self.push_duration + context.config.timing.round_to_tick(interval / 2))
                 .clamp(interval, MAX_PUSH_INTERVAL_COUNT * interval);
             context.set_timer(context.now + timeout, Timer::Gossip(get_repair_timer(&entry.assembly.id)));
+            if let Some(builder) = entry.builder
+                && repair::needs_early_queries(context, &entry.assembly.id, builder, timeout, self.hop_time)
+            {
+                let mut repair =
+                    Repair::new(context.config, self.stripes, builder, &entry.assembly, entry.last_received_at);
+                repair.send_early_queries(context, &self.forest, &entry.assembly);
+                entry.state.repair = Some(repair);
+            }
         }
     }
 
@@ -263,6 +274,12 @@ impl Strategy for Segmented {
                 let was_pushed = state.repair.as_ref().is_none_or(|repair| !repair.has_downloads());
                 self.push_duration =
                     if was_pushed { last_received_at.signed_duration_since(state.expected_at).max(0) } else { 0 };
+                if was_pushed && *builder != Some(context.node) {
+                    let hop_count =
+                        self.forest.trees.iter().map(|tree| 1 + tree.count_hops(context.node)).max().unwrap_or(1);
+                    let duration = last_received_at.signed_duration_since(context.config.get_slot_start(slot)).max(0);
+                    self.hop_time = context.config.timing.round_to_tick(duration / hop_count as Nanos);
+                }
             }
             self.update_subscriptions(context, entry);
         }

@@ -83,6 +83,24 @@ pub(super) fn get_interval(config: &Config, forest: &Forest, payload: &PayloadId
     config.timing.relay_timeout * 3 / 2 + get_transfer_time(config, forest, payload, payload.length.into())
 }
 
+/// Returns whether a repair that starts after `timeout` would miss the deadline, and would meet it if its queries left now, as the block
+/// arrives. A query, an offer, a request and a chunk take four hops. `hop_time` is that of an earlier payload, and counts only
+/// as far as this block was slow too. A slow `builder` is spared the duplicates, which would delay its proof.
+pub(super) fn needs_early_queries(
+    context: &Context,
+    payload: &PayloadId,
+    builder: NodeId,
+    timeout: Nanos,
+    hop_time: Nanos,
+) -> bool {
+    let config = context.config;
+    let hop_time = hop_time.min(context.now.signed_duration_since(config.get_slot_start(payload.slot)));
+    let deadline = config.get_payload_deadline(payload.slot);
+    let earliest_completion = context.now + 4 * hop_time;
+    (earliest_completion..earliest_completion + timeout).contains(&deadline)
+        && config.get_upload_time(builder, PUBLISHER_QUERY_COUNT * payload.length as usize) <= hop_time
+}
+
 /// Returns the inactivity that ends a request: a round trip, and the transfer of one stripe by a typical relay.
 fn get_request_timeout(config: &Config, forest: &Forest, payload: &PayloadId) -> Nanos {
     let stripe_bytes = u64::from(payload.length) / forest.trees.len() as u64;
@@ -212,6 +230,12 @@ impl Repair {
                 self.send_request(context, assembly, self.builder, stripe);
             }
         }
+    }
+
+    /// Call while the timer of the first round is set.
+    pub fn send_early_queries(&mut self, context: &mut Context, forest: &Forest, assembly: &Assembly) {
+        self.is_timer_set = true;
+        self.send_queries(context, forest, assembly);
     }
 
     pub fn handle_offer(
