@@ -6,6 +6,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use nix::sys::signal::Signal;
 
 use crate::cluster::{Process, Workspace, assert_output, erase_directory, get_text, reserve_cores, wait_until};
@@ -46,10 +47,14 @@ fn fail_host_beside_damaged_stores(
 fn failover_rebuilds_stores_that_were_replaced_while_their_nodes_are_down() {
     // A complete copy would be no loss, so this one lacks its write-ahead logs.
     let replace_with_copy = |directory: &Path| {
-        let original = directory.with_extension("original");
-        fs::rename(directory, &original).unwrap();
-        assert!(Command::new("cp").arg("-r").args([&original, directory]).status().unwrap().success());
-        ["log-0", "log-1"].iter().for_each(|name| fs::remove_file(directory.join(name)).unwrap());
+        let copy = directory.with_extension("copy");
+        // The host deletes the files of old checkpoints meanwhile.
+        wait_until("the store is copied", || {
+            Command::new("cp").arg("-rT").args([directory, &copy]).status().unwrap().success()
+        });
+        ["log-0", "log-1"].iter().for_each(|name| fs::remove_file(copy.join(name)).unwrap());
+        // The host would begin to repair a store that is absent or partly copied.
+        renameat2(AT_FDCWD, directory, AT_FDCWD, &copy, RenameFlags::RENAME_EXCHANGE).unwrap();
     };
     fail_host_beside_damaged_stores("crash", 2, FREQUENT_CHECKPOINTS, replace_with_copy, |workspace, _run| {
         let records = workspace.fetch_json(6, "/v1/slots?limit=5").unwrap();

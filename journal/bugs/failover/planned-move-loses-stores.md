@@ -22,7 +22,7 @@ where missing events are found, so that rule would miss them.
 move and the difference. A departure may move half of the stake and ends the host's process, so it has the limit of a failover.
 
 **Tests.** `restart_after_a_planned_move_whose_replay_differs_loses_no_store` was expected to fail, and passes unchanged.
-`nodes_return_to_their_stores_if_the_replay_of_their_move_differs` runs real hosts, of which two finish the replay. The simulation's checker now also requires
+`nodes_return_to_their_stores_if_the_replay_of_their_move_differs` runs real hosts, and was seen to fail without the fix. The simulation's checker now also requires
 of each move without a loss that it reverses the previous generation's planned move after a failed replay.
 
 **Cost.** None was measured. A seal after a planned move reads the moved stores.
