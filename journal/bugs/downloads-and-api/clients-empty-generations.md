@@ -11,4 +11,4 @@ and once its host's lease has expired.
 
 **Cost.** The endpoint is unavailable during a recovery. On the wall clock, a host that is cut off cannot learn of a generation without it.
 
-**Test.** `generations_are_listed_only_if_the_node_has_the_latest`. It was not run without the fix, whose option it needs.
+**Test.** `generations_are_listed_only_if_the_node_has_the_latest`, which failed without the comparison.

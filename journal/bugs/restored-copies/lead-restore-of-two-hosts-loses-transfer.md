@@ -16,7 +16,7 @@ The wall clock [waits for a second](lead-wall-clock-snapshot-changes-record.md).
 
 **Tests.** `input_is_acknowledged_only_once_every_machine_has_it_in_its_log` and `input_that_a_majority_has_committed_waits_for_the_third_host`. The simulation's checker no longer excuses the loss of an
 acknowledged input while any member is intact. These two and the random histories failed when inputs were acknowledged at their commit.
-`api_reads_only_acknowledged_transfers` and `barrier_waits_for_the_acknowledgement_of_earlier_transfers` cover the second part, and were not run without it.
+`api_reads_only_acknowledged_transfers` and `barrier_waits_for_the_acknowledgement_of_earlier_transfers` cover the second part, and failed without it.
 
 The new messages changed the histories of three seeds that tests keep, even with a random generator of their own, because any message can make a process send a pending proposal earlier.
 Those tests now run without them. Each of the twelve seeds ends with the same step and generator state as in 0.6.0, apart from the one whose bug is fixed.
