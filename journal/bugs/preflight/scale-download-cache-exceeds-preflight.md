@@ -16,7 +16,10 @@ share a lock. A download's memory still stays until the node's next deadline, so
 outside the estimate. The growth of builders from 22 to 60 MB in 50,000 slots was not examined.
 
 **Test.** `cached_payload_is_evicted_after_a_period_without_a_request` tests the cache.
-`node_drops_a_downloaded_payload_from_its_cache` failed without the fix. In `agent_releases_the_memory_of_its_replays` the agent had 115 MB
-without it and 31 MB with it, against a limit of 80 MB. The finder's script measured 1,552 MB.
+`node_drops_a_downloaded_payload_from_its_cache` failed without the fix. The finder's script measured 1,552 MB.
+
+**Open.** The agent's release has no test, and is only a partial fix. After 12 replays with 1 MB payloads the agent had 115 MB without it
+and 31 MB with it, in one run each. A test with a limit of 80 MB then failed in 6 of 20 runs under load, half of which had pools of 32
+threads, and was removed. `malloc_trim` leaves the free end of every arena but the first, which may be the cause.
 
 **Cost.** A payload that is requested again after more than a slot or two is rebuilt again.
