@@ -46,6 +46,7 @@ takes the link several slots. We tried pausing the builders' shards too, renewin
 
 **Cost.** There are three new messages, and the recording has a new entry for the capacity of a downlink. The rows of runs with a saturated downlink or an overdue retrieval change. A node that reserves its downlink misses votes or bids.
 Up to 32 KiB of parts can precede a vote on a slow link, and 256 KiB under `whole`. `standard` keeps its digest over 300 virtual slots, and `quickstart` keeps its own.
+Every message passes the flow control. Those 300 slots took a median of 10.3 CPU seconds instead of 9.4, in five pairs of runs of a development build on a loaded machine. No release build was measured.
 
 **Tests.** The five cases failed before: `retrieval_succeeds_under_the_lowest_drawn_bandwidth`, and the regression cases `shard-exceeds-link-queue`, `retrieval-needs-most-of-downlink`, `whole-pushes-starve-retrieval`
 and `retries-outlast-large-payloads`. `slow_downlinks.rs` has each gossip mode. The tests of `flow_control` and `overdue_retrievals` cover the new code, so they could not run without it.
