@@ -12,6 +12,9 @@ killing them would only repeat the load.
 CPU time, or one is in an uninterruptible sleep. A node that has spent the whole timeout in CPU time no longer counts, so nodes that spin are
 replaced too. The group times out as a whole, so one replay replaces it.
 
+**A failed attempt.** The first version gave every group one timeout, and the tests `stall_of_every_node_or_of_the_disk_costs_no_slot_*` failed: a pause of all nodes
+of a host must only make the clock wait. Such a group now gets three timeouts, which by default is still less than `--host-timeout`. Those tests are unchanged.
+
 **Not chosen.** Dropping the guard kills the nodes of an overloaded host. Asking whether the other nodes answer probes does not tell
 the cases apart, because the nodes with small states finish loading first.
 

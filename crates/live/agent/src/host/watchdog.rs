@@ -15,6 +15,9 @@ const MIN_DISK_STALL_THRESHOLD: Duration = Duration::from_millis(750);
 /// This many stalled nodes, or a hundredth of the host's if that is more, still count as hanging alone.
 const MAX_ISOLATED_COUNT: usize = 2;
 
+/// If no node of the host answers, they probably share a cause that a new process would meet too, so they get this many timeouts.
+const SILENT_HOST_TIMEOUT_COUNT: u32 = 3;
+
 #[derive(Debug, Default, PartialEq)]
 pub struct Diagnosis {
     /// What the clock waits for.
@@ -79,7 +82,9 @@ impl Watchdog {
             Some((role, index)) => Some(format!("{role} {index} and {} more nodes", stalled.len() - 1)),
             None => None,
         };
-        let timed_out = stalled.into_iter().filter(|&(_, age)| age.min(now - self.host_stalled_at) >= failover_timeout);
+        let is_host_silent = is_group && stalled.len() == node_count;
+        let timeout = failover_timeout.saturating_mul(if is_host_silent { SILENT_HOST_TIMEOUT_COUNT } else { 1 });
+        let timed_out = stalled.into_iter().filter(|&(_, age)| age.min(now - self.host_stalled_at) >= timeout);
         Diagnosis { wait_cause, should_probe_nodes, timed_out_nodes: timed_out.map(|(node, _)| node).collect() }
     }
 
@@ -140,7 +145,8 @@ mod tests {
     #[test]
     fn hung_nodes_time_out_together_however_many_they_are() {
         assert_eq!(find_timeout(|second| (3, Some(0), second)), Some((32, 3)));
-        assert_eq!(find_timeout(|second| (if second < 2 { 3 } else { 20 }, Some(0), second)), Some((34, 20)));
+        assert_eq!(find_timeout(|second| (if second < 2 { 3 } else { 19 }, Some(0), second)), Some((34, 19)));
+        assert_eq!(find_timeout(|second| (20, Some(0), second)), Some((92, 20)));
         // Each spins on a core of its own.
         assert_eq!(find_timeout(|second| (3, Some(second * 1000), second)), Some((60, 3)));
     }
