@@ -1,0 +1,88 @@
+# Verdicts on the open leads of 0.6.0
+
+A model that had written none of the fixes judged each known defect of 0.6.0 that had no script. *Ran* means a run of an optimized
+development build from shortly before ddc10113, with 6 to 40 validators and every host on one machine. *Read* means the code, its
+tests and the journal alone. No test of the project was run for this entry.
+
+## Open bugs
+
+None of these has a fix or a test yet.
+
+| Bug | Evidence |
+|---|---|
+| A last workload row `average` is dropped. | Ran. The rows `best`, `worst` and `average` gave two blocks and status 0, although the last row is no mean of the others. An ambiguous file should be refused. |
+| A builder on a slow uplink that seldom wins bids as if it were certain. | Ran. With a win share of 2%, 1 Mbit/s and 2 MB payloads, it bid 91% of the value, and all its 11 blocks were no-ops. The pilots screen 4 to 8 slots, and all builders share the result. |
+| Under `sampling`, a payload that is released just after its slot is `payload-missing`. | Ran. A `release_at` of 105, 115 and 140% gave `payload-late` under `full`. The outcome is right. |
+| A host that receives only small packets stops the run, without a failover or a cause. | Ran. With packets above 1,000 bytes dropped for one host of three, 3 of 3 runs stopped at `--host-timeout`. With all its packets dropped, the run finished. |
+| A host that was slow may never get its nodes back. | Read, in `SpeedMonitor::end_window`. Its speed rises only while it has a node, and is busy at most half as long as the median host. A host that has kept over half of its share does not reach that by recovering. No row depends on it. |
+
+## Fixed
+
+| Defect | Commit | Evidence |
+|---|---|---|
+| `--lost-hosts` forked a run whose hosts answered. | 0c7d76c2 | Read. [The fork remains](../bugs/failover/lost-hosts-beside-a-running-coordinator.md) if those hosts and their coordinator are both cut off, which the manual states. |
+| A late audit could excuse a real failure if a disk was erased next. | 56157aa0, ecaa49ae | Read. A disk fault waits for the audit, except under `wall` and [in a replay](../bugs/verdicts/replay-erases-disks-before-their-audit.md), which is an open bug. |
+| A flipped bit in `evidence.bin` gave status 0. | c70d5d7e | Read, with [its test](../bugs/storage/evidence-bit-flip-passes.md). |
+| A restarting node served an expired payload, and `/certificate` showed unpublished blocks. | 9a82bce2 | Read, with [their tests](../bugs/downloads-and-api/clients-early-expiry.md). |
+| One mistyped `host --index` aborted the start. | 177dc066, by its description | Ran. 0.6.0 exits with 2. The run now waits for the right host, and exits with 0. |
+| Concurrent `--ssh` installs renamed over a running program. | 0ead8181 | Read. An intact copy is kept. Two installs can still both find none, and NFS was not tried. |
+| Damage to `supervisor.inputs`, and `resume --bundle` from damaged copies, were untested. | 82bf6de9, 22406407, b0c2b07d | An independent test by a model found [a stop](../bugs/storage/operator-damaged-input-archive-stops-run.md), [wrong figures](../bugs/storage/operator-damaged-bundle-changes-results.md) and [a false violation](../bugs/verdicts/operator-bundle-without-results-false-gap.md). |
+
+## Limits
+
+The manual states each. An asterisk marks a statement that this entry has added.
+
+| Limit | Page | Evidence |
+|---|---|---|
+| With retention, `check` executes only the payloads from the latest snapshot on. | [results](../../docs/reference/results.md#checking-a-run-again)* | Ran. It rebuilt all 69 unexpired payloads, executed 23, and said so in a note. Rule C4 deletes the earlier states. The manual had promised every payload, which was false. The run itself executed all 127. |
+| A retrieval that is still running at the end is not judged. | [promises](../../docs/concepts/promises.md#failed-retrievals)* | Ran. With downlinks of 50 kbit/s and 8 slots, 2 extra slots gave status 0, and 8 gave a violation in slot 16. The shorter run ends before that timeout. |
+| Damage that nothing reads before a payload expires is not counted. | [results](../../docs/reference/results.md#summaryjson)* | Read. |
+| Until a third of the stores are rebuilt, only a replay can continue the run. | [several machines](../../docs/guides/multi-host.md#lost-data)* | Ran. Directly after the loss of one host of three, another build was refused with status 2. The same build then finished with 0. |
+| A power cut that damages the host journal costs those stores if no replay is possible. | [storage](../../docs/internals/storage.md#the-host-journal)* | Read. `power_losses_that_damage_or_erase_the_host_journal_change_no_row` covers the replay. |
+| A run waits for `--lost-hosts` once its log has no majority, and a third of foreign stores stops it. | [several machines](../../docs/guides/multi-host.md#failures) | Read. Continuing could fork the run. |
+| A damaged `genesis.json` keeps a host from starting. | [several machines](../../docs/guides/multi-host.md#failures)* | Ran. The error names the file. Once it was deleted, the host started and the run exited with 0. |
+| A footer with an unknown label below free-text labels is a block. | [data files](../../docs/guides/data-files.md#accepted-forms) | Ran. Nothing tells it from a block. |
+| The chance of a payload that is late in bursts is off by up to 18 points. | [economics](../../docs/concepts/economics.md#bids)* | From [the earlier measurement](pilot-runs.md), which was not repeated. |
+| A clock offset just below the prevote deadline gives `block-late`. | [results](../../docs/reference/results.md#lost-slots)* | Ran. 295 ms gave that cause, and 310 ms gave `clocks-differ`. The block is late on those clocks, so the label is true. |
+| After a hypervisor's pause, `run_time_ms` can be old for 2.5 s. | [API](../../docs/reference/api.md#restarts-and-switching-nodes)* | Read. The lease lasts that long, and no clock of the host shows the pause. |
+| Readers of certificates slow downloads. | [API](../../docs/reference/api.md#limits-of-one-node)* | From [the earlier measurement](../bugs/downloads-and-api/lead-certificate-readers-starve-downloads.md), in which every download finished. |
+| A lagging validator makes the others keep more shards. | [retention](../../docs/concepts/retention.md#what-to-expect)* | From [the design](rebuilding-stores.md). |
+| Memory and disk grow while every prevote certificate is delayed. | [delivery](../../docs/concepts/delivery.md#stalls) | Read. A test asserts the growth. Whether a rule could bound it was not examined. |
+| Every transfer stays in memory, and retention needs a certified snapshot. | [results](../../docs/reference/results.md#the-input-log), [retention](../../docs/concepts/retention.md#what-to-expect) | Read. Since 82bf6de9, each process also keeps `supervisor.inputs` in memory. |
+| A slow clock counts as faulty until its block is saved. | [promises](../../docs/concepts/promises.md#fault-model) | Read. Its `timely` view is false and stays usable, so W false views exist. The run still exits with 1. |
+| A slot is lost if a third lies and one more validator is slow, and in two further cases. | [voting rules](../../docs/concepts/voting-rules.md#what-an-attack-costs-the-successor) | Read. Only Q - 1 honest validators are inside the bound, and progress needs Q. The tests require the slot to survive without either fault. The two further cases were not examined. |
+| A builder needs long for its state on a slow downlink, and no virtual run waits. | [promises](../../docs/concepts/promises.md#what-the-checker-verifies)* | Ran. At 2 Mbit/s it took 96 slots. Shorter runs gave `incomplete`, and no violation. |
+| The `paced` clock catches up after a stall. | [clock](../../docs/concepts/clock.md)* | Ran. After a stop of 12 s it ran three slots a second. |
+| `ready` waits for a scrub of the whole chain. | [storage](../../docs/internals/storage.md#damage) | Read. At 256 slots a second, 9,600 slots take the reported 38 s. |
+| The preflight omits the temporary files of downloads. | [live engine](../../docs/internals/live-engine.md#preflight)* | Read. The API's table of limits has them. |
+
+## Not reproduced
+
+| Lead | Attempt |
+|---|---|
+| Under `wall`, killing all hosts left validity incomplete. | Validity held in all four runs that were checked for it, one of which also killed and resumed the coordinator. |
+| A disk that fills in the first second of `resume` ends it. | On one machine, it was full for 3 s from 0.02, 0.05, 0.1, 0.2 and 0.8 s on. All five runs exited with 0. By the code, a separate host begins to wait only once its clock has started. That was not tried. |
+| The launcher starts no host during the final check. | That is so by the code. A host that was killed as the nodes stopped cost a failover in 3 of 3 runs, which exited with 0. A kill during the audit itself was not tried. |
+
+## Not examined
+
+- A run of 3,000 validators that took over a minute to stop, and a cluster that once did not start. No logs remain.
+- The time of pilot runs under overload, and the target of 60 s for a recovery at 10,000 validators. [The measured times](../../docs/reference/performance.md#several-machines) miss that target.
+- The preflight's terms for copies of checkpoints, and the memory that builders never return.
+- A machine that joined and was lost five times under a lasting cut between two hosts.
+- The lock of shared chain files on NFS, and compaction of the log on several hosts under failures.
+
+## Tests
+
+| Doubt | Verdict |
+|---|---|
+| `full_disk_stops_only_that_node` failed once. | [It fails only when starved of CPU time](../bugs/tests/full-disk-test-needs-cpu-time.md). That is the probable cause, because the output was lost. |
+| `each_corrupt_chain_entry_*` no longer covers damage during a rebuild. | The gap remains. In two runs, 28 entries were erased about 20 ms apart. No answer was wrong, the digest was the virtual run's, and `check` passed. Whether an erasure fell into a rebuild is unknown. |
+| The fuzzer accepts a backlog of two slots under packet loss. | From [its entry](../bugs/tests/final-status-under-packet-loss.md): that applies only with `network.packet_loss`, and to no generated case. The old check failed without any fault. The replacement is sound. |
+| The simulation excuses a fork after `--lost-hosts`. | The excuse remains for the fork that the manual states. Its other excuses were not examined. |
+| The live fuzzer kills only nodes. | Since 728c13a9 it also suspends and kills the coordinator. Its draws of scenarios are unchanged. |
+| Five old scripts no longer reach their cases. | Read. `full_pool_refuses_transfers_and_executes_every_accepted_one`, `client_that_disconnects_after_a_half_close_cancels_its_retrieval` (for both scripts of abandoned downloads), `attacks_in_marked_slots_are_not_counted` and `old_host_data_is_refused_before_the_results_are_removed` cover them. |
+
+These were not examined: the window of `corrupt_catalog_enters_no_checkpoint`, the tests' hold of the clock, the unexplained
+timeouts, the raised limits on a failover, the expected failures that became limits, the meaning of `disk = "corrupt"`, the
+narrower replacements of tests, and the fixes with an inferred cause.
