@@ -38,8 +38,11 @@ fn get_pilot_outcome(row: &SlotRow, deadline_ms: f64) -> PilotOutcome {
             .zip(arrival_ms)
             .is_some_and(|(release_ms, arrival_ms)| arrival_ms <= release_ms.midpoint(deadline_ms))
     });
+    let is_proof_late = row.proof_p50_ms.is_none_or(|arrival_ms| arrival_ms > deadline_ms);
     match (row.outcome, row.reason) {
         (RowOutcome::Proven, Reason::SplitView) => PilotOutcome::ProvenAfterSplit,
+        // A late payload also gives this reason, and says nothing about the proof.
+        (RowOutcome::Proven, Reason::LateProofAccepted) if is_proof_late => PilotOutcome::ProvenAfterSplit,
         (RowOutcome::Proven, _) if has_margin => PilotOutcome::Proven,
         (RowOutcome::Proven, _) => PilotOutcome::NarrowlyProven,
         (RowOutcome::Noop, Reason::PayloadLate | Reason::PayloadMissing) => PilotOutcome::PayloadLate,

@@ -47,3 +47,14 @@ fn bids_allow_for_a_decision_time_after_the_budget() {
         }
     }
 }
+
+#[test]
+fn default_decision_time_ignores_late_proofs_that_the_voting_rule_accepts() {
+    for seed in 1..=3 {
+        let [expected_ms, release_ms] = ["view-merge", "view-merge-unsigned"].map(|rule| {
+            let settings = format!("seed = {seed}\nprover.proof_wire_size = '300kB'\nprotocol.voting_rule = '{rule}'");
+            run_rational_builders(&settings)[0].proof_release_ms.unwrap()
+        });
+        assert!((release_ms - expected_ms).abs() < 100.0, "seed {seed}: {release_ms} ms instead of {expected_ms}");
+    }
+}
