@@ -91,8 +91,8 @@ impl Scenario {
         let (mut calibrated, mut first_slot, mut has_measured) = (None, 0, false);
         for (end_slot, mut settings) in list_periods(self.get_settings()) {
             if settings.economics.proving_budget.is_none() && !self.get_topology().is_host_network() {
-                let is_sole_period = self.get_settings().before.is_empty();
-                let period = if is_sole_period { self.clone() } else { resolve_variant(settings.clone()) };
+                // The settings omit fault commands, which a live run receives only after its calibration.
+                let period = resolve_variant(settings.clone());
                 settings.economics.proving_budget = measure_budget(&period, &mut run_pilot)?;
                 if let Some(budget) = &mut settings.economics.proving_budget {
                     has_measured = true;

@@ -2,8 +2,9 @@
 
 use crate::scenarios::run_scenario;
 use slotsim_results::RowOutcome;
-use slotsim_scenario::{Overrides, PilotOutcome, Scenario};
-use slotsim_types::{MILLISECOND, NodeId, Slot, Workload};
+use slotsim_scenario::{FaultChange, FaultCommand, FaultKind, Overrides, PilotOutcome, Scenario};
+use slotsim_types::{MILLISECOND, NodeId, ProtocolTime, Slot, Workload};
+use slotsim_virtual::{RunOptions, calibrate_bids};
 use std::convert::Infallible;
 
 /// Returns the chance that each block's builder assumed, and whether the block was proven, by increasing proving time.
@@ -234,4 +235,43 @@ fn lasting_slow_builder_wins_as_often_as_one_of_that_speed() {
     let expected = list_winners("builders.speeds = [0.2]");
     assert!(expected.iter().filter(|&&builder| builder == Some(0)).count() > 10, "{expected:?}");
     assert_eq!(list_winners("faults = [{ kind = 'slow-builder', builders = '0', factor = 5 }]"), expected);
+}
+
+/// A live run calibrates before its first command, and a replay must have the same bids.
+#[test]
+fn fault_commands_do_not_change_the_calibration() {
+    let text = "slots = 70\nvalidators.count = 4\nbuilders.count = 3\npayload.size = '5kB'\nprover.cost = '172ms'\n";
+    let fault = "{ kind = 'slow-builder', builders = '0', factor = 5.05, slots = '40-70' }";
+    let rule_names = slotsim_core::voting::list_rule_names();
+    let [plain, slowed] = [text.to_owned(), format!("{text}faults = [{fault}]")]
+        .map(|text| Scenario::parse("test", &text, &Overrides::default(), &rule_names).unwrap());
+    let calibrate_scenario = |scenario: &Scenario| calibrate_bids(scenario, &mut RunOptions::default()).unwrap();
+    let addition = FaultChange::Add(Box::new(slowed.get_settings().faults[0].clone()));
+    let ending = FaultChange::End(FaultKind::SlowBuilder);
+    for (scenario, change, time) in [(&plain, addition, 0), (&slowed, ending, 41 * 1200 * MILLISECOND)] {
+        let command = FaultCommand { time: ProtocolTime::from_nanos(time), change };
+        let replay = calibrate_scenario(&scenario.with_fault_commands(&[command]).unwrap());
+        assert_eq!(replay.to_toml(), calibrate_scenario(scenario).to_toml());
+    }
+    let has_budget = |scenario| calibrate_scenario(scenario).get_settings().economics.proving_budget.is_some();
+    assert_eq!([&plain, &slowed].map(has_budget), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "the bids ignore the slow uplink")]
+fn rare_winner_on_a_slow_uplink_bids_by_its_own_chance() {
+    let outcome = run_scenario(
+        "slots = 200\nvalidators.count = 20\nbuilders = { count = 3, win_shares = [0.49, 0.49, 0.02] }
+         payload.size = '2MB'
+         [network]
+         classes = [
+             { name = 'fast', share = '100%', uplink = '1Gbit/s', downlink = '1Gbit/s' },
+             { name = 'slow', share = '0%', uplink = '1Mbit/s', downlink = '1Gbit/s' },
+         ]
+         overrides = [{ builders = '2', class = 'slow' }]",
+    );
+    for row in outcome.rows.iter().filter(|row| row.builder == Some(2)) {
+        assert_eq!(row.outcome, RowOutcome::Noop);
+        assert!(row.bid_value.unwrap() < row.block_value.unwrap() / 2, "the bids ignore the slow uplink");
+    }
 }
