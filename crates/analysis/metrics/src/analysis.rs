@@ -142,7 +142,10 @@ impl Analysis {
         }
         self.release_rows(true);
         let Outcomes { proven, noop, empty, unsaved } = self.statistics.slots.outcomes;
-        let row_count = proven + noop + empty + unsaved;
+        // An interrupted run has no rows for the slots of its last stall. A slot is due to be saved in the next one.
+        let last_overdue_slot = self.stalls.listed.last().map_or(0, |stall| stall.last_slot - 1);
+        let elapsed_slot_count =
+            (proven + noop + empty + unsaved).max(last_overdue_slot.min(self.checker.run.slot_count));
         self.statistics.finish();
         let Checker { run, fault_model, availability, recovery, .. } = &self.checker;
         let (config, statistics) = (&run.config, &self.statistics);
@@ -198,7 +201,7 @@ impl Analysis {
             engine_figures: report.figures,
             histograms: statistics.get_histograms(),
         };
-        summary.derive_totals(row_count);
+        summary.derive_totals(elapsed_slot_count);
         summary
     }
 
