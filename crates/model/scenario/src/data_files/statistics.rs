@@ -78,6 +78,11 @@ pub(super) fn refuse_statistic_rows(rows: &[Row], blocks: &[WorkloadRow], column
     index.map_or(Ok(()), |index| Err(create_aggregate_error(&rows[index], column)))
 }
 
+/// Returns whether `footer` has a statistic of the nonempty `blocks`, in both its time and its size.
+pub(super) fn is_statistic_of(footer: &WorkloadRow, blocks: &[WorkloadRow]) -> bool {
+    has_statistic(footer, Statistic::Any, &summarize_blocks(blocks.iter()))
+}
+
 fn get_values(block: &WorkloadRow) -> [f64; 2] {
     [block.proving_ms, block.payload_bytes.into()]
 }

@@ -1,10 +1,10 @@
 //! `workload.file`: a row for each block.
 
 use super::description::{describe_ignored_columns, describe_values};
-use super::footer::{refuse_irregular_labels, refuse_totals};
+use super::footer::{MAX_FOOTER_ROW_COUNT, refuse_irregular_labels, refuse_totals};
 use super::numbers::NumberFormat;
-use super::statistics::refuse_statistic_rows;
-use super::table::{Row, Table, normalize_name, refuse_ambiguous_labels, starts_with_digit};
+use super::statistics::{is_statistic_of, refuse_statistic_rows};
+use super::table::{Row, Table, create_aggregate_error, normalize_name, refuse_ambiguous_labels, starts_with_digit};
 use super::{DataError, DataResult};
 use crate::economics::MAX_BLOCK_VALUE;
 use slotsim_values::units::Size;
@@ -108,6 +108,12 @@ fn parse_workload(text: &str, max_payload_size: Size) -> DataResult<ParsedWorklo
     for &column in label_columns.iter().filter(|column| !columns.contains(column)) {
         refuse_statistic_rows(&rows, &blocks, column)?;
     }
+    let parse_footer = |row: &Row| {
+        let proving_ms = format.read_cell(row, proving_column, PROVING_COLUMN, "ms", MAX_PROVING_MS).ok()?;
+        let payload_bytes = format.read_cell(row, payload_column, PAYLOAD_COLUMN, "B", u32::MAX.into()).ok()?;
+        Some(WorkloadRow { proving_ms, payload_bytes: payload_bytes.round() as u32, block_value: None })
+    };
+    refuse_unmatched_central_rows(&table, &rows, &blocks, parse_footer)?;
     let iter_values = || blocks.iter().filter_map(|row| row.block_value);
     if iter_values().any(|value| value.fract() != 0.0) && iter_values().all(|value| value < MIN_PLAUSIBLE_GWEI) {
         let message = format!("{VALUE_COLUMN} appears to be in ETH; expected gwei, of which 1 ETH has 1000000000");
@@ -121,8 +127,7 @@ fn parse_workload(text: &str, max_payload_size: Size) -> DataResult<ParsedWorklo
 fn read_block_rows(table: &Table) -> DataResult<Vec<Row>> {
     let rows = table.read_data_rows(MAX_ROW_COUNT)?;
     let last_row = &rows[rows.len() - 1];
-    let has_text_label = |row: &Row| row.get_cell(0).starts_with(char::is_alphabetic);
-    if !has_text_label(last_row) || rows.iter().any(|row| starts_with_digit(row.get_cell(0))) {
+    if !has_text_labels(&rows) {
         return Ok(rows);
     }
     let central_rows = table.read_central_rows();
@@ -133,6 +138,38 @@ fn read_block_rows(table: &Table) -> DataResult<Vec<Row>> {
     match last_lines.values().any(|&line| line < last_row.line) || RATING_SPELLINGS.iter().any(has_ratings) {
         true => table.read_rows_except(MAX_ROW_COUNT, |row| row.is_aggregate_label(0) && !row.has_central_label()),
         false => Ok(rows),
+    }
+}
+
+fn has_text_labels(rows: &[Row]) -> bool {
+    rows[rows.len() - 1].get_cell(0).starts_with(char::is_alphabetic)
+        && !rows.iter().any(|row| starts_with_digit(row.get_cell(0)))
+}
+
+/// Returns an error for a skipped last row such as `average` that may be a block: `rows` have text labels, and its numbers
+/// are a statistic neither of all `blocks` nor of their last group.
+fn refuse_unmatched_central_rows(
+    table: &Table,
+    rows: &[Row],
+    blocks: &[WorkloadRow],
+    parse_footer: impl Fn(&Row) -> Option<WorkloadRow>,
+) -> DataResult<()> {
+    if !has_text_labels(rows) {
+        return Ok(());
+    }
+    let (central_rows, last_row) = (table.read_central_rows(), &rows[rows.len() - 1]);
+    let (inner_rows, footers) = central_rows.split_at(central_rows.partition_point(|row| row.line <= last_row.line));
+    // A group follows the previous subtotal, or has one label.
+    let group_starts = [
+        0,
+        inner_rows.last().map_or(0, |subtotal| rows.partition_point(|row| row.line <= subtotal.line)),
+        rows.iter().rposition(|row| row.get_cell(0) != last_row.get_cell(0)).map_or(0, |index| index + 1),
+    ];
+    let groups = group_starts.map(|start| &blocks[start..]);
+    let is_computed = |footer| groups.iter().any(|group| !group.is_empty() && is_statistic_of(&footer, group));
+    match footers.iter().take(MAX_FOOTER_ROW_COUNT).find(|row| !parse_footer(row).is_none_or(is_computed)) {
+        Some(row) => Err(create_aggregate_error(row, 0)),
+        None => Ok(()),
     }
 }
 

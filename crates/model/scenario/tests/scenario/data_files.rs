@@ -449,6 +449,8 @@ fn average_among_text_labels_in_the_first_column_is_not_dropped() {
         ("low,5,10\nhigh,7,30\naverage,6,20", "line 4: `average` may label an aggregate"),
         ("best,5,10\naverage,6,20\nworst,7,30", "line 3: `average`"),
         ("best,5,10\naverage,6,20\nworst,7,30\nAverage,6,20", "line 5: `Average`"),
+        ("best,500,1000\nworst,9000,90000\naverage,1500,20000", "line 4: `average` may label an aggregate"),
+        ("best,500,1000\nworst,9000,1000\nmean,1500,1000\nTotal,11000,3000", "line 4: `mean`"),
         ("min,5,10\nmedian,6,20\nmax,7,30", "line 3: `median`"),
     ] {
         assert_refused(WORKLOAD, format!("{header}\n{rows}"), expected);
