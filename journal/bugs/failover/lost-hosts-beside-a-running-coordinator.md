@@ -10,6 +10,7 @@
 A declared host that answers and then hangs on its disk can still be removed, which [revoking the declaration](../../decisions/replay-decisions.md) would have prevented. The report of a host counts unless that host is declared.
 
 **What remains.** If the other coordinator and the declared hosts are both cut off from every host that answers, nothing differs from their death. The simulation still accepts that fork.
+`declared_hosts_that_are_cut_off_with_their_coordinator_do_not_fork_the_run` is expected to fail: each side starts its own second generation.
 
 **Cost.** Up to 2 s after the end of the previous coordinator. A coordinator that still waits for the lost hosts must be stopped first.
 

@@ -20,6 +20,8 @@ where missing events are found, so that rule would miss them.
 
 **What remains.** The stores count as lost, as before, if the previous host has departed or restarted, if the new host is lost, or if another generation lies between the
 move and the difference. A departure may move half of the stake and ends the host's process, so it has the limit of a failover.
+`restart_after_a_departure_whose_replay_differs_loses_no_store` and `planned_move_whose_replay_differs_loses_no_store_if_a_previous_host_restarts` are expected to fail.
+In the latter, the stores that came from the other two hosts count as lost too.
 
 **Tests.** `restart_after_a_planned_move_whose_replay_differs_loses_no_store` was expected to fail, and passes unchanged.
 `nodes_return_to_their_stores_if_the_replay_of_their_move_differs` runs real hosts, and was seen to fail without the fix. The simulation's checker now also requires

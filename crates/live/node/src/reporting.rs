@@ -79,3 +79,39 @@ impl Process {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::EventLogReader;
+    use crate::process::Incarnation;
+    use crate::test_support::{create_arguments, create_process};
+    use slotsim_clock::{ClockTable, get_monotonic_time};
+    use slotsim_types::{Block, Digest, Record, Slot};
+    use std::sync::Arc;
+
+    /// Returns whether a node that has started in `start_slot` measures its save of slot 10, in slot 21.
+    fn is_save_measured(start_slot: Slot) -> bool {
+        let (directory, table) = (tempfile::tempdir().unwrap(), Arc::new(ClockTable::create().unwrap()));
+        table.record_slot_start(Slot(11), get_monotonic_time());
+        let arguments = create_arguments(directory.path(), 1);
+        let (mut process, _store) = create_process(&arguments, &Clock::Protocol(table));
+        let config = process.config.clone();
+        process.incarnation = Incarnation::new(&config, config.get_slot_start(start_slot));
+        let block = Block::new_genesis(&config, Digest::default());
+        let record = Record { outcome: Outcome::Proven, ..Record::derive(&config, Slot(10), &block, &block) };
+        let time = config.get_slot_start(Slot(21));
+        process.log_event(time, Event::Saved(Box::new(record)));
+        process.write_log(time, None).unwrap();
+        let entries = EventLogReader::new(&arguments.event_log).read_entries(usize::MAX).unwrap();
+        entries.iter().any(|it| matches!(it.item, LogItem::Measurement(Measurement::WallTimeToSave { .. })))
+    }
+
+    /// See `journal/bugs/figures/restart-hides-wall-time-to-save.md`.
+    #[test]
+    #[should_panic(expected = "the save after a restart has no wall time")]
+    fn block_that_is_saved_only_after_a_restart_has_a_wall_time_to_save() {
+        assert!(is_save_measured(Slot::GENESIS));
+        assert!(is_save_measured(Slot(21)), "the save after a restart has no wall time");
+    }
+}

@@ -118,4 +118,19 @@ mod tests {
         }
         assert!(monitor.speeds.is_empty() && monitor.slow_hosts.is_empty());
     }
+
+    /// See `journal/bugs/failover/recovered-host-keeps-reduced-share.md`.
+    #[test]
+    #[should_panic(expected = "the speed of the recovered host stays at 0.75")]
+    fn host_that_was_slow_returns_to_its_full_speed() {
+        let mut monitor = SpeedMonitor::default();
+        (0..MIN_WINDOW_COUNT).for_each(|_| record_window(&mut monitor, [(0.1875, 1.0), (1.0, 1.0), (0.1875, 1.0)]));
+        assert_eq!(monitor.speeds[&1], 0.1875);
+        for _ in 0..100 {
+            // Its number of nodes follows its speed, and a node costs the same on every host.
+            let speed = monitor.speeds[&1];
+            record_window(&mut monitor, [(1.0, 1.0), (speed, speed), (1.0, 1.0)]);
+        }
+        assert_eq!(monitor.speeds[&1], 1.0, "the speed of the recovered host stays at {}", monitor.speeds[&1]);
+    }
 }

@@ -157,6 +157,27 @@ fn recovers_from_partition_towards_dialer() {
     check_recovery_from_partition([false, true]);
 }
 
+/// A failover needs a peer to be listed for the whole timeout.
+/// See `journal/bugs/failover/settle-dropped-large-packets-stop-run.md`.
+#[test]
+#[should_panic(expected = "a peer whose frames never arrive is not listed")]
+fn keeps_listing_peer_whose_large_packets_are_lost() {
+    let (_, dialer, acceptor) = start_connected_pair();
+    let get_connection_count = || acceptor.proxy.state.lock().connection_count;
+    let initial_count = get_connection_count();
+    acceptor.proxy.state.lock().max_packet_bytes = Some(1000);
+    dialer.mesh.send_frame(1, vec![vec![0; 2000].into()]);
+    wait_until(|| get_connection_count() > initial_count);
+    // Each new connection delivers its first heartbeat, and loses the frame.
+    for _ in 0..3 {
+        let byte_count = acceptor.mesh.get_traffic().received_byte_count;
+        wait_until(|| acceptor.mesh.get_traffic().received_byte_count > byte_count);
+        assert!(acceptor.frames.try_recv().is_err(), "the proxy has forwarded the frame");
+        let is_listed = acceptor.mesh.list_silent_peers() == [0] || dialer.mesh.list_silent_peers() == [1];
+        assert!(is_listed, "a peer whose frames never arrive is not listed");
+    }
+}
+
 #[test]
 fn keeps_idle_connection_open() {
     let (_, dialer, acceptor) = start_connected_pair();

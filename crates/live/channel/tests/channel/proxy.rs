@@ -14,6 +14,8 @@ pub struct ProxyState {
     /// Towards the server, and towards the client. A connection that lost bytes stays open and never delivers in that
     /// direction again, as if TCP's backoff were infinite.
     pub is_partitioned: [bool; 2],
+    /// A larger read towards the server is lost as in a partition, like a packet above the MTU of the path.
+    pub max_packet_bytes: Option<usize>,
     pub connection_count: usize,
     pub forwarded_bytes: Vec<u8>,
 }
@@ -49,6 +51,7 @@ fn forward_bytes(sockets: &[TcpStream; 2], direction: usize, state: &Mutex<Proxy
     let (mut buffer, mut has_lost_bytes) = ([0; 1 << 16], false);
     while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
         has_lost_bytes |= state.lock().is_partitioned[direction];
+        has_lost_bytes |= direction == 0 && state.lock().max_packet_bytes.is_some_and(|limit| byte_count > limit);
         if !has_lost_bytes {
             state.lock().forwarded_bytes.extend(&buffer[..byte_count]);
             let _ = destination.write_all(&buffer[..byte_count]);

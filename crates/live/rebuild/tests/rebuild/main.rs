@@ -3,6 +3,7 @@
 mod cluster;
 #[path = "../../../store/tests/common/mod.rs"]
 mod common;
+mod lost_payloads;
 mod spare_shards;
 
 use cluster::{Cluster, LOST_NODES, wait_until};

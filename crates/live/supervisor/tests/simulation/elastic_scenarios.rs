@@ -180,6 +180,29 @@ fn restart_after_a_planned_move_whose_replay_differs_loses_no_store() {
     assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
 }
 
+/// See `journal/bugs/failover/planned-move-loses-stores.md`.
+#[test]
+#[should_panic(expected = "intact stores count as lost")]
+fn restart_after_a_departure_whose_replay_differs_loses_no_store() {
+    let mut world = start_elastic_run(4, 0);
+    world.defect = Some(Defect::ReplayDiffers(0));
+    request_leave(&mut world, 3);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "intact stores count as lost");
+}
+
+/// See `journal/bugs/failover/planned-move-loses-stores.md`.
+#[test]
+#[should_panic(expected = "intact stores count as lost")]
+fn planned_move_whose_replay_differs_loses_no_store_if_a_previous_host_restarts() {
+    let mut world = start_elastic_run(3, 1);
+    world.defect = Some(Defect::ReplayDiffers(0));
+    request_join(&mut world, 0);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    world.start_process(1);
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "intact stores count as lost");
+}
+
 #[test]
 fn attempts_to_join_from_one_address_add_one_host() {
     for tick_count in [0, 1, 300] {

@@ -183,3 +183,18 @@ fn declared_hosts_are_left_out_only_once_their_coordinator_is_silent() {
         run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
     }
 }
+
+/// See `journal/bugs/failover/lost-hosts-beside-a-running-coordinator.md`.
+#[test]
+#[should_panic(expected = "the run has forked")]
+fn declared_hosts_that_are_cut_off_with_their_coordinator_do_not_fork_the_run() {
+    let mut world = World::with_node_hosts(1, [vec![0; 12], vec![1, 2]].concat(), Mode::Replay);
+    let (first, second) = (3, 4);
+    world.witness_timeout = WITNESS_TIMEOUT;
+    assert_running(&mut world);
+    isolate_machines(&mut world, &[1, 2, first]);
+    world.start_process_with_lost_hosts(second, [1, 2].into());
+    submit_input(&mut world, first);
+    run_ticks(&mut world, HOST_TIMEOUT_TICKS / 2);
+    assert_ne!(world.checker.excess, Some(Excess::LogLost), "the run has forked");
+}
