@@ -6,15 +6,15 @@ tests and the journal alone. No test of the project was run for this entry.
 
 ## Open bugs
 
-None of these has a fix or a test yet.
+None of these had a fix or a test when it was judged. A linked one now has a test that is expected to fail.
 
 | Bug | Evidence |
 |---|---|
 | A last workload row `average` is dropped. | Ran. The rows `best`, `worst` and `average` gave two blocks and status 0, although the last row is no mean of the others. An ambiguous file should be refused. |
 | A builder on a slow uplink that seldom wins bids as if it were certain. | Ran. With a win share of 2%, 1 Mbit/s and 2 MB payloads, it bid 91% of the value, and all its 11 blocks were no-ops. The pilots screen 4 to 8 slots, and all builders share the result. |
 | Under `sampling`, a payload that is released just after its slot is `payload-missing`. | Ran. A `release_at` of 105, 115 and 140% gave `payload-late` under `full`. The outcome is right. |
-| A host that receives only small packets stops the run, without a failover or a cause. | Ran. With packets above 1,000 bytes dropped for one host of three, 3 of 3 runs stopped at `--host-timeout`. With all its packets dropped, the run finished. |
-| A host that was slow may never get its nodes back. | Read, in `SpeedMonitor::end_window`. Its speed rises only while it has a node, and is busy at most half as long as the median host. A host that has kept over half of its share does not reach that by recovering. No row depends on it. |
+| [A host that receives only small packets stops the run](../bugs/failover/settle-dropped-large-packets-stop-run.md), without a failover or a cause. | Ran. With packets above 1,000 bytes dropped for one host of three, 3 of 3 runs stopped at `--host-timeout`. With all its packets dropped, the run finished. |
+| [A host that was slow may never get its nodes back](../bugs/failover/recovered-host-keeps-reduced-share.md). | Read, in `SpeedMonitor::end_window`. Its speed rises only while it has a node, and is busy at most half as long as the median host. A host that has kept over half of its share does not reach that by recovering. No row depends on it. |
 
 ## Fixed
 
