@@ -1,7 +1,7 @@
 //! Hosts that `resume`, a launcher or the user starts again.
 
 use std::fs::{self, Permissions};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
@@ -13,6 +13,7 @@ use crate::host_membership::{
     SLOT_COUNT, create_options, find_agent, interrupt_run, spawn_joining_host, wait_for_hosts,
 };
 use crate::hosts::{FREQUENT_CHECKPOINTS, kill_process, spawn_host, wait_for_checkpoint, write_launcher};
+use crate::resume::read_json;
 
 /// No host of a test with this option may time out.
 const NO_FAILOVER: &str = "--failover-timeout 100s";
@@ -216,4 +217,23 @@ fn resume_from_a_bundle_does_not_begin_the_run_again_on_empty_hosts() {
     let run = workspace.spawn("resume out --launcher ./launch --host-directory disks");
     wait_for_recovery(&workspace, generation, &[0, 1]);
     interrupt_run(&workspace, run);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn machine_joins_although_its_directory_records_a_join_that_the_run_lacks() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(1));
+    let (run, [_first_host]) = spawn_hosts(&workspace, &format!("{options} {NO_FAILOVER}"));
+    let bundle = read_json(&workspace, "first.json");
+    let port =
+        bundle["contents"]["cluster"]["coordinator_address"].as_str().unwrap().parse::<SocketAddr>().unwrap().port();
+    let record = serde_json::json!({
+        "chain_id": bundle["contents"]["genesis"]["config"]["chain_id"],
+        "joined_hosts": [{ "id": 1, "name": "127.0.0.3", "address": format!("127.0.0.3:{}", port - 1) }],
+    });
+    fs::create_dir(workspace.get_path("disks/host-1")).unwrap();
+    fs::write(workspace.get_path("disks/host-1/join.json"), record.to_string()).unwrap();
+    let _second_host = spawn_joining_host(&workspace, "first.json", 3);
+    wait_for_hosts(&workspace, &[0, 1]);
+    assert_eq!(interrupt_run(&workspace, run).1, []);
 }

@@ -24,14 +24,16 @@ pub enum MachineTask {
 /// machines in order. Any further ones share a machine, so that their data is still read.
 pub fn assign_hosts(plan: &Plan, machines: &[String]) -> Vec<Vec<HostIndex>> {
     // With a machine for each host, those that have left keep theirs, so that a launcher replaces them there.
-    let hosts = match machines.len() == plan.hosts.len() && plan.joined_hosts.is_empty() {
+    let has_machine_per_host = machines.len() == plan.hosts.len() && plan.joined_hosts.is_empty();
+    let hosts = match has_machine_per_host {
         true => Vec::from_iter(0..machines.len()),
         false => plan.iter_remaining_hosts().collect(),
     };
     let (mut assignment, mut other_hosts) = (vec![Vec::new(); machines.len()], Vec::new());
     for host in hosts {
-        let mut positions = 0..machines.len();
-        match positions.find(|&it| assignment[it].is_empty() && Some(&machines[it]) == plan.get_machine_name(host)) {
+        let positions = (0..machines.len()).filter(|&it| Some(&machines[it]) == plan.get_machine_name(host));
+        let positions = positions.filter(|&it| !has_machine_per_host || assignment[it].is_empty());
+        match positions.min_by_key(|&it| assignment[it].len()) {
             Some(position) => assignment[position].push(host),
             None => other_hosts.push(host),
         }
@@ -59,5 +61,11 @@ mod tests {
         ] {
             assert_eq!(assign_hosts(&plan, &Vec::from_iter(machines.split(' ').map(String::from))), expected);
         }
+    }
+
+    #[test]
+    fn hosts_that_share_a_machine_stay_on_it() {
+        let plan = Plan { hosts: ["a", "a", "b", "b"].map(String::from).into(), ..Plan::default() };
+        assert_eq!(assign_hosts(&plan, &["b", "a", "c"].map(String::from)), [vec![2, 3], vec![0, 1], vec![]]);
     }
 }

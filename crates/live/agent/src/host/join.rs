@@ -14,7 +14,7 @@ use slotsim_control::stopwatch::Stopwatch;
 use slotsim_supervisor::{HostIndex, JoinedHost};
 
 use crate::data_service::bind_listener;
-use crate::messages::{JoinRequest, JoinResponse, Json, Request};
+use crate::messages::{HostStatus, JoinRequest, JoinResponse, Json, Request};
 use crate::requests::call_hosts;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -66,6 +66,13 @@ pub fn send_join_requests(
         answering_address = Some(address);
     }
     Ok((answering_address, lost_hosts))
+}
+
+/// Returns whether a host answers that has been in a generation.
+pub fn has_admitted_host(cluster: &ClusterSettings) -> bool {
+    let request_status =
+        |mut client: Client| client.send_request::<Json<HostStatus>>(&Request::Status { update: None });
+    call_hosts(cluster, request_status).into_iter().flatten().any(|Json(status)| status.is_admitted)
 }
 
 /// Returns a host that has joined from `machine`, has its data in `parent_directory` and does not run.

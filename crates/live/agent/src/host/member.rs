@@ -24,7 +24,7 @@ use slotsim_preflight::{DiskRequirement, Preflight, wait_for_disk_space};
 use super::UnstampedData;
 use super::agent::AgentEvent;
 use super::directory::{check_directory_owner, has_other_run, lock_directory, remove_other_run};
-use super::join::{JoinAddress, join_run, send_join_requests};
+use super::join::{JoinAddress, has_admitted_host, join_run, send_join_requests};
 use super::join_record::{read_join_records, write_join_record};
 use super::migration::read_latest_proofs;
 use super::process::HostProcess;
@@ -57,7 +57,12 @@ pub fn run_cluster_host(
     let mut bundle = Bundle::read_file(bundle_path)?;
     let (tasks, mut children) = (std::mem::take(&mut bundle.tasks), Vec::new());
     let (cluster, chain_id) = (&bundle.cluster, bundle.genesis.config.chain_id);
-    read_join_records(parent_directory, cluster, chain_id)?;
+    let is_known =
+        matches!(role, HostRole::Index(index) if !tasks.is_empty() || cluster.get_host_address(index).is_some());
+    // A host of a generation knows the joined hosts, and after a restore those may differ from the records.
+    if !is_known && !has_admitted_host(cluster) {
+        read_join_records(parent_directory, cluster, chain_id)?;
+    }
     let (host_index, listener) = match role {
         HostRole::Join { address } => {
             let is_wall_clock = bundle.plan.clock == ClockMode::Wall;

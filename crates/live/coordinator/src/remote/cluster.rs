@@ -217,13 +217,13 @@ impl Hosts for ClusterHosts {
         if plan.is_admitted() {
             self.update_files(states, &plan)?;
         }
-        let relaunch = self.launcher.as_mut().map(|it| it.replace_failed_hosts(&self.cluster_client)).transpose()?;
+        let relaunch = self.launcher.as_mut().map(|it| it.replace_failed_hosts(&self.cluster_client));
         let failures = self.take_failure_warnings(&plan);
         let reachabilities = [Reachability::Silent, Reachability::Lost, Reachability::Answering];
         Ok(reachabilities
             .into_iter()
             .filter_map(|reachability| self.take_warning(reachability))
-            .chain(relaunch.flatten())
+            .chain(relaunch.into_iter().flatten())
             .chain(failures)
             .collect())
     }

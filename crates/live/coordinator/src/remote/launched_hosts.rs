@@ -96,10 +96,11 @@ impl LaunchedHosts {
         let create_machine = |hosts| Machine { hosts, ..Machine::default() };
         let mut machines = Vec::from_iter(assignment.into_iter().flatten().map(create_machine));
         let create_task = |(machine, name): (&mut Machine, &String)| match machine.hosts.is_empty() {
-            true => machine.create_join_task(name),
-            false => Ok(MachineTask::Run(machine.hosts.clone())),
+            // The run needs no machine without a host, and its replacement reports the error later.
+            true => machine.create_join_task(name).unwrap_or(MachineTask::Run(Vec::new())),
+            false => MachineTask::Run(machine.hosts.clone()),
         };
-        let tasks = machines.iter_mut().zip(&launcher.machines).map(create_task).collect::<Result<Vec<_>>>()?;
+        let tasks = machines.iter_mut().zip(&launcher.machines).map(create_task).collect::<Vec<_>>();
         // `resume` continues without a machine that `ssh` cannot reach, as it does after any failure of a host.
         let is_required = !launcher.is_ssh() || client.get_plan().generation.number == 0;
         let children = if tasks.is_empty() {
@@ -126,11 +127,11 @@ impl LaunchedHosts {
         Ok(children.find_map(|(child, _)| child.try_wait().transpose()).transpose()?)
     }
 
-    /// Starts the hosts that have exited again, and a new one on each machine whose host is lost. Returns a message for the user.
-    pub fn replace_failed_hosts(&mut self, client: &ClusterClient) -> Result<Option<String>> {
-        let plan = client.get_plan();
+    /// Starts the hosts that have exited again, and a new one on each machine whose host is lost. Returns messages for the user.
+    pub fn replace_failed_hosts(&mut self, client: &ClusterClient) -> Vec<String> {
+        let (plan, mut messages) = (client.get_plan(), Vec::new());
         if client.is_interrupted() || plan.is_released {
-            return Ok(None);
+            return messages;
         }
         if !self.has_logged_hosts {
             self.assign_known_hosts(&client.cluster, &plan);
@@ -139,24 +140,31 @@ impl LaunchedHosts {
         let is_running = plan.genesis_monotonic_time.is_some() && !plan.is_stop_requested;
         let tasks = match plan.is_admitted() {
             false => self.list_start_tasks(client, &plan),
-            true if is_running && plan.clock != ClockMode::Wall => match self.list_replacement_tasks(client, &plan) {
-                Ok(tasks) => tasks,
-                Err(error) => return Ok(Some(format!("the launcher cannot replace a host: {error:#}"))),
-            },
-            true => return Ok(None),
+            true if is_running && plan.clock != ClockMode::Wall => {
+                let mut report_error = |error| {
+                    messages.push(format!("the launcher cannot replace a host: {error:#}"));
+                    MachineTask::Run(Vec::new())
+                };
+                self.list_replacement_tasks(client, &plan)
+                    .into_iter()
+                    .map(|it| it.unwrap_or_else(&mut report_error))
+                    .collect()
+            }
+            true => return messages,
         };
         let machines = self.launcher.machines.iter().zip(&tasks);
         let names = Vec::from_iter(machines.filter(|it| *it.1 != MachineTask::Run(Vec::new())).map(|it| it.0.as_str()));
         if names.is_empty() {
-            return Ok(None);
+            return messages;
         }
-        Ok(Some(match self.launcher.spawn_tasks(&self.layout, &mut client.lock_bundle(), tasks.clone()) {
+        messages.push(match self.launcher.spawn_tasks(&self.layout, &mut client.lock_bundle(), tasks.clone()) {
             Ok(children) => {
                 self.children.extend(children.into_iter().map(|child| (child, false)));
                 format!("the launcher starts a host again on {}", names.join(", "))
             }
             Err(error) => format!("{error:#}"),
-        }))
+        });
+        messages
     }
 
     /// The admission may need hosts that have exited while others run, or that only the hosts' logs have named.
@@ -174,7 +182,7 @@ impl LaunchedHosts {
         self.machines.iter_mut().map(create_task).collect()
     }
 
-    fn list_replacement_tasks(&mut self, client: &ClusterClient, plan: &Plan) -> Result<Vec<MachineTask>> {
+    fn list_replacement_tasks(&mut self, client: &ClusterClient, plan: &Plan) -> Vec<Result<MachineTask>> {
         self.children.retain_mut(|(child, _)| matches!(child.try_wait(), Ok(None)));
         let mut tasks = Vec::new();
         for (machine, name) in self.machines.iter_mut().zip(&self.launcher.machines) {
@@ -185,9 +193,9 @@ impl LaunchedHosts {
                 let delay = previous.map_or(MIN_LAUNCH_DELAY, |(_, delay)| MAX_LAUNCH_DELAY.min(2 * delay));
                 machine.relaunch = Some((Instant::now(), delay));
             }
-            tasks.push(task.transpose()?.unwrap_or(MachineTask::Run(Vec::new())));
+            tasks.push(task.unwrap_or(Ok(MachineTask::Run(Vec::new()))));
         }
-        Ok(tasks)
+        tasks
     }
 
     /// Gives each host that has no machine yet one with its name, preferably one without another host.
@@ -218,5 +226,33 @@ impl LaunchedHosts {
             }
         }
         Ok(remove_program_copy(&self.layout)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use slotsim_channel::ServiceKey;
+    use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
+
+    use super::*;
+    use crate::options::LaunchMethod;
+    use crate::shared_plan::SharedPlan;
+
+    #[test]
+    fn machine_whose_name_cannot_be_resolved_does_not_block_the_others() {
+        // The lookup of a name with a NUL byte fails without a query.
+        let names = ["invalid\0", "127.0.0.2"].map(String::from);
+        let address = ([127, 0, 0, 1], 0).into();
+        let cluster = ClusterSettings::new(ServiceKey::generate().unwrap(), address, vec![address]);
+        let config = Arc::new(create_unkeyed_config(&parse_scenario("slots = 1").unwrap()));
+        let plan = SharedPlan::new(Layout::default(), Plan::default());
+        let client = ClusterClient::new(cluster, plan, &config, Arc::default()).unwrap();
+        let launcher = Launcher::new(LaunchMethod::Ssh, names.into(), None);
+        let mut hosts =
+            LaunchedHosts::start(Launch { launcher, assignment: None }, &Layout::default(), &client).unwrap();
+        let tasks = hosts.list_replacement_tasks(&client, &Plan::default());
+        assert!(matches!(tasks[..], [Err(_), Ok(MachineTask::Join { .. })]), "{tasks:?}");
     }
 }

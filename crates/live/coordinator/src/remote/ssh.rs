@@ -109,4 +109,12 @@ mod tests {
         chown(&directory, Some(61_002), None).unwrap();
         assert_refused(directory.path(), "other users can replace the files");
     }
+
+    #[test]
+    fn remote_command_has_only_quotes_that_a_csh_accepts() {
+        let command = create_ssh_command("machine", 0, Path::new("disks")).unwrap();
+        let prefix = command.get_args().nth(4).unwrap().to_str().unwrap();
+        let words = Vec::from_iter(prefix.split('\''));
+        assert!(words.len() == 3 && words[0] == "exec sh -c " && !prefix.contains(['\\', '!', '\n']), "{prefix}");
+    }
 }

@@ -74,3 +74,27 @@ fn spare_shards_are_written_once_and_deleted_when_the_other_hosts_have_enough() 
     assert_eq!(list_spare_files(&cluster), []);
     assert!(!files.iter().any(|(name, _)| cluster.get_root(LOST_NODES[0]).join(name).exists()));
 }
+
+/// Validator 3 has moved to the lost host since the checkpoint, and host 1 still has its previous store.
+#[test]
+#[should_panic(expected = "2 shards of the payload")]
+fn host_that_is_lost_between_a_move_and_the_next_checkpoint_is_rebuilt() {
+    let cluster = start_cluster_with_crash();
+    let slots = cluster.save_catalog(2).list_held_slots(&cluster.config, &(3..7).map(NodeId).collect()).unwrap();
+    let result = check_rebuild_counts(&cluster.config, &*cluster.create_hosts(0..3), &slots.into_iter().collect());
+    result.map_err(|error| error.to_string()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the checkpoint has read")]
+fn checkpoint_does_not_read_the_spare_shards_of_earlier_ones() {
+    let read_byte_count = || -> u64 {
+        fs::read_to_string("/proc/thread-self/io").unwrap().split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    let cluster = start_cluster_with_crash();
+    let spare_byte_count: u64 = cluster.save_catalog(2).list_file_lengths()[1..].iter().map(|file| file.1).sum();
+    let initial_count = read_byte_count();
+    cluster.save_catalog(2);
+    let byte_count = read_byte_count() - initial_count;
+    assert!(byte_count < spare_byte_count, "the checkpoint has read {byte_count} bytes");
+}
