@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
-use slotsim_control::bundle::{ClusterSettings, resolve_host};
+use slotsim_control::bundle::resolve_host;
 use slotsim_control::layout::Layout;
 use slotsim_control::machines::MachineTask;
 use slotsim_control::plan::Plan;
@@ -134,7 +134,7 @@ impl LaunchedHosts {
             return messages;
         }
         if !self.has_logged_hosts {
-            self.assign_known_hosts(&client.cluster, &plan);
+            self.assign_known_hosts(client, &plan);
             self.has_logged_hosts = plan.is_admitted();
         }
         let is_running = plan.genesis_monotonic_time.is_some() && !plan.is_stop_requested;
@@ -198,11 +198,13 @@ impl LaunchedHosts {
         tasks
     }
 
-    /// Gives each host that has no machine yet one with its name, preferably one without another host.
-    fn assign_known_hosts(&mut self, cluster: &ClusterSettings, plan: &Plan) {
+    /// Gives each host that has no machine yet one with its name, preferably one without another host. `ssh` also
+    /// reaches the machine of an exited host that the launcher does not list.
+    fn assign_known_hosts(&mut self, client: &ClusterClient, plan: &Plan) {
         let is_remaining = |host: &HostIndex| !plan.membership.lost_hosts.contains_key(host);
         for host in (0..plan.get_host_count()).filter(is_remaining) {
-            let is_own_join = |it: &Machine| it.join_id.and_then(|id| cluster.find_joined_host(id)) == Some(host);
+            let is_own_join =
+                |it: &Machine| it.join_id.and_then(|id| client.cluster.find_joined_host(id)) == Some(host);
             if self.machines.iter().any(|machine| machine.hosts.contains(&host) || is_own_join(machine)) {
                 continue;
             }
@@ -210,6 +212,9 @@ impl LaunchedHosts {
             let machines = machines.filter(|(_, name)| plan.get_machine_name(host) == Some(name)).map(|it| it.0);
             if let Some(machine) = machines.min_by_key(|it| it.hosts.iter().copied().filter(is_remaining).count()) {
                 machine.hosts.push(host);
+            } else if self.launcher.is_ssh() && client.get_contact(host).is_refusing_connections() {
+                self.launcher.machines.extend(plan.get_machine_name(host).cloned());
+                self.machines.push(Machine { hosts: vec![host], ..Machine::default() });
             }
         }
     }
@@ -234,6 +239,7 @@ mod tests {
     use std::sync::Arc;
 
     use slotsim_channel::ServiceKey;
+    use slotsim_control::bundle::ClusterSettings;
     use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
 
     use super::*;
@@ -254,5 +260,23 @@ mod tests {
             LaunchedHosts::start(Launch { launcher, assignment: None }, &Layout::default(), &client).unwrap();
         let tasks = hosts.list_replacement_tasks(&client, &Plan::default());
         assert!(matches!(tasks[..], [Err(_), Ok(MachineTask::Join { .. })]), "{tasks:?}");
+    }
+
+    #[test]
+    fn ssh_starts_a_host_that_has_joined_on_another_machine() {
+        let address = ([127, 0, 0, 1], 0).into();
+        let cluster = ClusterSettings::new(ServiceKey::generate().unwrap(), address, vec![address]);
+        let config = Arc::new(create_unkeyed_config(&parse_scenario("slots = 1").unwrap()));
+        let joined_hosts = vec![slotsim_supervisor::JoinedHost { id: 1, name: "d".into(), address }];
+        let plan = Plan { hosts: vec!["a".into()], joined_hosts, ..Plan::default() };
+        let shared_plan = SharedPlan::new(Layout::default(), plan.clone());
+        let client = ClusterClient::new(cluster, shared_plan, &config, Arc::default()).unwrap();
+        let error = std::io::Error::from(std::io::ErrorKind::ConnectionRefused).into();
+        client.get_contact(1).record_failure(client.stopwatch.read_time() + Duration::from_secs(60), &error);
+        let launch = Launch { launcher: Launcher::new(LaunchMethod::Ssh, vec!["a".into()], None), assignment: None };
+        let mut hosts = LaunchedHosts::start(launch, &Layout::default(), &client).unwrap();
+        hosts.assign_known_hosts(&client, &plan);
+        assert_eq!(hosts.list_start_tasks(&client, &plan), [vec![], vec![1]].map(MachineTask::Run));
+        assert_eq!(hosts.launcher.machines, ["a", "d"]);
     }
 }
