@@ -160,6 +160,16 @@ fn withheld_payload_has_the_same_reason_under_sampling() {
 }
 
 #[test]
+fn payload_that_is_released_after_its_slot_is_late_until_gossip_prunes_it() {
+    for availability in ["full", "sampling"] {
+        let faults = format_fault("withhold-payload", "1", "release_at = '105%'")
+            + &format_fault("withhold-payload", "4", "release_at = '260%'");
+        let rows = run_scenario(&format!("[protocol]\navailability = '{availability}'\n{faults}")).1;
+        assert_eq!([rows[0].reason, rows[3].reason], [Reason::PayloadLate; 2], "{availability}");
+    }
+}
+
+#[test]
 fn slot_that_slow_clocks_lose_names_no_late_message() {
     for row in run_scenario(&format_fault("clock-offset", "5-16", "validators = '45%'\namount = '-3s'")).1 {
         let names_late_message = matches!(row.loss_cause, Some(LossCause::NoBid | LossCause::BlockLate));

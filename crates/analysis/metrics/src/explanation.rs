@@ -106,8 +106,9 @@ fn explain_missing_data(config: &Config, slot: Slot, activity: &SlotActivity, bl
         explain_split(config, block)
     } else if payload_stake <= proof_stake {
         // Validators that sample do not report a payload that is complete only after the deadline. A withheld one
-        // that is released after its slot can find the block already saved, and is then ignored.
-        let is_delivered = |time| time < config.get_slot_start(slot + 1) || !activity.has_fault(&PAYLOAD_FAULTS);
+        // is ignored once gossip has pruned its slot, as under `full`.
+        let is_delivered =
+            |time| time < config.get_observation_deadline(slot + 2) || !activity.has_fault(&PAYLOAD_FAULTS);
         let is_released = config.availability != Availability::Full
             && block.get_milestone_time(MilestoneKind::PayloadPublished).is_some_and(is_delivered);
         if is_released || has_arrived(SampleKind::PayloadArrival) {
