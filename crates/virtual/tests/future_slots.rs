@@ -19,6 +19,14 @@ faults = [
     { kind = "clock-offset", amount = "15s", validators = "0-1", builders = "0", slots = "10-29" },
 ]"#;
 
+/// Validator 0 crashes during the flush that extends its lease, and so never sends that prevote.
+const UNATTESTED_LEASE: &str = r#"payload.size = "1kB"
+faults = [
+    { kind = "clock-offset", validators = "0-1", builders = "0", slots = "5-6", amount = "16.8s" },
+    { kind = "slow-disk", validators = "0", slots = "6", amount = "100ms" },
+    { kind = "crash", validators = "0", slots = "6-7", offset = "50ms" },
+]"#;
+
 /// Never reports that it may sign again.
 struct UnrecoveredNode(Box<dyn Node>);
 
@@ -40,7 +48,11 @@ impl Node for UnrecoveredNode {
 }
 
 fn get_recovery_status(settings: &str, slot_count: u64, can_recover: bool) -> PromiseStatus {
-    let text = format!("seed = 1\nslots = {slot_count}\nvalidators.count = 7\nbuilders.count = 2\n{settings}");
+    run_recovery(&format!("seed = 1\nslots = {slot_count}\nbuilders.count = 2\n{settings}"), can_recover)
+}
+
+fn run_recovery(settings: &str, can_recover: bool) -> PromiseStatus {
+    let text = format!("validators.count = 7\n{settings}");
     let scenario = Scenario::parse("test", &text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
     let wrapper: NodeWrapper =
         Arc::new(move |id, node| if id == NodeId(0) && !can_recover { Box::new(UnrecoveredNode(node)) } else { node });
@@ -64,4 +76,14 @@ fn validator_has_time_to_recover_after_the_end_of_its_lease() {
 fn validator_that_does_not_sign_after_those_slots_violates_recovery() {
     assert_eq!(get_recovery_status(FUTURE_SAVES, 60, false), PromiseStatus::Violated);
     assert_eq!(get_recovery_status(FUTURE_LEASE, 42, false), PromiseStatus::Violated);
+}
+
+#[test]
+fn lease_without_a_prevote_delays_the_recovery_only_until_its_end() {
+    for (slot_count, can_recover, expected) in
+        [(7, true, PromiseStatus::Incomplete), (30, true, PromiseStatus::Holds), (30, false, PromiseStatus::Violated)]
+    {
+        let settings = format!("seed = 218\nslots = {slot_count}\nbuilders.count = 3\n{UNATTESTED_LEASE}");
+        assert_eq!(run_recovery(&settings, can_recover), expected, "{slot_count} slots");
+    }
 }

@@ -117,6 +117,8 @@ impl RecoveryChecker {
                 let lease_slot = self.future_lease_slots.entry(node).or_default();
                 *lease_slot = (block.slot + u64::from(kind == StatementKind::Vote)).max(*lease_slot);
             }
+            // A lease is durable before its prevote is sent, so a crash can leave one without an attestation.
+            Action::FutureLease(slot) => _ = self.restart_lease_slots.insert(node, slot),
             Action::Recovered { first_slot } => {
                 let state = &run.timeline.nodes[node.as_usize()];
                 if let Some(restart_slot) = state.restart_slot.filter(|_| state.is_recovering) {

@@ -150,6 +150,8 @@ pub enum Action {
     /// The block of a `ViewFrozen` arrived after the prevote deadline. It is recorded only if the stakes are unequal, because
     /// the histogram of the arrivals otherwise gives the stake.
     BlockAfterPrevoteDeadline(BlockRef),
+    /// The end of a restarted validator's lease. It is recorded only if a fast clock has put it ahead of the true slot.
+    FutureLease(Slot),
 }
 
 impl Action {
@@ -165,6 +167,7 @@ impl Action {
             | Action::ShardsKept { .. }
             | Action::DiskUnreadable
             | Action::FutureDiskLoss { .. }
+            | Action::FutureLease(_)
             | Action::Unobserved
             | Action::QueueFull
             | Action::Unreachable => Slot::GENESIS,

@@ -63,6 +63,12 @@ impl EventCollector {
                 batch.add_action(node, Action::Started { saved_slot, is_restart }, 0)
             }
             &Event::ChainRestored(tip) => batch.add_action(node, Action::ChainRestored(tip), 0),
+            &Event::LeaseRestored(slot) => {
+                // A vote extends the lease to the next slot.
+                if slot > config.get_slot_at(time) + 1 {
+                    batch.add_action(node, Action::FutureLease(slot), 0);
+                }
+            }
             &Event::Recovered { first_slot } => batch.add_action(node, Action::Recovered { first_slot }, 0),
             &Event::ExecutionLag { is_lagging } => batch.add_action(node, Action::ExecutionLag { is_lagging }, 0),
             Event::Proposed(block) => {

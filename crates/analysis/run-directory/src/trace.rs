@@ -159,6 +159,7 @@ fn describe_event(event: &Event) -> (&'static str, Value) {
         Event::ExecutionLag { is_lagging } => ("execution_lag", json!({"is_lagging": is_lagging})),
         Event::MessageSent { to, message } => ("message_sent", describe_message(message, "to", *to)),
         Event::MessageReceived { from, message } => ("message_received", describe_message(message, "from", *from)),
+        Event::LeaseRestored(slot) => ("lease_restored", json!({"lease_slot": slot})),
         Event::ChainRestored(tip) => ("chain_restored", json!({"block": describe_block(*tip)})),
         Event::DeletionOverdue => ("deletion_overdue", json!({})),
         Event::PayloadPartlyReleased(block) => ("payload_partly_released", json!({"block": describe_block(*block)})),

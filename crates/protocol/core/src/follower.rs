@@ -65,6 +65,9 @@ impl Follower {
         if stored.is_some() {
             context.report(Event::ChainRestored(self.chain.tree.get_tip().reference));
         }
+        if self.stored_lease_slot > Slot::GENESIS {
+            context.report(Event::LeaseRestored(self.stored_lease_slot));
+        }
         self.payloads.gossip.start(context);
         if let Some(gossip) = &mut self.proof_receiver.gossip {
             gossip.start(context);

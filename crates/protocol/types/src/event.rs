@@ -93,6 +93,8 @@ pub enum Event {
     PayloadPartlyReleased(BlockRef),
     /// What that builder has sent during the slot can rebuild the payload.
     PayloadRebuildable(BlockRef),
+    /// It follows the `Started` of a restart, if the node's disk has a lease (V7). That lease ends with this slot.
+    LeaseRestored(Slot),
 }
 
 /// A view with the arrival times, on the validator's clock, that decided it.

@@ -113,6 +113,7 @@ impl NodeState {
             | Action::RuleObjection(_)
             | Action::BlockAfterPrevoteDeadline(_)
             | Action::ChainRestored(_)
+            | Action::FutureLease(_)
             | Action::PrevoteWithheld { .. }
             | Action::CaughtUp { .. }
             | Action::StartSlot { .. } => {}
