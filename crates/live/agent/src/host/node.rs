@@ -224,6 +224,8 @@ impl HostedNode {
     /// Tells the clock whether to wait for the node.
     pub fn update_attachment(&mut self, switch: &Switch) {
         let attachment = match &self.state {
+            // Its unfinished inputs must hold the clock until its exit halts it, and `hold_node` would skip them.
+            NodeState::Running(running) if running.has_timed_out => return,
             _ if !self.is_settled() => Attachment::Held,
             NodeState::Running(_) => Attachment::Attached,
             _ => Attachment::Detached,
@@ -417,6 +419,10 @@ impl ExitCause {
 mod tests {
     use std::os::unix::net::UnixStream;
     use std::process::Stdio;
+    use std::sync::Arc;
+
+    use slotsim_clock::{ClockTable, Window};
+    use slotsim_switch::SwitchSettings;
 
     use super::*;
 
@@ -434,6 +440,35 @@ mod tests {
         ] {
             assert_eq!(ExitCause::classify(status, is_killed, is_stopping, has_disk_full_fault), expected, "{status}");
         }
+    }
+
+    #[test]
+    fn hung_node_holds_the_clock_at_its_unfinished_input_after_the_kill() {
+        let settings = SwitchSettings {
+            window: Arc::new(Window::new(vec![50])),
+            slot_duration: 1000,
+            is_paced: false,
+            core_count: 1,
+            mapping_capacity: 0,
+            host_index: 0,
+            table: Arc::new(ClockTable::create().unwrap()),
+            on_barrier: Box::new(|| {}),
+        };
+        let switch = Switch::start(settings, None).unwrap();
+        let mut child = std::process::Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let (pid, commands) = (Pid::from_raw(child.id() as i32), CommandChannel::Socket(UnixStream::pair().unwrap().0));
+        let mut running = RunningNode::new(NodeProcess { pid, commands, stderr_offset: 0 }, true);
+        running.genesis_monotonic_time = Some(MonotonicTime::ZERO);
+        let mut node = HostedNode::new(NodeId(0), false, ActiveFaults::default());
+        node.state = NodeState::Running(running);
+        node.update_attachment(&switch);
+        // The input time is ahead of the node's next input, as on the guided schedule.
+        switch.update_scheduler(|scheduler| scheduler.set_start_time(ProtocolTime::from_nanos(5000)));
+
+        node.end_hung_process();
+        node.update_attachment(&switch);
+        assert_eq!(child.wait().unwrap().signal(), Some(Signal::SIGKILL as i32));
+        assert_eq!(switch.read_scheduler(|scheduler| scheduler.get_minima().next_time), ProtocolTime::ZERO);
     }
 
     #[test]
