@@ -216,11 +216,20 @@ impl StreamingCheck {
             && !self.get_progress().has_advancing_sync
     }
 
-    /// Reads the logs of stopped nodes to their end. The slot of the last entry stays open.
+    /// Reads the logs of stopped nodes to their end. The slot of the last entry stays open. A failure during the stop
+    /// causes a replay, which rewrites the logs.
     pub fn drain_logs(&mut self) -> Result<()> {
-        while self.events.collect_until(self.config.get_slot_start(self.get_open_slot() + 1))? == Some(true) {
-            self.check_open_slot()?;
+        while self.gate.wait_until_open().is_some() {
+            if !self.follow_replays()? {
+                continue;
+            }
+            match self.events.collect_until(self.config.get_slot_start(self.get_open_slot() + 1))? {
+                Some(true) => _ = self.check_open_slot()?,
+                Some(false) => return Ok(()),
+                None => {}
+            }
         }
+        self.events.discard_entries(&self.recorder);
         Ok(())
     }
 

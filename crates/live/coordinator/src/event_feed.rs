@@ -113,6 +113,11 @@ impl EventFeed {
         if self.is_current() { result.map(Some) } else { Ok(None) }
     }
 
+    /// Discards the collected entries, which are invalid if a replay has overlapped their read.
+    pub fn discard_entries(&mut self, recorder: &Recorder) {
+        self.sink = EventSink::new(recorder);
+    }
+
     /// Returns the digest of the events since the previous call.
     pub fn take_digest(&mut self) -> u64 {
         self.sink.take_digest()
@@ -134,7 +139,7 @@ impl EventFeed {
         if !self.is_current() {
             return Ok(false);
         }
-        self.sink = EventSink::new(recorder);
+        self.discard_entries(recorder);
         if let Some(slot) = mismatch? {
             let (kind, time) = (FailureKind::ReplayMismatch, recorder.get_options().config.get_slot_start(slot));
             let failure = Measurement::UnplannedFailure { kind, node: None, host: None, wall_time_lost: 0 };

@@ -106,6 +106,29 @@ fn check_takes_each_event_once_and_reports_a_replay_that_changes_a_checked_one()
     }
 }
 
+#[test]
+fn drain_after_a_replay_takes_each_event_once_and_reports_a_changed_one() {
+    for (replayed_counts, expected_slot) in [([11, 22, 44], None), ([11, 55, 44], Some(2))] {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, options, plan) = create_run(root.path());
+        let recorder = Recorder::create(&directory, options.clone()).unwrap();
+        let mut check = StreamingCheck::open(&directory, recorder, &plan, None, Arc::default()).unwrap();
+        let log_path = plan.layout.get_node_arguments(&options.config, NodeId(0)).event_log;
+        write_event_log(&log_path, [11, 22, 33]);
+        (0..3).for_each(|_| assert!(check.check_open_slot().unwrap()));
+        check.gate.close_before(REPLAY_GENERATION);
+        write_event_log(&log_path, replayed_counts);
+        report_replay(&plan, None);
+
+        check.drain_logs().unwrap();
+        let summary = check.finish(EngineReport { is_complete: true, ..EngineReport::default() }).unwrap();
+        let trace = std::fs::read_to_string(root.path().join("trace.jsonl")).unwrap();
+        let parse_count = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["byte_count"].take();
+        assert_eq!(Vec::from_iter(trace.lines().map(parse_count)), [11, 22, 44]);
+        assert_eq!(summary.disturbed_from_slot, expected_slot);
+    }
+}
+
 /// Its first read is overlapped by a replay, during which it finds nothing and fails.
 struct ReplayedStores {
     gate: Arc<ReplayGate>,
