@@ -160,6 +160,19 @@ fn payloads_stay_available_on_a_downlink_below_the_payload_rate_under_whole_goss
     assert_available_on_slow_downlinks("payload.size = '600kB'\nnetwork.gossip = 'whole'");
 }
 
+/// The holders' downlinks are saturated too, so each request takes about a slot or is dropped.
+#[test]
+fn payloads_stay_available_if_every_downlink_is_slow_under_whole_gossip() {
+    for (seed, downlink) in [(1, "1500kbit/s"), (2, "1500kbit/s"), (1, "2Mbit/s"), (2, "2Mbit/s"), (1, "3Mbit/s")] {
+        let run = run_scenario(&format!(
+            "seed = {seed}\nslots = 40\nvalidators.count = 13\nbuilders = {{ count = 4, win_shares = [] }}
+            network.gossip = 'whole'\npayload.size = '2MB'
+            faults = [{{ kind = 'bandwidth', slots = '5-35', validators = 'all', downlink = '{downlink}' }}]"
+        ));
+        assert_eq!(run.summary.get_exit_status(), 0, "seed {seed}, {downlink}: {}", run.summary);
+    }
+}
+
 #[test]
 fn requests_for_withheld_payloads_starve_no_retrieval() {
     let run = run_scenario(

@@ -222,6 +222,12 @@ impl Payloads {
         }
     }
 
+    /// Applies the flow control to the outputs after `first_index`.
+    #[inline]
+    pub fn filter_outputs(&mut self, context: &mut Context, first_index: usize) {
+        self.flow_control.filter_outputs(context, first_index, |payload| has_client(&self.retrievals, payload));
+    }
+
     /// Reserves a congested downlink for the clients' retrievals that have precedence, and releases it when they have ended.
     fn update_reservation(&mut self, context: &mut Context) {
         let has_precedence = |retrieval: &Retrieval| retrieval.client_age_slots >= Some(CLIENT_PRECEDENCE_SLOTS);
@@ -248,7 +254,11 @@ impl Payloads {
         if context.config.is_validator(node) {
             context.send(node, Message::ShardRequest(payload));
         }
-        let holders = iter_holders(context, &payload).filter(|&holder| holder != node).collect();
+        let mut holders: VecDeque<_> = iter_holders(context, &payload).filter(|&holder| holder != node).collect();
+        if self.flow_control.needs_whole_shards(context, &payload) {
+            // The scheduler starts at the front, and parts of the same shards would be duplicates.
+            holders.make_contiguous().reverse();
+        }
         let is_first = self.overdue.is_none();
         let overdue = self.overdue.get_or_insert_with(|| OverdueRetrievals::new(context));
         overdue.add_retrieval(payload, holders);
@@ -261,9 +271,7 @@ impl Payloads {
     /// Forgets the overdue retrievals for which no client waits any longer, and continues the others.
     fn request_parts(&mut self, context: &mut Context) {
         let Some(overdue) = &mut self.overdue else { return };
-        overdue.retain_retrievals(|payload| {
-            self.retrievals.iter().any(|it| it.payload == *payload && it.client_age_slots.is_some())
-        });
+        overdue.retain_retrievals(|payload| has_client(&self.retrievals, payload));
         self.rebuilds.iter().for_each(|rebuilds| overdue.send_requests(context, &rebuilds.scheduler));
         self.overdue.take_if(|overdue| overdue.is_empty());
         self.update_reservation(context);
@@ -437,7 +445,8 @@ impl Payloads {
         let first = retrievals.clone().min_by_key(|retrieval| retrieval.client_age_slots.is_none());
         let only_retrieval = first.filter(|_| self.gossip.is_congested(context));
         let overdue = self.overdue.as_ref().filter(|_| self.flow_control.is_saturated(context));
-        let progressing_payloads = overdue.map(|overdue| overdue.list_progressing(context)).unwrap_or_default();
+        let mut progressing_payloads = overdue.map(|overdue| overdue.list_progressing(context)).unwrap_or_default();
+        progressing_payloads.retain(|payload| !self.flow_control.needs_whole_shards(context, payload));
         rebuilds.send_requests(
             context,
             |payload| {
@@ -671,6 +680,10 @@ impl Payloads {
             self.round_trip_time = 0;
         }
     }
+}
+
+fn has_client(retrievals: &[Retrieval], payload: &PayloadId) -> bool {
+    retrievals.iter().any(|retrieval| retrieval.payload == *payload && retrieval.client_age_slots.is_some())
 }
 
 /// Returns the id of the timer.
