@@ -63,4 +63,4 @@ A repair that cannot finish even from the block's arrival, or whose builder has 
 
 **Tests.** The original case is `late-repair-finds-no-parent`. `slow_root_of_a_stripe_makes_no_honest_block_a_noop` has seed 161 of it, and `failed_sole_root_makes_no_block_a_noop` has the first two rows.
 `failed_relays_of_several_regions_make_no_block_a_noop` has the fourth, and failed before the fourth fix.
-The original case no longer needs the second fix, so `late-repair-of-sole-stripe` now catches the mutant `late-subscription`.
+The original case no longer needs the second fix, and since the fourth, neither does `late-repair-of-sole-stripe`. Its twin `late-repair-after-slow-hops` catches the mutant `late-subscription`.

@@ -121,6 +121,20 @@ fn clock_steps_before_genesis_do_not_shorten_a_retrieval() {
     }
 }
 
+/// After a backward step, the pending deadline timer expires before the clock reads the deadline, and is set for it again.
+/// Each step thus adds one deadline, which must not count as a slot of the retrieval's age.
+#[test]
+fn backward_clock_steps_do_not_shorten_a_retrieval() {
+    let (mut cluster, ..) =
+        start_retrieval(|slot, message| drop_shards(slot, message).or((slot >= REQUEST_SLOT + 6).then_some(0)));
+    for step_count in 1..=6 {
+        cluster.set_clock_offset(CLIENT_NODE, -20 * MILLISECOND * step_count as Nanos);
+        cluster.run_until_slot(REQUEST_SLOT + step_count);
+    }
+    cluster.run_until_slot(REQUEST_SLOT + 8);
+    assert_eq!(list_successes(&cluster), [true]);
+}
+
 #[test]
 fn samples_that_would_be_late_leave_the_uplink_to_a_retrieval() {
     let mut config = Config { availability: Availability::Sampling { sample_count: 1 }, ..Config::new_uniform(4, 5) };
