@@ -174,6 +174,19 @@ fn payloads_stay_available_if_every_downlink_is_slow_under_whole_gossip() {
 }
 
 #[test]
+fn payloads_stay_available_if_every_downlink_is_slow_under_unpaced_whole_gossip() {
+    for seed in 1..=6 {
+        let run = run_scenario(&format!(
+            "seed = {seed}\nslots = 40\nvalidators.count = 7\nbuilders = {{ count = 4, win_shares = [] }}
+            network = {{ gossip = 'whole', mesh.pace_forwards = false }}\npayload.size = '2MB'
+            faults = [{{ kind = 'bandwidth', slots = '5-35', validators = 'all', downlink = '1200kbit/s' }}]"
+        ));
+        let violations = run.summary.promises.availability.violations;
+        assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+    }
+}
+
+#[test]
 fn requests_for_withheld_payloads_starve_no_retrieval() {
     let run = run_scenario(
         "slots = 70\nvalidators.count = 7\nbuilders.count = 12\nprotocol.availability = 'sampling'

@@ -29,10 +29,13 @@ Each cell has the runs that violate availability, with 2 MB payloads and a `band
 
 At 1,400 kbit/s the link carries 1.05 payloads a slot, so the manual's limit for `whole` now reads "about one payload a slot or less".
 
+With `pace_forwards = false` no push is paused, so the parts only added to the overload. That mode now requests no parts and makes no reservation, as in 0.6.0.
+Over 13 slow-link cases with 16 seeds each, 0.6.0 had 426 violations, the fix above alone 570, and this one 391. With all seven downlinks at 1,200 kbit/s, 1, 9 and 0 runs failed.
+
 **Failed attempts.** A window of parts as large as one or two slots of the link still failed runs at 1,500 kbit/s, and raised the violations at 500 kbit/s by half.
 Exempting the shards from only the reservation and the pauses left 7 of 8 runs failing with 13 validators at 1,500 kbit/s.
 
 **Cost.** The rows of `whole` runs with an overdue retrieval change. A link may carry both a shard and parts of it. The reported scenario keeps its digest under `segmented` and `announced`.
 
-**Tests.** `payloads_stay_available_if_every_downlink_is_slow_under_whole_gossip` is in `slow_downlinks.rs`. Its scenarios failed when the program without the fix ran them;
-the test itself was not built without the fix. Two tests of `flow_control` cover the exemptions and their limits.
+**Tests.** `payloads_stay_available_if_every_downlink_is_slow_under_whole_gossip` and its unpaced twin are in `slow_downlinks.rs`. Their scenarios failed when the program without the fix ran them;
+the tests themselves were not built without the fix. Two tests of `flow_control` cover the exemptions and their limits.

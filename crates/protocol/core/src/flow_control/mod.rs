@@ -75,7 +75,7 @@ struct Reservation {
 
 impl Reservation {
     fn pause_sender(&mut self, context: &mut Context, peer: NodeId) {
-        if !is_disabled(context.config) && peer != context.node && self.renewed_senders.insert(peer) {
+        if peer != context.node && self.renewed_senders.insert(peer) {
             self.paused_senders.insert(peer);
             context.send(peer, Message::PushPause(true));
         }
@@ -113,7 +113,7 @@ impl FlowControl {
     /// While `is_reserved`, this node requests only the data of its clients' retrievals, and asks its peers to push no data.
     /// It then misses votes or bids, and keeps the promise of availability.
     pub fn set_reserved(&mut self, context: &mut Context, is_reserved: bool) {
-        if is_reserved && !self.is_reserved() {
+        if is_reserved && !self.is_reserved() && !is_disabled(context.config) {
             self.reservation.insert(Box::default()).renew_pauses(context);
         } else if let Some(reservation) = self.reservation.take_if(|_| !is_reserved) {
             reservation.paused_senders.iter().for_each(|peer| context.send(peer, Message::PushPause(false)));

@@ -151,6 +151,7 @@ fn unpaced_whole_gossip_has_no_budget_and_no_pauses() {
     fixture.receive_shards(&[10; 8], &[1, 2]);
     assert_eq!(fixture.count_admitted(&SHARD_REQUEST), 100);
     assert_eq!(fixture.list_sent_messages(|flow_control, context| flow_control.set_reserved(context, true)), []);
+    assert_eq!(fixture.count_admitted(&SHARD_REQUEST), 100);
 }
 
 #[test]

@@ -235,8 +235,7 @@ impl Payloads {
         let is_congested = self.flow_control.is_reserved()
             || self.flow_control.is_saturated(context)
             || self.gossip.is_congested(context);
-        let waits_for_pushes =
-            !overdue::has_part_priority(context.config) && !flow_control::is_disabled(context.config);
+        let waits_for_pushes = !overdue::has_part_priority(context.config);
         let is_needed = self.retrievals.iter().any(has_precedence) || (self.overdue.is_some() && waits_for_pushes);
         self.flow_control.set_reserved(context, is_congested && is_needed);
     }
@@ -662,7 +661,10 @@ impl Payloads {
                 let timeout = rebuild.request_parts(context, payload);
                 self.set_timer(context, index, timeout);
             }
-            Stage::Rebuild if has_client => self.start_overdue_retrieval(context, payload),
+            // Without pauses, parts only add to the overload.
+            Stage::Rebuild if has_client && !flow_control::is_disabled(context.config) => {
+                self.start_overdue_retrieval(context, payload)
+            }
             Stage::Rebuild => {}
         }
     }
