@@ -98,7 +98,10 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
             if is_start_error(&error) { INVALID_INPUT } else { INCOMPLETE }
         }
     };
-    if is_resumable && !directory.read_manifest().is_ok_and(|manifest| manifest.state == RunState::Complete) {
+    if is_resumable
+        && directory.verify_identity().is_ok()
+        && !directory.read_manifest().is_ok_and(|manifest| manifest.state == RunState::Complete)
+    {
         eprintln!("The run is incomplete. Continue it with: slotsim resume {path}");
     }
     Ok(exit_status.into())
@@ -108,7 +111,7 @@ pub fn print_result(directory: &RunDirectory, result: Result<Summary>) -> Result
 pub fn finish_run(directory: &RunDirectory, result: Result<Summary>) -> Result<ExitCode> {
     let exit_code = print_result(directory, result)?;
     ALLOCATOR.stop_retaining_free_memory();
-    match slotsim_report::write_run_report(directory) {
+    match directory.verify_identity().map_err(Into::into).and_then(|()| slotsim_report::write_run_report(directory)) {
         Ok(path) => println!("{:<14}{}", "report", path.display()),
         Err(error) => eprintln!("warning: cannot write the report: {error:#}"),
     }

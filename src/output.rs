@@ -31,6 +31,9 @@ impl NewRun {
 
     /// Removes the files of a run that `error` kept from starting, so that the same command can be run again.
     pub fn discard(self, error: anyhow::Error) -> anyhow::Error {
+        if self.directory.verify_identity().is_err() {
+            return error;
+        }
         let path = self.directory.get_path();
         let remove_files = || {
             for entry in list_entries_to_remove(path)? {

@@ -33,6 +33,7 @@ mod lagging_checker;
 mod locking;
 mod memory;
 mod move_reversal;
+mod moved_directory;
 mod other_build;
 mod power_loss;
 mod refused_resume;

@@ -36,9 +36,12 @@ pub fn spawn_writer<'scope>(
         CheckpointWriter::new(directory.get_path(), compute_identity(directory)?, start_slot.0, MAX_TOTAL_BYTES);
     let (sender, requests) = mpsc::sync_channel::<WriteRequest>(0);
     let (path, mut has_warned) = (directory.get_path().join(CHECKPOINT_DIRECTORY), false);
+    let directory = directory.clone();
     scope.spawn(move || {
         for (slot, state, files) in requests {
-            if let Err(error) = writer.write_checkpoint(slot.0, state, files)
+            // The recorder reports a replaced directory.
+            if directory.verify_identity().is_ok()
+                && let Err(error) = writer.write_checkpoint(slot.0, state, files)
                 && !std::mem::replace(&mut has_warned, true)
             {
                 eprintln!("warning: cannot write the checkpoint of slot {slot} to {}: {error}", path.display());

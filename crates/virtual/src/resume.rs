@@ -50,6 +50,7 @@ pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<ResumeOut
     if manifest.state == RunState::Complete {
         return Err(Error::AlreadyComplete(directory.get_path().to_owned()));
     }
+    directory.verify_identity()?;
     finish_replacement(directory.get_path())?;
     if directory.read_manifest()?.state == RunState::Complete {
         return Ok(ResumeOutcome { summary: directory.read_summary()?, earlier_results: None });
@@ -59,6 +60,7 @@ pub fn resume(directory: &RunDirectory, options: RunOptions) -> Result<ResumeOut
     }
     let replay_path = directory.get_path().join(REPLAY_DIRECTORY);
     let result = replay_and_compare(directory, &replay_path, options);
+    directory.verify_identity()?;
     // An interrupted replay continues from its own checkpoints.
     if result.is_ok() && replay_path.join(CHECKPOINT_DIRECTORY).exists() {
         return result;

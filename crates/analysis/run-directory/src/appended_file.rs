@@ -1,12 +1,14 @@
 //! An append-only file with a running hash of the bytes that the run wrote to it.
 
-use crate::error::{Result, WithPath};
+use crate::{
+    directory_identity::{DirectoryIdentity, get_file_id, read_file_id},
+    error::{Result, WithPath},
+};
 use slotsim_checkpoint::FilePrefix;
 use slotsim_files::{RetryingWriter, retry_while_full};
 use std::{
     fs::{self, File},
     io::{self, Read, Seek, Write},
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -20,6 +22,8 @@ pub(crate) struct AppendedFile {
     /// The file was already changed when `hasher` read its prefix.
     has_changed_prefix: bool,
     verified_length: u64,
+    /// The hash of the bytes that precede the provisional ones, until those are removed.
+    final_hasher: Option<blake3::Hasher>,
 }
 
 impl AppendedFile {
@@ -29,7 +33,14 @@ impl AppendedFile {
         let file = file.with_path(path)?;
         let hasher = hash_prefix(&file, u64::MAX).with_path(path)?;
         let (path, verified_length) = (path.to_owned(), hasher.count());
-        Ok(AppendedFile { path, file: RetryingWriter(file), hasher, has_changed_prefix: false, verified_length })
+        Ok(AppendedFile {
+            path,
+            file: RetryingWriter(file),
+            hasher,
+            has_changed_prefix: false,
+            verified_length,
+            final_hasher: None,
+        })
     }
 
     pub fn get_path(&self) -> &Path {
@@ -40,9 +51,17 @@ impl AppendedFile {
         self.hasher.count()
     }
 
+    /// Returns the written bytes without the provisional ones, which a later write removes.
     pub fn get_prefix(&self) -> FilePrefix {
         let name = self.path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        FilePrefix { name, length: self.get_length(), hash: self.hasher.finalize().into() }
+        let hasher = self.final_hasher.as_ref().unwrap_or(&self.hasher);
+        FilePrefix { name, length: hasher.count(), hash: hasher.finalize().into() }
+    }
+
+    /// Leaves the bytes after the first `length` out of the prefix. [`AppendedFile::truncate_to`] must precede the next write.
+    pub fn mark_provisional_from(&mut self, length: u64) -> Result<()> {
+        self.final_hasher = Some(hash_prefix(&self.file.0, length).with_path(&self.path)?);
+        Ok(())
     }
 
     /// Makes every later verification fail unless the file starts with `length` bytes that have `hash`.
@@ -53,6 +72,7 @@ impl AppendedFile {
 
     /// Removes the bytes after the first `length`.
     pub fn truncate_to(&mut self, length: u64) -> Result<()> {
+        self.final_hasher = None;
         if length < self.get_length() {
             self.require_prefix(self.get_length(), self.hasher.finalize().into())?;
             self.file.0.set_len(length).with_path(&self.path)?;
@@ -79,11 +99,14 @@ impl AppendedFile {
     }
 
     /// Returns whether the path has the written bytes. A file that was replaced or deleted is first restored from the open one.
-    pub fn verify_or_restore(&mut self) -> Result<bool> {
+    /// Fails if that happened to `directory`, which holds the file.
+    pub fn verify_or_restore(&mut self, directory: &DirectoryIdentity) -> Result<bool> {
         self.verified_length = self.get_length();
         let has_written_bytes =
             |file: &File| Ok::<_, io::Error>(hash_prefix(file, u64::MAX)?.finalize() == self.hasher.finalize());
-        if self.has_changed_prefix || !has_written_bytes(&self.file.0).with_path(&self.path)? {
+        let is_intact = !self.has_changed_prefix && has_written_bytes(&self.file.0).with_path(&self.path)?;
+        directory.verify_path()?;
+        if !is_intact {
             return Ok(false);
         }
         if !self.is_linked().with_path(&self.path)? {
@@ -101,11 +124,7 @@ impl AppendedFile {
 
     /// Returns whether the path names the open file.
     fn is_linked(&self) -> io::Result<bool> {
-        let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-        match fs::metadata(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            result => Ok(get_id(result?) == get_id(self.file.0.metadata()?)),
-        }
+        Ok(read_file_id(&self.path)? == Some(get_file_id(self.file.0.metadata()?)))
     }
 }
 

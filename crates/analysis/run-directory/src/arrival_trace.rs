@@ -104,6 +104,9 @@ pub(crate) struct ArrivalWriter {
     pub file: AppendedFile,
     /// False until this process has written a row.
     has_written: bool,
+    /// Until [`ArrivalWriter::finish_resume`], the length of the recording's prefix of the file. Those lines are final, and a
+    /// kill while they are written again would look like a change.
+    pub recorded_length: u64,
 }
 
 impl ArrivalWriter {
@@ -113,15 +116,30 @@ impl ArrivalWriter {
             file.truncate_to(0)?;
             file.write_all(HEADER.as_bytes()).with_path(path)?;
         }
-        Ok(ArrivalWriter { file, has_written: false })
+        Ok(ArrivalWriter { file, has_written: false, recorded_length: 0 })
+    }
+
+    /// Marks an earlier process's lines from `unfinished_slot` on as provisional. The first write replaces them.
+    pub fn finish_resume(&mut self, unfinished_slot: u64) -> Result<()> {
+        self.recorded_length = 0;
+        if !self.has_written {
+            let path = self.file.get_path();
+            self.file.mark_provisional_from(find_slot_offset(path, unfinished_slot).with_path(path)?)?;
+        }
+        Ok(())
     }
 
     /// Appends the `arrivals` of one slot.
     pub fn write_arrivals(&mut self, arrivals: &[TracedArrival]) -> Result<()> {
         let Some(first) = arrivals.first() else { return Ok(()) };
         let path = self.file.get_path().to_owned();
-        if !std::mem::replace(&mut self.has_written, true) {
-            self.file.truncate_to(find_slot_offset(&path, first.slot).with_path(&path)?)?;
+        if !self.has_written {
+            let offset = find_slot_offset(&path, first.slot).with_path(&path)?;
+            if offset < self.recorded_length {
+                return Ok(());
+            }
+            self.file.truncate_to(offset)?;
+            self.has_written = true;
         }
         if self.file.get_length() >= MAX_FILE_BYTES {
             return Ok(());

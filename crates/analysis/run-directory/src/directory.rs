@@ -2,6 +2,7 @@
 
 use crate::{
     build_id::get_build_id,
+    directory_identity::{DirectoryIdentity, LOCK_FILE},
     error::{Error, Result, WithPath},
     recording_file::RecordingReader,
 };
@@ -13,12 +14,12 @@ use std::{
     fs,
     io::{ErrorKind, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 /// The version of every file in a run directory but the recording, which has its own.
 pub const FORMAT_VERSION: u32 = 5;
 
-pub const LOCK_FILE: &str = "lock";
 pub const MANIFEST_FILE: &str = "manifest.json";
 pub const SCENARIO_FILE: &str = "scenario.toml";
 pub const SUMMARY_FILE: &str = "summary.json";
@@ -80,9 +81,14 @@ pub struct Host {
 #[derive(Clone, Debug)]
 pub struct RunDirectory {
     path: PathBuf,
+    pub(crate) identity: Arc<DirectoryIdentity>,
 }
 
 impl RunDirectory {
+    fn from_path(path: PathBuf) -> Result<Self> {
+        Ok(RunDirectory { identity: Arc::new(DirectoryIdentity::read(&path)?), path })
+    }
+
     /// Creates `output`, which must be absent or empty, or else `runs/<scenario>-<number>`. Writes the scenario and a
     /// manifest in the state `incomplete`.
     pub fn create(output: Option<&Path>, scenario_name: &str, engine: &str, scenario_text: &str) -> Result<Self> {
@@ -111,7 +117,7 @@ impl RunDirectory {
         let mut file = fs::File::create_new(&scenario_path).with_path(&scenario_path)?;
         file.write_all(scenario_text.as_bytes()).and_then(|()| file.sync_all()).with_path(&scenario_path)?;
         slotsim_files::sync_parent_directory(&path).with_path(&path)?;
-        let directory = RunDirectory { path };
+        let directory = RunDirectory::from_path(path)?;
         directory.write_json(MANIFEST_FILE, manifest)?;
         Ok(directory)
     }
@@ -131,7 +137,7 @@ impl RunDirectory {
         if !path.join(MANIFEST_FILE).try_exists().with_path(path)? {
             return Err(Error::NotARun(path.to_owned()));
         }
-        let directory = RunDirectory { path: path.to_owned() };
+        let directory = RunDirectory::from_path(path.to_owned())?;
         let found = directory.read_json::<Versioned>(MANIFEST_FILE)?.format_version;
         if !(1..=FORMAT_VERSION).contains(&found) {
             return Err(Error::UnsupportedVersion { path: path.join(MANIFEST_FILE), found, expected: FORMAT_VERSION });
@@ -141,6 +147,12 @@ impl RunDirectory {
 
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    /// Fails unless the path still names the directory that was opened, without the lock file of another process. Call it
+    /// before a write by path, which could otherwise change the results of another run.
+    pub fn verify_identity(&self) -> Result<()> {
+        self.identity.verify_path()
     }
 
     pub fn is_reduced(&self) -> bool {
@@ -222,11 +234,13 @@ impl RunDirectory {
 
     /// Replaces a file atomically.
     pub(crate) fn replace_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        self.verify_identity()?;
         replace_file(&self.path.join(name), bytes)
     }
 
     /// Removes a file if it exists.
     pub(crate) fn remove_file(&self, name: &str) -> Result<()> {
+        self.verify_identity()?;
         let path = self.path.join(name);
         match fs::remove_file(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),

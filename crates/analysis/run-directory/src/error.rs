@@ -18,6 +18,8 @@ pub enum Error {
     ChangedInput { path: PathBuf, difference: String },
     #[error("{} is in use by another slotsim process", .0.display())]
     InUse(PathBuf),
+    #[error("the run directory {} was moved, deleted or replaced; this run writes no further results there", .0.display())]
+    DirectoryReplaced(PathBuf),
     #[error("cannot lock {}: {cause}; choose a directory on a file system that supports flock", path.display())]
     Lock { path: PathBuf, cause: std::io::Error },
     #[error("this build has only the virtual engine; the live engine needs Linux and the Cargo feature `live`")]

@@ -104,6 +104,7 @@ impl RunFiles {
 
     /// Replaces the contents of `slots.csv` with `rows`, all of which were written before.
     pub fn rewrite_table(&mut self, rows: Vec<SlotRow>) -> Result<()> {
+        self.directory.verify_identity()?;
         self.table = create_table(&self.csv_path)?;
         append_rows(&mut self.table, rows).with_path(&self.csv_path)
     }
@@ -132,6 +133,7 @@ impl RunFiles {
     pub fn finish(mut self, summary: &Summary, node_hosts: &[String], has_ended: bool) -> Result<()> {
         self.recording.sync()?;
         self.table.sync_or_rewrite()?;
+        self.directory.verify_identity()?;
         let parquet_path = self.directory.get_path().join(SLOTS_PARQUET_FILE);
         convert_csv_to_parquet(&self.csv_path, &parquet_path, SlotRow::COLUMNS)?;
         File::open(&parquet_path).and_then(|file| file.sync_all()).with_path(&parquet_path)?;
@@ -141,7 +143,8 @@ impl RunFiles {
         let trace_files = if self.trace.is_some() { &TRACE_FILES[..] } else { &[] };
         let seal = create_final_seal(&self.directory, trace_files, has_ended)?;
         // The seal and the Parquet table come from the files as they were read back.
-        self.list_appended_files()?.into_iter().try_for_each(require_intact_file)?;
+        let directory = self.directory.clone();
+        self.list_appended_files()?.into_iter().try_for_each(|file| require_intact_file(file, &directory))?;
         self.recording.append(&Entry::Seal(seal))?;
         self.recording.sync()?;
         if has_ended {
@@ -155,9 +158,9 @@ impl RunFiles {
     }
 }
 
-pub(crate) fn require_intact_file(file: &mut AppendedFile) -> Result<()> {
+pub(crate) fn require_intact_file(file: &mut AppendedFile, directory: &RunDirectory) -> Result<()> {
     let message = "the file was changed during the run, and no longer has the bytes that the run wrote";
-    file.verify_or_restore()?.then_some(()).ok_or(message).with_path(file.get_path())
+    file.verify_or_restore(&directory.identity)?.then_some(()).ok_or(message).with_path(file.get_path())
 }
 
 fn iter_trace_files(trace: &mut Option<TraceWriter>) -> impl Iterator<Item = &mut AppendedFile> {

@@ -28,6 +28,7 @@ pub(crate) fn write_measurements(
     let body = borsh::to_vec(&(FORMAT_VERSION, slot, measurements)).with_path(&path)?;
     let body = snap::raw::Encoder::new().compress_vec(&body).with_path(&path)?;
     let bytes = borsh::to_vec(&(crc32fast::hash(&body), body)).with_path(&path)?;
+    directory.verify_identity()?;
     // An overwrite in place needs no sync of the file system's metadata.
     let write_file = || {
         let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;

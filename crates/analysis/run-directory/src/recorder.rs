@@ -8,7 +8,7 @@ mod resume;
 mod state;
 
 use crate::{
-    arrival_trace::PendingArrivals,
+    arrival_trace::{ARRIVALS_CSV_FILE, PendingArrivals},
     directory::{CHECKPOINT_FILE, FORMAT_VERSION, RECORDING_FILE, RunDirectory},
     error::{Result, WithPath},
     files::RunFiles,
@@ -19,7 +19,7 @@ use crate::{
 };
 use slotsim_checker::{Audit, Auditor, CustodyAuditor, DiskTime};
 use slotsim_checkpoint::FilePrefix;
-use slotsim_metrics::{Analysis, Findings, Progress, SlotRow, Summary};
+use slotsim_metrics::{Analysis, Findings, Outcomes, Progress, SlotRow, Summary};
 use slotsim_recording::{EngineReport, Entry, EventCollector, FailedRetrieval, ScheduleReader};
 use slotsim_scenario::ScenarioWorkload;
 use slotsim_state::ChunkedVec;
@@ -116,6 +116,7 @@ impl Recorder {
 
     /// Removes the results of a resumed run's earlier attempt, and continues its recording.
     fn open_files(&mut self) -> Result<()> {
+        self.verify_directory()?;
         if let Some(UnopenedFiles { directory, recording_length, table_prefix, trace_prefixes, nodes }) =
             self.unopened_files.take()
         {
@@ -127,9 +128,16 @@ impl Recorder {
                     file.require_prefix(length, hash)?;
                 }
             }
-            files.trace.iter_mut().try_for_each(|trace| trace.truncate_events(self.get_watermark()))?;
+            if let Some(trace) = &mut files.trace {
+                trace.truncate_events(self.get_watermark())?;
+                trace.arrivals.recorded_length = trace_prefixes.get(ARRIVALS_CSV_FILE).map_or(0, |&(length, _)| length);
+            }
             self.files.insert(files).write_rows(self.analysis.rows.drain(..))?;
             self.write_arrivals()?;
+            let Outcomes { proven, noop, empty, unsaved } = self.get_progress().outcomes;
+            if let Some(trace) = self.files.as_mut().and_then(|files| files.trace.as_mut()) {
+                trace.arrivals.finish_resume(proven + noop + empty + unsaved + 1)?;
+            }
         }
         Ok(())
     }

@@ -137,6 +137,20 @@ mod tests {
         replay_times(&path, [7, 9], false).check_completeness().unwrap();
     }
 
+    /// An open bug: the second writer takes the truncated file for the whole log, so the gap counts as a mismatch.
+    #[test]
+    #[should_panic(expected = "ReplayMismatch")]
+    fn log_that_was_truncated_between_two_writers_is_no_mismatch() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("events");
+        write_original_log(&path);
+        fs::write(&path, []).unwrap();
+        let mut writer = EventLogWriter::open(&path).unwrap();
+        writer.append_entry(&create_entry(12));
+        writer.write_frames().unwrap();
+        replay_times(&path, START_TIME..13, true).check_completeness().unwrap();
+    }
+
     #[test]
     fn reader_starts_at_the_last_segment_with_an_earlier_entry() {
         let directory = tempfile::tempdir().unwrap();

@@ -2,7 +2,8 @@
 
 use super::Recorder;
 use crate::{
-    appended_file::AppendedFile, error::Result, files::require_intact_file, recheck::replay::replay_final_rows,
+    appended_file::AppendedFile, directory::RunDirectory, error::Result, files::require_intact_file,
+    recheck::replay::replay_final_rows,
 };
 use slotsim_recording::Entry;
 use std::collections::BTreeMap;
@@ -13,13 +14,22 @@ impl Recorder {
         self.verify_files(AppendedFile::is_verification_due)
     }
 
+    /// Fails if the path of the run names another directory by now.
+    pub(super) fn verify_directory(&self) -> Result<()> {
+        let unopened_directory = self.unopened_files.as_ref().map(|files| &files.directory);
+        let directory = self.files.as_ref().map(|files| &files.directory).or(unopened_directory);
+        directory.map_or(Ok(()), RunDirectory::verify_identity)
+    }
+
     /// A changed recording is an error. `slots.csv` is written again from it, and a changed trace is missing data.
     pub(super) fn verify_files(&mut self, is_selected: fn(&AppendedFile) -> bool) -> Result<()> {
+        self.verify_directory()?;
         let Some(files) = &mut self.files else { return Ok(()) };
+        let directory = files.directory.clone();
         let recording = files.recording.flush_to_file()?;
-        let is_table_changed = is_selected(&files.table) && !files.table.verify_or_restore()?;
+        let is_table_changed = is_selected(&files.table) && !files.table.verify_or_restore(&directory.identity)?;
         if is_table_changed || is_selected(recording) {
-            require_intact_file(recording)?;
+            require_intact_file(recording, &directory)?;
         }
         if is_table_changed {
             let mut rows = replay_final_rows(&files.directory, self.options.backend.clone())?;
@@ -28,7 +38,7 @@ impl Recorder {
         }
         let (mut entries, mut prefixes) = (Vec::new(), BTreeMap::new());
         for file in files.iter_trace_files() {
-            if is_selected(file) && !file.verify_or_restore()? {
+            if is_selected(file) && !file.verify_or_restore(&directory.identity)? {
                 *file = AppendedFile::open(file.get_path())?;
                 entries.push(Entry::ChangedFile(file.get_prefix().name));
             }

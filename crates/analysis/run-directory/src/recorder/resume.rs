@@ -41,6 +41,7 @@ impl Recorder {
     }
 
     fn open_recording(directory: &RunDirectory, options: RecorderOptions) -> Result<(Recorder, RecordingReader)> {
+        directory.verify_identity()?;
         let path = directory.get_path().join(RECORDING_FILE);
         let (reader, header) = RecordingReader::open(&path)?;
         if header.config != *options.config || header.slot_count != options.slot_count {

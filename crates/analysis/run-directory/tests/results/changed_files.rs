@@ -1,7 +1,8 @@
 //! Result files that something else changes while the run appends to them.
 
-use crate::files::*;
+use crate::{files::*, support::*};
 use slotsim_results::*;
+use slotsim_state::Saver;
 use std::{fs, path::Path};
 
 fn flip_bit(path: &Path) {
@@ -108,4 +109,54 @@ fn arrivals_that_are_changed_after_the_run_are_missing_data() {
     let (_parent, directory, _) = record_run(create_run(), 1);
     truncate_file(&directory.get_path().join(ARRIVALS_CSV_FILE));
     assert_eq!(check_directory(&directory).unwrap().get_exit_status(), 3);
+}
+
+fn create_traced_live_run() -> Run {
+    let mut run = Run::with_scenario(10, &"p".repeat(20), "trace.slots = '1-20'", |_, _| {});
+    run.disks.time = Some(get_time(10, 0));
+    run
+}
+
+/// Interrupts `recorder` after a checkpoint, as a live run does, and resumes from that checkpoint.
+fn interrupt_and_resume(mut recorder: Recorder, run: &mut Run, directory: &RunDirectory) -> Recorder {
+    recorder.verify_due_files().unwrap();
+    let (prefixes, mut saver) = (recorder.list_file_prefixes().unwrap(), Saver::default());
+    let section = recorder.save_state(&mut saver);
+    recorder.finish([], &mut run.disks, EngineReport::default()).unwrap();
+    Recorder::resume_from_state(directory, run.options.clone(), (&saver.into(), &section), &prefixes).unwrap()
+}
+
+#[test]
+fn kill_after_the_removal_of_provisional_arrivals_is_no_change() {
+    let (mut run, (_parent, directory)) = (create_traced_live_run(), create_directory());
+    let mut recorder = Recorder::create(&directory, run.options.clone()).unwrap();
+    run.feed(&mut recorder, 1, 10);
+    let final_contents = read_file(&directory, ARRIVALS_CSV_FILE);
+    let mut recorder = interrupt_and_resume(recorder, &mut run, &directory);
+    recorder.advance([], get_time(10, 0), &mut run.disks).unwrap();
+    let prefixes = recorder.list_file_prefixes().unwrap();
+    let mut recorder = interrupt_and_resume(recorder, &mut run, &directory);
+    let provisional_length = read_file(&directory, ARRIVALS_CSV_FILE).len();
+    run.feed(&mut recorder, 1, 11);
+    drop(recorder);
+    assert!(read_file(&directory, ARRIVALS_CSV_FILE).len() < provisional_length, "no line was removed");
+
+    let summary = run.complete(Recorder::resume(&directory, run.options.clone()).unwrap(), 1).0;
+    assert!(!summary.to_string().contains(ARRIVALS_CSV_FILE), "{summary}");
+    let prefix = prefixes.iter().find(|prefix| prefix.name == ARRIVALS_CSV_FILE).unwrap();
+    assert_eq!(prefix.length, final_contents.len() as u64);
+    let (_expected_parent, expected, _) = record_run(create_traced_live_run(), 1);
+    assert!(read_file(&directory, ARRIVALS_CSV_FILE) == read_file(&expected, ARRIVALS_CSV_FILE));
+}
+
+/// A kill between a truncation and its write would leave less than the recorded prefix.
+#[test]
+fn resume_does_not_write_the_recorded_prefix_of_the_arrivals_again() {
+    let (mut run, (_parent, directory)) = (create_traced_live_run(), create_directory());
+    let mut recorder = Recorder::create(&directory, run.options.clone()).unwrap();
+    run.feed(&mut recorder, 1, 10);
+    recorder.finish([], &mut run.disks, EngineReport::default()).unwrap();
+    let expected = read_file(&directory, ARRIVALS_CSV_FILE);
+    Recorder::resume(&directory, run.options.clone()).unwrap().add_event_digest(0).unwrap();
+    assert!(read_file(&directory, ARRIVALS_CSV_FILE) == expected, "the file was truncated");
 }

@@ -15,6 +15,7 @@ mod lost_saves;
 mod model_digest;
 mod node_table;
 mod promises;
+mod replaced_directory;
 mod restored_chains;
 mod resumed_audits;
 mod resumed_faults;

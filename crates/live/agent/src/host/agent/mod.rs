@@ -29,6 +29,7 @@ use slotsim_control::plan::Plan;
 use slotsim_control::resources::CpuTime;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::ReplayOutcome;
+use slotsim_results::DirectoryIdentity;
 use slotsim_scenario::{Scenario, TimedNodeAction};
 use slotsim_supervisor::{CheckpointId, CheckpointPlan, GenerationId, Lineage, Output};
 use slotsim_switch::Generation as SwitchGeneration;
@@ -246,7 +247,11 @@ impl Agent {
     }
 
     pub fn run_to_end(mut self, events: &Receiver<AgentEvent>, mut is_needed: impl FnMut(&Plan) -> bool) -> Result<()> {
+        // On one machine the nodes write to the run directory by path, where another run may have taken its place.
+        let root = self.context.layout.get_root();
+        let identity = self.context.bundle.is_none().then(|| DirectoryIdentity::read(root)).transpose()?;
         while self.state.phase != HostPhase::Stopped || (!self.is_exit_requested && is_needed(&self.plan)) {
+            identity.iter().try_for_each(DirectoryIdentity::verify_path)?;
             self.reload_plan()?;
             let has_ended = self.replay.is_none() && self.plan.has_ended(&self.context.config, &self.scenario);
             self.is_exit_requested |= self.is_leaving && self.plan.is_interrupted;

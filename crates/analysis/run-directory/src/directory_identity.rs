@@ -1,0 +1,52 @@
+//! Tells a run's own directory from another one at the same path.
+
+use crate::error::{Error, Result, WithPath};
+use std::{
+    fs::{self, Metadata},
+    io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+};
+
+pub const LOCK_FILE: &str = "lock";
+
+/// The device and the inode number.
+pub(crate) type FileId = (u64, u64);
+
+pub(crate) fn get_file_id(metadata: Metadata) -> FileId {
+    (metadata.dev(), metadata.ino())
+}
+
+/// Returns `None` if `path` does not exist.
+pub(crate) fn read_file_id(path: &Path) -> io::Result<Option<FileId>> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(get_file_id).map(Some),
+    }
+}
+
+/// A run keeps its lock file open, so no other file gets either id while it lasts.
+#[derive(Debug)]
+pub struct DirectoryIdentity {
+    path: PathBuf,
+    directory_id: FileId,
+    /// The first lock file that a verification finds. A directory that was emptied for another run has a different one.
+    lock_id: OnceLock<FileId>,
+}
+
+impl DirectoryIdentity {
+    pub fn read(path: &Path) -> Result<DirectoryIdentity> {
+        let directory_id = fs::metadata(path).map(get_file_id).with_path(path)?;
+        Ok(DirectoryIdentity { path: path.to_owned(), directory_id, lock_id: OnceLock::new() })
+    }
+
+    /// Fails if the path names another directory by now, or has another lock file.
+    pub fn verify_path(&self) -> Result<()> {
+        let path = &self.path;
+        let lock_id = read_file_id(&path.join(LOCK_FILE)).with_path(path)?;
+        let is_same = read_file_id(path).with_path(path)? == Some(self.directory_id)
+            && lock_id.is_none_or(|id| *self.lock_id.get_or_init(|| id) == id);
+        is_same.then_some(()).ok_or_else(|| Error::DirectoryReplaced(path.to_owned()))
+    }
+}

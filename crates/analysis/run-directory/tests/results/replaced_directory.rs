@@ -1,0 +1,73 @@
+//! A run whose directory belongs to another run by the time that it continues.
+
+use crate::{files::*, support::*};
+use slotsim_results::*;
+use std::{collections::BTreeMap, ffi::OsString, fs, path::Path};
+
+fn read_files(path: &Path) -> BTreeMap<OsString, Vec<u8>> {
+    let entries = fs::read_dir(path).unwrap().map(Result::unwrap);
+    entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect()
+}
+
+fn delete_directory(path: &Path) {
+    fs::remove_dir_all(path).unwrap();
+}
+
+fn rename_directory(path: &Path) {
+    fs::rename(path, path.with_extension("old")).unwrap();
+}
+
+fn empty_directory(path: &Path) {
+    read_files(path).into_keys().for_each(|name| fs::remove_file(path.join(name)).unwrap());
+}
+
+/// Calls `continue_run` for a new and a resumed recorder, after a second run has completed at their path.
+fn assert_second_run_is_unchanged(continue_run: fn(Recorder, &mut Run) -> Result<()>) {
+    for clear_path in [delete_directory, rename_directory, empty_directory] {
+        for is_resumed in [false, true] {
+            let (mut run, (_parent, directory)) = (create_run(), create_directory());
+            let path = directory.get_path();
+            let _lock = lock_directory(path).unwrap();
+            let mut recorder = Recorder::create(&directory, run.options.clone()).unwrap();
+            run.feed(&mut recorder, 1, 20);
+            if is_resumed {
+                recorder = Recorder::resume(&RunDirectory::open(path).unwrap(), run.options.clone()).unwrap();
+            }
+            clear_path(path);
+            let second_directory = RunDirectory::create(Some(path), "second", "virtual", "seed = 2").unwrap();
+            let (_second_lock, mut second_run) = (lock_directory(path).unwrap(), Run::new("pnp"));
+            second_run.complete(Recorder::create(&second_directory, second_run.options.clone()).unwrap(), 1);
+
+            let expected = read_files(path);
+            let result = continue_run(recorder, &mut run);
+            assert!(read_files(path) == expected, "the second run was changed; is_resumed: {is_resumed}");
+            assert!(result.unwrap_err().to_string().contains("was moved, deleted or replaced"));
+        }
+    }
+}
+
+#[test]
+fn next_slot_fails_and_changes_no_file() {
+    assert_second_run_is_unchanged(|mut recorder, run| recorder.advance([], get_time(21, 0), &mut run.disks));
+}
+
+#[test]
+fn end_of_the_run_fails_and_changes_no_file() {
+    assert_second_run_is_unchanged(|recorder, run| {
+        recorder.finish([], &mut run.disks, EngineReport { is_complete: true, ..Default::default() }).map(drop)
+    });
+}
+
+#[test]
+fn checkpoint_fails_and_changes_no_file() {
+    assert_second_run_is_unchanged(|mut recorder, _| recorder.verify_due_files());
+}
+
+#[test]
+fn run_whose_lock_file_alone_is_deleted_completes() {
+    let (mut run, (_parent, directory)) = (create_run(), create_directory());
+    let _lock = lock_directory(directory.get_path()).unwrap();
+    let recorder = Recorder::create(&directory, run.options.clone()).unwrap();
+    fs::remove_file(directory.get_path().join(LOCK_FILE)).unwrap();
+    assert_eq!(run.complete(recorder, 1).0.get_exit_status(), 0);
+}

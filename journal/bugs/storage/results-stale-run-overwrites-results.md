@@ -1,0 +1,26 @@
+# A run whose directory was deleted overwrote the next run at that path
+
+Found by an independent test of the results, by a model.
+
+**Symptom.** A user suspended a virtual run, deleted or renamed its directory, and completed another run with the same `--output`.
+The first run then replaced the rows, the recording and the summary of the second, and exited with 0. Version 0.6.0 replaced only
+the files that a run writes at its end.
+
+**Cause.** A run writes by path, and nothing verified that the path still named the directory that it had locked. The new
+restoration of replaced files took the second run's files for an editor's copies.
+
+**Fix.** `DirectoryIdentity` holds the inode numbers of the directory and of its lock file. The recorder verifies them in each slot,
+and before it restores, replaces or removes a file. So do the report, the virtual engine's checkpoint writer, and the removal of a
+run that could not start.
+
+**Failed attempt.** That was not enough for a live run after a rename. Its agent restarted nodes in the second run's directory, and
+the run had not ended a minute later. On one machine the agent now verifies the directory in its main loop too.
+
+**Limits.** The check and the write are two system calls. The nodes of a live run do not check, so one that continues from a
+suspension can write to another run's `nodes/` before the agent ends it. A backup that is copied over the files of a running run
+keeps both inodes, and counts as an edit of those files.
+
+**Test.** `replaced_directory` of `slotsim-results`, whose three tests of a second run failed without the fix, and
+`moved_directory::live_run_stops_when_its_directory_is_renamed`, which was not run without it.
+
+**Cost.** Two `stat` calls for each verification, which were not timed.
