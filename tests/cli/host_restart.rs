@@ -1,7 +1,7 @@
 //! Hosts that `resume`, a launcher or the user starts again.
 
 use std::fs::{self, Permissions};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
@@ -236,4 +236,22 @@ fn machine_joins_although_its_directory_records_a_join_that_the_run_lacks() {
     let _second_host = spawn_joining_host(&workspace, "first.json", 3);
     wait_for_hosts(&workspace, &[0, 1]);
     assert_eq!(interrupt_run(&workspace, run).1, []);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+#[should_panic(expected = "cannot listen on")]
+fn moved_node_takes_another_port_if_a_foreign_program_has_its_own() {
+    let (workspace, (options, _ports)) = (Workspace::new(60, ""), create_options(3));
+    let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 10s"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    let [_first, _second, third] = [0, 1, 2].map(|index| spawn_host(&workspace, index));
+    workspace.wait_for_saved_slot(0, 2);
+    // Nodes 6 and 7 have the last ports of hosts 0 and 1.
+    let _listeners = [6, 7].map(|index| {
+        let address: SocketAddr = workspace.read_endpoints()[index].url["http://".len()..].parse().unwrap();
+        TcpListener::bind((address.ip(), address.port() + 1))
+    });
+    kill_process(third);
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
 }

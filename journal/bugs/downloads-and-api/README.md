@@ -7,6 +7,10 @@
 - [Abandoned requests made other requests fail](clients-abandoned-downloads.md)
 - [A download that followed an abandoned one failed on several hosts](clients-cancellation-follows-next-download.md)
 - [Concurrent downloads can fail under packet loss](clients-downloads-fail-under-packet-loss.md)
+- [A payload got 410 before the slot that expires it was published](clients-early-expiry.md)
+- [A restarting node answered `/v1/generations` with an empty list](clients-empty-generations.md)
+- [`follow_records.py` rejected the records of runs with stakes or totals](clients-example-follower.md)
+- [`follow_records.py` exited on a healthy run with long slots](clients-example-long-slots.md)
 - [`follow_records.py` reported a halt after its own output had blocked](clients-follower-exits-after-blocked-output.md)
 - [`follow_records.py` exited after it had been suspended](clients-follower-exits-after-suspension.md)
 - [A client that half-closes got no payload](clients-half-close-gets-no-payload.md)
@@ -20,6 +24,8 @@
 - [Subscribers exhausted a builder's descriptors](clients-subscribers-exhaust-descriptors.md)
 - [Clock steps made a retrieval expire at once](clock-steps-expire-retrieval.md)
 - [Clock steps before genesis failed a validator's retrievals](core-clock-steps-fail-retrievals.md)
+- [Requests for withheld payloads starved the retrieval of proven ones](core-urgent-requests-starve-retrievals.md)
+- [A client that read 4 kB a second was disconnected](field-slow-reader-is-reset.md)
 - [Builders' requests made a client's retrieval fail](fuzz-failed-retrieval.md)
 - [A half-close after `HEAD /v1/events` dropped the later responses](half-close-after-head-of-events.md)
 - [Abandoned requests made a healthy node refuse retrievals](history-abandoned-requests-fail-retrievals.md)

@@ -12,35 +12,58 @@
 - [A replaced coordinator renewed the lease of a lost host](failover-replaced-coordinator-renews-lease.md)
 - [On the wall clock, an accepted fault was recorded and never applied](failover-wall-accepted-fault-not-applied.md)
 - [After a failover, wipes that came one at a time exceeded the fault model](failover-wipe-guard-omits-unrepaired.md)
+- [With a host that had no nodes, a failing replay was repeated forever](field-empty-host-endless-replays.md)
+- [`--launcher` could not restart a host once the program's file was replaced](field-launcher-deleted-binary.md)
+- [A lost host was never replaced on a machine that maps its name to 127.0.1.1](field-replacement-resolves-own-name.md)
+- [After a power cut, `--ssh` kept starting an empty copy of the binary](field-ssh-copy-not-verified.md)
+- [A failed `--ssh` start left hosts running](field-ssh-failed-start-blocks-retry.md)
+- [`--ssh` executed another user's file from a shared `--host-directory`](field-ssh-runs-foreign-file.md)
 - [A restarted agent needed 40 to 110 s to start 1,040 nodes](fork-of-a-large-agent.md)
 - [A disk that was full during a recovery disturbed or ended the run](full-disk-during-a-recovery.md)
 - [A generation could reuse a number](generation-number-from-stale-status.md)
+- [A repeated `host --join` admitted one address twice](history-repeated-join-false-rollback.md)
+- [A replaced coordinator stopped a host that restarted](history-replaced-coordinator-stops-restarted-host.md)
+- [`resume --bundle` could not start a host that had joined since the bundle was copied](hosts-bundle-predates-replaced-host.md)
+- [The loss of one of three hosts stopped the run during a `crash` fault](hosts-crash-fault-defeats-failover.md)
 - [A host that was killed during a disk mode applied it again](hosts-disk-mode-applied-twice.md)
 - [A healthy host was failed over instead of the one that was cut off](hosts-failover-evicts-healthy-host.md)
 - [The clock hung if a node sent a message during a failover](hosts-failover-hangs-forever.md)
 - [A failover during a scheduled outage destroyed proven payloads](hosts-failover-loses-proven-payloads.md)
+- [A join ended the coordinator after `chmod -R g+rX` of the run directory](hosts-join-needs-bundle-mode.md)
+- [Joined hosts that stopped together could not be restarted with `--join`](hosts-joined-hosts-cannot-restart.md)
 - [Host 0 never learned of its failover](hosts-lost-host-0-keeps-running.md)
 - [`resume --lost-hosts` from an old copy marked every slot since the copy](hosts-lost-hosts-backdated.md)
+- [A moved node got a port that was in use](hosts-moved-node-port-in-use.md)
 - [A node's crash disappeared with its host's directory](hosts-node-crash-forgotten.md)
 - [Accepted fault commands halted a run on several hosts](hosts-plan-exceeds-request-limit.md)
+- [After a refused failover, a healed cut never ended for the run](hosts-refused-failover-outlasts-cut.md)
+- [After a power cut, a repeated `host --join` took a new identity and blocked its own port](hosts-repeated-join-takes-new-identity.md)
+- [`resume` never ran the launcher while one host survived](hosts-resume-does-not-launch-dead-hosts.md)
 - [`resume` reported a finished run as interrupted](hosts-resume-in-final-check-incomplete.md)
 - [A coordinator that had been stopped ended a healthy run](hosts-stopped-coordinator-ends-wall-run.md)
 - [A hung disk under the checker held the run for ever](known-checker-wait-no-timeout.md)
 - [`resume` ran the launcher command of another user's run directory](launcher-of-another-user.md)
 - [Lead: the clock of four hosts waited 8 s with no cause](lead-bound-not-committed.md)
+- [A node that was killed just before the nodes stopped left the run incomplete](lead-node-killed-at-end-leaves-run-incomplete.md)
 - [A leaving host kept its last node forever](leaving-host-keeps-last-node.md)
 - [The nodes of a lost host counted as down before their loss](lost-host-counts-as-down-early.md)
+- [`resume --lost-hosts` forked a run whose coordinator was still at work](lost-hosts-beside-a-running-coordinator.md)
+- [With unequal stakes, the loss of one of three hosts stopped a run without faults](model-placement-ignores-stake.md)
+- [A host with another build silently disabled checkpoints](operator-host-of-another-build-disables-checkpoints.md)
 - [`--lost-hosts` accepted the loss of every remaining host](operator-lost-hosts-after-failover.md)
 - [`resume` from another working directory missed a relative `--host-directory`](operator-relative-host-directory.md)
 - [On the wall clock, a replaced coordinator confirmed faults that no host applied](operator-wall-two-coordinators-lose-fault.md)
+- [A planned move whose replay differed lost intact stores](planned-move-loses-stores.md)
 - [A download during a replay stopped the run](read-during-a-replay-stops-the-run.md)
 - [`--host-timeout` stopped a run that was recovering](recovery-is-no-progress.md)
 - [A replaced coordinator called a fault command's outcome unknown](replaced-coordinator-reports-unknown-outcome.md)
 - [A replaced standby hung at its second takeover](replaced-standby-keeps-sending-its-plan.md)
 - [A refusal on several hosts changed the start files and the event logs](restore-host-refusal-changes-files.md)
+- [Three hung nodes of one host were never replaced](scale-three-hung-nodes-stop-run.md)
 - [A very slow run never completed a checkpoint](slow-run-completes-no-checkpoint.md)
 - [Under `skip-absent`, a candidate yielded to an old heartbeat](stale-heartbeat.md)
 - [A stall that ended with a replay was not listed](stall-before-a-replay-not-listed.md)
 - [A stalled second coordinator found no majority among intact hosts](stalled-coordinator-finds-no-majority.md)
 - [A standby took restarted hosts for silent](standby-ignores-restarted-hosts.md)
 - [A standby took over a run that was complete](standby-takes-over-a-complete-run.md)
+- [A node that could not start disturbed the run](storage-deleted-cache-file-disturbs-run.md)

@@ -22,7 +22,7 @@ own stores into immutable files of the part, and deletes those when the deficit 
 A disk fault after the checkpoint can destroy shards on which that count relied. The surviving stores keep those in their undo directories until the next checkpoint, so the count and the
 decoder now read those too.
 
-**Cost.** Each checkpoint makes one request to each of the hosts that together have a third of the stake. Without a deficit it writes nothing. The disk space of the spare shards is not in the preflight.
+**Cost.** Each checkpoint makes one request to each of the hosts that together have a third of the stake. Without a deficit it writes nothing. The preflight counts the spare shards of a run without faults, and not those that faults add.
 The time was not measured.
 
 **Not covered.** The loss of two hosts at once during a fault can still leave too few shards.

@@ -10,4 +10,4 @@
 
 **Not built.** A node does not take another port by itself if a foreign program has its own. Every process derives the ports from the log, so that would need the port in the log's moves.
 
-**Test.** `moved_node_does_not_get_the_port_of_a_joined_host` in `membership.rs`. It failed without the fix.
+**Test.** `moved_node_does_not_get_the_port_of_a_joined_host` in `membership.rs`. It failed without the fix. `moved_node_takes_another_port_if_a_foreign_program_has_its_own` in `tests/cli/host_restart.rs` is expected to fail.

@@ -11,4 +11,4 @@ validator has two thirds, each later move would have to keep it, and it would ch
 
 **Cost.** The host in this example keeps 5 of the 39 shards of each payload again, and copies them to two others. A placement by stake would avoid that space.
 
-**Test.** `host_with_most_of_the_stake_is_lost_without_a_changed_row` in `tests/cli/host_restart.rs`.
+**Test.** `host_with_most_of_the_stake_is_lost_without_a_changed_row` in `tests/cli/host_restart.rs`. It failed with the program of 0.6.0.

@@ -2,15 +2,27 @@
 
 - [Bids collapsed for blocks that were always proven](bids-collapse-for-proven-blocks.md)
 - [A `clock-offset` counted as a delay](clock-offset-counted-as-delay.md)
+- [With late whole payloads, the proving budget was the whole slot](core-pilot-budget-exceeds-deadline.md)
+- [Under `whole` gossip, the estimated delivery of a proof had no latency](core-rational-whole-gossip-no-latency.md)
+- [A crash of every node hid the time to save of the waiting block](core-restart-hides-time-to-save.md)
+- [Late payloads just below the whole size were bid as certain](core-shrunk-late-payload-bid-as-certain.md)
+- [A lasting slow builder bid by an unmeasured budget](core-slow-builder-skips-pilots.md)
+- [The last builder won every block without value](core-worthless-block-ignores-win-shares.md)
 - [Delays and the figures of `nodes.csv` differed from values derived from traces](delays-and-node-figures-biased.md)
 - [Views that preceded the payload had the reason `payload-evicted`](early-views-called-eviction.md)
 - [`explain` omitted a known median](explain-omits-median.md)
 - [`explain` can pair a receipt with the wrong copy of a message](explain-pairs-equal-messages.md)
 - [`explain` paired a receipt with a later send](explain-pairs-untraced-send.md)
 - [A failure during a pause understated the arrivals and times to save of unmarked rows](failure-in-pause-omits-arrivals-and-saves.md)
+- [The throughput of an interrupted run was divided by slots that never ran](figures-interrupted-throughput.md)
+- [The proving budget was wrong for unequal proof systems](figures-proof-systems-budget.md)
+- [Rational builders released their proofs too late](figures-rational-decides-too-late.md)
+- [Validators that held a proven payload counted as deceived](fuzz-false-acceptance-of-proven-block.md)
 - [A reason or a stall's cause contradicted the rows](fuzz-label-contradicts-row.md)
 - [The failure of a delayed validator changed the delays of unmarked rows](kill-on-slow-disk-false-delay.md)
 - [A stall of stopped validators was blamed on the proposers](known-stopped-nodes-stall-cause.md)
+- [`prover_cpu_ms` omitted the provers that were cancelled](lead-prover-cpu-omits-cancelled-jobs.md)
+- [Reasons counted validators instead of stake](model-reasons-ignore-stake.md)
 - [Late payloads and packet loss give builders a wrong chance](pilots-misjudge-the-chance.md)
 - [A proof that preceded a late block counted as never received](proof-before-late-block-unreported.md)
 - [A restart during a partition understated the arrivals of unmarked rows](recovery-in-partition-omits-arrivals.md)

@@ -1,8 +1,13 @@
 # Bugs: gossip and links
 
+- [The backlog of a slow link outlasts its fault](backlog-outlasts-bandwidth-fault.md)
 - [A few control messages lowered BBR's bandwidth estimate](bbr-estimate-collapses.md)
 - [A restarted builder's payloads stayed late until the subscriptions were renewed](builder-restart-stale-subscription.md)
+- [The repair timers of large proofs multiplied](core-proof-gossip-timers-multiply.md)
 - [With few peers and a third down, a validator stayed outside gossip](few-peers-isolate-validator.md)
+- [Six fuzz seeds exhausted the memory](fuzz-gossip-timers-exhaust-memory.md)
+- [Requests for a snapshot filled a slow downlink for 20 slots](fuzz-recovery-on-slow-downlink.md)
+- [Retries and pushes starved the retrievals on a slow downlink](fuzz-retrieval-on-slow-downlink.md)
 - [A late 4 MB proof emptied a later slot under `whole` gossip](gossip-late-large-proof-empties-later-slot.md)
 - [A late 4 MB proof still emptied a later slot under `whole` gossip](gossip-late-proof-still-empties-later-slot.md)
 - [Under `sampling`, validators with few peers stayed outside the gossip of proofs](gossip-sampling-proof-mesh-not-reconnected.md)
@@ -11,6 +16,8 @@
 - [With 4 MB proofs, `whole` gossip and packet loss, most slots are empty](lead-lossy-whole-gossip-empties-slots.md)
 - [The upload queue's bound omits the pauses after stale proofs](lead-upload-queue-omits-pauses.md)
 - [One dropped round stopped a connection under BBR](link-bbr-zero-sample-stalls-connection.md)
+- [A mesh loses some honest blocks if nine validators in ten do not forward (open)](mesh-keeps-peers-that-do-not-forward.md)
+- [A third of the stake down cut builders off from the mesh](model-mesh-isolates-builder.md)
 - [With 1,000 builders, 17 of 40 slots without a fault were no-ops](publisher-serves-every-builder.md)
 - [A backlog of pushed chunks did not start the backoff](pushed-backlog-starts-no-backoff.md)
 - [Under `whole` gossip, a late large proof still cost slots in a small network](rules-whole-gossip-still-costs-successor.md)

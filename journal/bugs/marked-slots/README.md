@@ -14,6 +14,7 @@
 - [Under `view-merge` and `omit-proof`, a kill can start an unmarked stall (open)](kill-starts-omit-proof-stall.md)
 - [A validator that was killed during its pause changed the unmarked last slot of that pause](last-paused-slot-unmarked-outcome.md)
 - [A late report of a host hid a short stop](late-report-hides-stop.md)
+- [On the wall clock, a short cut before a pause passed as undisturbed](lead-short-cut-passes-as-undisturbed.md)
 - [On the wall clock, a cut of under 200 ms marked no slot](lost-datagram-unmarked.md)
 - [A marked proven slot joined two runs of no-ops](marked-slot-joins-noop-runs.md)
 - [A second clock offset made a failure mark healthy slots](marks-advance-under-second-offset.md)

@@ -1,20 +1,24 @@
 # Bugs: preflight
 
 - [Batch systems and unusual disks](batch-systems-and-unusual-disks.md)
+- [The preflight counted too few threads](field-preflight-undercounts-threads.md)
 - [Many distinct clock offsets made a run exceed its disk estimate](final-distinct-clock-offsets-exceed-disk-estimate.md)
 - [`resume` refused a disk that was full for a moment](full-disk-at-resume.md)
 - [A host's memory estimate had only a share of the replay after `resume`](host-preflight-divides-resume-memory.md)
 - [Idle connections without a key ended the coordinator](hosts-coordinator-open-files.md)
 - [The preflight of a replaced host required too little disk space](known-late-host-disk-estimate.md)
+- [Clients ended a validator at the lowest descriptor limit that the preflight accepts](lead-clients-exhaust-descriptors.md)
 - [The preflight ignored the user's other threads](operator-preflight-ignores-used-threads.md)
 - [The memory estimate left out large proofs](operator-preflight-omits-large-proofs.md)
 - [The preflight omitted replays, large shards and traced entries](operator-preflight-omits-replay-and-traced-entries.md)
 - [The preflight left out the trace and the results](operator-preflight-omits-trace.md)
 - [Hosts that share a file system each counted all of its free space](operator-preflight-shared-disk.md)
 - [The preflight of `resume` counted the existing stores again](operator-resume-counts-disk-twice.md)
+- [The preflight omitted the spare shards of a host with most of the stake](preflight-omits-spare-shards.md)
 - [The coordinator of several hosts had no disk preflight](restore-hosts-preflight-omits-trace.md)
 - [The preflight of `resume` counted a finished trace again](restore-preflight-counts-trace-twice.md)
 - [The memory estimate omitted the replay after `resume`](restore-preflight-omits-resume.md)
 - [`resume` counted the host journal and the checkpoints twice](resume-counts-journal-and-checkpoints-twice.md)
+- [The run's probe filled every node's download cache](scale-download-cache-exceeds-preflight.md)
 - [Thousands of fast clocks made a run exceed its disk estimate](storage-clock-offsets-exceed-disk-estimate.md)
 - [Undo data filled the disk under the fast clock](undo-data-fills-the-disk.md)

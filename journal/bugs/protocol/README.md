@@ -12,6 +12,7 @@
 - [A withheld payload without transfers halted the chain](core-empty-payload-permanent-halt.md)
 - [A large proof that only the builders had halted the chain](core-large-proof-permanent-halt.md)
 - [Memory and disk grew during a one-way partition](core-one-way-partition-unbounded.md)
+- [A payload was lost after a Byzantine fault had ended](core-payload-lost-after-byzantine-fault-ends.md)
 - [A healthy builder paused its replay for three slow ones](core-replay-pause-stalls-chain.md)
 - [With a short retention, builders that restarted in a stall still bid nothing for 13 slots](core-retention-disables-parallel-fetch-in-stall.md)
 - [A withheld payload halted the chain under the rules without evidence](core-withheld-payload-permanent-halt.md)
@@ -39,6 +40,8 @@
 - [Leads about faults and results that needed no change of the code](leads-of-faults-and-results.md)
 - [Builders on lossy links delayed the recovery of the others](lossy-builders-delay-recovery.md)
 - [A proven payload was lost, because its shards were no codeword](miscoded-payload-proven.md)
+- [`no-forward` on the fastest fifth of the validators made every honest block a no-op](model-no-forward-makes-noops.md)
+- [Snapshots got no certificate while many small validators were down](model-snapshot-collector-ignores-stake.md)
 - [Under a weaker rule, `omit-proof` can empty six slots of honest proposers in a row](omit-proof-empties-every-second-slot.md)
 - [A healthy validator skipped a snapshot and was no longer ready](overlapping-snapshot-windows.md)
 - [A Byzantine observation hid an accepted late proof](paused-equivocator-restores-view.md)

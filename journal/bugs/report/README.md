@@ -2,6 +2,9 @@
 
 - [Idle connections to the live page ended the run](clients-live-page-connections.md)
 - [Filters matched no row although the CSV file had some](false-empty-filters.md)
+- [`explain` showed the first system's proof as the whole proof](figures-explain-partial-proof-path.md)
+- [Explanations omitted the setting that decided the slot](model-explain-sent-no-proof.md)
+- [A filter guessed its column, and pages misdescribed forks and links](page-filter-guesses-column.md)
 - [Table filters ignored units](page-filter-units.md)
 - [Late violations and excesses were missing from the report](page-lists-end-silently.md)
 - [The text of the live page lagged](page-live-text-lags.md)

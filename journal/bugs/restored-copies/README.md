@@ -1,5 +1,6 @@
 # Bugs: restored copies
 
+- [`/v1/generations` called a record valid that a restore had changed](clients-restored-record-undetected.md)
 - [One lost store stopped a run whose hosts restarted from complete copies](copied-hosts-wait-for-one-lost-store.md)
 - [Copies from just before a failure changed a saved record](copies-from-just-before-a-failure.md)
 - [A host that returned from a copy made during its repair caused false violations](copy-during-repair-false-rollback.md)
@@ -13,9 +14,13 @@
 - [Hosts that had lost `nodes/` and `flush-positions/` were all admitted](hosts-rejoin-without-node-directories.md)
 - [After a restore of every voter's log, a host that had joined was not asked](joined-host-is-not-asked.md)
 - [A failover did not count restored stores as unrepaired](known-failover-ignores-restored-store.md)
+- [A backup from before a join started a second history beside the joined hosts](lead-backup-before-join-forks-run.md)
+- [A restore of two hosts of three lost an acknowledged transfer](lead-restore-of-two-hosts-loses-transfer.md)
+- [On the wall clock, the restore of one host changed a record that a client had read](lead-wall-clock-snapshot-changes-record.md)
 - [On the wall clock, an old copy and an empty host saved another chain](old-copy-and-empty-host-fork.md)
 - [Old copies of the voters passed beside a current host](old-voters-pass-beside-a-current-host.md)
 - [`resume` accepted a store from an abandoned continuation](operator-abandoned-continuation-store.md)
+- [`resume --bundle` began a run again from genesis if its hosts got empty directories](operator-bundle-restarts-from-genesis.md)
 - [A host that returned to its original directory caused a false rollback](operator-host-returns-to-original-directory.md)
 - [A quorum of hosts could rejoin from recent copies](operator-hosts-rejoin-from-recent-copies.md)
 - [A quorum of hosts could rejoin a running run without their data](operator-hosts-rejoin-without-data.md)

@@ -8,7 +8,15 @@
 - [An interrupt while a host was down left no results](history-interrupt-writes-no-results.md)
 - [One node that was killed during the start ended the run](history-node-exit-during-resume-ends-run.md)
 - [`resume` omitted the disk mode of a scheduled `crash` fault](history-resume-omits-disk-fault.md)
+- [An empty `state.json` blocked `resume`](lead-empty-host-state-blocks-resume.md)
+- [`resume` exited because a host that had left the run could not start](lead-excluded-host-failure-ends-resume.md)
+- [With a full disk, Ctrl-C ended a run only after four minutes](lead-interrupt-with-full-disk-takes-minutes.md)
+- [A refused `resume` changes the nodes' logs after a power cut (open)](lead-refused-resume-changes-logs.md)
+- [`resume --hosts` with the same machines in another order was refused](lead-reordered-hosts-false-refusal.md)
+- [After a killed coordinator, `nodes.csv` lacked the earlier traffic and arrival times](lead-resume-drops-node-traffic.md)
 - [Three leads about `resume` that needed no change](leads-of-resume.md)
+- [An interrupt before the first slot cost `slots.csv` its header](operator-early-interrupt-loses-csv-header.md)
+- [A run on several hosts that was interrupted during its pilot runs could not be resumed](operator-interrupted-setup-on-hosts-cannot-resume.md)
 - [`check` reported a violation after a virtual `resume` was killed](operator-killed-resume-false-check-violation.md)
 - [A live run failed below a path that is not UTF-8](operator-non-utf8-path.md)
 - [A refused `resume` had already deleted the results](operator-refused-resume-deletes-results.md)
@@ -20,10 +28,13 @@
 - [`resume` deleted the evidence after one corrupt bit](operator-resume-truncates-corrupt-evidence.md)
 - [`resume` ended hosts that were only stalled](operator-resume-while-hosts-stalled.md)
 - [`resume` overwrote a run whose `plan.json` was absent](operator-resume-without-plan-destroys-run.md)
+- [`resume` of a replaced coordinator's directory restarted a complete run](operator-stale-resume-restarts-complete-run.md)
 - [A failure during the setup of a run blocked its directory](operator-unstarted-run-blocks-directory.md)
 - [A resumed run of 0.3.0 changed its bids](operator-upgrade-changes-experiment.md)
 - [`resume` of a 0.4.0 run under `on-demand-volatile` dropped a timely proof](operator-upgrade-volatile-drops-proof.md)
 - [A virtual run could not be resumed after Ctrl-C while a node lagged](operator-virtual-ctrl-c-unresumable.md)
+- [A virtual `resume` ran an edited `scenario.toml`](operator-virtual-resume-accepts-edited-scenario.md)
+- [`resume` and `fork` dropped most of `arrivals.csv`](operator-virtual-resume-loses-arrivals.md)
 - [`resume` missed a changed key, and a host refused a key file that it can write again](restore-changed-secret-file.md)
 - [An empty `audited-slot.json` released unaudited shards](restore-empty-audited-slot-releases-unaudited-shards.md)
 - [One fast clock hid the payload delay of another validator](restore-fast-clock-hides-other-validator-delay.md)
@@ -36,6 +47,7 @@
 - [`resume` on one machine left the slots of stopped nodes unmarked](resume-ignores-failure-log.md)
 - [A resumed recorder gave other verdicts on availability](resume-loses-custody-auditor-state.md)
 - [A resumed recorder counted a clock offset as a proof's delay](resume-loses-schedule-reader-state.md)
+- [`resume` sealed an edited `manifest.json` again](review-resume-reseals-edited-manifest.md)
 - [A proposer sent no shard if only the withholder's bid had arrived](spread-presumed-without-bids.md)
 - [After a short write outage, a run needed 8 to 20 resumes](storage-past-write-errors-fail-resumes.md)
 - [One failed write in `resume` destroyed `genesis.json`](storage-resume-destroys-genesis.md)

@@ -2,13 +2,19 @@
 
 - [The end of a crash restarted a node whose disk was full](core-crash-restarts-node-with-full-disk.md)
 - [A fault that ended with a pause still applied after it](core-ended-fault-applies-after-pause.md)
+- [The rounding of stakes moved a validator across a third](core-stake-rounding-crosses-third.md)
 - [`diff` called the settings equal after `slotsim fault`](diff-ignores-fault-commands.md)
 - [A new run of an earlier scenario format accepted a share without a node](earlier-format-share-selects-no-node.md)
 - [`fault --end` missed a fault that was accepted while the clock waited](end-misses-accepted-fault.md)
 - [A fault was accepted too late to apply](fault-accepted-too-late.md)
 - [A later builder fault cancelled an earlier one](field-later-fault-cancels-earlier.md)
+- [Any builder fault made a rational builder honest](figures-fault-disables-rational.md)
+- [A longer fork that traced a new slot aborted](figures-fork-trace-panics.md)
 - [A fault command that had failed was applied later](history-failed-fault-command-is-applied.md)
 - [A fault without a node was named as injected](known-share-selects-no-node.md)
+- [A `choose-winner` builder lost auctions](lead-choose-winner-loses-auctions.md)
+- [One equivocating proposer made a run of 2,100 validators a hundred times slower](model-equivocation-slows-run.md)
+- [A payload that was withheld forever was released after 64 blocks](model-withheld-payload-released.md)
 - [A fault command to a suspended run was applied after it had failed](operator-failed-fault-command-applied.md)
 - [A share of `recipients` that selected no validator was accepted](recipients-share-selects-no-node.md)
 - [A refused fault command changed later rows](refused-command-is-applied.md)

@@ -1,5 +1,9 @@
 # Bugs: sweeps and searches
 
+- [A search cut a clock drift to its harmless start](core-search-cuts-clock-drift.md)
+- [A search cut a fork's scenario before the fork](figures-search-cuts-fork.md)
+- [A search confirmed a rate that its runs could not resolve](figures-search-false-acceptance.md)
+- [A sweep's tables had the wrong number for a varied cost](figures-sweep-cost-quantity.md)
 - [A sweep's intervals for high percentiles cover less than 95%](intervals-of-high-percentiles.md)
 - [A live sweep leaked descriptors and a thread for each run](operator-live-sweep-descriptor-leak.md)
 - [An old sweep showed 0 for metrics that were never measured](operator-old-sweep-false-zero-metrics.md)

@@ -4,6 +4,7 @@
 - [Statements of the manual that the program contradicted](docs-wrong-statements.md)
 - [The fuzzer's check of the last slot fails at random under permanent packet loss](final-status-under-packet-loss.md)
 - [Tests that failed now and then](flaky-tests.md)
+- [`full_disk_stops_only_that_node` failed once under load](full-disk-test-needs-cpu-time.md)
 - [Retries fill a downlink that carries about one payload a slot](fuzz-downlink-below-one-payload.md)
 - [`slotsim fuzz` named no seed when it ran out of memory](fuzz-killed-without-seed.md)
 - [The fuzzer's second run omitted two checks](fuzz-second-run-omits-checks.md)

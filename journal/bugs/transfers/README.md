@@ -11,9 +11,14 @@
 - [The pool treated a second transfer with the same nonce as blocked](clients-conflicting-transfer-dropped.md)
 - [An executed transfer was reported as replaced](clients-executed-transfer-409.md)
 - [A full mempool dropped accepted transfers](clients-full-mempool.md)
+- [About 100 transfers a second nearly stopped a run on 16 hosts with slow disks](clients-input-fsync-stalls-clock.md)
+- [One transfer made replays differ under a `fork` fault](clients-one-transfer-breaks-replay.md)
 - [A pending transfer was reported as unknown](clients-pending-transfer-404.md)
+- [A replaced transfer got 404 after 65,536 further replacements](clients-replaced-ids-overflow.md)
+- [A replaced transfer got 404 once a run had executed 32,768 transfers](clients-replaced-transfer-404.md)
 - [One sender's replacement made the pool drop other senders' transfers](clients-replacement-evicts-other-senders.md)
 - [A slow disk froze a builder's accounts](clients-slow-disk-freezes-accounts.md)
+- [Clients' transfers changed the rows of a run in which builders take part in a `fork`](clients-transfers-change-fork-rows.md)
 - [A builder recovered later on the virtual engine if the payloads had no transfers](engines-differ-on-payloads-without-transfers.md)
 - [One missing nonce blocked every account](history-nonce-gap-blocks-all-transfers.md)
 - [A repeated submission of a pending transfer was refused](pending-transfer-refused.md)

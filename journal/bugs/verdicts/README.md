@@ -6,6 +6,8 @@
 - [After one answer, closed HTTP ports left availability holding](closed-ports-pass-availability.md)
 - [Failed connections were reported as refused requests](connection-failures-called-refusals.md)
 - [Corruption that a node found at its start was reported as a rollback](core-corrupt-chain-false-rollback.md)
+- [A lease from a fast clock gave a false violation of recovery](core-future-lease-violates-recovery.md)
+- [A false violation of recovery after clocks had certified a future slot](core-future-slot-false-recovery-violation.md)
 - [A corrected forward clock step gave false violations of agreement and availability](corrected-step-false-violation.md)
 - [Corrupt shards inside the fault model violated availability at the end](corrupt-shard-false-final-violation.md)
 - [A corrupt shard alone did not count toward the fault model](corrupt-shard-omitted-from-fault-model.md)
@@ -13,11 +15,18 @@
 - [A host that was lost while the check lagged gave a false excess of the fault model](failover-backdated-loss-false-model-excess.md)
 - [A restart of every node was reported as a rollback](fuzz-rollback-with-intact-disk.md)
 - [A failed retrieval on several hosts got the time of its slot's start](history-hosts-fast-false-availability-violation.md)
+- [`resume` reported a false violation of order for a run whose nodes had moved](hosts-late-resume-false-order-violation.md)
 - [A slow link to the coordinator violated availability](hosts-slow-link-false-violation.md)
 - [A builder that never regained its state passed the recovery check](lagging-builder-passes-recovery.md)
 - [With fast clocks, a scheduled equivocation violated agreement if its events came late](late-conflict-of-fast-clock.md)
+- [With `custody_count` above 1, the checker passed payloads that a third could lose](lead-custody-count-hides-fragile-payload.md)
+- [A fault erased disks before the checker had audited them](lead-lagging-checker-misses-lost-payload.md)
+- [Shards that were repaired after a failed retrieval counted as its holders](lead-late-audit-false-availability-violation.md)
+- [After a killed coordinator, a fault erased payloads that the audit had to execute again](lead-resume-changes-validity-after-disk-loss.md)
+- [`resume` excused a failed retrieval whose audit was cut off](lead-torn-evidence-excuses-failed-retrieval.md)
 - [A validator that was still syncing a long chain violated recovery](long-sync-false-recovery-violation.md)
 - [A run whose retrievals were mostly refused passed availability](mostly-refused-retrievals-pass.md)
+- [`resume --bundle` reported a false gap if a host was lost and the results could not be fetched](operator-bundle-without-results-false-gap.md)
 - [`check` of a killed run reported expired payloads as lost](operator-check-false-lost-payload.md)
 - [Losing the coordinator with a host violated agreement](operator-failover-after-resume-false-agreement.md)
 - [An interrupted start forgot that the store was replaced](operator-interrupted-resume-false-rollback.md)
@@ -34,11 +43,13 @@
 - [The probe cancelled its own retrieval on a slow clock](probe-reconnect-cancels-retrieval.md)
 - [A queued second fsync gave a false violation of recovery](queued-fsync-violates-recovery.md)
 - [A power cut left a builder's report of a record without its flush](record-without-its-flush-after-a-power-cut.md)
+- [Open: a replay erases disks before the checker has audited them](replay-erases-disks-before-their-audit.md)
 - [A power loss left validity incomplete on the wall clock](restore-power-loss-validity-incomplete.md)
 - [Agreement held although a node served conflicting records](restored-chain-not-compared.md)
 - [A late proof is accepted, and the summary reports no excess of the fault model](slow-clock-view-outlasts-offset.md)
 - [A flipped bit was reported as a rollback](storage-corruption-false-rollback.md)
 - [A transient read error on crashed validators gave a false lost payload](storage-crashed-store-read-error-false-loss.md)
+- [On several hosts, the final audit counted corrupt shards as held](storage-final-audit-counts-lost-shards.md)
 - [A host that ended during the final audit violated availability](storage-host-lost-in-final-audit-false-violation.md)
 - [Intact shards behind a damaged chain were reported as lost payloads](storage-intact-shards-reported-lost.md)
 - [The checker counted logged shards that no running node would serve](storage-logged-shard-hides-lost-payload.md)
@@ -46,6 +57,7 @@
 - [A read error was recorded as a lost payload](storage-read-error-reported-as-lost-payload.md)
 - [Replacing one disk at a time was reported as exceeding the fault model](storage-ready-then-fault-model-exceeded.md)
 - [A host that had returned still excused lost payloads](storage-returned-host-excuses-lost-payloads.md)
+- [On several hosts, a truncated or deleted event log gave a false violation of order](storage-truncated-event-log-false-gap.md)
 - [A payload that corrupt shards had destroyed expired unreported](verdicts-lost-payload-expires-unreported.md)
 - [A bad sector in a store kept a finished run incomplete](verdicts-seal-bad-sector-blocks-run.md)
 - [A run passed although truncated event logs hid four validators](verdicts-truncated-log-passes.md)

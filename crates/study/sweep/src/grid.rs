@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 /// The version of `sweep.json` and of the tables.
-pub(crate) const FORMAT_VERSION: u32 = 5;
+pub(crate) const FORMAT_VERSION: u32 = 6;
 const MAX_RUN_COUNT: u64 = 100_000;
 
 pub struct GridOptions<'a> {
