@@ -111,15 +111,19 @@ fn spare_takes_the_nodes_of_a_lost_host() {
 
 #[test]
 fn resume_from_before_a_join_continues_the_log_of_the_new_hosts() {
-    let mut world = start_elastic_run(1, 2);
-    (0..2).for_each(|_| request_join(&mut world, 0));
-    run_ticks(&mut world, 3);
-    let backup = world.copy_disks();
-    run_ticks(&mut world, 200);
-    world.cut_until[1][3] = world.step + 20;
-    world.cut_until[2][3] = world.step + 20;
-    restart_from_copies(&mut world, [0, 3], &backup);
-    assert_running(&mut world);
+    // The coordinator does not listen for reports if the restored host has already run for that long.
+    for witness_timeout in [WITNESS_TIMEOUT, std::time::Duration::ZERO] {
+        let mut world = start_elastic_run(1, 2);
+        world.witness_timeout = witness_timeout;
+        (0..2).for_each(|_| request_join(&mut world, 0));
+        run_ticks(&mut world, 3);
+        let backup = world.copy_disks();
+        run_ticks(&mut world, 200);
+        world.cut_until[1][3] = world.step + 20;
+        world.cut_until[2][3] = world.step + 20;
+        restart_from_copies(&mut world, [0, 3], &backup);
+        assert_running(&mut world);
+    }
 }
 
 /// Only the log of host 0 has the joins, and no process has run on.
