@@ -163,6 +163,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Checking the research features, and rerunning the studies](decisions/research-figures.md)
 - [Checks of version 0.6.0 as a whole](decisions/verification-0.6.0.md)
 - [A manual of 33,000 words](decisions/manual.md)
+- [The open leads of 0.6.0, and their verdicts](decisions/open-leads-0.7.0.md)
 
 ## Bugs
 
