@@ -23,5 +23,6 @@
 - [Blocks labelled like `22000001 Total` were dropped](results-total-suffix-drops-blocks.md)
 - [A zero round trip entered a median](results-zero-latency-enters-median.md)
 - [A triangle of zeros was refused](results-zero-triangle-refused.md)
+- [A last workload row labelled `average` was dropped although it was no average](settle-last-average-row-dropped.md)
 - [Two spellings of a region became two regions](unreleased-latency-region-spellings.md)
 - [Overrides and selections refused a region in another case](unreleased-region-case.md)

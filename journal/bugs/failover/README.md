@@ -31,8 +31,10 @@
 - [A failover during a scheduled outage destroyed proven payloads](hosts-failover-loses-proven-payloads.md)
 - [A join ended the coordinator after `chmod -R g+rX` of the run directory](hosts-join-needs-bundle-mode.md)
 - [Joined hosts that stopped together could not be restarted with `--join`](hosts-joined-hosts-cannot-restart.md)
+- [The loss of a host between a move and the next checkpoint can leave too few shards](hosts-loss-after-move-lacks-spare-shards.md)
 - [Host 0 never learned of its failover](hosts-lost-host-0-keeps-running.md)
 - [`resume --lost-hosts` from an old copy marked every slot since the copy](hosts-lost-hosts-backdated.md)
+- [After a fault has lost a payload, the loss of one of three hosts stops the run](hosts-lost-payload-defeats-failover.md)
 - [A moved node got a port that was in use](hosts-moved-node-port-in-use.md)
 - [A node's crash disappeared with its host's directory](hosts-node-crash-forgotten.md)
 - [Accepted fault commands halted a run on several hosts](hosts-plan-exceeds-request-limit.md)
@@ -42,6 +44,11 @@
 - [`resume` reported a finished run as interrupted](hosts-resume-in-final-check-incomplete.md)
 - [A coordinator that had been stopped ended a healthy run](hosts-stopped-coordinator-ends-wall-run.md)
 - [A hung disk under the checker held the run for ever](known-checker-wait-no-timeout.md)
+- [After a restore from before its join, a machine never joined again](launch-join-after-restore-never-joins.md)
+- [`--ssh` started no host whose login shell is tcsh](launch-ssh-fails-with-csh.md)
+- [`resume --bundle --ssh` did not start a host that had joined on another machine](launch-ssh-takeover-omits-joined-machine.md)
+- [One name that no longer resolved blocked the replacement of other hosts](launch-unresolved-name-blocks-replacement.md)
+- [`resume` failed if the name of a lost machine no longer resolved](launch-unresolved-name-blocks-resume.md)
 - [`resume` ran the launcher command of another user's run directory](launcher-of-another-user.md)
 - [Lead: the clock of four hosts waited 8 s with no cause](lead-bound-not-committed.md)
 - [A node that was killed just before the nodes stopped left the run incomplete](lead-node-killed-at-end-leaves-run-incomplete.md)
@@ -54,12 +61,16 @@
 - [`resume` from another working directory missed a relative `--host-directory`](operator-relative-host-directory.md)
 - [On the wall clock, a replaced coordinator confirmed faults that no host applied](operator-wall-two-coordinators-lose-fault.md)
 - [A planned move whose replay differed lost intact stores](planned-move-loses-stores.md)
+- [A kill during the stop of a disturbed run gave false violations](protocol-end-kill-repeats-events.md)
+- [The kill of a hung node let the clock pass its missing events](protocol-hung-node-kill-releases-clock.md)
 - [A download during a replay stopped the run](read-during-a-replay-stops-the-run.md)
+- [A host that was slow may never get all its nodes back](recovered-host-keeps-reduced-share.md)
 - [`--host-timeout` stopped a run that was recovering](recovery-is-no-progress.md)
 - [A replaced coordinator called a fault command's outcome unknown](replaced-coordinator-reports-unknown-outcome.md)
 - [A replaced standby hung at its second takeover](replaced-standby-keeps-sending-its-plan.md)
 - [A refusal on several hosts changed the start files and the event logs](restore-host-refusal-changes-files.md)
 - [Three hung nodes of one host were never replaced](scale-three-hung-nodes-stop-run.md)
+- [A host that receives only small packets stops the run, without a failover or a cause](settle-dropped-large-packets-stop-run.md)
 - [A very slow run never completed a checkpoint](slow-run-completes-no-checkpoint.md)
 - [Under `skip-absent`, a candidate yielded to an old heartbeat](stale-heartbeat.md)
 - [A stall that ended with a replay was not listed](stall-before-a-replay-not-listed.md)

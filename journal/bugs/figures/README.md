@@ -14,9 +14,11 @@
 - [`explain` can pair a receipt with the wrong copy of a message](explain-pairs-equal-messages.md)
 - [`explain` paired a receipt with a later send](explain-pairs-untraced-send.md)
 - [A failure during a pause understated the arrivals and times to save of unmarked rows](failure-in-pause-omits-arrivals-and-saves.md)
+- [A run that was interrupted during a halt reported its full throughput](figures-interrupted-halt-keeps-throughput.md)
 - [The throughput of an interrupted run was divided by slots that never ran](figures-interrupted-throughput.md)
 - [The proving budget was wrong for unequal proof systems](figures-proof-systems-budget.md)
 - [Rational builders released their proofs too late](figures-rational-decides-too-late.md)
+- [Under a rule that accepts late proofs, rational builders decided far too early](figures-unsigned-rule-shortens-option.md)
 - [Validators that held a proven payload counted as deceived](fuzz-false-acceptance-of-proven-block.md)
 - [A reason or a stall's cause contradicted the rows](fuzz-label-contradicts-row.md)
 - [The failure of a delayed validator changed the delays of unmarked rows](kill-on-slow-disk-false-delay.md)
@@ -26,6 +28,7 @@
 - [Late payloads and packet loss give builders a wrong chance](pilots-misjudge-the-chance.md)
 - [A proof that preceded a late block counted as never received](proof-before-late-block-unreported.md)
 - [A restart during a partition understated the arrivals of unmarked rows](recovery-in-partition-omits-arrivals.md)
+- [The wall time to save omits a block that is saved only after its nodes restart](restart-hides-wall-time-to-save.md)
 - [A slower network had fewer slots over the delay bound](results-delay-bound-ignores-slowest-validators.md)
 - [A clock that was ahead counted as a delay](results-fast-clock-false-delays.md)
 - [The two fault-free rates added up to more than 100%](results-fault-free-rates-disagree.md)
@@ -41,6 +44,8 @@
 - [Rows were final before their slot began](rows-final-before-their-slot.md)
 - [A voting rule with a payload deadline got the reason `payload-evicted`](rule-deadline-named-payload-evicted.md)
 - [A payload that was released late was called missing under sampling](sampled-late-payload-is-missing.md)
+- [A builder on a slow uplink that seldom wins bids as if its blocks were certain](settle-rare-slow-builder-bids-as-certain.md)
+- [Under `sampling`, a payload that was released just after its slot was called missing](settle-sampled-late-payload-missing.md)
 - [Slots that slow clocks lose name a late message](slow-clocks-get-false-loss-cause.md)
 - [A stall that ended just before a replay was not listed](stall-before-a-replay-not-listed.md)
 - [A stall was blamed on absent builders although its slots had blocks](stall-cause-ignores-late-block.md)

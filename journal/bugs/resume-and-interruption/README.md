@@ -8,6 +8,7 @@
 - [An interrupt while a host was down left no results](history-interrupt-writes-no-results.md)
 - [One node that was killed during the start ended the run](history-node-exit-during-resume-ends-run.md)
 - [`resume` omitted the disk mode of a scheduled `crash` fault](history-resume-omits-disk-fault.md)
+- [`resume` started a machine's second host on another machine](launch-resume-moves-hosts-off-their-disks.md)
 - [An empty `state.json` blocked `resume`](lead-empty-host-state-blocks-resume.md)
 - [`resume` exited because a host that had left the run could not start](lead-excluded-host-failure-ends-resume.md)
 - [With a full disk, Ctrl-C ended a run only after four minutes](lead-interrupt-with-full-disk-takes-minutes.md)
@@ -41,6 +42,7 @@
 - [A host did not wait for the ports of its killed processes](restore-killed-process-holds-port.md)
 - [A run of 0.2.0 could not be resumed after an early power loss](restore-unwritten-evidence.md)
 - [`diff` understated the traffic and profit of an interrupted run](results-diff-interrupted-run-per-slot-metrics.md)
+- [After two interrupts and a kill, a traced live run reported a changed `arrivals.csv`](results-resume-false-changed-arrivals.md)
 - [`resume` refused a run whose clocks had been ahead](results-resume-refuses-clocks-ahead.md)
 - [A virtual run could not be resumed after SIGTERM](results-virtual-resume-refuses-after-interrupt.md)
 - [`resume` beside running hosts of 0.5.0 waited without a message](resume-beside-old-hosts-is-silent.md)

@@ -9,6 +9,7 @@
 - [A flipped bit in `evidence.bin` during a run gave exit status 0](evidence-bit-flip-passes.md)
 - [A disk fault stopped a live run on a file system without hard links](field-no-hard-links-stops-run.md)
 - [A slot was published as saved after its write had failed](history-failed-write-published-as-saved.md)
+- [Every checkpoint reads all spare shards again](hosts-checkpoint-rereads-spare-shards.md)
 - [How long a failover and the final check read the stores of 1,000 validators](lead-store-reads-at-1000-validators.md)
 - [`check` passed without the stores' identities, logs and snapshots](operator-check-misses-store-files.md)
 - [`check` read host data that the run had left behind](operator-check-reads-stale-host-data.md)
@@ -18,6 +19,8 @@
 - [A power loss kept an injected disk fault and erased its record](operator-power-loss-after-disk-fault.md)
 - [A validator stayed ready while its damaged shards were rebuilt](ready-while-damaged-shards-are-rebuilt.md)
 - [A replaced snapshot was reported as a lost payload](replaced-snapshot-reported-as-lost.md)
+- [A run whose directory was deleted overwrote the next run at that path](results-stale-run-overwrites-results.md)
+- [A truncated event log of a crashed node disturbs the run (open)](results-truncated-log-of-crashed-node.md)
 - [A flipped bit in `audit-state.bin` gave wrong post-states](storage-audit-state-no-checksum.md)
 - [A bad sector failed every write to its page](storage-bad-sector-blocks-writes.md)
 - [One bad sector stopped the run](storage-bad-sector-stops-run.md)

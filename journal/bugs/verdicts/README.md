@@ -13,6 +13,7 @@
 - [A corrupt shard alone did not count toward the fault model](corrupt-shard-omitted-from-fault-model.md)
 - [A sync behind a deep link queue violates recovery](deep-queue-sync-false-violation.md)
 - [A host that was lost while the check lagged gave a false excess of the fault model](failover-backdated-loss-false-model-excess.md)
+- [A future lease without a prevote gave a false violation of recovery](figures-unreported-lease-violates-recovery.md)
 - [A restart of every node was reported as a rollback](fuzz-rollback-with-intact-disk.md)
 - [A failed retrieval on several hosts got the time of its slot's start](history-hosts-fast-false-availability-violation.md)
 - [`resume` reported a false violation of order for a run whose nodes had moved](hosts-late-resume-false-order-violation.md)
