@@ -164,6 +164,8 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Checks of version 0.6.0 as a whole](decisions/verification-0.6.0.md)
 - [A manual of 33,000 words](decisions/manual.md)
 - [The open leads of 0.6.0, and their verdicts](decisions/open-leads-0.7.0.md)
+- [Checks of version 0.7.0 as a whole](decisions/verification-0.7.0.md)
+- [Where the time goes in 0.7.0](decisions/time-breakdown-0.7.0.md)
 
 ## Bugs
 
