@@ -2,8 +2,8 @@
 
 ## Independent tests
 
-Three independent tests of 0.6.0, by models, found 15 further bugs. Five more then read the fixes and tried to break them on the real programs, and found 19. Ten of those were regressions that a fix had caused.
-Nine of these are fixed, and [one is open](../bugs/storage/hosts-checkpoint-rereads-spare-shards.md). A second reading of [the open leads](open-leads-0.7.0.md) reproduced four more bugs.
+Three independent tests of 0.6.0, by models, found 15 further bugs. Five more then read the fixes and tried to break them on the real programs, and found 19. A fix had caused or worsened twelve of those.
+Eleven of the twelve are fixed, and [one is open](../bugs/storage/hosts-checkpoint-rereads-spare-shards.md). A second reading of [the open leads](open-leads-0.7.0.md) reproduced four more bugs.
 
 The fixes of those last finds have had no independent test. Neither has the early query for stripes.
 
