@@ -2,6 +2,7 @@
 
 use crate::check::{Failure, reject_case, run_scenario};
 use crate::process_kills::{disrupt_coordinator, kill_node_processes};
+use crate::transfers::submit_transfers;
 use slotsim_results::{RunDirectory, SlotRow, Summary, is_model_column};
 use slotsim_types::derive_index;
 use std::fs::{self, File};
@@ -13,7 +14,8 @@ const CHECKPOINT_INTERVALS: [&str; 3] = ["100ms", "300ms", "2s"];
 const SCHEDULES: [&str; 4] = ["guided", "guided", "guided", "conservative"];
 
 /// Runs the scenario in `text` on the virtual engine, and on the live engine of the `slotsim` program at `executable`.
-/// The live run draws a schedule, takes frequent checkpoints, loses node processes, and has its coordinator suspended or killed.
+/// The live run draws a schedule, takes frequent checkpoints, receives transfers, loses node processes, and has its
+/// coordinator suspended, interrupted or killed.
 /// Fails unless their rows, their `model_digest`, their verdicts and their exit statuses are equal.
 pub fn compare_engines(text: &str, executable: &Path) -> Result<Summary, Failure> {
     let (scenario, expected) = run_scenario(text)?;
@@ -65,7 +67,12 @@ fn run_live(text: &str, executable: &Path, seed: u64, slot_count: usize) -> Resu
     };
     let status = thread::scope(|scope| {
         let run = scope.spawn(finish_run);
-        kill_node_processes(&output_directory, seed, slot_count, || run.is_finished());
+        thread::scope(|scope| {
+            if derive_index(seed, "transfers", &[], 2) == 0 {
+                scope.spawn(|| submit_transfers(&output_directory, seed, || run.is_finished()));
+            }
+            kill_node_processes(&output_directory, seed, slot_count, || run.is_finished());
+        });
         run.join().expect("waiting for a process does not panic").map_err(reject_case)
     })?;
     let results = RunDirectory::open(&output_directory).and_then(|run| Ok((run.read_summary()?, run.read_rows()?)));

@@ -17,6 +17,7 @@ mod process_kills;
 mod reload;
 mod requirement;
 mod shrink;
+mod transfers;
 mod weaker_rules;
 
 pub use case::{check_case, check_results};

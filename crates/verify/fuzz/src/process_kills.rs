@@ -13,10 +13,13 @@ const MAX_DELAY_MILLISECONDS: usize = 300;
 const MAX_STALL_COUNT: usize = 16;
 /// The nodes of a small run reach the checker's limit within this time.
 const STALL_DURATION: Duration = Duration::from_millis(150);
+const COORDINATOR_SIGNALS: [Signal; 4] = [Signal::KILL, Signal::KILL, Signal::INT, Signal::TERM];
 
 #[derive(Deserialize)]
-struct Endpoint {
-    pid: Option<i32>,
+pub struct Endpoint {
+    pub role: String,
+    pub url: String,
+    pub pid: Option<i32>,
 }
 
 /// Kills processes of the run in `run_directory` until `has_ended`. Half of the kills follow another one at once, so that they
@@ -43,8 +46,8 @@ pub fn kill_node_processes(run_directory: &Path, seed: u64, slot_count: usize, h
     }
 }
 
-/// Suspends `coordinator` repeatedly, so that its checker lags, and returns its exit status. In a quarter of the runs, it
-/// kills that process in the first half of the slots, and returns `None`.
+/// Suspends `coordinator` repeatedly, so that its checker lags, and returns its exit status. In half of the runs, it
+/// kills or interrupts that process in the first half of the slots, and returns `None`.
 pub fn disrupt_coordinator(
     mut coordinator: Child,
     run_directory: &Path,
@@ -53,7 +56,8 @@ pub fn disrupt_coordinator(
 ) -> io::Result<Option<ExitStatus>> {
     let draw = |stream, bound: usize| derive_index(seed, stream, &[], bound.max(1));
     let (stall_slot, mut stall_count) = (1 + draw("stall-slot", slot_count), draw("stall-count", MAX_STALL_COUNT + 1));
-    let kill_slot = (draw("kill-coordinator", 4) == 0).then(|| 1 + draw("kill-coordinator-slot", slot_count / 2));
+    let kill_signal = COORDINATOR_SIGNALS.get(draw("kill-coordinator", 2 * COORDINATOR_SIGNALS.len()));
+    let kill_slot = 1 + draw("kill-coordinator-slot", slot_count / 2);
     // The id remains that of `coordinator` until a wait has returned its status.
     let pid = Pid::from_child(&coordinator);
     loop {
@@ -61,8 +65,9 @@ pub fn disrupt_coordinator(
             return Ok(Some(status));
         }
         let row_count = count_rows(run_directory);
-        if kill_slot.is_some_and(|slot| row_count >= slot) {
-            return coordinator.kill().and_then(|()| coordinator.wait()).map(|_| None);
+        if let Some(&signal) = kill_signal.filter(|_| row_count >= kill_slot) {
+            kill_process(pid, signal)?;
+            return coordinator.wait().map(|_| None);
         }
         if row_count >= stall_slot && stall_count > 0 {
             stall_count -= 1;
@@ -78,22 +83,28 @@ fn count_rows(run_directory: &Path) -> usize {
     fs::read_to_string(run_directory.join("slots.csv")).map_or(0, |text| text.lines().skip(1).count())
 }
 
-fn read_pids(run_directory: &Path) -> Vec<Pid> {
+pub fn read_endpoints(run_directory: &Path) -> Vec<Endpoint> {
     let bytes = fs::read(run_directory.join("endpoints.json")).unwrap_or_default();
-    let endpoints: Vec<Endpoint> = serde_json::from_slice(&bytes).unwrap_or_default();
-    endpoints.into_iter().filter_map(|endpoint| Pid::from_raw(endpoint.pid?)).collect()
+    serde_json::from_slice(&bytes).unwrap_or_default()
+}
+
+fn read_pids(run_directory: &Path) -> Vec<Pid> {
+    read_endpoints(run_directory).into_iter().filter_map(|endpoint| Pid::from_raw(endpoint.pid?)).collect()
+}
+
+pub fn is_process_of_run(run_directory: &Path, pid: i32) -> bool {
+    let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    let directory = run_directory.as_os_str().as_encoded_bytes();
+    command_line.split(|&byte| byte == 0).any(|argument| argument.starts_with(directory))
 }
 
 /// Does nothing if the process has ended, also if another one has got its `pid`.
 #[cfg(target_os = "linux")]
 fn kill_process_of_run(run_directory: &Path, pid: Pid) {
     use rustix::process::{PidfdFlags, pidfd_open, pidfd_send_signal};
-    use std::os::unix::ffi::OsStrExt;
 
     let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { return };
-    let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-    if command_line.split(|&byte| byte == 0).any(|argument| argument.starts_with(run_directory.as_os_str().as_bytes()))
-    {
+    if is_process_of_run(run_directory, pid.as_raw_nonzero().get()) {
         _ = pidfd_send_signal(process, Signal::KILL);
     }
 }
