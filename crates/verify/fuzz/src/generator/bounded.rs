@@ -17,22 +17,32 @@ impl Schedule<'_> {
 
         // A lying third and one validator outside the bound are just enough for `late` evidence. Under `sampling`, A2 is
         // sure to overrule it only if a second builder bids `proven`, and so can supply the shards.
-        let max_faulty_count = settings.get_max_faulty_count();
+        let (max_faulty_stake, max_down_stake) = (settings.get_max_faulty_stake(), settings.get_max_down_stake());
         let has_shard_source = settings.has_full_availability || settings.builders.len() > 1;
-        let has_slow_validator = max_faulty_count > 0 && has_shard_source && self.random.draw_boolean(20);
-        let byzantine_count = self.random.choose_item(&[0, 0, max_faulty_count / 2, max_faulty_count]);
-        let byzantine = self.extend_subset(&[], if has_slow_validator { max_faulty_count } else { byzantine_count });
-        let max_down_count = settings.get_max_down_count() - byzantine.len();
-        let down_count = self.random.choose_item(&[0, max_down_count.div_ceil(2), max_down_count]);
-        let excluded =
-            self.extend_subset(&byzantine, byzantine.len() + if has_slow_validator { 1 } else { down_count });
-        let absent: Vec<_> = excluded.iter().copied().filter(|index| !byzantine.contains(index)).collect();
+        let has_slow_validator =
+            settings.has_validator_within(max_faulty_stake) && has_shard_source && self.random.draw_boolean(20);
+        let byzantine_stake = self.random.choose_item(&[0, 0, max_faulty_stake / 2, max_faulty_stake]);
+        let byzantine = self.extend_subset(&[], if has_slow_validator { max_faulty_stake } else { byzantine_stake });
+        let spare_stake = max_down_stake - settings.sum_stakes(&byzantine);
+        let down_stake = self.random.choose_item(&[0, spare_stake.div_ceil(2), spare_stake]);
+        let mut candidates = settings.list_other_validators(&byzantine);
+        candidates.retain(|&index| settings.sum_stakes(&[index]) <= max_down_stake);
+        let has_slow_validator = has_slow_validator && !candidates.is_empty();
+        let absent = match has_slow_validator {
+            true => self.random.choose_subset(&candidates, 1),
+            false => self.choose_by_stake(&candidates, down_stake),
+        };
+        let mut excluded = [&byzantine[..], &absent].concat();
+        excluded.sort_unstable();
 
         if !byzantine.is_empty() {
             let any_kind = self.random.choose_item(&VALIDATOR_KINDS);
             let kind = self.random.choose_item(&["equivocate", any_kind]);
             let kind = if has_slow_validator { "false-observation" } else { kind };
             self.tables += &format_fault(kind, slots.clone(), &format_nodes("validators", &byzantine));
+            if self.random.fork("no forwarding beside attacks").draw_boolean(25) {
+                self.tables += &format_fault("no-forward", slots.clone(), &format_nodes("validators", &byzantine));
+            }
         }
         let hop_delay = self.add_hop_delay(all_slots.clone(), settings.get_max_hop_delay());
         if has_slow_validator {
@@ -60,13 +70,15 @@ impl Schedule<'_> {
         let kinds = self.random.choose_item(&[all_kinds, &["withhold-payload"]]);
         self.tables +=
             &faults::draw_successor_attacks(&mut self.random, settings, slots.clone(), hop_delay, percent, kinds);
+        let early_arrival_ms = (settings.observation_percent - settings.prevote_percent) * settings.slot_ms / 100;
         let requirement = Requirement {
             first_slot: *slots.start(),
             last_slot: *slots.end(),
             excluded,
             grace_slots: 0,
             has_faulty_builders: true,
-            early_arrival_ms: Some((settings.observation_percent - settings.prevote_percent) * settings.slot_ms / 100),
+            // Another builder can win in the control run, and only an honest one releases its proof at once.
+            early_arrival_ms: (!settings.has_exercised_options).then_some(early_arrival_ms),
             slow_validator: has_slow_validator.then(|| absent[0]),
             weaker_rule: settings.weaker_rule.clone(),
             other_strategy: settings.other_strategy.clone(),

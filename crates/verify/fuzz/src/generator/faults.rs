@@ -35,6 +35,7 @@ impl Phase {
         slots: RangeInclusive<u64>,
         byzantine: &[u32],
         faulty: &[u32],
+        does_byzantine_set_change: bool,
     ) -> Phase {
         let mut writer = PhaseWriter { random, settings, slots, phase: Phase::default() };
         // Each phase omits some classes altogether, so that the others are not always hidden by a stalled chain.
@@ -53,7 +54,8 @@ impl Phase {
             writer.repeat_fault(30, 1, |writer| writer.add_clock_step(950));
         } else {
             writer.repeat_fault(60, 2, |writer| writer.add_clock_step(4000));
-            writer.repeat_fault(50, 1, PhaseWriter::add_long_clock_step);
+            // A validator commits the faults of the slot on its clock, so a long step would reach those of another phase.
+            writer.repeat_fault(if does_byzantine_set_change { 0 } else { 50 }, 1, PhaseWriter::add_long_clock_step);
         }
         if settings.has_retention {
             writer.repeat_fault(50, 2, PhaseWriter::add_snapshot_fault);
@@ -267,7 +269,8 @@ impl PhaseWriter<'_> {
 
     /// Prefers the counts next to a threshold.
     fn draw_validator_count(&mut self) -> usize {
-        let (total, third) = (self.settings.validators.len(), self.settings.get_max_down_count().max(1));
+        let total = self.settings.validators.len();
+        let third = total / 3;
         let any_count = self.random.draw_integer(1..=total as u64 - 1) as usize;
         self.random.choose_item(&[1, third, third, third + 1, total - third - 1, total - third, any_count, any_count])
     }
@@ -276,7 +279,8 @@ impl PhaseWriter<'_> {
     fn draw_selections(&mut self) -> [String; 2] {
         let builder_count = self.random.draw_integer(1..=self.settings.builders.len() as u64);
         let validator_count = self.draw_validator_count();
-        [format!("validators = \"random:{validator_count}\""), format!("builders = \"random:{builder_count}\"")]
+        let selector = self.settings.target_order.selector;
+        [format!("validators = \"{selector}:{validator_count}\""), format!("builders = \"random:{builder_count}\"")]
     }
 
     fn draw_nodes(&mut self) -> String {

@@ -8,6 +8,7 @@ mod replacement;
 mod settings;
 mod state_loss;
 mod strategies;
+mod validator_sets;
 
 use crate::requirement::Requirement;
 pub(crate) use faults::BLOCK_FAULT_KINDS;
@@ -25,31 +26,35 @@ const PROVEN_SLOTS: u64 = 7;
 pub fn generate_case(seed: u64) -> String {
     let mut random = Random::new(seed);
     let is_bounded = random.fork("bounded attacks").draw_boolean(20);
-    let settings = Settings::draw(&mut random, is_bounded);
+    // A scenario's seed has 63 bits.
+    let scenario_seed = seed & i64::MAX as u64;
+    let settings = Settings::draw(&mut random, scenario_seed, is_bounded);
+    let can_be_faulty = settings.has_validator_within(settings.get_max_faulty_stake());
     let mut schedule =
         Schedule { random, settings: &settings, last_slot: 0, comments: String::new(), tables: String::new() };
     if is_bounded {
         schedule.add_bounded_attacks();
     } else if schedule.random.fork("successors").draw_boolean(20) {
         schedule.add_successor_attacks();
-    } else if settings.get_max_faulty_count() > 0 && schedule.random.fork("disk replacement").draw_boolean(5) {
+    } else if can_be_faulty && schedule.random.fork("disk replacement").draw_boolean(5) {
         schedule.add_disk_replacement();
     } else if schedule.random.fork("late state loss").draw_boolean(4) {
         schedule.add_late_state_loss();
-    } else if settings.get_max_faulty_count() > 0 && schedule.random.fork("coalition").draw_boolean(12) {
+    } else if can_be_faulty && schedule.random.fork("coalition").draw_boolean(12) {
         schedule.add_coalition_attacks();
-    } else if schedule.random.draw_boolean(12) && settings.get_max_down_count() > 0 {
+    } else if can_be_faulty && schedule.random.fork("no forwarding").draw_boolean(5) {
+        schedule.add_third_not_forwarding();
+    } else if schedule.random.draw_boolean(12) && settings.has_validator_within(settings.get_max_down_stake()) {
         schedule.add_third_down();
     } else {
         schedule.add_phases();
     }
+    schedule.tables += &format!("\n[economics]\n{}", settings.economics_keys);
     // Pilot runs take longer than a case, and among builders of one speed their result selects no other winner.
     if schedule.random.fork("proving budget").draw_boolean(98) {
-        schedule.tables += "\n[economics]\nproving_budget = { mean = \"100%\", deviation = \"0%\" }\n";
+        schedule.tables += "proving_budget = { mean = \"100%\", deviation = \"0%\" }\n";
     }
     let Schedule { comments, tables, last_slot, .. } = schedule;
-    // A scenario's seed has 63 bits.
-    let scenario_seed = seed & i64::MAX as u64;
     format!(
         "# Drawn from fuzz seed {seed}.\n{comments}seed = {scenario_seed}\nslots = {last_slot}\nextra_slots = 2\n{}{tables}",
         settings.tables
@@ -84,7 +89,7 @@ impl Schedule<'_> {
             last_slot,
             excluded,
             grace_slots,
-            has_faulty_builders,
+            has_faulty_builders: has_faulty_builders || self.settings.has_exercised_options,
             weaker_rule: self.settings.weaker_rule.clone(),
             other_strategy: self.settings.other_strategy.clone(),
             ..Requirement::default()
@@ -99,7 +104,7 @@ impl Schedule<'_> {
 
     /// A third of the validators crash, together or one by one, and only the slots that they propose may be lost.
     fn add_third_down(&mut self) {
-        let down = self.random.choose_subset(&self.settings.validators, self.settings.get_max_down_count());
+        let down = self.extend_subset(&[], self.settings.get_max_down_stake());
         let slot_count = self.random.draw_integer(12..=40);
         let batch_size = self.random.choose_item(&[1, down.len(), down.len()]);
         for batch in down.chunks(batch_size) {
@@ -109,6 +114,16 @@ impl Schedule<'_> {
         }
         let slots = self.append_slots(slot_count + GRACE_SLOTS);
         self.require_progress(slots, &down, 0, false);
+        self.add_fault_free_interval(0);
+    }
+
+    /// A third of the validators forward nothing, and only the slots that they propose may be lost.
+    fn add_third_not_forwarding(&mut self) {
+        let validators = self.extend_subset(&[], self.settings.get_max_faulty_stake());
+        let slot_count = self.random.draw_integer(12..=40);
+        let slots = self.append_slots(slot_count);
+        self.tables += &format_fault("no-forward", slots.clone(), &format_nodes("validators", &validators));
+        self.require_progress(slots, &validators, 0, false);
         self.add_fault_free_interval(0);
     }
 
@@ -134,11 +149,10 @@ impl Schedule<'_> {
     }
 
     fn add_phases(&mut self) {
-        // The Byzantine validators are the same in every phase, and only the disk losses move.
-        let (validators, max_faulty_count) = (&self.settings.validators, self.settings.get_max_faulty_count());
-        let byzantine_count =
-            self.random.choose_item(&[0, 0, max_faulty_count / 2, max_faulty_count, max_faulty_count]);
-        let byzantine = self.random.choose_subset(validators, byzantine_count);
+        let max_faulty_stake = self.settings.get_max_faulty_stake();
+        let byzantine_stake =
+            self.random.choose_item(&[0, 0, max_faulty_stake / 2, max_faulty_stake, max_faulty_stake]);
+        let mut byzantine = self.extend_subset(&[], byzantine_stake);
         if self.settings.has_retention {
             // The first shards are deleted in about slot 22, so the faults begin in any phase of a snapshot's cycle.
             let slot_count = self.random.draw_integer(8..=40);
@@ -148,12 +162,19 @@ impl Schedule<'_> {
             let slot_count = self.random.draw_integer(230..=280);
             self.append_slots(slot_count);
         }
-        for _ in 0..self.random.choose_item(&[1, 1, 1, 2, 3]) {
-            let faulty = self.extend_subset(&byzantine, max_faulty_count);
+        let phase_count = self.random.choose_item(&[1, 1, 1, 2, 3]);
+        let does_byzantine_set_change =
+            phase_count > 1 && !byzantine.is_empty() && self.random.fork("changing Byzantine set").draw_boolean(50);
+        for phase_index in 0..phase_count {
+            if phase_index > 0 && does_byzantine_set_change {
+                byzantine = self.choose_by_stake(&self.settings.list_other_validators(&byzantine), byzantine_stake);
+            }
+            let faulty = self.extend_subset(&byzantine, max_faulty_stake);
             let slot_count = if self.random.draw_boolean(2) { 100..=200 } else { 6..=40 };
             let slot_count = self.random.draw_integer(slot_count);
             let slots = self.append_slots(slot_count);
-            let phase = Phase::draw(&mut self.random, self.settings, slots, &byzantine, &faulty);
+            let phase =
+                Phase::draw(&mut self.random, self.settings, slots, &byzantine, &faulty, does_byzantine_set_change);
             self.tables += &phase.tables;
             // Blocks that were certified by clocks ahead stay the head until true time has passed them.
             let grace_slots = GRACE_SLOTS + phase.max_clock_lead_slots;
@@ -164,10 +185,10 @@ impl Schedule<'_> {
         }
     }
 
-    /// Heals exactly Q validators, none of which was faulty. The others go down, or stay Byzantine, and all
+    /// Heals a bare quorum of validators, none of which was faulty. The others go down, or stay Byzantine, and all
     /// builders but one may attack.
     fn add_quorum_interval(&mut self, byzantine: &[u32], faulty: &[u32], grace_slots: u64) {
-        let excluded = self.extend_subset(faulty, self.settings.get_max_down_count());
+        let excluded = self.extend_subset(faulty, self.settings.get_max_down_stake());
         let slots = self.append_slots(3 * grace_slots + PROVEN_SLOTS);
         let mut down = excluded.clone();
         if !byzantine.is_empty() && self.random.draw_boolean(50) {
@@ -187,13 +208,5 @@ impl Schedule<'_> {
                 &faults::draw_builder_attack(&mut self.random, self.settings, slots.clone(), &faulty_builders);
         }
         self.require_progress(slots, &excluded, grace_slots, has_faulty_builders);
-    }
-
-    /// Adds random validators to `subset` until it has `count` of them.
-    fn extend_subset(&mut self, subset: &[u32], count: usize) -> Vec<u32> {
-        let others: Vec<_> = self.settings.validators.iter().copied().filter(|index| !subset.contains(index)).collect();
-        let mut extended = [subset, &self.random.choose_subset(&others, count - subset.len())].concat();
-        extended.sort_unstable();
-        extended
     }
 }

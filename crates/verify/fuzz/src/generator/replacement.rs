@@ -12,15 +12,18 @@ const MAX_HISTORY_COST: u64 = 12_000;
 impl Schedule<'_> {
     /// Requires that at least one validator may be faulty.
     pub(super) fn add_disk_replacement(&mut self) {
-        let (validators, max_faulty_count) = (&self.settings.validators, self.settings.get_max_faulty_count());
-        let max_history_slots = (MAX_HISTORY_COST / validators.len() as u64).clamp(200, 1500);
+        let (settings, max_faulty_stake) = (self.settings, self.settings.get_max_faulty_stake());
+        let max_history_slots = (MAX_HISTORY_COST / settings.validators.len() as u64).clamp(200, 1500);
         let history_slots = self.random.draw_integer(150..=max_history_slots);
         self.append_slots(history_slots);
-        let byzantine_count = self.random.choose_item(&[0, 0, max_faulty_count / 2]);
-        let byzantine = self.random.choose_subset(validators, byzantine_count);
-        let mut remaining: Vec<_> = validators.iter().copied().filter(|index| !byzantine.contains(index)).collect();
+        let byzantine_stake = self.random.choose_item(&[0, 0, max_faulty_stake / 2]);
+        let byzantine = self.extend_subset(&[], byzantine_stake);
+        let group_stake = max_faulty_stake - settings.sum_stakes(&byzantine);
+        // A larger validator would exceed the fault model by itself.
+        let mut remaining = settings.list_other_validators(&byzantine);
+        remaining.retain(|&index| settings.sum_stakes(&[index]) <= group_stake);
         while !remaining.is_empty() {
-            let group = self.random.choose_subset(&remaining, max_faulty_count - byzantine_count);
+            let group = self.choose_by_stake(&remaining, group_stake);
             remaining.retain(|validator| !group.contains(validator));
             let disk = self.random.choose_item(&["empty", "empty", "empty", "stale", "corrupt"]);
             self.add_crash(&group, 1, disk);
@@ -44,7 +47,8 @@ impl Schedule<'_> {
             1 => self.add_crash(group, slot_count, disk),
             2 => self.add_crash(validators, 1, disk),
             3 => {
-                let down = self.random.choose_subset(validators, self.settings.get_max_down_count() - byzantine.len());
+                let max_stake = self.settings.get_max_down_stake() - self.settings.sum_stakes(byzantine);
+                let down = self.choose_by_stake(validators, max_stake);
                 self.add_crash(&down, slot_count, disk)
             }
             4 => {

@@ -1,16 +1,29 @@
 //! The fault-free part of a scenario. Its delays are within the bound, so that progress can be required.
 
-use super::random::Random;
+use super::{random::Random, validator_sets::TargetOrder};
 
 const STANDARD_SLOT_MS: u64 = 1200;
 const WEAKER_RULE_PERCENT: u64 = 50;
 /// The share of the cases that also run under the strategy `simple`.
 const SIMPLE_STRATEGY_PERCENT: u64 = 25;
+/// One case in this many has 300 to 1,000 validators. It takes about as long as all the others.
+const LARGE_CASE_PERIOD: u64 = 400;
+
+const BUILDER_STRATEGIES: [&str; 5] = ["rational", "rational", "honest", "naive", "fit-deadline"];
+/// A rational builder withholds about one proof in eight, and releases the others at the last moment.
+const VOLATILE_ECONOMICS: &str = "value_volatility = \"100%\"\n";
+/// A rational builder releases every proof, and no later than the slowest honest one does.
+const STABLE_ECONOMICS: &str = "value_volatility = \"0%\"\ndecision_time = \"20%\"\nnoop_penalty = \"25%\"\n";
 
 pub struct Settings {
     pub validators: Vec<u32>,
     pub stakes: Vec<usize>,
+    pub target_order: TargetOrder,
     pub builders: Vec<u32>,
+    /// Some builders are rational, and often withhold their proofs.
+    pub has_exercised_options: bool,
+    /// The keys of the table `economics`, which is not among `tables`.
+    pub economics_keys: &'static str,
     pub slot_ms: u64,
     pub prevote_percent: u64,
     pub observation_percent: u64,
@@ -27,13 +40,16 @@ pub struct Settings {
 
 impl Settings {
     /// `is_demanding` adds late deadlines, many builders, and payloads and proofs that load the links.
-    pub fn draw(random: &mut Random, is_demanding: bool) -> Settings {
+    pub fn draw(random: &mut Random, scenario_seed: u64, is_demanding: bool) -> Settings {
         let validator_count = match random.draw_integer(1..=200) {
             1..=110 => random.draw_integer(3..=10),
             111..=180 => random.draw_integer(11..=22),
             181..=199 => random.draw_integer(23..=42),
             _ => random.draw_integer(100..=140),
         };
+        let mut size_random = random.fork("large case");
+        let is_large = size_random.draw_integer(1..=LARGE_CASE_PERIOD) == 1;
+        let validator_count = if is_large { size_random.draw_integer(300..=1000) } else { validator_count };
         let mut demanding_random = random.fork("demanding settings");
         let override_percent = if is_demanding { demanding_random.choose_item(&[40, 100]) } else { 0 };
         // The first values together load the validators' uplinks most, which independent draws would rarely reach.
@@ -89,13 +105,17 @@ impl Settings {
         let retention =
             if has_retention { format!("custody_retention_slots = {retention_slots}\n") } else { "".into() };
         // With this margin, no error makes a proof take longer than the highest `max_cost_ms`.
-        let (fitting, estimate_error) = match random.fork("fit deadline").draw_boolean(15) {
-            true => (
-                "strategies = [{ builders = \"all\", strategy = \"fit-deadline\" }]\nsafety_margin = \"80%\"\n",
-                "estimate_error = 0.1\n",
-            ),
-            false => ("", ""),
+        let (common_strategy, estimate_error) = match random.fork("fit deadline").draw_boolean(15) {
+            true => ("fit-deadline", "estimate_error = 0.1\n"),
+            false => ("honest", ""),
         };
+        let mut strategy_random = random.fork("builder strategies");
+        let (strategies, economics_keys) = match strategy_random.draw_integer(1..=100) {
+            1..=6 => (&BUILDER_STRATEGIES[..], VOLATILE_ECONOMICS),
+            7..=18 => (&BUILDER_STRATEGIES[..], STABLE_ECONOMICS),
+            _ => (&[common_strategy][..], ""),
+        };
+        let strategy_keys = draw_builder_strategies(&mut strategy_random, builder_count, strategies);
         let mut deadline_random = random.fork("payload deadline");
         // The payloads of demanding cases need the whole time until the observation deadline.
         let payload_deadline = match override_percent == 0 && deadline_random.draw_boolean(25) {
@@ -123,7 +143,10 @@ impl Settings {
         let has_stakes = coding.is_empty() && override_percent == 0 && stake_random.draw_boolean(25);
         let stake_values =
             if has_stakes { stake_random.choose_item(&[[1, 1, 2], [2, 3, 4], [1, 2, 9]]) } else { [1; 3] };
-        let stakes = Vec::from_iter((0..validator_count).map(|_| stake_random.choose_item(&stake_values)));
+        // A few validators then hold most of the stake.
+        let is_skewed = has_stakes && random.fork("skewed stakes").draw_boolean(25);
+        let stake_values: &[usize] = if is_skewed { &[1, 1, 1, 1, 1, 1, 1, 2, 2, 30] } else { &stake_values };
+        let stakes = Vec::from_iter((0..validator_count).map(|_| stake_random.choose_item(stake_values)));
         let stake_key = if has_stakes { format!("stakes = {stakes:?}\n") } else { String::new() };
         let tables = format!(
             r#"
@@ -133,7 +156,7 @@ count = {validator_count}
 [builders]
 count = {builder_count}
 win_shares = {win_shares}
-{fitting}
+{strategy_keys}
 [timing]
 slot = "{slot_ms}ms"
 prevote_deadline = "{prevote_percent}%"
@@ -174,10 +197,15 @@ work_time_factor = {work_time_factor:?}
         let (validators, builders) = (list_indices(validator_count), list_indices(builder_count));
         let weaker_rule = draw_weaker_rule(&mut random.fork("weaker rule"), validator_count);
         let other_strategy = random.fork("strategy").draw_boolean(SIMPLE_STRATEGY_PERCENT).then(|| "simple".into());
+        let scenario_text = format!("seed = {scenario_seed}\n{tables}");
+        let target_order = TargetOrder::draw(&mut random.fork("target order"), &scenario_text, &stakes);
         Settings {
             validators,
             stakes,
+            target_order,
             builders,
+            has_exercised_options: economics_keys == VOLATILE_ECONOMICS,
+            economics_keys,
             slot_ms,
             prevote_percent,
             observation_percent,
@@ -190,28 +218,26 @@ work_time_factor = {work_time_factor:?}
         }
     }
 
-    /// Returns W - 1 for equal stakes: the most validators that may be Byzantine or have lost their disks.
-    pub fn get_max_faulty_count(&self) -> usize {
-        self.count_largest_validators(self.stakes.iter().sum::<usize>().div_ceil(3) - 1)
+    /// Returns W - 1: the most stake that may be Byzantine or have lost its disks.
+    pub fn get_max_faulty_stake(&self) -> usize {
+        self.sum_stakes(&self.validators).div_ceil(3) - 1
     }
 
-    /// Returns N - Q for equal stakes: the most validators that may be absent while the others make progress.
-    pub fn get_max_down_count(&self) -> usize {
-        self.count_largest_validators(self.stakes.iter().sum::<usize>() / 3)
+    /// Returns N - Q: the most stake that may be absent while the other validators make progress.
+    pub fn get_max_down_stake(&self) -> usize {
+        self.sum_stakes(&self.validators) / 3
     }
 
-    /// Returns the highest number of validators that never hold more than `max_stake`.
-    fn count_largest_validators(&self, max_stake: usize) -> usize {
-        let (mut stakes, mut total_stake) = (self.stakes.clone(), 0);
-        stakes.sort_unstable();
-        stakes
-            .iter()
-            .rev()
-            .take_while(|&stake| {
-                total_stake += stake;
-                total_stake <= max_stake
-            })
-            .count()
+    pub fn sum_stakes(&self, validators: &[u32]) -> usize {
+        validators.iter().map(|&index| self.stakes[index as usize]).sum()
+    }
+
+    pub fn has_validator_within(&self, max_stake: usize) -> bool {
+        self.stakes.iter().any(|&stake| stake <= max_stake)
+    }
+
+    pub fn list_other_validators(&self, subset: &[u32]) -> Vec<u32> {
+        self.validators.iter().copied().filter(|index| !subset.contains(index)).collect()
     }
 
     /// Returns the most delay on each hop, in thousandths of a slot, at which no builder may cost its successor: a third
@@ -224,6 +250,17 @@ work_time_factor = {work_time_factor:?}
     pub fn format_time(&self, permille: i64) -> String {
         format!("\"{}us\"", permille * self.slot_ms as i64)
     }
+}
+
+/// Returns the keys of `[builders]` that give each builder one of `strategies`.
+fn draw_builder_strategies(random: &mut Random, builder_count: u64, strategies: &[&str]) -> String {
+    if strategies == ["honest"] {
+        return String::new();
+    }
+    let format_entry =
+        |index| format!("{{ builders = \"{index}\", strategy = \"{}\" }}", random.choose_item(strategies));
+    let entries = Vec::from_iter((0..builder_count).map(format_entry));
+    format!("strategies = [{}]\nsafety_margin = \"80%\"\n", entries.join(", "))
 }
 
 /// Returns the key of `[protocol]`, and the rest of `[prover]` with an outage that leaves enough systems. The proofs

@@ -8,10 +8,10 @@ const RECOVERY_SLOTS: u64 = 15;
 
 impl Schedule<'_> {
     pub(super) fn add_late_state_loss(&mut self) {
+        let history_slot_count = self.random.draw_integer(250..=1100);
+        let down_stake = self.random.choose_item(&[0, self.settings.get_max_down_stake()]);
+        let down = self.extend_subset(&[], down_stake);
         let Schedule { random, settings, .. } = self;
-        let history_slot_count = random.draw_integer(250..=1100);
-        let down_count = random.choose_item(&[0, settings.get_max_down_count()]);
-        let down = random.choose_subset(&settings.validators, down_count);
         let down_slot = history_slot_count - random.draw_integer(0..=100);
         let faulty_builders = random.choose_subset(&settings.builders, settings.builders.len() - 1);
         if !faulty_builders.is_empty() && random.draw_boolean(50) {
