@@ -124,11 +124,11 @@ impl Mesh {
         }
     }
 
-    /// Returns the sorted indexes of the peers from which nothing has arrived for 3 seconds. Time for which this
-    /// process was stopped does not count.
+    /// Returns the sorted indexes of the peers from which nothing but the start of a connection has arrived for 3 seconds.
+    /// Time for which this process was stopped does not count.
     pub fn list_silent_peers(&self) -> Vec<usize> {
         let tasks = self.tasks.read();
-        let silent_tasks = tasks.iter().filter(|(_, task)| self.transport.is_silent(&task.session));
+        let silent_tasks = tasks.iter().filter(|(_, task)| self.transport.is_stalled(&task.session));
         let mut peer_indexes: Vec<usize> = silent_tasks.map(|(index, _)| *index).collect();
         peer_indexes.sort_unstable();
         peer_indexes
@@ -168,6 +168,7 @@ impl Mesh {
 
     fn spawn_session(&self, session: Arc<Session>) -> SessionTask {
         self.transport.record_arrival(&session, 0);
+        self.transport.record_progress(&session);
         let (accepted_streams, receiver) = mpsc::unbounded_channel();
         let future = self.endpoint.clone().run_session(self.transport.clone(), session.clone(), receiver);
         SessionTask { session, accepted_streams, abort_handle: self.get_runtime().spawn(future).abort_handle() }

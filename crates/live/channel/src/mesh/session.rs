@@ -46,6 +46,8 @@ pub(super) struct Session {
     pub frame_queued: Notify,
     pub acknowledgement_due: Notify,
     pub last_arrival_tick: AtomicU64,
+    /// Like `last_arrival_tick`, without the bytes that each new connection delivers although it loses large packets.
+    pub last_progress_tick: AtomicU64,
     send_queue: Mutex<SendQueue>,
     /// Locked during a delivery, so that `close` waits for it.
     receive_state: Mutex<ReceiveState>,
@@ -59,6 +61,7 @@ impl Session {
             frame_queued: Notify::new(),
             acknowledgement_due: Notify::new(),
             last_arrival_tick: AtomicU64::new(0),
+            last_progress_tick: AtomicU64::new(0),
             send_queue: Mutex::new(SendQueue { first_sequence_number: numbers.next_outgoing, frames: VecDeque::new() }),
             receive_state: Mutex::new(ReceiveState { next_sequence_number: numbers.next_incoming, is_closed: false }),
         }
@@ -67,6 +70,11 @@ impl Session {
     pub fn queue_frame(&self, frame: MeshFrame) {
         self.send_queue.lock().frames.push_back(frame);
         self.frame_queued.notify_one();
+    }
+
+    pub fn has_queued_any_frame(&self) -> bool {
+        let queue = self.send_queue.lock();
+        queue.first_sequence_number > 0 || !queue.frames.is_empty()
     }
 
     /// Returns the oldest unacknowledged frames from `min_sequence_number` on, with their sequence numbers.

@@ -1,7 +1,7 @@
 //! Transfers the frames of a session on one connection.
 //!
 //! Each frame follows a header that holds its length, its sequence number and a cumulative acknowledgement. A heartbeat
-//! is a header without a frame.
+//! is a header without a frame. Some have padding, which reveals a path that loses only large packets.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -29,6 +29,10 @@ const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const ACKNOWLEDGEMENT_INTERVAL_BYTES: usize = 1 << 20;
 const HEADER_BYTES: usize = 20;
 const HEARTBEAT_SEQUENCE_NUMBER: u64 = u64::MAX;
+/// This many bytes fill a packet of the maximum size, also on a network with jumbo frames.
+const LARGE_PACKET_BYTES: usize = 9216;
+/// One of this many consecutive heartbeats has padding.
+const PADDING_INTERVAL: u32 = 8;
 
 pub(super) type Stream = TlsStream<BufReader<TcpStream>>;
 type FrameHandler = Box<dyn Fn(usize, Bytes) + Send + Sync>;
@@ -91,13 +95,24 @@ impl Transport {
         session.last_arrival_tick.store(self.tick_count.load(Relaxed), Relaxed);
     }
 
-    pub fn measure_silence(&self, session: &Session) -> Duration {
-        let silent_tick_count = self.tick_count.load(Relaxed).saturating_sub(session.last_arrival_tick.load(Relaxed));
-        self.get_tick_interval() * silent_tick_count as u32
+    pub fn record_progress(&self, session: &Session) {
+        session.last_progress_tick.store(self.tick_count.load(Relaxed), Relaxed);
     }
 
-    pub fn is_silent(&self, session: &Session) -> bool {
+    fn measure_age(&self, tick: &AtomicU64) -> Duration {
+        self.get_tick_interval() * self.tick_count.load(Relaxed).saturating_sub(tick.load(Relaxed)) as u32
+    }
+
+    pub fn measure_silence(&self, session: &Session) -> Duration {
+        self.measure_age(&session.last_arrival_tick)
+    }
+
+    fn is_silent(&self, session: &Session) -> bool {
         self.measure_silence(session) >= SILENCE_TIMEOUT
+    }
+
+    pub fn is_stalled(&self, session: &Session) -> bool {
+        self.measure_age(&session.last_progress_tick) >= SILENCE_TIMEOUT
     }
 
     /// Runs until `stream` fails or is silent.
@@ -108,7 +123,7 @@ impl Transport {
         let mut writer = Direction::new(self, session, write_half);
 
         // The first heartbeats tell each end which frames the previous connection delivered.
-        writer.write_heartbeat().await?;
+        writer.write_heartbeat(0).await?;
         writer.stream.flush().await?;
         timeout(SILENCE_TIMEOUT, reader.read_header()).await??;
 
@@ -156,10 +171,11 @@ impl Direction<'_, ReadHalf<Stream>> {
         let mut unacknowledged_bytes = 0;
         loop {
             let header = self.read_header().await?;
+            let frame = self.read_body(header.length as usize).await?;
+            self.transport.record_progress(self.session);
             if header.sequence_number == HEARTBEAT_SEQUENCE_NUMBER {
                 continue;
             }
-            let frame = self.read_body(header.length as usize).await?;
             unacknowledged_bytes += HEADER_BYTES + frame.len();
             let deliver_frame = || (self.transport.on_frame)(self.session.peer_index, frame);
             self.session.deliver_once(header.sequence_number, deliver_frame);
@@ -185,6 +201,9 @@ impl Direction<'_, ReadHalf<Stream>> {
         while body.has_remaining_mut() {
             let byte_count = self.stream.read_buf(&mut body).await?;
             ensure!(byte_count > 0, "the connection closed inside a frame");
+            if body.get_ref().len() >= LARGE_PACKET_BYTES {
+                self.transport.record_progress(self.session);
+            }
             self.record_read(byte_count).await;
         }
         Ok(body.into_inner().into())
@@ -198,7 +217,8 @@ impl Direction<'_, ReadHalf<Stream>> {
 
 impl Direction<'_, BufWriter<WriteHalf<Stream>>> {
     async fn write_frames(&mut self) -> Result<()> {
-        let mut next_sequence_number = 0;
+        // The first of these heartbeats has padding, so that a new connection shows no progress without a large packet.
+        let (mut next_sequence_number, mut heartbeat_index) = (0, 0);
         loop {
             let batch = self.session.get_batch(next_sequence_number);
             if batch.is_empty() {
@@ -206,9 +226,13 @@ impl Direction<'_, BufWriter<WriteHalf<Stream>>> {
                 tokio::select! {
                     () = self.session.frame_queued.notified() => {}
                     _ = timeout(self.transport.heartbeat_interval, self.session.acknowledgement_due.notified()) => {
-                        self.write_heartbeat().await?;
+                        let has_padding = heartbeat_index == 0 && self.session.has_queued_any_frame();
+                        self.write_heartbeat(if has_padding { LARGE_PACKET_BYTES } else { 0 }).await?;
+                        heartbeat_index = (heartbeat_index + 1) % PADDING_INTERVAL;
                     }
                 }
+            } else {
+                heartbeat_index = heartbeat_index.min(1);
             }
             for (sequence_number, parts) in batch {
                 self.write_header(parts.iter().map(Bytes::len).sum(), sequence_number).await?;
@@ -220,8 +244,9 @@ impl Direction<'_, BufWriter<WriteHalf<Stream>>> {
         }
     }
 
-    async fn write_heartbeat(&mut self) -> Result<()> {
-        self.write_header(0, HEARTBEAT_SEQUENCE_NUMBER).await
+    async fn write_heartbeat(&mut self, padding_bytes: usize) -> Result<()> {
+        self.write_header(padding_bytes, HEARTBEAT_SEQUENCE_NUMBER).await?;
+        self.write_bytes(&[0; LARGE_PACKET_BYTES][..padding_bytes]).await
     }
 
     async fn write_header(&mut self, length: usize, sequence_number: u64) -> Result<()> {

@@ -157,16 +157,32 @@ fn recovers_from_partition_towards_dialer() {
     check_recovery_from_partition([false, true]);
 }
 
-/// A failover needs a peer to be listed for the whole timeout.
-/// See `journal/bugs/failover/settle-dropped-large-packets-stop-run.md`.
 #[test]
-#[should_panic(expected = "a peer whose frames never arrive is not listed")]
 fn keeps_listing_peer_whose_large_packets_are_lost() {
+    check_loss_of_large_packets(Some(vec![vec![0; 2000].into()]));
+}
+
+/// The header and the first part fill a packet of their own.
+#[test]
+#[ignore = "waits for timeouts in real time"]
+fn keeps_listing_peer_of_whose_frame_only_the_start_arrives() {
+    check_loss_of_large_packets(Some(vec![vec![0; 10].into(), vec![0; 1 << 20].into()]));
+}
+
+/// The host that receives no large packet is the one with a broken link to every peer, also to those that send no frame.
+#[test]
+#[ignore = "waits for timeouts in real time"]
+fn keeps_listing_idle_peer_whose_large_packets_would_be_lost() {
+    check_loss_of_large_packets(None);
+}
+
+/// A failover needs a peer to be listed for the whole timeout.
+fn check_loss_of_large_packets(frame: Option<Vec<Bytes>>) {
     let (_, dialer, acceptor) = start_connected_pair();
     let get_connection_count = || acceptor.proxy.state.lock().connection_count;
     let initial_count = get_connection_count();
     acceptor.proxy.state.lock().max_packet_bytes = Some(1000);
-    dialer.mesh.send_frame(1, vec![vec![0; 2000].into()]);
+    frame.into_iter().for_each(|parts| dialer.mesh.send_frame(1, parts));
     wait_until(|| get_connection_count() > initial_count);
     // Each new connection delivers its first heartbeat, and loses the frame.
     for _ in 0..3 {
@@ -176,6 +192,8 @@ fn keeps_listing_peer_whose_large_packets_are_lost() {
         let is_listed = acceptor.mesh.list_silent_peers() == [0] || dialer.mesh.list_silent_peers() == [1];
         assert!(is_listed, "a peer whose frames never arrive is not listed");
     }
+    acceptor.proxy.state.lock().max_packet_bytes = None;
+    wait_until(|| acceptor.mesh.list_silent_peers().is_empty() && dialer.mesh.list_silent_peers().is_empty());
 }
 
 #[test]
