@@ -15,6 +15,9 @@ const MIN_BUSY_SHARE: f64 = 0.5;
 const MIN_BUSY_RATIO: f64 = 2.0;
 /// The ratio for a host that has been slow. The first estimate is too high, because part of the work does not depend on the nodes.
 const MIN_REPEATED_BUSY_RATIO: f64 = 1.25;
+/// A host that was slow and no longer limits the run gets a higher speed on trial after `MIN_WINDOW_COUNT` windows. Each
+/// reduction of its speed doubles that number, up to this many times, because a trial that fails costs two replays.
+const MAX_REDUCTION_COUNT: u32 = 7;
 /// Smaller shares are below the resolution of the measurement.
 const BUSY_SHARE_RESOLUTION: f64 = 0.01;
 
@@ -23,6 +26,35 @@ pub(crate) struct LoadSample {
     pub busy_share: f64,
     /// Its number of nodes, divided by its weight at full speed.
     pub relative_node_count: f64,
+}
+
+/// The wait of a host for a higher speed that no measurement has shown.
+#[derive(Default)]
+struct TrialTimer {
+    window_count: u32,
+    /// The reductions of the speed since the host last kept up with the nodes of a trial.
+    reduction_count: u32,
+    is_on_trial: bool,
+}
+
+impl TrialTimer {
+    /// Counts a window in which the host has not limited the run. Returns whether a trial begins.
+    fn count_window(&mut self, has_nodes: bool) -> bool {
+        self.window_count += 1;
+        if self.is_on_trial && has_nodes && self.window_count >= MIN_WINDOW_COUNT << 1 {
+            self.reduction_count = 0;
+        }
+        let is_due = self.window_count >= MIN_WINDOW_COUNT << self.reduction_count.max(1);
+        if is_due {
+            (self.window_count, self.is_on_trial) = (0, true);
+        }
+        is_due
+    }
+
+    fn record_reduction(&mut self) {
+        let reduction_count = MAX_REDUCTION_COUNT.min(self.reduction_count + 1);
+        *self = TrialTimer { reduction_count, ..TrialTimer::default() };
+    }
 }
 
 #[derive(Default)]
@@ -36,6 +68,7 @@ pub(crate) struct SpeedMonitor {
     busy_sums: BTreeMap<HostIndex, f64>,
     /// The number of windows in a row in which each host was slow, or else faster than its speed.
     streaks: BTreeMap<(HostIndex, bool), u32>,
+    trial_timers: BTreeMap<HostIndex, TrialTimer>,
 }
 
 /// Takes the greater of two middle values, so that one idle host of three does not make the others slow.
@@ -73,13 +106,23 @@ impl SpeedMonitor {
             let (share, speed) = (get_share(host), self.speeds.get(&host).copied().unwrap_or(1.0));
             let min_ratio = if speed < 1.0 { MIN_REPEATED_BUSY_RATIO } else { MIN_BUSY_RATIO };
             let is_slow = share >= MIN_BUSY_SHARE.max(min_ratio * median_share);
+            let (has_nodes, timer) =
+                (samples[&host].relative_node_count > 0.0, self.trial_timers.entry(host).or_default());
+            // The load shows no recovery of a host without nodes, or of one with nearly its share.
+            if speed < 1.0 && share < MIN_BUSY_SHARE.max(median_share) && timer.count_window(has_nodes) {
+                self.speeds.insert(host, (2.0 * speed).min(1.0));
+                continue;
+            }
             if !is_slow && (speed == 1.0 || MIN_BUSY_RATIO * share > median_share) {
                 continue;
             }
             let count = previous_streaks.get(&(host, is_slow)).map_or(1, |count| count + 1);
             self.streaks.insert((host, is_slow), count);
             // A host without nodes shows no speed, and one that was slow gets its nodes back gradually.
-            if count >= MIN_WINDOW_COUNT && samples[&host].relative_node_count > 0.0 {
+            if count >= MIN_WINDOW_COUNT && has_nodes {
+                if is_slow && count == MIN_WINDOW_COUNT {
+                    timer.record_reduction();
+                }
                 self.speeds.insert(host, (median_cost / get_node_cost(host)).min(4.0 * speed).min(1.0));
             }
         }
@@ -119,9 +162,37 @@ mod tests {
         assert!(monitor.speeds.is_empty() && monitor.slow_hosts.is_empty());
     }
 
-    /// See `journal/bugs/failover/recovered-host-keeps-reduced-share.md`.
+    /// Returns the speed of host 1 after each of `window_count` windows. It has no node below a speed of 1/8.
+    fn list_speeds(monitor: &mut SpeedMonitor, true_speed: f64, window_count: usize) -> Vec<f64> {
+        let record_speed = |_| {
+            let speed = monitor.speeds.get(&1).copied().unwrap_or(1.0);
+            let node_count = if speed < 0.125 { 0.0 } else { speed };
+            let max_load = (node_count / true_speed).max(1.0);
+            let other_host = (1.0 / max_load, 1.0);
+            record_window(monitor, [other_host, (node_count / true_speed / max_load, node_count), other_host]);
+            monitor.speeds.get(&1).copied().unwrap_or(1.0)
+        };
+        (0..window_count).map(record_speed).collect()
+    }
+
     #[test]
-    #[should_panic(expected = "the speed of the recovered host stays at 0.75")]
+    fn host_without_nodes_returns_to_its_full_speed() {
+        let mut monitor = SpeedMonitor::default();
+        assert_eq!(list_speeds(&mut monitor, 0.0625, 3).last(), Some(&0.0625));
+        assert_eq!(list_speeds(&mut monitor, 1.0, 20).last(), Some(&1.0));
+    }
+
+    #[test]
+    fn host_that_stays_slow_gets_further_nodes_ever_more_seldom() {
+        // A host with nodes is as busy as the others, which shows that it is still slow.
+        for (true_speed, expected) in [(0.0625, 1..=8), (0.25, 0..=0), (0.5, 0..=0)] {
+            let speeds = list_speeds(&mut SpeedMonitor::default(), true_speed, 1000);
+            let raise_count = speeds.windows(2).filter(|pair| pair[1] > pair[0]).count();
+            assert!(expected.contains(&raise_count), "the speed {true_speed} was raised {raise_count} times");
+        }
+    }
+
+    #[test]
     fn host_that_was_slow_returns_to_its_full_speed() {
         let mut monitor = SpeedMonitor::default();
         (0..MIN_WINDOW_COUNT).for_each(|_| record_window(&mut monitor, [(0.1875, 1.0), (1.0, 1.0), (0.1875, 1.0)]));
