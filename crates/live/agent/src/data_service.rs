@@ -13,7 +13,7 @@ use slotsim_checkpoint::PartStore;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
-use slotsim_control::plan::Plan;
+use slotsim_control::plan::{Plan, PlanUpdate};
 use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
 use slotsim_supervisor::{GenerationId, Input, ProcessId};
@@ -25,6 +25,7 @@ use crate::lease::start_lease_renewal;
 use crate::messages::{EventBatch, EventCursor, HostReport, HostStatus, JoinRequest, JoinResponse, Json, Request};
 use crate::part_transfer::answer_part_request;
 use crate::rebuild_hosts::open_host_files;
+use crate::requests::{call_hosts, request_status};
 use crate::tail::{LogTail, is_log_damaged};
 
 /// The longest time span of one batch of events.
@@ -135,7 +136,9 @@ impl DataService {
     }
 
     fn create_status(&self, plan: &Plan) -> HostStatus {
+        let generation = plan.log.as_ref().and_then(|log| log.lineage.generations.last());
         HostStatus {
+            generation: generation.map(|(generation, _)| (generation.id.number, generation.coordinator)),
             process_id: self.process_id,
             build_id: slotsim_results::get_build_id().ok(),
             plan_version: plan.get_version(),
@@ -149,11 +152,22 @@ impl DataService {
         }
     }
 
+    /// Returns whether `update` would make this host exit before its admission, although another host has a later generation
+    /// with another coordinator. A coordinator without a clock has had no generation, so it has not been replaced.
+    fn is_stale_release(&self, update: &PlanUpdate) -> bool {
+        let release = update.plan.as_ref().filter(|plan| plan.is_released && update.genesis_monotonic_time.is_some());
+        let Some(plan) = release.filter(|_| !self.plan.lock().is_admitted()) else { return false };
+        let statuses = call_hosts(&self.cluster, |mut client| request_status(&mut client));
+        let mut generations = statuses.into_iter().filter_map(|status| status.ok()?.generation);
+        generations.any(|(number, coordinator)| number > plan.generation.number && coordinator != update.coordinator_id)
+    }
+
     fn handle_request(&self, request: Request) -> Result<Vec<u8>> {
         match request {
             Request::Status { update } => {
+                let update = update.filter(|(id, update)| *id == self.process_id && !self.is_stale_release(&update.0));
                 let mut plan = self.plan.lock();
-                if let Some((_, update)) = update.filter(|(process_id, _)| *process_id == self.process_id) {
+                if let Some((_, update)) = update {
                     plan.apply_update(update.0);
                 }
                 Ok(borsh::to_vec(&Json(self.create_status(&plan)))?)
@@ -190,7 +204,9 @@ impl DataService {
             }
             self.supervisor.get().zip(host).into_iter().for_each(|(it, host)| it.send_input(Input::Join(host)));
         }
-        Ok(Ok((self.cluster.list_joined_hosts(), self.plan.lock().membership.lost_hosts.keys().copied().collect())))
+        let plan = self.plan.lock();
+        let members = plan.iter_members().filter(|_| plan.is_admitted()).collect();
+        Ok(Ok((self.cluster.list_joined_hosts(), plan.membership.lost_hosts.keys().copied().collect(), members)))
     }
 
     fn serve_events(
@@ -352,6 +368,28 @@ mod tests {
             reader: Mutex::new(None),
             failed_cursor: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
+        }
+    }
+
+    #[test]
+    fn waiting_host_is_not_released_by_a_coordinator_that_its_peers_have_replaced() {
+        let root = tempfile::tempdir().unwrap();
+        // Coordinator 9 sends the plan of its generation 1. Without a clock it has had no generation.
+        for (peer_generation, has_clock, expected) in
+            [(Some((2, 8)), true, false), (Some((2, 9)), true, true), (None, true, true), (Some((2, 8)), false, true)]
+        {
+            let (mut service, listener) = (create_service(&root), TcpListener::bind("127.0.0.1:0").unwrap());
+            let (key, address) = (service.cluster.key, listener.local_addr().unwrap());
+            service.cluster = ClusterSettings::new(key, address, vec![address; 2]);
+            let status = HostStatus { generation: peer_generation, ..service.create_status(&Plan::default()) };
+            serve_requests(listener, key, None, move |_: Request| Ok(borsh::to_vec(&Json(status.clone()))?));
+
+            let mut plan = Plan { coordinator_id: 9, generation: GenerationId { number: 1, id: 0 }, ..Plan::default() };
+            plan.release_hosts();
+            let genesis_monotonic_time = has_clock.then(slotsim_clock::get_monotonic_time);
+            let update = Box::new(Json(PlanUpdate { coordinator_id: 9, plan: Some(plan), genesis_monotonic_time }));
+            service.handle_request(Request::Status { update: Some((service.process_id, update)) }).unwrap();
+            assert_eq!(service.plan.lock().is_released, expected, "{peer_generation:?}, {has_clock}");
         }
     }
 

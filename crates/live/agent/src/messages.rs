@@ -91,8 +91,8 @@ pub struct JoinRequest {
     pub host: Option<JoinedHost>,
 }
 
-/// The hosts that have joined and the indices of those that have left, or why no other can join.
-pub type JoinResponse = Result<(Vec<JoinedHost>, Vec<usize>), String>;
+/// The hosts that have joined, the indices of those that have left and those of the current members, or why no other can join.
+pub type JoinResponse = Result<(Vec<JoinedHost>, Vec<usize>, Vec<usize>), String>;
 
 /// A call of the host's [`slotsim_checkpoint::PartStore`], which returns the result of that call.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -118,6 +118,9 @@ pub struct HostStatus {
     pub build_id: Option<slotsim_types::Digest>,
     pub plan_version: PlanVersion,
     pub is_admitted: bool,
+    /// The number and the coordinator of the last generation that has started with this process.
+    #[serde(default)]
+    pub generation: Option<(u64, ProcessId)>,
     pub is_stop_requested: bool,
     /// Whether the run was interrupted or has ended, so that no coordinator can continue with this process.
     pub is_exiting: bool,

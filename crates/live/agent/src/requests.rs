@@ -2,11 +2,12 @@
 
 use std::thread;
 
+use anyhow::Result;
 use slotsim_channel::Client;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_replication::Transport;
 
-use crate::messages::Request;
+use crate::messages::{HostStatus, Json, Request};
 
 /// Runs `call` with a client of each host, all at once, and returns the results in the order of the hosts.
 pub fn call_hosts<T: Send>(cluster: &ClusterSettings, call: impl Fn(Client) -> T + Sync) -> Vec<T> {
@@ -15,6 +16,10 @@ pub fn call_hosts<T: Send>(cluster: &ClusterSettings, call: impl Fn(Client) -> T
         let threads: Vec<_> = clients.map(|client| scope.spawn(|| call(client))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a request does not panic")).collect()
     })
+}
+
+pub fn request_status(client: &mut Client) -> Result<HostStatus> {
+    client.send_request(&Request::Status { update: None }).map(|Json(status)| status)
 }
 
 /// Returns the transport that carries a supervisor's messages to the hosts.

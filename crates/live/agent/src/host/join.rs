@@ -1,5 +1,6 @@
 //! `slotsim host --join`: gets an index from the run's log.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::Path;
@@ -14,8 +15,8 @@ use slotsim_control::stopwatch::Stopwatch;
 use slotsim_supervisor::{HostIndex, JoinedHost};
 
 use crate::data_service::bind_listener;
-use crate::messages::{HostStatus, JoinRequest, JoinResponse, Json, Request};
-use crate::requests::call_hosts;
+use crate::messages::{JoinRequest, JoinResponse, Json, Request};
+use crate::requests::{call_hosts, request_status};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const WAITING_NOTICE_DELAY: Duration = Duration::from_secs(10);
@@ -44,35 +45,36 @@ impl JoinAddress {
 }
 
 /// Sends `host` to the hosts and the coordinator, and records the hosts that they know. Returns the address of one that
-/// answers, and the hosts that have left.
+/// answers, the hosts that have left, and the members that do not answer.
 pub fn send_join_requests(
     cluster: &ClusterSettings,
     host: Option<&JoinedHost>,
-) -> Result<(Option<SocketAddr>, Vec<HostIndex>)> {
+) -> Result<(Option<SocketAddr>, Vec<HostIndex>, BTreeSet<HostIndex>)> {
     let request = JoinRequest { build: slotsim_results::get_build_id()?.to_string(), host: host.cloned() };
     let request = Request::Join(Json(request));
     let send_request = |mut client: Client| client.send_request::<Json<JoinResponse>>(&request).ok();
     let mut responses =
         Vec::from_iter(cluster.list_host_addresses().into_iter().zip(call_hosts(cluster, send_request)));
-    if responses.iter().all(|(_, response)| response.is_none()) {
+    let answering_hosts = BTreeSet::from_iter((0..responses.len()).filter(|&index| responses[index].1.is_some()));
+    if answering_hosts.is_empty() {
         responses
             .push((cluster.coordinator_address, send_request(Client::new(cluster.coordinator_address, cluster.key))));
     }
-    let (mut answering_address, mut lost_hosts) = (None, Vec::new());
+    let (mut answering_address, mut lost_hosts, mut members) = (None, Vec::new(), BTreeSet::new());
     for (address, Json(response)) in responses.into_iter().filter_map(|(address, it)| Some((address, it?))) {
         let response = response.map_err(|cause| anyhow!("this machine cannot join, because {cause}"))?;
         cluster.learn_hosts(&response.0);
         lost_hosts.extend(response.1);
+        members.extend(response.2);
         answering_address = Some(address);
     }
-    Ok((answering_address, lost_hosts))
+    members.retain(|host| !answering_hosts.contains(host) && !lost_hosts.contains(host));
+    Ok((answering_address, lost_hosts, members))
 }
 
 /// Returns whether a host answers that has been in a generation.
 pub fn has_admitted_host(cluster: &ClusterSettings) -> bool {
-    let request_status =
-        |mut client: Client| client.send_request::<Json<HostStatus>>(&Request::Status { update: None });
-    call_hosts(cluster, request_status).into_iter().flatten().any(|Json(status)| status.is_admitted)
+    call_hosts(cluster, |mut client| request_status(&mut client)).into_iter().flatten().any(|status| status.is_admitted)
 }
 
 /// Returns a host that has joined from `machine`, has its data in `parent_directory` and does not run.
@@ -113,7 +115,9 @@ fn bind_service(cluster: &ClusterSettings, &JoinAddress { ip, port, .. }: &JoinA
 
 /// Returns the index of the host with `id`, and the listener of its service if this process has chosen the address. The
 /// default `machine` is the address from which it reaches the run. With a `parent_directory`, a stopped host that has its
-/// data there continues instead, also if no other host answers.
+/// data there continues instead, also if no other host answers. Without one the caller is a launcher, which repeats a join.
+///
+/// A new host waits until it reaches every member, because the run would otherwise stall and lose one of the two.
 pub fn join_run(
     cluster: &ClusterSettings,
     id: u64,
@@ -125,7 +129,8 @@ pub fn join_run(
     let mut candidate: Option<(JoinedHost, TcpListener)> = None;
     let get_machine = |peer_address| machine.clone().map_or_else(|| JoinAddress::detect(peer_address), Ok);
     loop {
-        let (peer_address, lost_hosts) = send_join_requests(cluster, candidate.as_ref().map(|(host, _)| host))?;
+        let (peer_address, lost_hosts, silent_members) =
+            send_join_requests(cluster, candidate.as_ref().map(|(host, _)| host))?;
         if let Some(index) = cluster.find_joined_host(id) {
             let candidate = candidate.filter(|(host, _)| Some(host.address) == cluster.get_host_address(index));
             return Ok((index, candidate.map(|(_, listener)| listener)));
@@ -145,7 +150,7 @@ pub fn join_run(
         {
             return Ok((index, Some(listener)));
         }
-        if let Some(peer_address) = peer_address.filter(|_| candidate.is_none()) {
+        if let Some(peer_address) = peer_address.filter(|_| candidate.is_none() && silent_members.is_empty()) {
             let machine = get_machine(peer_address)?;
             let listener = bind_service(cluster, &machine)?;
             let address = listener.local_addr()?;
@@ -157,11 +162,16 @@ pub fn join_run(
             continue;
         }
         let (duration, cause) = match peer_address {
+            Some(_) if candidate.is_none() => {
+                (stopwatch.read_time(), format!("the hosts {silent_members:?} of the run do not answer this machine"))
+            }
             Some(_) => (stopwatch.read_time(), "the run's log has no majority yet".into()),
             None => (stopwatch.read_time(), format!("no host of the run answers; {REMEDY}")),
         };
         ensure!(duration < timeout, "this machine has not joined within --linger ({timeout:?}): {cause}");
         if duration > WAITING_NOTICE_DELAY && !std::mem::replace(&mut has_printed_notice, true) {
+            let is_repeated = parent_directory.is_none() && candidate.is_none() && peer_address.is_some();
+            ensure!(!is_repeated, "this machine cannot join now, because {cause}");
             eprintln!("waiting to join: {cause}");
         }
         sleep(RETRY_INTERVAL);
@@ -193,16 +203,27 @@ mod tests {
 
     #[test]
     fn host_listens_at_the_given_address_without_resolving_its_name() {
-        let cluster = start_cluster(|host| Ok((host.into_iter().collect(), Vec::new())));
+        let cluster = start_cluster(|host| Ok((host.into_iter().collect(), Vec::new(), vec![0])));
         let (index, _listener) = join_run(&cluster, 7, create_machine(), None, TIMEOUT).unwrap();
         assert_eq!(cluster.get_host_address(index).unwrap().ip(), IpAddr::from([127, 0, 0, 77]));
         assert_eq!(cluster.list_joined_hosts()[0].name, "machine");
     }
 
     #[test]
+    fn machine_joins_only_if_it_reaches_every_member() {
+        let cluster = start_cluster(|host| Ok((host.into_iter().collect(), Vec::new(), vec![0, 1])));
+        let error = join_run(&cluster, 7, create_machine(), None, Duration::ZERO).unwrap_err();
+        assert!(error.to_string().contains("the hosts {1} of the run do not answer"), "{error}");
+        // A host that has missed the failover still lists the lost one as a member.
+        let cluster = start_cluster(|host| Ok((host.into_iter().collect(), vec![1], vec![0, 1])));
+        join_run(&cluster, 7, create_machine(), None, TIMEOUT).unwrap();
+    }
+
+    #[test]
     fn repeated_join_continues_the_host_that_an_earlier_attempt_has_added() {
-        let cluster =
-            start_cluster(|host| Ok((host.map(|it| JoinedHost { id: 1, ..it }).into_iter().collect(), vec![])));
+        let cluster = start_cluster(|host| {
+            Ok((host.map(|it| JoinedHost { id: 1, ..it }).into_iter().collect(), vec![], vec![0]))
+        });
         let (index, listener) = join_run(&cluster, 2, create_machine(), None, TIMEOUT).unwrap();
         assert_eq!((index, listener.unwrap().local_addr().ok()), (1, cluster.get_host_address(1)));
     }

@@ -20,7 +20,8 @@ pub fn serve_failures(cluster_client: Arc<ClusterClient>) -> Result<()> {
         }
         Request::Join(_) => {
             let lost_hosts = cluster_client.get_plan().membership.lost_hosts.keys().copied().collect();
-            Ok(borsh::to_vec(&Json(JoinResponse::Ok((cluster_client.cluster.list_joined_hosts(), lost_hosts))))?)
+            let response = JoinResponse::Ok((cluster_client.cluster.list_joined_hosts(), lost_hosts, Vec::new()));
+            Ok(borsh::to_vec(&Json(response))?)
         }
         _ => bail!("the coordinator accepts only the failure of a host"),
     });

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use slotsim_agent::messages::{HostStatus, Json, Request};
-use slotsim_agent::requests::call_hosts;
-use slotsim_channel::Client;
+use slotsim_agent::requests::{call_hosts, request_status};
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::plan::{Plan, PlanUpdate};
@@ -16,10 +15,6 @@ use slotsim_supervisor::ProcessId;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-fn request_status(client: &mut Client) -> Result<HostStatus> {
-    client.send_request(&Request::Status { update: None }).map(|Json(status)| status)
-}
 
 /// Returns the status of each host that has been in a generation.
 pub fn list_admitted_hosts(cluster: &ClusterSettings) -> Vec<HostStatus> {
