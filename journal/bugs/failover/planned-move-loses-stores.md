@@ -8,8 +8,7 @@ their previous hosts had them. With Byzantine validators that exceeded the limit
 **Cause.** The log had no way to take a move back, and a host renamed the directory of a moved node at once.
 
 **Fix.** The restart moves those nodes back without a loss. A host keeps such a directory in place until the next checkpoint, and reports its store
-at a seal. The supervisor validates that store like any other, against the records from before the move. The log's format is unchanged, because a move without a
-loss did not occur before.
+at a seal. The supervisor validates that store like any other, against the records from before the move.
 
 **Why it is safe.** A store changes only when its host finishes a replay, and the clock passes the end of a replay only once every host has. A host
 that reports a difference has not. The old store therefore holds what the node's store would hold without the move, on a host that has not finished. A restart has to
@@ -18,13 +17,22 @@ accept such stores anyway, and counts them if they lag behind a saved slot.
 **Not chosen.** The first plan was to reverse the move if the log's bound had not risen since. By the code, a replay needs a higher bound to reach its end, which is
 where missing events are found, so that rule would miss them.
 
-**What remains.** The stores count as lost, as before, if the previous host has departed or restarted, if the new host is lost, or if another generation lies between the
-move and the difference. A departure may move half of the stake and ends the host's process, so it has the limit of a failover.
-`restart_after_a_departure_whose_replay_differs_loses_no_store` and `planned_move_whose_replay_differs_loses_no_store_if_a_previous_host_restarts` are expected to fail.
-In the latter, the stores that came from the other two hosts count as lost too.
+**The second fix.** The first one failed if the previous host had departed or restarted, if the new host was lost, or if another generation lay between the move and the difference.
 
-**Tests.** `restart_after_a_planned_move_whose_replay_differs_loses_no_store` was expected to fail, and passes unchanged.
-`nodes_return_to_their_stores_if_the_replay_of_their_move_differs` runs real hosts, and was seen to fail without the fix. The simulation's checker now also requires
-of each move without a loss that it reverses the previous generation's planned move after a failed replay.
+- A leaving host now hands over its nodes as a member. It departs in a second generation, after a checkpoint and without waiting for the rebuild.
+- The log has the host and the version of each store that a move has left. A restarted host can therefore no longer hide an old copy, which was why it was not trusted.
+- Each host reports at a seal whether it has finished the replay. While a host with nodes has not, the next generation inherits those stores, and a restart returns the nodes to them.
+  That holds for a replay that fails, too. The report of a difference is no longer the proof, because in seed 1942 of the simulation it came from the coordinator, after the hosts had run on.
 
-**Cost.** None was measured. A seal after a planned move reads the moved stores.
+**What remains.** A moved store counts as lost, like any store that is being rebuilt, if its node has run on the new host. The old store then lacks what the node has signed.
+The same holds if every host restarts before the difference is found, because nothing then shows that no node has run. A failover that moves a node to its previous host replaces the store there.
+
+**Tests.** `restart_after_a_planned_move_whose_replay_differs_loses_no_store`, `restart_after_a_departure_whose_replay_differs_loses_no_store` and
+`planned_move_whose_replay_differs_loses_no_store_if_a_previous_host_restarts` were expected to fail, and pass unchanged. The test with a lost new host, the one with an old copy
+and the one of the departure's checkpoint were seen to fail too. `moved_node_that_has_run_on_its_new_host_does_not_return` guards the other side. The three tests of
+`tests/cli/move_reversal.rs` run real hosts, and the one with a join was seen to fail without the first fix.
+
+The simulation's checker now knows from the slots that it runs whether a node may return, and to which version. It allows half of the stake to move only from leaving hosts that keep no node,
+and no planned move from a host that is no member.
+
+**Cost.** A leaving host exits one checkpoint and one replay later, and the run no longer waits 3 s for its lease. A seal after a planned move reads the moved stores. `Start` has a further variant in the log's format 2.

@@ -20,6 +20,9 @@ pub struct Membership {
     /// The hosts that have joined the run, and have been members of a generation.
     #[serde(default)]
     pub admitted_hosts: BTreeSet<usize>,
+    /// The ports of other programs on each host that has any. The key is the index in `moves` from which on they apply.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub occupied_ports: BTreeMap<usize, BTreeMap<usize, BTreeSet<u16>>>,
 }
 
 /// Returns the host on which each node starts. Hosts take nodes in turn, so that each has its share of both roles. In a
@@ -37,6 +40,37 @@ impl Membership {
     pub fn apply_moves(&self, mut hosts: Vec<usize>) -> Vec<usize> {
         self.moves.iter().for_each(|node_move| hosts[node_move.node.as_usize()] = node_move.to_host);
         hosts
+    }
+
+    /// Appends the `moves` of one generation, which skip the `occupied_ports` of their new hosts.
+    pub fn add_moves(&mut self, moves: &[NodeMove], occupied_ports: &BTreeMap<usize, BTreeSet<u16>>) {
+        if !(occupied_ports.is_empty() && self.occupied_ports.is_empty()) {
+            self.occupied_ports.insert(self.moves.len(), occupied_ports.clone());
+        }
+        self.moves.extend(moves);
+    }
+
+    /// Returns the ports that the next moves to `to_host` must skip, however many nodes move. `list_addresses` is
+    /// [`Membership::list_api_addresses`] with the run's arguments.
+    pub fn list_occupied_ports(
+        &self,
+        to_host: usize,
+        list_addresses: impl Fn(&Membership) -> Vec<SocketAddr>,
+        is_occupied: impl Fn(SocketAddr) -> bool,
+    ) -> BTreeSet<u16> {
+        let current_addresses = list_addresses(self);
+        let nodes = (0..current_addresses.len() as u32).map(NodeId);
+        let moves = Vec::from_iter(nodes.map(|node| NodeMove { node, from_host: to_host, to_host }));
+        let (mut known_addresses, mut ports) = (HashSet::<_>::from_iter(current_addresses), BTreeSet::new());
+        loop {
+            let (mut membership, known_count) = (self.clone(), ports.len());
+            membership.add_moves(&moves, &[(to_host, ports.clone())].into());
+            let new_addresses = list_addresses(&membership).into_iter().filter(|it| known_addresses.insert(*it));
+            ports.extend(new_addresses.filter(|it| is_occupied(*it)).map(|it| it.port()));
+            if ports.len() == known_count {
+                return ports;
+            }
+        }
     }
 
     /// Iterates over the nodes whose move has not started before `time`, so that no host may have reported them as unrepaired.
@@ -65,7 +99,7 @@ impl Membership {
             port_ranges.entry(address.ip()).or_insert((address.port(), 0)).1 = address.port();
         }
         let (first_port, mut used_addresses) = (addresses[0].port(), HashSet::<_>::from_iter(addresses.clone()));
-        for &NodeMove { node, to_host, .. } in &self.moves {
+        for (index, &NodeMove { node, to_host, .. }) in self.moves.iter().enumerate() {
             let ip = match to_host.checked_sub(initial_host_count) {
                 Some(position) => {
                     // A later join must not change the result of an earlier move.
@@ -76,7 +110,9 @@ impl Membership {
             };
             let (min_port, last_port) = port_ranges.entry(ip).or_insert((first_port, first_port - 1));
             let end_port = if *last_port < FIRST_EPHEMERAL_PORT { FIRST_EPHEMERAL_PORT } else { u16::MAX };
+            let occupied_ports = self.occupied_ports.range(..=index).next_back().and_then(|(_, it)| it.get(&to_host));
             let ports = (last_port.saturating_add(1)..end_port).chain(*min_port..=u16::MAX);
+            let ports = ports.filter(|port| occupied_ports.is_none_or(|it| !it.contains(port)));
             let address = ports.map(|port| SocketAddr::new(ip, port)).find(|it| !used_addresses.contains(it));
             let address = address.unwrap_or(SocketAddr::new(ip, u16::MAX));
             used_addresses.remove(&std::mem::replace(&mut addresses[node.as_usize()], address));
@@ -118,6 +154,21 @@ mod tests {
         let membership = Membership { moves, ..Membership::default() };
         let addresses = membership.list_api_addresses(&genesis_addresses, 1, &[([127, 0, 0, 2], 32_760).into()]);
         assert_eq!([addresses[0].port(), addresses[1].port()], [32_764, 32_766]);
+    }
+
+    #[test]
+    fn moved_nodes_skip_the_ports_of_other_programs_and_earlier_moves_keep_theirs() {
+        let (_, genesis_addresses) = crate::bundle::assign_addresses(&[0; 2], &["127.0.0.1".into()], 20_000).unwrap();
+        let joined_addresses = [([127, 0, 0, 2], 19_999).into()];
+        let list_addresses = |it: &Membership| it.list_api_addresses(&genesis_addresses, 1, &joined_addresses);
+        let (mut membership, first_port) = (Membership::default(), genesis_addresses[0].api.port());
+        for (node, offsets) in [(0, vec![0, 1, 2, 4]), (1, vec![3, 5, 6, 7])] {
+            let is_occupied = |address: SocketAddr| offsets.contains(&(address.port() - first_port));
+            let ports = membership.list_occupied_ports(1, list_addresses, is_occupied);
+            membership.add_moves(&[NodeMove { node: NodeId(node), from_host: 0, to_host: 1 }], &[(1, ports)].into());
+            membership = serde_json::from_str(&serde_json::to_string(&membership).unwrap()).unwrap();
+        }
+        assert_eq!(Vec::from_iter(list_addresses(&membership).iter().map(|it| it.port() - first_port)), [3, 4]);
     }
 
     #[test]

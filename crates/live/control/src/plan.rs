@@ -215,7 +215,7 @@ impl Plan {
         let mut previous_coordinator = None;
         for (generation, restart) in &log.lineage.generations {
             self.generation = generation.id;
-            self.membership.moves.extend(&restart.moves);
+            self.membership.add_moves(&restart.moves, &restart.placement.occupied_ports);
             let new_members = generation.members.range(self.get_initial_host_count()..);
             self.membership.admitted_hosts.extend(new_members.map(|(&index, _)| index));
             merge_joined_hosts(&mut self.joined_hosts, &generation.joined_hosts);
@@ -331,8 +331,26 @@ impl Plan {
 
     /// Returns the address of each node's API.
     pub fn list_api_addresses(&self, genesis: &Genesis) -> Vec<SocketAddr> {
+        self.list_api_addresses_of(&self.membership, genesis)
+    }
+
+    fn list_api_addresses_of(&self, membership: &Membership, genesis: &Genesis) -> Vec<SocketAddr> {
         let joined_addresses = Vec::from_iter(self.joined_hosts.iter().map(|host| host.address));
-        self.membership.list_api_addresses(&genesis.addresses, self.get_initial_host_count(), &joined_addresses)
+        membership.list_api_addresses(&genesis.addresses, self.get_initial_host_count(), &joined_addresses)
+    }
+
+    /// Returns the ports that nodes would get if they moved to the host `host_index`, and whose address `is_occupied`.
+    pub fn list_occupied_ports(
+        &self,
+        genesis: &Genesis,
+        host_index: usize,
+        is_occupied: impl Fn(SocketAddr) -> bool,
+    ) -> BTreeSet<u16> {
+        // A host that has just joined may have a plan without its address.
+        if self.clock == ClockMode::Wall || self.get_host_count() == 1 || host_index >= self.get_host_count() {
+            return BTreeSet::new();
+        }
+        self.membership.list_occupied_ports(host_index, |it| self.list_api_addresses_of(it, genesis), is_occupied)
     }
 
     /// Returns the nodes that a host had when it left the run.

@@ -25,7 +25,7 @@ pub(crate) struct Attempt {
     /// Whether a running process has seen a committed entry that no sealed log has.
     pub has_lost_entries: bool,
     pub placement: Placement,
-    /// The hosts that may lose their nodes without being members, because they have timed out or depart.
+    /// The hosts that may be left out, because they have timed out or depart.
     absent_hosts: BTreeSet<HostIndex>,
     excluded_hosts: BTreeSet<HostIndex>,
     /// The members that must end their nodes before they answer the seal.
@@ -192,8 +192,9 @@ impl Attempt {
         }
         if self.phase == Phase::AwaitingLeaseExpiry {
             self.assessment.check_timeline(&replica.settings).map_err(Abort::Refused)?;
-            let has_every_host = self.assessment.node_hosts.iter().all(|host| self.members.contains_key(host));
-            if has_every_host || replica.tick - self.sealed_at > convert_to_ticks(settings.lease_duration) {
+            if self.assessment.has_every_host()
+                || replica.tick - self.sealed_at > convert_to_ticks(settings.lease_duration)
+            {
                 self.install_log(replica);
             }
         }

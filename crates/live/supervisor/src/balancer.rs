@@ -82,13 +82,16 @@ impl Balancer {
     /// are those of the members and of the hosts that wait to become one.
     pub fn plan_change(&mut self, replica: &Replica, statuses: &BTreeMap<HostIndex, &HostStatus>) -> Option<Placement> {
         let state = &replica.state;
-        let is_settled = |host| {
-            let load = statuses.get(host).and_then(|status| status.load);
-            load.is_some_and(|load| load.generation == replica.generation && !load.is_rebuilding)
-        };
-        let is_possible = replica.tick >= self.next_change_at && state.get_generation()?.members.keys().all(is_settled);
-        let placement = is_possible.then(|| self.find_change(replica, &statuses.keys().copied().collect()));
-        let Some(Some(placement)) = placement else {
+        let get_load =
+            |host| statuses.get(host)?.load.filter(|it| it.generation == replica.generation && !it.is_stopped);
+        let loads: Option<Vec<_>> = state.get_generation()?.members.keys().map(get_load).collect();
+        let placement = loads.filter(|_| replica.tick >= self.next_change_at).and_then(|loads| {
+            let is_rebuilding = loads.iter().any(|load| load.is_rebuilding);
+            // A departure discards no store, so it does not wait for a rebuild.
+            let is_possible = |placement: &Placement| !is_rebuilding || !placement.departing_hosts.is_empty();
+            self.find_change(replica, &statuses.keys().copied().collect()).filter(is_possible)
+        });
+        let Some(placement) = placement else {
             self.previous_checkpoint = None;
             return None;
         };
@@ -118,22 +121,22 @@ impl Balancer {
         let max_host_count = generation.list_voters().len() / 2;
         let max_stake = settings.get_total_stake().div_ceil(2).min((3 * settings.get_redundant_stake()).div_ceil(4));
         let mut movable_stake = max_stake >> self.failure_count;
-        for (host, stake) in sum_host_stakes(settings, node_hosts, &self.leaving_hosts) {
-            if placement.departing_hosts.len() < max_host_count
-                && stake <= movable_stake
-                && generation.members.contains_key(&host)
-            {
-                placement.departing_hosts.insert(host);
+        let leaving_members = self.leaving_hosts.iter().filter(|host| generation.members.contains_key(host));
+        let (hosts_with_nodes, empty_hosts): (BTreeSet<_>, BTreeSet<_>) =
+            leaving_members.partition(|host| node_hosts.contains(host));
+        placement.departing_hosts = empty_hosts.into_iter().take(max_host_count).collect();
+        if !placement.departing_hosts.is_empty() {
+            return Some(placement);
+        }
+        for (host, stake) in sum_host_stakes(settings, node_hosts, &hosts_with_nodes) {
+            if placement.drained_hosts.len() < max_host_count && stake <= movable_stake {
+                placement.drained_hosts.insert(host);
                 movable_stake -= stake;
             }
         }
         let has_new_host = hosts.iter().any(|host| !generation.members.contains_key(host));
         // `is_balanced` tolerates an excess of one node, but a leaving host must hand over its last node too.
         let has_leaving_node = node_hosts.iter().any(|host| self.leaving_hosts.contains(host));
-        (has_new_host
-            || has_leaving_node
-            || !placement.departing_hosts.is_empty()
-            || !placement.is_balanced(node_hosts, hosts))
-        .then_some(placement)
+        (has_new_host || has_leaving_node || !placement.is_balanced(node_hosts, hosts)).then_some(placement)
     }
 }

@@ -10,6 +10,7 @@ use crate::checkpoint::{Checkpoint, CheckpointId, PartHolders};
 use crate::failure::Failure;
 use crate::generation::Generation;
 use crate::settings::{HostIndex, JoinedHost, ProcessId};
+use crate::store::PreviousStore;
 
 /// Starts a generation.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,6 +28,18 @@ pub struct Start {
     pub mode: StartMode,
     /// The last slot that the log or a store shows as saved. `None` in an entry of format 1.
     pub saved_slot: Option<Slot>,
+    pub placement: PlacementRecord,
+}
+
+/// What a [`Start`] records about its moves. It is empty in an entry of format 1.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlacementRecord {
+    /// Whether the generation replaces one that ran, because a host joins, leaves or is slow.
+    pub is_planned: bool,
+    /// The stores to which nodes can return until the replay of this generation has ended.
+    pub previous_stores: BTreeMap<NodeId, PreviousStore>,
+    /// The ports that the moved nodes skip on their new hosts.
+    pub occupied_ports: BTreeMap<HostIndex, BTreeSet<u16>>,
 }
 
 /// The encoding of [`Start`], which has no field names. Format 1 has only the first two variants of its mode.
@@ -45,22 +58,29 @@ enum EncodedMode {
     Replay(Replay),
     Restart(RestartCause),
     WithSavedSlot(StartMode, Option<Slot>),
+    WithPlacement(StartMode, Option<Slot>, PlacementRecord),
 }
 
 impl From<EncodedStart> for Start {
     fn from(EncodedStart(time, restarted_hosts, losses, moves, failures, mode): EncodedStart) -> Start {
-        let (mode, saved_slot) = match mode {
-            EncodedMode::Replay(replay) => (StartMode::Replay(replay), None),
-            EncodedMode::Restart(cause) => (StartMode::Restart(cause), None),
-            EncodedMode::WithSavedSlot(mode, saved_slot) => (mode, saved_slot),
+        let (mode, saved_slot, placement) = match mode {
+            EncodedMode::Replay(replay) => (StartMode::Replay(replay), None, Default::default()),
+            EncodedMode::Restart(cause) => (StartMode::Restart(cause), None, Default::default()),
+            EncodedMode::WithSavedSlot(mode, saved_slot) => (mode, saved_slot, Default::default()),
+            EncodedMode::WithPlacement(mode, saved_slot, placement) => (mode, saved_slot, placement),
         };
-        Start { time, restarted_hosts, losses, moves, failures, mode, saved_slot }
+        Start { time, restarted_hosts, losses, moves, failures, mode, saved_slot, placement }
     }
 }
 
 impl From<Start> for EncodedStart {
-    fn from(Start { time, restarted_hosts, losses, moves, failures, mode, saved_slot }: Start) -> EncodedStart {
-        EncodedStart(time, restarted_hosts, losses, moves, failures, EncodedMode::WithSavedSlot(mode, saved_slot))
+    fn from(start: Start) -> EncodedStart {
+        let Start { time, restarted_hosts, losses, moves, failures, mode, saved_slot, placement } = start;
+        let mode = match placement == PlacementRecord::default() {
+            true => EncodedMode::WithSavedSlot(mode, saved_slot),
+            false => EncodedMode::WithPlacement(mode, saved_slot, placement),
+        };
+        EncodedStart(time, restarted_hosts, losses, moves, failures, mode)
     }
 }
 
@@ -74,7 +94,7 @@ impl Start {
         self.moves.iter().filter(|it| self.losses.get(&it.node) == Some(&LossCause::Moved))
     }
 
-    /// Returns whether `node` moves back to the store that the previous generation's planned move has left.
+    /// Returns whether `node` moves back to the store that a planned move has left.
     pub fn is_returning(&self, node: NodeId) -> bool {
         !self.losses.contains_key(&node) && self.moves.iter().any(|it| it.node == node)
     }

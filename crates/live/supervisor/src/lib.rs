@@ -47,7 +47,7 @@ pub use crate::checkpoint::{Checkpoint, CheckpointId, CheckpointPlan, PartDigest
 use crate::coordinator::Coordinator;
 pub use crate::detector::select_cut_hosts;
 use crate::entry::Entry;
-pub use crate::entry::{InputEntry, LossCause, NodeMove, Replay, RestartCause, Start, StartMode};
+pub use crate::entry::{InputEntry, LossCause, NodeMove, PlacementRecord, Replay, RestartCause, Start, StartMode};
 pub use crate::failure::Failure;
 pub use crate::generation::{Address, Generation, GenerationId};
 use crate::host::Host;
@@ -63,7 +63,7 @@ pub use crate::settings::{
     CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, JoinedHost, ProcessId,
     ReplaySettings, Settings, TICK_INTERVAL, WITNESS_TIMEOUT,
 };
-pub use crate::store::{Inventory, StoreReport, StoreVersion, StoreVersions};
+pub use crate::store::{Inventory, PreviousStore, StoreReport, StoreVersion, StoreVersions};
 
 pub struct Supervisor {
     replica: Replica,

@@ -12,7 +12,7 @@ use crate::consensus::PaxosMessage;
 use crate::entry::{Entry, InputEntry};
 use crate::failure::Failure;
 use crate::generation::{Address, GenerationId};
-use crate::log::{CommittedBatch, Span};
+use crate::log::{CommittedBatch, Log, Span};
 use crate::settings::{HostIndex, JoinedHost, ProcessId};
 use crate::snapshot::{FetchPosition, SnapshotBatch};
 use crate::store::{Inventory, StoreVersions};
@@ -28,6 +28,12 @@ pub struct Message {
 }
 
 impl Message {
+    /// Returns the report of the joined host `host` to the earlier ones, if its `log` has a committed generation.
+    pub fn create_position_report(host: HostIndex, log: &Log) -> Option<Message> {
+        let body = Body::ReportPosition(CommitPosition::new(&log.create_summary())?);
+        Some(Message { from: Address::Host(host), generation: GenerationId::default(), body })
+    }
+
     /// Returns whether it only guards against a restore, so that no entry and no slot waits for it.
     pub fn is_restore_guard(&self) -> bool {
         matches!(
@@ -158,6 +164,8 @@ pub struct HostLoad {
     pub generation: GenerationId,
     /// Whether its nodes replay, or any of their stores is being rebuilt.
     pub is_rebuilding: bool,
+    /// Whether its clock has not started, or the run is stopping. Its nodes then stay where they are.
+    pub is_stopped: bool,
     /// The fraction of the wall time in which its validators had work. `None` during a replay.
     pub busy_share: Option<f32>,
 }

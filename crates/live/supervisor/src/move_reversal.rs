@@ -1,48 +1,59 @@
 //! Returns the nodes of a planned move to their previous stores if the replay of that move differs.
 //!
-//! The host on which it differs has not finished it, so no node has run past its end. A store changes only when its host finishes
-//! a replay. The previous store of a moved node therefore holds what it would without the move, on a host that has not finished.
+//! No node runs past the end of a replay that some host has not finished, and a store changes only when its host finishes
+//! one. While that holds for every generation since the move, the previous store of a moved node therefore holds what it would
+//! without the move, on a host that has not finished.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slotsim_types::NodeId;
 
 use crate::entry::{LossCause, NodeMove};
-use crate::failure::Failure;
 use crate::message::SealedHost;
 use crate::settings::HostIndex;
 use crate::state::LogState;
-use crate::store::{StoreReport, StoreVersions};
+use crate::store::{PreviousStore, StoreReport, StoreVersions};
 
-/// Returns the moves that undo those of the last generation, and `state` as if those had never been made.
+/// Returns the stores on `hosts` that planned moves have left, and whose nodes have not run since.
+pub(crate) fn list_previous_stores(
+    state: &LogState,
+    hosts: &BTreeMap<HostIndex, Arc<SealedHost>>,
+) -> BTreeMap<NodeId, PreviousStore> {
+    let Some((generation, start)) = state.lineage.generations.last() else { return BTreeMap::new() };
+    let holds_clock = |(index, host): (_, &Arc<SealedHost>)| {
+        host.inventory.unfinished_replay == Some(generation.id) && state.lineage.node_hosts.contains(index)
+    };
+    let is_unfinished = hosts.iter().any(holds_clock);
+    let mut stores = start.placement.previous_stores.clone();
+    stores.retain(|_, store| is_unfinished && hosts.contains_key(&store.host));
+    stores
+}
+
+/// Returns the moves back to the valid ones of `previous_stores`, and `state` as if their nodes had never moved.
 pub(crate) fn reverse_planned_moves(
     state: &LogState,
     hosts: &BTreeMap<HostIndex, Arc<SealedHost>>,
-    failures: &BTreeSet<Failure>,
+    previous_stores: &BTreeMap<NodeId, PreviousStore>,
     records: &[&StoreVersions],
     validate_store: impl Fn(&LogState, &[&StoreVersions], NodeId, Option<&StoreReport>) -> Option<LossCause>,
-) -> Option<(Vec<NodeMove>, LogState)> {
-    let ((generation, start), earlier_generations) = state.lineage.generations.split_last()?;
-    failures.iter().find(|failure| matches!(failure, Failure::ReplayDiffers(_)))?;
+) -> (Vec<NodeMove>, LogState) {
     let (mut moves, mut reversed_state) = (Vec::new(), state.clone());
-    for &NodeMove { node, from_host, to_host } in start.iter_planned_moves() {
-        // The records of the new store have replaced those of the old one, so a restart of its host could hide an old copy.
-        if !hosts.get(&from_host).is_some_and(|host| host.has_started) || !hosts.contains_key(&to_host) {
+    for (&node, &PreviousStore { host, version }) in previous_stores {
+        let generations = state.lineage.generations.iter().rev();
+        let mut losses = generations.filter_map(|(generation, start)| Some((generation.id, start.losses.get(&node)?)));
+        let Some((moved_in, _)) = losses.find(|(_, cause)| **cause == LossCause::Moved) else { continue };
+        let versions = records.iter().filter_map(|versions| versions.get(&node).copied());
+        let earlier_record = [(node, versions.filter(|it| it.generation < moved_in).fold(version, Ord::max))].into();
+        reversed_state.loss_generations.insert(node, losses.next().map(|(id, _)| id).unwrap_or_default());
+        if validate_store(&reversed_state, &[&earlier_record], node, hosts[&host].inventory.stores.get(&node)).is_some()
+        {
+            reversed_state.loss_generations.insert(node, state.loss_generations[&node]);
             continue;
         }
-        let versions = records.iter().filter_map(|versions| versions.get(&node));
-        let earlier_record = versions.filter(|it| it.generation < generation.id).max().map(|&version| (node, version));
-        let earlier_loss = earlier_generations.iter().rfind(|(_, start)| start.losses.contains_key(&node));
-        reversed_state.loss_generations.insert(node, earlier_loss.map(|(it, _)| it.id).unwrap_or_default());
-        let store = hosts[&from_host].inventory.stores.get(&node);
-        if validate_store(&reversed_state, &[&earlier_record.into_iter().collect()], node, store).is_some() {
-            reversed_state.loss_generations.insert(node, generation.id);
-            continue;
-        }
-        reversed_state.lineage.node_hosts[node.as_usize()] = from_host;
+        let from_host = std::mem::replace(&mut reversed_state.lineage.node_hosts[node.as_usize()], host);
         reversed_state.incomplete_nodes.remove(&node);
-        moves.push(NodeMove { node, from_host: to_host, to_host: from_host });
+        moves.push(NodeMove { node, from_host, to_host: host });
     }
-    Some((moves, reversed_state))
+    (moves, reversed_state)
 }

@@ -19,7 +19,9 @@ pub(crate) struct Placement {
     pub is_planned: bool,
     /// The number of planned generations that have just failed. Each halves the step, because faults may have destroyed shards.
     pub failure_count: u32,
-    /// They answer, and the generation leaves them out.
+    /// The members that hand over all their nodes. They stay until a checkpoint follows, because the nodes may have to return.
+    pub drained_hosts: BTreeSet<HostIndex>,
+    /// They answer and have no nodes, and the generation leaves them out.
     pub departing_hosts: BTreeSet<HostIndex>,
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::generation::GenerationId;
+use crate::settings::HostIndex;
 
 /// Increases with every flush of a store, along one lineage. The agent writes `generation` and `incarnation` into the
 /// store, durably, before each start of its node. A store without them has the defaults.
@@ -38,6 +39,14 @@ pub struct StoreReport {
     pub lock_slot: Slot,
 }
 
+/// The store that a planned move has left on the previous host of its node.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PreviousStore {
+    pub host: HostIndex,
+    /// The latest that was known at the move. The records of the new store replace it in every process.
+    pub version: StoreVersion,
+}
+
 /// A host's answer to [`Output::Fence`](crate::Output::Fence).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
@@ -51,4 +60,8 @@ pub struct Inventory {
     pub build: Option<String>,
     /// Whether a coordinator has completed the run with this directory.
     pub is_run_complete: bool,
+    /// The last generation that has started here, if the host has not finished its replay.
+    pub unfinished_replay: Option<GenerationId>,
+    /// The ports that nodes which move here would get, and on which other programs listen.
+    pub occupied_ports: BTreeSet<u16>,
 }

@@ -7,15 +7,15 @@ use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::cause::{Cause, HostLosses};
 use crate::checkpoint::{Checkpoint, PartHolders, Party, Verification, select_holders};
-use crate::entry::{LossCause, NodeMove, Replay, RestartCause, Start, StartMode};
+use crate::entry::{LossCause, NodeMove, PlacementRecord, Replay, RestartCause, Start, StartMode};
 use crate::failure::Failure;
 use crate::message::SealedHost;
-use crate::move_reversal::reverse_planned_moves;
+use crate::move_reversal::{list_previous_stores, reverse_planned_moves};
 use crate::placement::Placement;
 use crate::replica::Replica;
 use crate::settings::{CoordinatorSettings, HostIndex, ReplaySettings, Settings};
 use crate::state::LogState;
-use crate::store::{StoreReport, StoreVersions};
+use crate::store::{PreviousStore, StoreReport, StoreVersions};
 
 /// Returns why the `store` of `node` counts as lost, if it does.
 pub(crate) fn validate_store(
@@ -46,6 +46,10 @@ pub(crate) struct Assessment {
     pub node_hosts: Vec<HostIndex>,
     pub losses: HostLosses,
     moves: Vec<NodeMove>,
+    /// It also has the stores and the ports that the final moves make irrelevant.
+    placement: PlacementRecord,
+    /// The latest known version of each valid store.
+    store_versions: StoreVersions,
     /// See [`Generation::build`](crate::Generation::build).
     pub build: Option<String>,
     mode: StartMode,
@@ -87,14 +91,19 @@ impl Assessment {
         &CoordinatorSettings { reached_time: recording_time, ref declared_lost_hosts, ref replay, .. }: &CoordinatorSettings,
     ) -> Result<Assessment, Cause> {
         let is_common = |build: &String| hosts.values().flat_map(|host| &host.inventory.build).all(|it| it == build);
-        let failures =
+        let failures: BTreeSet<_> =
             hosts.values().flat_map(|host| &host.failures).chain(&failure_record.failures).cloned().collect();
         let all_records = Vec::from_iter(hosts.values().map(|host| &host.recorded_versions).chain([own_records]));
-        let (moves, reversed_state) =
-            reverse_planned_moves(state, hosts, &failures, &all_records, validate_store).unzip();
+        let previous_stores = list_previous_stores(state, hosts);
+        let is_replay_excluded =
+            failures.iter().any(|it| matches!(it, Failure::ReplayDiffers(_) | Failure::ReplayFailed(_)));
+        let reverse_moves = || reverse_planned_moves(state, hosts, &previous_stores, &all_records, validate_store);
+        let (moves, reversed_state) = is_replay_excluded.then(reverse_moves).unzip();
+        let occupied_ports = hosts.iter().map(|(&index, it)| (index, it.inventory.occupied_ports.clone())).collect();
         let state = reversed_state.as_ref().unwrap_or(state);
         let mut assessment = Assessment {
             moves: moves.unwrap_or_default(),
+            placement: PlacementRecord { is_planned: false, previous_stores, occupied_ports },
             build: replay.as_ref().map(|it| it.build.clone()).filter(is_common),
             failures,
             part_owners: state.checkpoint.iter().flat_map(|it| state.lineage.list_node_hosts_at(it.id)).collect(),
@@ -141,6 +150,9 @@ impl Assessment {
                 let is_incomplete = store.is_rebuilding || state.is_store_incomplete(node, store.checkpoint_time);
                 assessment.incomplete_nodes.extend(is_incomplete.then_some(node));
                 valid_stores.push((node, store));
+                let versions = all_records.iter().filter_map(|versions| versions.get(&node).copied());
+                let version = versions.filter(|it| state.is_in_lineage(it.generation)).fold(store.version, Ord::max);
+                assessment.store_versions.insert(node, version);
                 reached_time = reached_time.max(store.reached_time);
                 hosts_past_bound.extend(is_past_bound(store.reached_time).then_some(host_index));
                 assessment.unrepaired_nodes.extend(store.is_unrepaired.then_some(node));
@@ -208,16 +220,28 @@ impl Assessment {
 
     /// Adds the moves of a planned `placement`. Returns false if any store is not intact, because they discard further ones.
     pub fn plan_moves(&mut self, settings: &Settings, placement: &Placement) -> bool {
-        if !self.incomplete_nodes.is_empty() || self.losses.keys().any(|it| !placement.departing_hosts.contains(it)) {
+        let is_departure = !placement.departing_hosts.is_empty();
+        if !self.losses.is_empty() || !(is_departure || self.incomplete_nodes.is_empty()) {
             return false;
         }
-        if placement.departing_hosts.is_empty() {
+        if !placement.drained_hosts.is_empty() {
+            self.moves = placement.list_orphan_moves(&self.node_hosts, &(&self.members - &placement.drained_hosts));
+        } else if !is_departure {
             self.moves = placement.list_balancing_moves(settings, &self.node_hosts, &self.members);
         }
-        for it in &self.moves {
-            self.losses.entry(it.from_host).or_default().insert(it.node, LossCause::Moved);
+        self.placement.is_planned = true;
+        for &NodeMove { node, from_host: host, .. } in &self.moves {
+            self.losses.entry(host).or_default().insert(node, LossCause::Moved);
+            let store = self.store_versions.get(&node).map(|&version| (node, PreviousStore { host, version }));
+            self.placement.previous_stores.extend(store);
         }
         true
+    }
+
+    /// Returns whether every host that may still serve clients is a member.
+    pub fn has_every_host(&self) -> bool {
+        let mut hosts = self.node_hosts.iter().chain(self.moves.iter().map(|it| &it.from_host));
+        hosts.all(|host| self.members.contains(host))
     }
 
     fn list_lost_nodes(&self) -> BTreeSet<NodeId> {
@@ -370,7 +394,14 @@ impl Assessment {
         if settings.is_wall_clock {
             losses.retain(|_, cause| *cause != LossCause::HostSilent);
         }
+        let mut placement = self.placement.clone();
+        // A node that a failover moves to its previous host replaces the store there.
+        let new_hosts = BTreeMap::from_iter(self.moves.iter().map(|it| (it.node, it.to_host)));
+        let is_replay = matches!(self.mode, StartMode::Replay(_));
+        placement.previous_stores.retain(|node, store| is_replay && new_hosts.get(node) != Some(&store.host));
+        placement.occupied_ports.retain(|host, ports| !ports.is_empty() && new_hosts.values().any(|it| it == host));
         Start {
+            placement,
             time: self.start_time,
             restarted_hosts: self.restarted_hosts.clone(),
             losses,

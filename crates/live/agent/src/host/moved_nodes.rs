@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use slotsim_control::layout::create_directory;
-use slotsim_supervisor::{GenerationId, Lineage, NodeMove, StoreReport};
+use slotsim_supervisor::{GenerationId, Lineage, StoreReport};
 use slotsim_types::NodeId;
 
 use super::jobs::JobContext;
@@ -42,13 +42,18 @@ impl JobContext {
         Ok(())
     }
 
-    /// Reads the stores that the planned moves of `generation` have left here, to which their nodes may return.
-    pub fn read_moved_stores(&self, lineage: &Lineage, generation: GenerationId) -> Result<Vec<(NodeId, StoreReport)>> {
+    /// Reads the stores here to which nodes may return from `generation`, except those of the nodes that are still `is_hosted`.
+    pub fn read_moved_stores(
+        &self,
+        lineage: &Lineage,
+        generation: GenerationId,
+        is_hosted: impl Fn(NodeId) -> bool,
+    ) -> Result<Vec<(NodeId, StoreReport)>> {
         let starts = lineage.generations.iter().filter(|(it, _)| it.id == generation);
-        let moves =
-            starts.flat_map(|(_, start)| start.iter_planned_moves()).filter(|it| it.from_host == self.host_index);
-        let read_store = |it: &NodeMove| Ok(self.stores.read_report(it.node)?.map(|report| (it.node, report)));
-        moves.map(read_store).filter_map(Result::transpose).collect()
+        let stores = starts.flat_map(|(_, start)| &start.placement.previous_stores);
+        let nodes = stores.filter(|&(&node, store)| store.host == self.host_index && !is_hosted(node));
+        let read_store = |(&node, _)| Ok(self.stores.read_report(node)?.map(|report| (node, report)));
+        nodes.map(read_store).filter_map(Result::transpose).collect()
     }
 
     pub fn list_moved_directories(&self) -> Vec<PathBuf> {

@@ -49,7 +49,7 @@ pub fn list_replayed_failures(
             groups.entry((kind, has_hosts.then_some(node_hosts[node.as_usize()] as u32))).or_default().insert(node);
         }
         let time = time.min(start.time).max(ProtocolTime::ZERO);
-        if start.failures.is_empty() && start.moves.is_empty() {
+        if start.failures.is_empty() && start.moves.is_empty() && !start.placement.is_planned {
             stall_time = Some(time);
         }
         let groups = groups.into_iter().rev();

@@ -248,6 +248,7 @@ fn take_snapshot(world: &World, index: usize) -> Option<(u64, Snapshot)> {
         has_replay_failed: process.has_replay_failed,
         current_nodes: disk.stores.iter().filter(is_current).map(|(&node, _)| node).collect(),
         is_running: process.node_count > 0,
+        is_leaving: process.is_leaving,
     };
     Some((process.id, snapshot))
 }
@@ -268,6 +269,8 @@ fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
         clock_time: (process.generation.is_some() && !world.settings.is_wall_clock).then_some(process.time),
         build: Some(process.build.to_string()),
         is_run_complete: snapshot.disk.is_run_complete,
+        unfinished_replay: process.replay.as_ref().and(process.generation.as_ref()).map(|generation| generation.id),
+        occupied_ports: [index as u16].into(),
     };
     world.checker.attempts.entry(generation).or_default().hosts.insert(index, snapshot);
     world.schedule_input(index, Some(id), Input::Fenced { generation, inventory });

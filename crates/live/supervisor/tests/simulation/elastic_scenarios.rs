@@ -184,9 +184,7 @@ fn restart_after_a_planned_move_whose_replay_differs_loses_no_store() {
     assert_eq!(assert_running(&mut world).losses, BTreeMap::new());
 }
 
-/// See `journal/bugs/failover/planned-move-loses-stores.md`.
 #[test]
-#[should_panic(expected = "intact stores count as lost")]
 fn restart_after_a_departure_whose_replay_differs_loses_no_store() {
     let mut world = start_elastic_run(4, 0);
     world.defect = Some(Defect::ReplayDiffers(0));
@@ -195,9 +193,7 @@ fn restart_after_a_departure_whose_replay_differs_loses_no_store() {
     assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "intact stores count as lost");
 }
 
-/// See `journal/bugs/failover/planned-move-loses-stores.md`.
 #[test]
-#[should_panic(expected = "intact stores count as lost")]
 fn planned_move_whose_replay_differs_loses_no_store_if_a_previous_host_restarts() {
     let mut world = start_elastic_run(3, 1);
     world.defect = Some(Defect::ReplayDiffers(0));
@@ -205,6 +201,60 @@ fn planned_move_whose_replay_differs_loses_no_store_if_a_previous_host_restarts(
     run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
     world.start_process(1);
     assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "intact stores count as lost");
+}
+
+#[test]
+fn planned_move_whose_replay_differs_loses_no_store_if_the_new_host_is_lost() {
+    let mut world = start_elastic_run(3, 1);
+    world.defect = Some(Defect::ReplayDiffers(0));
+    request_join(&mut world, 0);
+    run_until(&mut world, |world| world.machines[0].process.as_ref().unwrap().has_replay_failed);
+    world.machines[3].stalled_until = u64::MAX;
+    let start = assert_running(&mut world);
+    assert_eq!((&start.losses, start.moves.len()), (&BTreeMap::new(), 6), "intact stores count as lost");
+}
+
+#[test]
+fn moved_node_does_not_return_to_an_old_copy_of_its_store() {
+    let mut world = start_elastic_run(3, 1);
+    let old_stores = world.machines[1].disk.stores.clone();
+    run_ticks(&mut world, 20);
+    world.defect = Some(Defect::ReplayDiffers(0));
+    request_join(&mut world, 0);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    let node = world.checker.lineage.generations[1].1.moves.iter().find(|it| it.from_host == 1).unwrap().node;
+    world.machines[1].disk.stores.insert(node, old_stores[&node]);
+    world.start_process(1);
+    assert_eq!(Vec::from_iter(assert_running(&mut world).losses.keys().copied()), [node]);
+}
+
+/// The first replay of the move ends, and no checkpoint follows it.
+#[test]
+fn moved_node_that_has_run_on_its_new_host_does_not_return() {
+    let mut world = start_elastic_run(3, 1);
+    request_join(&mut world, 0);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    world.lost_message_patterns = &["CompleteCheckpoint"];
+    let published_count = world.checker.published_count;
+    run_until(&mut world, |world| world.checker.published_count > published_count);
+    world.defect = Some(Defect::ReplayDiffers(0));
+    world.start_process(1);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 3);
+    world.lost_message_patterns = &[];
+    let start = assert_running(&mut world);
+    assert_eq!((start.losses.len(), start.moves.len()), (6, 0));
+}
+
+/// Its stores and its shards are needed until a checkpoint follows the move.
+#[test]
+fn leaving_host_stays_until_the_next_checkpoint_and_not_for_the_rebuild() {
+    let mut world = start_elastic_run(4, 0);
+    world.rebuild_probability = 0.0;
+    request_leave(&mut world, 3);
+    run_until(&mut world, |world| world.machines[3].process.is_none());
+    let [_, (handover, _), (_, departure)] = &world.checker.lineage.generations[..] else { panic!("no handover") };
+    assert_eq!(departure.get_replay().unwrap().checkpoint.id.generation, handover.id);
+    assert_eq!(count_nodes(&world), [(0, 8), (1, 8), (2, 8)]);
 }
 
 #[test]

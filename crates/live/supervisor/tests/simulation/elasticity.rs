@@ -42,6 +42,7 @@ pub fn report_load(Machine { disk, process, is_slow, .. }: &mut Machine) {
     let load = process.generation.as_ref().map(|generation| HostLoad {
         generation: generation.id,
         is_rebuilding: has_rebuild || process.replay.is_some(),
+        is_stopped: false,
         busy_share: process.replay.is_none().then_some(if *is_slow { 1.0 } else { 0.1 }),
     });
     process.inputs.extend(load.map(Input::Load));

@@ -122,6 +122,12 @@ fn restart_keeps_a_rebuilt_store_after_the_log_is_restored() {
     run_history(59_553, Traffic::Clients);
 }
 
+/// Only the coordinator reports that the replay of a planned move differs, and the hosts have run a further slot.
+#[test]
+fn moved_nodes_do_not_return_after_every_host_has_finished_the_replay() {
+    run_elastic_history(1942, Traffic::LinkProbes);
+}
+
 /// Every voter's log is restored to before a generation with two new hosts. The adopted log has the join of both.
 #[test]
 fn resume_asks_every_host_that_has_joined_in_the_adopted_log() {

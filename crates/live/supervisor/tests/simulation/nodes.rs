@@ -41,6 +41,7 @@ fn advance_state(world: &mut World, host: usize, time: ProtocolTime) {
 }
 
 fn sign_record(world: &mut World, hosts: &[usize], time: ProtocolTime) {
+    world.checker.recoveries.left_stores.clear();
     let validator_count = world.settings.validator_count;
     let mut signers = Vec::new();
     for &host in hosts {

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use slotsim_supervisor::{
-    Checkpoint, CheckpointId, Generation, Lineage, LossCause, NodeMove, Party, Replay, Settings, Start, StoreVersions,
+    Checkpoint, CheckpointId, Generation, GenerationId, Lineage, LossCause, NodeMove, Party, PreviousStore, Replay,
+    Settings, Start, StoreVersions,
 };
 use slotsim_types::{NodeId, ProtocolTime};
 
@@ -18,6 +19,7 @@ pub struct Snapshot {
     /// The nodes whose latest flush is on `disk`.
     pub current_nodes: BTreeSet<NodeId>,
     pub is_running: bool,
+    pub is_leaving: bool,
     pub build: u64,
     /// A defect has ended a replay of this process, and no generation has started there since.
     pub has_replay_failed: bool,
@@ -57,6 +59,8 @@ pub struct RecoveryChecker {
     pub complete_checkpoints: BTreeSet<CheckpointId>,
     /// The generation and the time of the last restart from the disks after time 0.
     pub last_restart: Option<CheckpointId>,
+    /// The stores that planned moves have left since the last slot that was no replay, with the generation of each move.
+    pub left_stores: BTreeMap<NodeId, (GenerationId, PreviousStore)>,
     /// The builds of the last generation.
     builds: BTreeSet<u64>,
     /// The generation and the time of the last replay that each node began with lost data.
@@ -104,7 +108,9 @@ impl RecoveryChecker {
         assert!(attempt.hosts.keys().eq(generation.members.keys()), "a member was not fenced");
         let lineage = &self.check_returns(lineage, attempt, start);
         self.check_stores(settings, lineage, attempt, start);
-        check_planned_moves(settings, attempt, start);
+        check_planned_moves(settings, lineage, attempt, start);
+        let expected_ports = start.moves.iter().map(|it| (it.to_host, [it.to_host as u16].into()));
+        assert_eq!(start.placement.occupied_ports, expected_ports.collect(), "a moved node may get an occupied port");
         let builds = BTreeSet::from_iter(attempt.iter_snapshots().map(|it| it.build));
         let has_other_build = (&builds | &self.builds).len() > 1;
         let is_replay_excluded = has_other_build || attempt.iter_snapshots().any(|it| it.has_replay_failed);
@@ -122,25 +128,30 @@ impl RecoveryChecker {
             }
         }
         self.builds = builds;
+        self.left_stores.retain(|&node, (_, store)| {
+            start.get_replay().is_some() && !start.moves.iter().any(|it| (it.node, it.to_host) == (node, store.host))
+        });
+        for &NodeMove { node, from_host: host, .. } in start.iter_planned_moves() {
+            let version = attempt.hosts[&host].disk.stores[&node].report.version;
+            self.left_stores.insert(node, (generation.id, PreviousStore { host, version }));
+        }
         self.record_start(generation, start);
         is_excessive
     }
 
-    /// Returns `lineage` with the nodes on the hosts from whose stores they continue. A node may return only to the store that it
-    /// has left in the previous generation, and only if some host has not finished the replay of that.
+    /// Returns `lineage` with the nodes on the hosts from whose stores they continue. A node may return only to the store that a
+    /// planned move has left, and only if no node has run since.
     fn check_returns(&self, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) -> Lineage {
         let mut result = lineage.clone();
         for &NodeMove { node, from_host, to_host } in start.moves.iter().filter(|it| start.is_returning(it.node)) {
-            let (previous, previous_start) = lineage.generations.last().unwrap();
-            let planned_move = NodeMove { node, from_host: to_host, to_host: from_host };
-            assert!(
-                previous_start.iter_planned_moves().any(|it| *it == planned_move),
-                "node {node} has no store there"
-            );
+            let (moved_in, left_store) = self.left_stores.get(&node).expect("the node has run since its move");
+            assert_eq!(lineage.node_hosts[node.as_usize()], from_host, "node {node} is not on that host");
+            assert_eq!(left_store.host, to_host, "node {node} has no store there");
             assert!(start.get_replay().is_none(), "node {node} returns in a replay");
-            assert!(attempt.iter_snapshots().any(|it| it.has_replay_failed), "node {node} may have run since its move");
-            let store = attempt.hosts[&to_host].disk.stores[&node];
-            assert!(store.report.version.generation < previous.id, "node {node} returns to a later store");
+            assert!(attempt.iter_snapshots().any(|it| it.has_replay_failed), "node {node} returns without a reason");
+            let version = attempt.hosts[&to_host].disk.stores[&node].report.version;
+            assert!(version.generation < *moved_in, "node {node} returns to a later store");
+            assert!(version >= left_store.version, "node {node} returns to an old copy");
             result.node_hosts[node.as_usize()] = to_host;
         }
         result
@@ -149,7 +160,7 @@ impl RecoveryChecker {
     fn check_stores(&self, settings: &Settings, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) {
         for (node, host) in (0..).map(NodeId).zip(&lineage.node_hosts) {
             let (Some(snapshot), loss) = (attempt.hosts.get(host), start.losses.get(&node)) else {
-                let loss = start.losses.get(&node).filter(|cause| **cause != LossCause::Moved);
+                let loss = start.losses.get(&node);
                 assert_eq!(start.losses.contains_key(&node), !settings.is_wall_clock);
                 assert!(loss.is_none_or(|cause| *cause == LossCause::HostSilent));
                 continue;
@@ -167,9 +178,9 @@ impl RecoveryChecker {
             }
             let records = attempt.iter_snapshots().filter_map(|it| it.recorded_versions.get(&node));
             let records = records.filter(|it| lineage.generations.iter().any(|(own, _)| own.id == it.generation));
-            // The records of the previous generation are those of the store that a returning node leaves.
-            let left_generation = lineage.generations.last().filter(|_| start.is_returning(node)).map(|(it, _)| it.id);
-            let mut records = records.filter(|it| Some(it.generation) != left_generation);
+            // The records since its move are those of the store that a returning node leaves.
+            let moved_in = self.left_stores.get(&node).filter(|_| start.is_returning(node)).map(|(id, _)| *id);
+            let mut records = records.filter(|it| moved_in.is_none_or(|id| it.generation < id));
             let is_outdated = !snapshot.is_running && records.any(|version| *version > store.report.version);
             let is_completed = replay.is_some_and(|replay| replay.outdated_nodes.contains(&node));
             assert!(
@@ -241,7 +252,7 @@ impl RecoveryChecker {
 }
 
 /// A planned move discards an intact store, so no other store may be lost, and most must remain.
-fn check_planned_moves(settings: &Settings, attempt: &AttemptRecord, start: &Start) {
+fn check_planned_moves(settings: &Settings, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) {
     if !start.losses.values().any(|cause| *cause == LossCause::Moved) {
         return;
     }
@@ -252,9 +263,12 @@ fn check_planned_moves(settings: &Settings, attempt: &AttemptRecord, start: &Sta
         attempt.rebuildable_nodes.iter().all(|node| start.losses.contains_key(node)),
         "nodes move during a rebuild"
     );
-    let has_departure = start.moves.iter().any(|it| !attempt.hosts.contains_key(&it.from_host));
+    let unmoved_nodes = (0..).map(NodeId).zip(&lineage.node_hosts).filter(|(node, _)| !start.losses.contains_key(node));
+    let remaining_hosts = BTreeSet::from_iter(unmoved_nodes.map(|(_, &host)| host));
+    let is_drained = |host| attempt.hosts[&host].is_leaving && !remaining_hosts.contains(&host);
+    let is_handover = start.moves.iter().all(|it| is_drained(it.from_host));
     let (count, total_count) =
         (start.losses.range(..NodeId(settings.validator_count)).count() as u32, settings.validator_count);
-    let is_within_limit = if has_departure { count <= total_count.div_ceil(2) } else { 3 * count < total_count };
+    let is_within_limit = if is_handover { count <= total_count.div_ceil(2) } else { 3 * count < total_count };
     assert!(is_within_limit, "{count} of {total_count} validators move at once");
 }

@@ -1,6 +1,8 @@
 //! The agent as a driver of the supervisor: it fences its nodes, reports its stores, and starts each generation.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::TcpListener;
 use std::thread;
 use std::time::Instant;
 
@@ -120,8 +122,16 @@ impl Agent {
         let build = Some(slotsim_results::get_build_id()?.to_string());
         let is_run_complete = self.state.generation.is_none()
             && self.context.layout.is_run_complete(&self.context.config, self.context.host_index)?;
-        let inventory =
-            Inventory { stores, unready_nodes: self.unready_nodes.clone(), clock_time, build, is_run_complete };
+        let is_occupied = |address| TcpListener::bind(address).is_err_and(|it| it.kind() == ErrorKind::AddrInUse);
+        let inventory = Inventory {
+            stores,
+            unready_nodes: self.unready_nodes.clone(),
+            clock_time,
+            build,
+            is_run_complete,
+            unfinished_replay: self.replay.as_ref().map(|replay| replay.generation),
+            occupied_ports: self.plan.list_occupied_ports(&self.context.genesis, self.context.host_index, is_occupied),
+        };
         self.context.supervisor.send_input(Input::Fenced { generation, inventory });
         Ok(())
     }
@@ -134,11 +144,10 @@ impl Agent {
             _ => stores.get_report(node.id).map(|report| Ok((node.id, report))),
         };
         let mut reports: BTreeMap<_, _> = self.nodes.values().filter_map(get_report).collect::<Result<_>>()?;
-        // The processes of the moved nodes end before the replay is prepared.
-        if let Some((log, generation)) = self.plan.log.as_ref().zip(self.state.generation)
-            && !self.replay.as_ref().is_some_and(|it| matches!(it.phase, ReplayPhase::StoppingLostNodes(_)))
-        {
-            reports.extend(self.context.read_moved_stores(&log.lineage, generation)?);
+        if let Some((log, generation)) = self.plan.log.as_ref().zip(self.state.generation) {
+            // A moved node stays in `nodes` until its process has ended.
+            let is_hosted = |node| self.nodes.contains_key(&node);
+            reports.extend(self.context.read_moved_stores(&log.lineage, generation, is_hosted)?);
         }
         Ok(reports)
     }

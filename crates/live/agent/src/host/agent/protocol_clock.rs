@@ -138,9 +138,10 @@ impl Agent {
     pub(super) fn report_load(&mut self) {
         let busy_share = self.load_meter.take_busy_share().filter(|_| self.replay.is_none() && !self.is_halted);
         if let Some((generation, rebuilder)) = self.state.generation.zip(self.context.rebuilder.get()) {
-            // The nodes of a run that is stopping stay where they are.
-            let is_rebuilding = self.replay.is_some() || !rebuilder.is_complete() || self.get_running_time().is_none();
-            self.context.supervisor.send_input(Input::Load(HostLoad { generation, is_rebuilding, busy_share }));
+            let is_rebuilding = self.replay.is_some() || !rebuilder.is_complete();
+            let load =
+                HostLoad { generation, is_rebuilding, is_stopped: self.get_running_time().is_none(), busy_share };
+            self.context.supervisor.send_input(Input::Load(load));
         }
     }
 
