@@ -219,7 +219,8 @@ fn ssh_starts_the_hosts_again_after_a_failure_and_for_resume() {
     let run = spawn_command(&command, directory);
     wait_for_hosts(&workspace, &[0, 1, 2]);
     let (agent, generation) = (find_agent(&workspace, 1), workspace.read_generation());
-    assert!(fs::read_link(format!("/proc/{agent}/exe")).unwrap().starts_with(workspace.get_path(directory)));
+    let expected_directory = workspace.get_path(directory).canonicalize().unwrap();
+    assert!(fs::read_link(format!("/proc/{agent}/exe")).unwrap().starts_with(expected_directory));
     kill(agent, Signal::SIGKILL).unwrap();
     wait_until("three hosts run again", || {
         workspace.read_generation() > generation && count_nodes(&workspace).len() == 3

@@ -15,6 +15,7 @@ mod economics;
 mod engine_agreement;
 mod environment;
 mod faults;
+mod final_check;
 mod fork;
 mod fuzz;
 mod host_clock;

@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
 use slotsim_agent::host::write_endpoints;
 use slotsim_agent::messages::HostReport;
 use slotsim_clock::ClockMode;
@@ -53,7 +55,8 @@ pub struct ClusterHosts {
     layout: Layout,
     genesis: Arc<Genesis>,
     cluster_client: Arc<ClusterClient>,
-    launcher: Option<LaunchedHosts>,
+    launcher: Option<Arc<Mutex<LaunchedHosts>>>,
+    launcher_messages: Option<Receiver<String>>,
     hosts: Vec<KnownHost>,
     /// The time in each host's `state.json` in the run directory.
     stored_times: Vec<ProtocolTime>,
@@ -75,8 +78,11 @@ impl ClusterHosts {
         }
         let slot_duration = genesis.config.timing.slot_duration;
         cluster_client.spawn_for_each_host(move |client, index| send_plans(client, index, slot_duration));
+        let launcher = launch.map(|launch| LaunchedHosts::start(launch, layout, &cluster_client)).transpose()?;
+        let launcher = launcher.map(|hosts| Arc::new(Mutex::new(hosts)));
         Ok(ClusterHosts {
-            launcher: launch.map(|launch| LaunchedHosts::start(launch, layout, &cluster_client)).transpose()?,
+            launcher_messages: launcher.as_ref().map(|it| LaunchedHosts::start_supervision(it, cluster_client.clone())),
+            launcher,
             stored_times: states.iter().map(|state| state.time).collect(),
             layout: layout.clone(),
             hosts: vec![KnownHost::default(); states.len()],
@@ -217,20 +223,20 @@ impl Hosts for ClusterHosts {
         if plan.is_admitted() {
             self.update_files(states, &plan)?;
         }
-        let relaunch = self.launcher.as_mut().map(|it| it.replace_failed_hosts(&self.cluster_client));
+        let launcher_messages = Vec::from_iter(self.launcher_messages.iter().flat_map(Receiver::try_iter));
         let failures = self.take_failure_warnings(&plan);
         let reachabilities = [Reachability::Silent, Reachability::Lost, Reachability::Answering];
         Ok(reachabilities
             .into_iter()
             .filter_map(|reachability| self.take_warning(reachability))
-            .chain(relaunch.into_iter().flatten())
+            .chain(launcher_messages)
             .chain(failures)
             .collect())
     }
 
     fn check_start(&mut self) -> Result<()> {
         // A host reports its failure before it exits, so the launcher's status is read first.
-        let launcher_status = self.launcher.as_mut().map(LaunchedHosts::find_early_exit).transpose()?.flatten();
+        let launcher_status = self.launcher.as_ref().map(|it| it.lock().find_early_exit()).transpose()?.flatten();
         let describe_host =
             |index: usize| format!("host {index} ({})", self.cluster_client.cluster.list_host_addresses()[index].ip());
         let (plan, mut silent_hosts, mut timeout_cause) = (self.cluster_client.get_plan(), Vec::new(), None);
@@ -279,7 +285,7 @@ impl Hosts for ClusterHosts {
         // Hosts cannot fetch the plan from a coordinator on another machine, so the requests for events must carry it.
         // A host that the launcher is still starting gets the plan later.
         sleep(RELEASE_TIME);
-        let result = self.launcher.iter_mut().try_for_each(LaunchedHosts::wait_for_exit);
+        let result = self.launcher.iter().try_for_each(|it| it.lock().wait_for_exit());
         self.cluster_client.close_connections();
         result
     }

@@ -2,17 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::process::{Child, ExitStatus};
-use std::thread::sleep;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::resolve_host;
 use slotsim_control::layout::Layout;
 use slotsim_control::machines::MachineTask;
 use slotsim_control::plan::Plan;
-use slotsim_supervisor::{HostIndex, LossCause};
+use slotsim_supervisor::HostIndex;
 
 use super::cluster_client::ClusterClient;
 use super::launcher::Launcher;
@@ -23,6 +26,7 @@ const MIN_LAUNCH_DELAY: Duration = Duration::from_secs(5);
 const MAX_LAUNCH_DELAY: Duration = Duration::from_secs(300);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A launcher with the hosts of each of its machines.
 pub struct Launch {
@@ -72,7 +76,8 @@ impl Machine {
             let hosts = Vec::from_iter(self.hosts.iter().copied().filter(has_exited));
             return Ok((!hosts.is_empty()).then_some(MachineTask::Run(hosts)));
         }
-        match self.hosts.first().is_some_and(|&host| has_handed_over(plan, host)) {
+        // No host can join the final check.
+        match plan.is_stop_requested || self.hosts.first().is_some_and(|&host| has_handed_over(plan, host)) {
             true => Ok(None),
             false => self.create_join_task(name).map(Some),
         }
@@ -82,9 +87,9 @@ impl Machine {
 /// Returns whether `host` has left under this coordinator without a failure.
 fn has_handed_over(plan: &Plan, host: HostIndex) -> bool {
     let mut generations = plan.log.iter().flat_map(|log| &log.lineage.generations);
-    generations.find(|(generation, _)| generation.excluded_hosts.contains(&host)).is_some_and(|(generation, start)| {
-        generation.coordinator == plan.coordinator_id && start.losses.values().all(|cause| *cause == LossCause::Moved)
-    })
+    generations
+        .find(|(generation, _)| generation.excluded_hosts.contains(&host))
+        .is_some_and(|(generation, start)| generation.coordinator == plan.coordinator_id && start.placement.is_planned)
 }
 
 impl LaunchedHosts {
@@ -127,8 +132,21 @@ impl LaunchedHosts {
         Ok(children.find_map(|(child, _)| child.try_wait().transpose()).transpose()?)
     }
 
+    /// Replaces failed hosts on a thread until `hosts` is dropped, because the final check blocks the caller while it waits for
+    /// one. Returns the messages for the user.
+    pub fn start_supervision(hosts: &Arc<Mutex<LaunchedHosts>>, client: Arc<ClusterClient>) -> Receiver<String> {
+        let ((sender, messages), hosts) = (mpsc::channel(), Arc::downgrade(hosts));
+        thread::spawn(move || {
+            while let Some(messages) = hosts.upgrade().map(|hosts| hosts.lock().replace_failed_hosts(&client)) {
+                messages.into_iter().for_each(|message| _ = sender.send(message));
+                sleep(SUPERVISION_INTERVAL);
+            }
+        });
+        messages
+    }
+
     /// Starts the hosts that have exited again, and a new one on each machine whose host is lost. Returns messages for the user.
-    pub fn replace_failed_hosts(&mut self, client: &ClusterClient) -> Vec<String> {
+    fn replace_failed_hosts(&mut self, client: &ClusterClient) -> Vec<String> {
         let (plan, mut messages) = (client.get_plan(), Vec::new());
         if client.is_interrupted() || plan.is_released {
             return messages;
@@ -137,7 +155,7 @@ impl LaunchedHosts {
             self.assign_known_hosts(client, &plan);
             self.has_logged_hosts = plan.is_admitted();
         }
-        let is_running = plan.genesis_monotonic_time.is_some() && !plan.is_stop_requested;
+        let is_running = plan.genesis_monotonic_time.is_some() && !plan.is_interrupted;
         let tasks = match plan.is_admitted() {
             false => self.list_start_tasks(client, &plan),
             true if is_running && plan.clock != ClockMode::Wall => {
@@ -236,8 +254,6 @@ impl LaunchedHosts {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use slotsim_channel::ServiceKey;
     use slotsim_control::bundle::ClusterSettings;
     use slotsim_control::setup::{create_unkeyed_config, parse_scenario};
