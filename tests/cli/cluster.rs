@@ -136,12 +136,16 @@ impl From<Child> for Process {
 }
 
 impl Process {
+    pub fn get_pid(&self) -> i32 {
+        self.0.as_ref().unwrap().id() as i32
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         // The clock stays held, so that the run cannot finish before it has handled the signal.
         if [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL].contains(&signal) {
             self.1.take();
         }
-        kill(Pid::from_raw(self.0.as_ref().unwrap().id() as i32), signal).unwrap();
+        kill(Pid::from_raw(self.get_pid()), signal).unwrap();
     }
 
     /// Stops the clock at the start of `slot` instead of the last one, for an injection that must precede `slot`.

@@ -14,6 +14,7 @@ use crate::host_membership::{
 };
 use crate::hosts::{FREQUENT_CHECKPOINTS, kill_process, spawn_host, wait_for_checkpoint, write_launcher};
 use crate::resume::read_json;
+use crate::stale_state::copy_directory;
 
 /// No host of a test with this option may time out.
 const NO_FAILOVER: &str = "--failover-timeout 100s";
@@ -114,6 +115,39 @@ fn joined_host_starts_from_its_directory_while_nothing_else_runs() {
         (workspace.spawn("host first.json --index 0 --directory disks"), workspace.spawn("resume out"));
     wait_for_recovery(&workspace, generation, &[0, 1]);
     interrupt_run(&workspace, run);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn backup_from_before_a_join_is_refused_while_the_joined_host_waits_after_a_restart() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(1));
+    let (run, [first_host]) = spawn_hosts(&workspace, &format!("{options} {NO_FAILOVER}"));
+    interrupt_run(&workspace, run);
+    first_host.wait_for_output();
+    let directories = [("out", "out-backup"), ("disks/host-0", "host-backup")];
+    directories.iter().for_each(|(path, backup)| copy_directory(&workspace, path, backup));
+    let (run, first_host) = (workspace.spawn("resume out"), spawn_host(&workspace, 0));
+    let second_host = spawn_joining_host(&workspace, "first.json", 3);
+    wait_for_hosts(&workspace, &[0, 1]);
+    let address = read_json(&workspace, "out/plan.json")["joined_hosts"][0]["address"].clone();
+    [run, first_host, second_host].into_iter().for_each(kill_process);
+    for (path, backup) in directories {
+        erase_directory(&workspace.get_path(path));
+        copy_directory(&workspace, backup, path);
+    }
+
+    let second_host = spawn_joining_host(&workspace, "first.json", 3);
+    wait_until("the joined host listens", || TcpStream::connect(address.as_str().unwrap()).is_ok());
+    let generation = workspace.read_generation();
+    let (run, first_host) = (workspace.spawn("resume out"), spawn_host(&workspace, 0));
+    let pid = run.get_pid();
+    wait_until("`resume` has decided", || !has_threads(pid) || workspace.read_generation() > generation);
+    assert_eq!(workspace.read_generation(), generation, "the backup has started a second history");
+    assert_output(&run.wait_for_output(), 2, "later joined host");
+
+    [first_host, second_host].into_iter().for_each(kill_process);
+    let (_run, _first_host) = (workspace.spawn("resume out"), spawn_host(&workspace, 0));
+    wait_until("the backup continues", || workspace.read_generation() > generation);
 }
 
 #[test]
@@ -240,7 +274,6 @@ fn machine_joins_although_its_directory_records_a_join_that_the_run_lacks() {
 
 #[test]
 #[ignore = "needs many processes"]
-#[should_panic(expected = "cannot listen on")]
 fn moved_node_takes_another_port_if_a_foreign_program_has_its_own() {
     let (workspace, (options, _ports)) = (Workspace::new(60, ""), create_options(3));
     let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 10s"));

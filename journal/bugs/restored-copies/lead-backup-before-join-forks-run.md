@@ -10,6 +10,10 @@
 A restored host was sealed within one tick of its start, which would have been a race. A `resume` whose hosts have all restarted therefore waits until one has run for 2 s.
 That also covers a coordinator that still runs, which tells a host that has left to exit once a second.
 
-**Cost.** Up to 2 s for such a `resume`. Nothing reveals a joined host that has stopped, or that waits for its first coordinator after a restart.
+A joined host that had restarted, as after a power cut, still sent nothing, because it has no supervisor until a coordinator calls. It now reports the log on its disk while it waits.
+It stops once an earlier host has been in a generation, because the directory of an abandoned history must not block the recoveries of a run that the user has continued.
+
+**Cost.** Up to 2 s for such a `resume`. [Nothing can reveal](../../decisions/restores-of-most-voters.md#what-nobody-can-detect) a joined host whose process does not run.
 
 **Test.** `backup_from_before_a_join_is_refused_for_as_long_as_a_joined_host_runs`, which failed without the reports. The simulation no longer excuses an unasked host that ran and was reachable.
+`backup_from_before_a_join_is_refused_while_the_joined_host_waits_after_a_restart` runs real hosts, and was seen to fail without the reports of a waiting host.

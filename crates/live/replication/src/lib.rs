@@ -23,7 +23,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use slotsim_supervisor::{
-    CoordinatorSettings, HostIndex, Input, LossCause, Output, ProcessId, Settings, StoreReport, StoredState, Supervisor,
+    CoordinatorSettings, HostIndex, Input, LossCause, Message, Output, ProcessId, Settings, StoreReport, StoredState,
+    Supervisor,
 };
 use slotsim_types::{NodeId, ProtocolTime};
 
@@ -159,6 +160,14 @@ impl SupervisorHandle {
         _ = self.inputs.send(None);
         _ = self.worker_exit.lock().recv_timeout(STOP_TIMEOUT);
     }
+}
+
+/// Returns the request for [`SupervisorHandle::answer_request`] with which a host that has no supervisor yet reports the
+/// end of the log in `directory`. See [`Message::create_position_report`].
+pub fn read_position_report(directory: &Path, node_count: usize, host: HostIndex) -> Result<Option<Vec<u8>>> {
+    let (_, stored) = LogFile::read_file(directory, node_count)?;
+    let request = Message::create_position_report(host, &stored.log).map(|message| Request::Deliver(vec![message]));
+    Ok(request.as_ref().map(postcard::to_stdvec).transpose()?)
 }
 
 fn start_worker(

@@ -20,6 +20,7 @@ use slotsim_control::process::{create_child_command, spawn_with_input};
 use slotsim_control::stopwatch::{ChangeTimer, Stopwatch};
 use slotsim_node::wait_for_ports;
 use slotsim_preflight::{DiskRequirement, Preflight, wait_for_disk_space};
+use slotsim_replication::read_position_report;
 
 use super::UnstampedData;
 use super::agent::AgentEvent;
@@ -27,6 +28,7 @@ use super::directory::{check_directory_owner, has_other_run, lock_directory, rem
 use super::join::{JoinAddress, has_admitted_host, join_run, send_join_requests};
 use super::join_record::{read_join_records, write_join_record};
 use super::migration::read_latest_proofs;
+use super::position_reports::start_position_reports;
 use super::process::HostProcess;
 use crate::data_service::{DataService, bind_listener};
 use crate::host_part::remove_checkpoints;
@@ -174,6 +176,10 @@ fn run_host(
         host.parts.clone(),
     )?;
 
+    if host_index >= cluster.host_addresses.len() && !has_other_run(&layout, genesis, host_index)? {
+        let report = read_position_report(&layout.get_host_directory(host_index), config.get_node_count(), host_index)?;
+        report.into_iter().for_each(|report| start_position_reports(cluster, host_index, &host.plan, report));
+    }
     let plan = wait_for_coordinator(&host.plan, address, host_index, linger_time)?;
     if plan.is_released {
         eprintln!("host {host_index}: the coordinator has already ended the run");

@@ -22,6 +22,7 @@ mod member;
 mod migration;
 mod moved_nodes;
 mod node;
+mod position_reports;
 mod process;
 mod read_barrier;
 mod replay_jobs;
