@@ -43,3 +43,15 @@ That leaves two cases.
    On the protocol clock no record that a client has read changes, because [a slot is published](publication-of-saved-slots.md) only once every log has it, and with it every earlier entry.
 
 Until 0.6.0 the second case could lose an acknowledged transfer or fault command. [An acknowledgement now waits for every log too](../bugs/restored-copies/lead-restore-of-two-hosts-loses-transfer.md).
+
+Two further limits have the same proof. Each row has a second history with the same bytes, in which the run must continue.
+
+| Limit | The second history | Why the run cannot wait instead |
+|---|---|---|
+| The backup predates a join, and no process of a joined host runs or reaches a restored one. | Power failed at the time of the copy, and no host ever joined. | The copy names no further machine, and any address can join. `resume` would wait for an unknown host after every power cut. |
+| On the wall clock, a machine was silent while a slot was published, and all the others are restored. | Those machines lost power at the time of their copies. The silent one heard nothing in either history. | To withhold records until every host confirms them would hide all slots while one host is down. Nodes do not move under that clock, and their chain continues without that host. |
+
+Two partial remedies were examined for the first row. A joined host that has restarted [now reports its log](../bugs/restored-copies/lead-backup-before-join-forks-run.md). A host could also search its parent
+directory for the directories of later hosts. A restored machine has none, and they remain after a deliberate restore, so that was not built.
+
+A counter outside the machines would reveal all three cases, such as one that a client keeps. `/v1/generations` gives clients that means. A run cannot require such a counter, because it needs no service but its hosts.
