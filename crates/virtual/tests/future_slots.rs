@@ -2,7 +2,7 @@
 
 use slotsim_results::PromiseStatus;
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{Context, Event, Input, Nanos, Node, NodeId, Output, Status};
+use slotsim_types::{Context, Event, Input, Nanos, Node, NodeId, Output, Slot, Status, Write};
 use slotsim_virtual::{NodeWrapper, RunOptions, run_in_memory};
 use std::sync::Arc;
 
@@ -47,15 +47,41 @@ impl Node for UnrecoveredNode {
     }
 }
 
+/// Stores a lease that none of its clock's readings allows.
+struct ExcessiveLeaseNode(Box<dyn Node>);
+
+impl Node for ExcessiveLeaseNode {
+    fn handle_input(&mut self, context: &mut Context, input: Input) {
+        self.0.handle_input(context, input);
+        for output in context.outputs.iter_mut() {
+            if let Output::Write(Write::Safety(safety)) = output {
+                safety.lease_slot = Slot(1000);
+            }
+        }
+    }
+
+    fn get_status(&self) -> Status {
+        self.0.get_status()
+    }
+
+    fn set_trace_offset(&mut self, clock_offset: Nanos) {
+        self.0.set_trace_offset(clock_offset);
+    }
+}
+
 fn get_recovery_status(settings: &str, slot_count: u64, can_recover: bool) -> PromiseStatus {
     run_recovery(&format!("seed = 1\nslots = {slot_count}\nbuilders.count = 2\n{settings}"), can_recover)
 }
 
 fn run_recovery(settings: &str, can_recover: bool) -> PromiseStatus {
+    run_wrapped(settings, if can_recover { |node| node } else { |node| Box::new(UnrecoveredNode(node)) })
+}
+
+/// Returns the verdict on recovery of a run in which `wrap_node` has changed validator 0.
+fn run_wrapped(settings: &str, wrap_node: fn(Box<dyn Node>) -> Box<dyn Node>) -> PromiseStatus {
     let text = format!("validators.count = 7\n{settings}");
     let scenario = Scenario::parse("test", &text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
-    let wrapper: NodeWrapper =
-        Arc::new(move |id, node| if id == NodeId(0) && !can_recover { Box::new(UnrecoveredNode(node)) } else { node });
+    let wrapper: NodeWrapper = Arc::new(move |id, node| if id == NodeId(0) { wrap_node(node) } else { node });
     let options = RunOptions { node_wrapper: Some(wrapper), ..RunOptions::default() };
     run_in_memory(&scenario.unwrap(), options).unwrap().summary.promises.recovery.status
 }
@@ -85,5 +111,15 @@ fn lease_without_a_prevote_delays_the_recovery_only_until_its_end() {
     {
         let settings = format!("seed = 218\nslots = {slot_count}\nbuilders.count = 3\n{UNATTESTED_LEASE}");
         assert_eq!(run_recovery(&settings, can_recover), expected, "{slot_count} slots");
+    }
+}
+
+#[test]
+fn lease_beyond_the_slots_that_the_clock_has_shown_violates_recovery() {
+    for faults in [UNATTESTED_LEASE, "faults = [{ kind = 'crash', validators = '0', slots = '6-7' }]"] {
+        let settings = format!("seed = 218\nslots = 30\nbuilders.count = 3\n{faults}");
+        assert_eq!(run_recovery(&settings, true), PromiseStatus::Holds, "{faults}");
+        let status = run_wrapped(&settings, |node| Box::new(ExcessiveLeaseNode(node)));
+        assert_eq!(status, PromiseStatus::Violated, "{faults}");
     }
 }

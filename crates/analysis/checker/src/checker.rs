@@ -118,6 +118,7 @@ impl Checker {
         self.agreement.begin_batch(run, batch, reporters);
         self.validity.add_batch(run, batch, reporters);
         self.order.begin_batch(run, batch);
+        self.recovery.begin_batch(run);
         self.fault_model.slow_clocks = self.validity.list_slow_clock_viewers(run, run.chain.saved_slot);
         self.fault_model.slow_clocks.union_with(&run.timeline.conditions.slow_clocks);
     }

@@ -68,6 +68,8 @@ pub struct RecoveryChecker {
     future_lease_slots: BTreeMap<NodeId, Slot>,
     /// Those leases at each validator's latest restart. It must not sign before their end (R1).
     restart_lease_slots: BTreeMap<NodeId, Slot>,
+    /// The highest slot that an injected offset has made each clock show before its time.
+    max_shown_slots: BTreeMap<NodeId, Slot>,
 }
 
 /// The time of a sync grows with the chain, so a sync is judged by its progress.
@@ -88,6 +90,7 @@ impl RecoveryChecker {
             future_saved_slots: BTreeMap::new(),
             future_lease_slots: BTreeMap::new(),
             restart_lease_slots: BTreeMap::new(),
+            max_shown_slots: BTreeMap::new(),
         }
     }
 
@@ -98,6 +101,22 @@ impl RecoveryChecker {
         let pending_count = run.timeline.nodes.iter().filter(|state| state.is_catching_up).count() as u64;
         let delayed_signing = Vec::from_iter(delayed_signing.clone());
         RecoveryTimes { caught_up, unfinished_count: interrupted_count + pending_count, signing, delayed_signing }
+    }
+
+    /// Call once the timeline has the faults of a batch.
+    pub(crate) fn begin_batch(&mut self, run: &RunHistory) {
+        for (&slot, validators) in run.timeline.fast_clocks.iter().flatten() {
+            for validator in validators.iter() {
+                let max_slot = self.max_shown_slots.entry(validator).or_default();
+                *max_slot = slot.max(*max_slot);
+            }
+        }
+    }
+
+    /// Returns the latest slot at which a lease of `validator` can end. It signs only in slots that its clock has shown, which
+    /// `clock_skew` alone can put one slot ahead, and a vote extends the lease to the next slot (V7).
+    fn get_max_lease_slot(&self, run: &RunHistory, validator: NodeId) -> Slot {
+        self.max_shown_slots.get(&validator).copied().unwrap_or_default().max(run.timeline.current_slot + 1) + 1
     }
 
     /// Call before the timeline applies `action`.
@@ -118,7 +137,9 @@ impl RecoveryChecker {
                 *lease_slot = (block.slot + u64::from(kind == StatementKind::Vote)).max(*lease_slot);
             }
             // A lease is durable before its prevote is sent, so a crash can leave one without an attestation.
-            Action::FutureLease(slot) => _ = self.restart_lease_slots.insert(node, slot),
+            Action::FutureLease(slot) => {
+                _ = self.restart_lease_slots.insert(node, slot.min(self.get_max_lease_slot(run, node)))
+            }
             Action::Recovered { first_slot } => {
                 let state = &run.timeline.nodes[node.as_usize()];
                 if let Some(restart_slot) = state.restart_slot.filter(|_| state.is_recovering) {
