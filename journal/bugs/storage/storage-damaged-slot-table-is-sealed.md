@@ -12,9 +12,6 @@ replaced or deleted file is restored from the open one, and a damaged table from
 missing data, so it outlasts a `resume`. `check` also compares a sealed table with the digest in `summary.json`, which shows the
 damage in the runs of earlier versions.
 
-**Limit.** After a kill, a live run can verify its trace only up to the latest checkpoint, because it does not sync the trace in
-each slot.
-
 **Test.** `changed_files::damaged_slot_table_is_written_again`, `replaced_or_deleted_file_is_restored`,
 `damaged_trace_is_missing_data` and `trace_that_is_damaged_before_a_resume_is_missing_data` of `slotsim-results`. Each failed
 without the fix.

@@ -42,7 +42,7 @@ pub use recheck::{
     input_files::verify_input_files,
     replay::{count_final_rows, replay_recording},
 };
-pub use recorder::Recorder;
+pub use recorder::{InputReader, Recorder};
 pub use save_times::{BatchReader, SaveTimes, read_save_times};
 pub use size_estimate::{estimate_remaining_bytes, estimate_result_bytes, estimate_trace_bytes};
 pub use slotsim_checker::{

@@ -1,6 +1,7 @@
 //! The traffic and the arrival times of each node, which are too large for the recording.
 //!
 //! A live run saves them before each batch, alternately in two files. One of those thus belongs to the last durable batch.
+//! If that one is damaged, `resume` derives the missing slots from the nodes' event logs.
 
 use crate::{
     arrival_trace::PendingArrivals,
@@ -49,6 +50,13 @@ pub(crate) fn read_measurements(
         }
     }
     Ok(measurements)
+}
+
+/// Returns the name of a file that is damaged, or absent beside the other one. Version 0.6.0 wrote neither.
+pub(crate) fn find_damaged_file(directory: &RunDirectory) -> Option<&'static str> {
+    let files = MEASUREMENT_FILES.map(|name| (name, fs::read(directory.get_path().join(name)).ok()));
+    let (name, _) = files.iter().find(|(_, bytes)| bytes.as_deref().and_then(decode_measurements).is_none())?;
+    files.iter().any(|(_, bytes)| bytes.is_some()).then_some(name)
 }
 
 fn decode_measurements(mut bytes: &[u8]) -> Option<(Slot, (NodeMeasurements, PendingArrivals))> {

@@ -7,6 +7,8 @@ mod replays;
 mod resume;
 mod state;
 
+pub use resume::InputReader;
+
 use crate::{
     arrival_trace::{ARRIVALS_CSV_FILE, PendingArrivals},
     directory::{CHECKPOINT_FILE, FORMAT_VERSION, RECORDING_FILE, RunDirectory},
@@ -72,6 +74,8 @@ struct UnopenedFiles {
     table_prefix: Option<FilePrefix>,
     /// The latest [`Entry::TracePrefixes`].
     trace_prefixes: BTreeMap<String, (u64, [u8; 32])>,
+    /// `nodes` lacks the measurements from this slot to the watermark, and has discarded the earlier ones.
+    first_unmeasured_slot: Option<Slot>,
     nodes: NodeTable,
 }
 
@@ -117,7 +121,7 @@ impl Recorder {
     /// Removes the results of a resumed run's earlier attempt, and continues its recording.
     fn open_files(&mut self) -> Result<()> {
         self.verify_directory()?;
-        if let Some(UnopenedFiles { directory, recording_length, table_prefix, trace_prefixes, nodes }) =
+        if let Some(UnopenedFiles { directory, recording_length, table_prefix, trace_prefixes, nodes, .. }) =
             self.unopened_files.take()
         {
             let recording = RecordingWriter::open_at(&directory.get_path().join(RECORDING_FILE), recording_length)?;

@@ -20,7 +20,10 @@ use slotsim_types::{Backend, Config, ProtocolTime, Slot};
 use crate::event_feed::EventFeed;
 use crate::probe::RetrievalProbe;
 use crate::remote::ClusterClient;
-use crate::replay::{CheckpointKeeper, GatedStores, ReplayGate, fetch_checkpoint, remove_checkpoints, resume_recorder};
+use crate::replay::{
+    CheckpointKeeper, GatedStores, ReplayGate, fetch_checkpoint, remove_checkpoints, resume_recorder,
+    resume_recorder_with_inputs,
+};
 use crate::shared_plan::SharedPlan;
 
 /// A rebuild costs as much CPU time as a few percent of a slot, so without a disruption one is requested only this often.
@@ -116,7 +119,34 @@ impl StreamingCheck {
 
     /// Returns false while a replay keeps the check from continuing.
     pub fn follow_replays(&mut self) -> Result<bool> {
-        self.events.follow_replays(&mut self.recorder)
+        Ok(self.restore_measurements()? && self.events.follow_replays(&mut self.recorder)?)
+    }
+
+    /// Derives the measurements that `resume` has found in no file from the event logs. Returns false during a replay.
+    fn restore_measurements(&mut self) -> Result<bool> {
+        let Some(first_slot) = self.recorder.get_first_unmeasured_slot() else { return Ok(true) };
+        let Some(generation) = self.gate.get_open_generation() else { return Ok(false) };
+        let plan = self.events.plan.get_copy();
+        // Without a replay, a second read of the hosts' logs would change the gaps that are recorded for them.
+        if plan.hosts.is_empty() || plan.get_replay().is_some() {
+            let start_time = self.config.get_slot_start(first_slot);
+            self.events.reopen_logs(if first_slot > Slot::GENESIS { start_time } else { ProtocolTime::MIN })?;
+            let mut read_inputs =
+                |slot| (slot >= first_slot).then(|| self.events.read_checked_slot(&self.recorder, slot)).flatten();
+            let mut recorder = resume_recorder_with_inputs(&self.directory, self.options.clone(), &mut read_inputs)?;
+            self.events.reopen_logs(self.recorder.get_watermark())?;
+            if self.gate.get_open_generation() != Some(generation) {
+                return Ok(false);
+            }
+            if plan.clock == ClockMode::Wall {
+                recorder.enable_wall_clock_rules();
+            }
+            self.recorder = recorder;
+        }
+        if self.recorder.get_first_unmeasured_slot().is_some() {
+            self.recorder.abandon_measurements()?;
+        }
+        Ok(true)
     }
 
     /// Returns the first slot that is not checked.

@@ -161,6 +161,19 @@ impl EventFeed {
         recorder.sync_recording()
     }
 
+    /// Continues with the entries from `time` on.
+    pub fn reopen_logs(&mut self, time: ProtocolTime) -> Result<()> {
+        self.source.reopen_logs(time)
+    }
+
+    /// Returns the next entries, which are those of the checked `slot`. Returns `None` unless the logs still have the events
+    /// that `recorder` has checked.
+    pub fn read_checked_slot(&mut self, recorder: &Recorder, slot: Slot) -> Option<EventCollector> {
+        let (digest, mut sink) = (recorder.get_event_digest(slot)?, EventSink::new(recorder));
+        self.source.feed_until(recorder.get_options().config.get_slot_start(slot + 1), &mut sink).ok()?;
+        (sink.take_digest() == digest).then(|| std::mem::replace(sink.get_collector(), recorder.create_collector()))
+    }
+
     /// Reads the logs again from `replay_start` to the watermark, and returns the first slot whose events have changed.
     fn find_mismatch(&mut self, recorder: &Recorder, replay_start: Option<ProtocolTime>) -> Result<Option<Slot>> {
         let (config, mut mismatch) = (&recorder.get_options().config, None);

@@ -77,7 +77,11 @@ impl Recorder {
             self.add_entry(Entry::Failures(BatchFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
         }
         self.record_failed_retrievals(failed_retrievals, &holders_at_failure, audit)?;
+        // A live run continues after its last batch, so the trace must be durable and verifiable up to each one.
+        let is_live = audit.get_disk_time() != DiskTime::Watermark;
+        let trace_prefixes = if is_live { self.sync_trace()? } else { None };
         self.add_audit_entry(Entry::Batch(Box::new(batch)), audit)?;
+        trace_prefixes.into_iter().try_for_each(|entry| self.add_entry(entry))?;
         self.audit_disks(audit)?;
         self.audit_retrievals(audit)?;
         self.write_arrivals()

@@ -2,7 +2,10 @@
 
 use super::Recorder;
 use crate::{
-    appended_file::AppendedFile, directory::RunDirectory, error::Result, files::require_intact_file,
+    appended_file::AppendedFile,
+    directory::RunDirectory,
+    error::Result,
+    files::{RunFiles, require_intact_file},
     recheck::replay::replay_final_rows,
 };
 use slotsim_recording::Entry;
@@ -36,17 +39,25 @@ impl Recorder {
             rows.truncate(rows.len().saturating_sub(self.analysis.rows.len()));
             files.rewrite_table(rows)?;
         }
-        let (mut entries, mut prefixes) = (Vec::new(), BTreeMap::new());
+        let mut entries = Vec::new();
         for file in files.iter_trace_files() {
             if is_selected(file) && !file.verify_or_restore(&directory.identity)? {
                 *file = AppendedFile::open(file.get_path())?;
                 entries.push(Entry::ChangedFile(file.get_prefix().name));
             }
+        }
+        entries.extend(self.sync_trace()?);
+        entries.into_iter().try_for_each(|entry| self.add_entry(entry))
+    }
+
+    /// Makes the trace durable, and returns its [`Entry::TracePrefixes`]; `None` if the run has no trace.
+    pub(super) fn sync_trace(&mut self) -> Result<Option<Entry>> {
+        let mut prefixes = BTreeMap::new();
+        for file in self.files.iter_mut().flat_map(RunFiles::iter_trace_files) {
             file.sync_or_rewrite()?;
             let prefix = file.get_prefix();
             prefixes.insert(prefix.name, (prefix.length, prefix.hash));
         }
-        entries.extend((!prefixes.is_empty()).then_some(Entry::TracePrefixes(prefixes)));
-        entries.into_iter().try_for_each(|entry| self.add_entry(entry))
+        Ok((!prefixes.is_empty()).then_some(Entry::TracePrefixes(prefixes)))
     }
 }

@@ -5,31 +5,46 @@ use super::{
     state::{find_length, find_prefix},
 };
 use crate::{
+    arrival_trace::PendingArrivals,
     directory::{RECORDING_FILE, RunDirectory, SLOTS_CSV_FILE},
     error::{Error, Result, WithPath},
-    measurement_files::read_measurements,
-    node_table::NodeTable,
+    measurement_files::{find_damaged_file, read_measurements},
+    node_table::{NodeMeasurements, NodeTable},
     options::RecorderOptions,
     recording_file::RecordingReader,
 };
 use slotsim_checkpoint::FilePrefix;
 use slotsim_recording::{Entry, EventCollector};
 use slotsim_state::{SavedState, Section};
+use slotsim_types::Slot;
+
+/// Returns the inputs of a checked slot again, or `None` if it cannot. It is called for ascending slots.
+pub type InputReader<'a> = &'a mut dyn FnMut(Slot) -> Option<EventCollector>;
 
 impl Recorder {
     /// Continues an interrupted run from its recording. The engine must then supply the inputs from
     /// [`Recorder::get_watermark`] on, and no earlier ones. No file changes before the next entry is recorded.
     pub fn resume(directory: &RunDirectory, options: RecorderOptions) -> Result<Recorder> {
-        let (recorder, reader) = Recorder::open_recording(directory, options)?;
-        recorder.apply_recording(directory, reader)
+        Recorder::resume_with_inputs(directory, options, &mut |_| None)
     }
 
-    /// Like [`Recorder::resume`], but reads only the entries after a checkpoint, at which the files had `prefixes`.
+    /// Like [`Recorder::resume`], and takes the measurements that no file has from `read_inputs`.
+    pub fn resume_with_inputs(
+        directory: &RunDirectory,
+        options: RecorderOptions,
+        read_inputs: InputReader,
+    ) -> Result<Recorder> {
+        let (recorder, reader) = Recorder::open_recording(directory, options)?;
+        recorder.apply_recording(directory, reader, read_inputs)
+    }
+
+    /// Like [`Recorder::resume_with_inputs`], but reads only the entries after a checkpoint, at which the files had `prefixes`.
     pub fn resume_from_state(
         directory: &RunDirectory,
         options: RecorderOptions,
         (saved, section): (&SavedState, &Section),
         prefixes: &[FilePrefix],
+        read_inputs: InputReader,
     ) -> Result<Recorder> {
         let (mut recorder, mut reader) = Recorder::open_recording(directory, options)?;
         recorder.restore_state(saved, section).with_path(directory.get_path())?;
@@ -37,7 +52,52 @@ impl Recorder {
         recorder.get_unopened_files().trace_prefixes =
             prefixes.iter().map(|prefix| (prefix.name.clone(), (prefix.length, prefix.hash))).collect();
         reader.seek(find_length(prefixes, RECORDING_FILE))?;
-        recorder.apply_recording(directory, reader)
+        recorder.apply_recording(directory, reader, read_inputs)
+    }
+
+    /// Returns the first slot from which a resumed recorder needs an [`InputReader`], until it records an entry.
+    pub fn get_first_unmeasured_slot(&self) -> Option<Slot> {
+        self.unopened_files.as_ref()?.first_unmeasured_slot
+    }
+
+    /// Continues without the measurements of the checked slots. If a damaged file had them, they are missing data.
+    pub fn abandon_measurements(&mut self) -> Result<()> {
+        let name = self.unopened_files.as_ref().and_then(|files| find_damaged_file(&files.directory));
+        self.open_files()?;
+        name.map_or(Ok(()), |name| self.add_entry(Entry::ChangedFile(name.into())))
+    }
+
+    /// Brings the measurements to the end of the recorded batch of `slot`, which is not applied yet.
+    fn restore_measurements(
+        &mut self,
+        slot: Slot,
+        saved: Option<(NodeMeasurements, PendingArrivals)>,
+        read_inputs: InputReader,
+    ) {
+        let files = self.unopened_files.as_mut().expect("no entry has been recorded since `open_recording`");
+        if let Some(saved) = saved {
+            (files.nodes.measurements, self.pending_arrivals) = saved;
+            files.first_unmeasured_slot = None;
+        } else if files.nodes.is_after_final_slot(slot) {
+            return;
+        } else if let Some(mut inputs) = files.first_unmeasured_slot.is_none().then(|| read_inputs(slot)).flatten() {
+            let mut collector = EventCollector::new(self.options.config.clone(), None, slot);
+            collector.merge_from(&mut inputs);
+            let mut batch = collector.take_first_batch();
+            batch.correct_late_arrivals(|key| self.analysis.get_viewers_without_payload(key));
+            files.nodes.add_measurements(&batch);
+            if let Some(filter) = &self.options.trace {
+                let (.., samples) = batch.seal(self.analysis.checker.run.timeline.list_start_slots(), |_| None);
+                self.pending_arrivals.add_samples(filter, &samples);
+            }
+        } else {
+            files.first_unmeasured_slot.get_or_insert(slot);
+            files.nodes.discard_measurements();
+            self.analysis.row_receivers = None;
+            return;
+        }
+        // The process may have ended before it wrote the arrivals of the rows that this batch completes.
+        self.analysis.row_receivers = self.options.trace.as_ref().map(|_| Vec::new());
     }
 
     fn open_recording(directory: &RunDirectory, options: RecorderOptions) -> Result<(Recorder, RecordingReader)> {
@@ -53,6 +113,7 @@ impl Recorder {
             recording_length: 0,
             table_prefix: None,
             trace_prefixes: Default::default(),
+            first_unmeasured_slot: None,
             nodes,
         });
         Ok((Recorder { unopened_files, ..Recorder::new_in_memory(options) }, reader))
@@ -62,23 +123,20 @@ impl Recorder {
         self.unopened_files.as_mut().expect("no entry has been recorded since `open_recording`")
     }
 
-    fn apply_recording(mut self, directory: &RunDirectory, mut reader: RecordingReader) -> Result<Recorder> {
+    fn apply_recording(
+        mut self,
+        directory: &RunDirectory,
+        mut reader: RecordingReader,
+        read_inputs: InputReader,
+    ) -> Result<Recorder> {
         let (mut length, mut has_offset_changes) = (reader.offset, false);
         let mut measurements = read_measurements(directory)?;
         while let Some(entry) =
             reader.read_entry()?.filter(|entry| !matches!(entry, Entry::Holdings(_) | Entry::End(_)))
         {
             if let Entry::Batch(batch) = &entry {
-                let (saved, nodes) = (measurements.remove(&batch.slot), &mut self.get_unopened_files().nodes);
-                nodes.add_batch(batch);
-                if let Some(saved) = saved {
-                    (nodes.measurements, self.pending_arrivals) = saved;
-                    // The process may have ended before it wrote the arrivals of the rows that this batch completes.
-                    self.analysis.row_receivers = self.options.trace.as_ref().map(|_| Vec::new());
-                } else if !nodes.is_after_final_slot(batch.slot) {
-                    nodes.discard_measurements();
-                    self.analysis.row_receivers = None;
-                }
+                self.get_unopened_files().nodes.add_batch(batch);
+                self.restore_measurements(batch.slot, measurements.remove(&batch.slot), read_inputs);
             }
             if let Entry::TracePrefixes(prefixes) = &entry {
                 self.get_unopened_files().trace_prefixes.clone_from(prefixes);

@@ -123,7 +123,8 @@ fn interrupt_and_resume(mut recorder: Recorder, run: &mut Run, directory: &RunDi
     let (prefixes, mut saver) = (recorder.list_file_prefixes().unwrap(), Saver::default());
     let section = recorder.save_state(&mut saver);
     recorder.finish([], &mut run.disks, EngineReport::default()).unwrap();
-    Recorder::resume_from_state(directory, run.options.clone(), (&saver.into(), &section), &prefixes).unwrap()
+    Recorder::resume_from_state(directory, run.options.clone(), (&saver.into(), &section), &prefixes, &mut |_| None)
+        .unwrap()
 }
 
 #[test]
@@ -159,4 +160,56 @@ fn resume_does_not_write_the_recorded_prefix_of_the_arrivals_again() {
     let expected = read_file(&directory, ARRIVALS_CSV_FILE);
     Recorder::resume(&directory, run.options.clone()).unwrap().add_event_digest(0).unwrap();
     assert!(read_file(&directory, ARRIVALS_CSV_FILE) == expected, "the file was truncated");
+}
+
+#[test]
+fn trace_that_is_damaged_after_a_kill_is_missing_data() {
+    for name in [TRACE_FILE, ARRIVALS_CSV_FILE] {
+        let (mut run, (_parent, directory)) = (create_traced_live_run(), create_directory());
+        run.feed(&mut Recorder::create(&directory, run.options.clone()).unwrap(), 1, 15);
+        truncate_file(&directory.get_path().join(name));
+        let summary = run.complete(Recorder::resume(&directory, run.options.clone()).unwrap(), 1).0;
+        assert!(summary.to_string().contains(&format!("{name} was changed")), "{summary}");
+    }
+}
+
+/// Kills a live run after slot 9, and damages the file that has the measurements up to that slot.
+fn damage_measurements(run: &mut Run, directory: &RunDirectory) {
+    run.feed(&mut Recorder::create(directory, run.options.clone()).unwrap(), 1, 10);
+    flip_bit(&directory.get_path().join("measurements-1.bin"));
+}
+
+#[test]
+fn damaged_measurements_are_derived_from_the_inputs() {
+    let (mut run, (_parent, directory)) = (create_traced_live_run(), create_directory());
+    damage_measurements(&mut run, &directory);
+    let recorder = Recorder::resume(&directory, run.options.clone()).unwrap();
+    assert_eq!(recorder.get_first_unmeasured_slot(), Some(slotsim_types::Slot(9)));
+    let mut read_inputs = |slot: slotsim_types::Slot| {
+        let mut collector = recorder.create_collector();
+        for (time, node, input) in run.inputs.iter().filter(|(time, ..)| run.options.config.get_slot_at(*time) == slot)
+        {
+            if let Input::Event(event) = input {
+                collector.record_event(*node, *time, event);
+            }
+        }
+        (slot.0 == 9).then_some(collector)
+    };
+    let recorder = Recorder::resume_with_inputs(&directory, run.options.clone(), &mut read_inputs).unwrap();
+    assert_eq!(recorder.get_first_unmeasured_slot(), None);
+    run.complete(recorder, 1);
+    let (_expected_parent, expected, _) = record_run(create_traced_live_run(), 1);
+    for name in [NODES_CSV_FILE, ARRIVALS_CSV_FILE] {
+        assert!(read_file(&directory, name) == read_file(&expected, name), "{name} differs");
+    }
+}
+
+#[test]
+fn damaged_measurements_without_their_inputs_are_missing_data() {
+    let (mut run, (_parent, directory)) = (create_traced_live_run(), create_directory());
+    damage_measurements(&mut run, &directory);
+    let mut recorder = Recorder::resume(&directory, run.options.clone()).unwrap();
+    recorder.abandon_measurements().unwrap();
+    let summary = run.complete(recorder, 1).0;
+    assert!(summary.to_string().contains("measurements-1.bin was changed"), "{summary}");
 }

@@ -15,7 +15,7 @@ use slotsim_checkpoint::{
 };
 use slotsim_control::bundle::ClusterSettings;
 use slotsim_replication::SupervisorHandle;
-use slotsim_results::{Recorder, RecorderOptions, RunDirectory};
+use slotsim_results::{InputReader, Recorder, RecorderOptions, RunDirectory};
 use slotsim_state::{Environment, SavedState, Saver, Section};
 use slotsim_supervisor::{CheckpointId, CheckpointPlan, Input, Party, Replay};
 use slotsim_types::Slot;
@@ -150,13 +150,22 @@ fn iter_clients<'a>(
 
 /// Continues the recording of `directory`. Only what follows its latest intact checkpoint is checked again.
 pub fn resume_recorder(directory: &RunDirectory, options: RecorderOptions) -> Result<Recorder> {
+    resume_recorder_with_inputs(directory, options, &mut |_| None)
+}
+
+/// Like [`resume_recorder`], and takes the measurements that no file has from `read_inputs`.
+pub fn resume_recorder_with_inputs(
+    directory: &RunDirectory,
+    options: RecorderOptions,
+    read_inputs: InputReader,
+) -> Result<Recorder> {
     let reader = CheckpointReader::new(directory.get_path(), compute_identity(&options.config)?);
     let Some(checkpoint) = reader.iter_checkpoints(u64::MAX).find(|checkpoint| reader.has_intact_files(checkpoint))
     else {
-        return Ok(Recorder::resume(directory, options)?);
+        return Ok(Recorder::resume_with_inputs(directory, options, read_inputs)?);
     };
     let (_, files, section): SavedRecorder = checkpoint.state.load_root(&Environment::default())?;
-    Ok(Recorder::resume_from_state(directory, options, (&checkpoint.state, &section), &files)?)
+    Ok(Recorder::resume_from_state(directory, options, (&checkpoint.state, &section), &files, read_inputs)?)
 }
 
 /// Replaces the recording and the rows of `directory` with those of the checkpoint of `replay`. Returns false if no host has them.

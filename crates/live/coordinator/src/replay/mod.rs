@@ -8,7 +8,9 @@ mod failures;
 mod gate;
 mod gated_stores;
 
-pub use checkpoints::{CheckpointKeeper, fetch_checkpoint, remove_checkpoints, resume_recorder};
+pub use checkpoints::{
+    CheckpointKeeper, fetch_checkpoint, remove_checkpoints, resume_recorder, resume_recorder_with_inputs,
+};
 pub use failures::list_replayed_failures;
 pub use gate::ReplayGate;
 pub use gated_stores::GatedStores;

@@ -1,0 +1,22 @@
+# A damaged `measurements-N.bin` dropped the earlier traffic from `nodes.csv`
+
+Seen twice as a lead by independent tests, by a model, and reproduced by the test below.
+
+**Symptom.** After a kill of the coordinator and damage to the file of the last checked slot, `resume` exited with 0. The traffic and
+the arrival times in `nodes.csv` counted only from that slot, which `first_measured_slot` alone showed.
+
+**Cause.** That file was the only copy of the sums. The other one has those of the previous slot, and a checkpoint has earlier ones.
+`resume` discarded all of them if one slot was missing.
+
+**Fix.** `resume` continues from the latest intact sums, and reads the missing slots from the event logs again. It accepts a slot only if
+its events have the digest in the recording. That also restores the unwritten lines of `arrivals.csv`. If the logs cannot supply a slot,
+a damaged file is missing data, and the run exits with 3.
+
+**Cost.** Such a `resume` reads the recording since the checkpoint twice, and those slots of the logs once more. Without a checkpoint or an
+intact file, as for a run of 0.6.0, that is the whole run.
+
+**Limit.** On several hosts the logs are read again only after a replay, because a second read would otherwise change `event-gaps.json`.
+
+**Test.** `damaged_progress::damaged_measurements_are_derived_from_the_event_logs`, which failed without the fix.
+`damaged_measurements_are_derived_from_the_inputs` and `damaged_measurements_without_their_inputs_are_missing_data` of
+`slotsim-results` use the new interface, and were not run without it.
