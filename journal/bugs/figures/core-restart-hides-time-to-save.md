@@ -6,7 +6,7 @@
 
 **Cause.** A node that restarted after a slot added no time to save to it, because that is usually catch-up. Here the block was saved only after the restart.
 
-**Fix.** A save is catch-up only if the chain had saved the block by the end of the slot of the node's restart. The wall time to save, which a live node measures itself, still leaves out every slot before its start.
+**Fix.** A save is catch-up only if the chain had saved the block by the end of the slot of the node's restart. The wall time to save [has its own fix](restart-hides-wall-time-to-save.md).
 
 **Cost.** Blocks that wait in a stall get the samples of the nodes that restart during it.
 

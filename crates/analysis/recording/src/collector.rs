@@ -208,6 +208,7 @@ impl EventCollector {
             | Measurement::DiskUnreadable(node)
             | Measurement::NodeUnobserved(node)
             | Measurement::CaughtUp { node, .. }
+            | Measurement::WallTimeToSaveAfterRestart { node, .. }
             | Measurement::SkippedStart(node) => self.find_node_batch(node, time),
             _ => self.find_batch(self.config.get_slot_at(time)),
         };
@@ -234,6 +235,9 @@ impl EventCollector {
             }
             Measurement::WallTimeToSave { slot, duration } => {
                 batch.add_sample(slot, SampleKind::WallSaved, self.scale.get_bin(duration))
+            }
+            Measurement::WallTimeToSaveAfterRestart { node, slot, duration } => {
+                _ = batch.restart_wall_bins.insert((node, slot), self.scale.get_bin(duration))
             }
             Measurement::ForcedRelease => batch.add_count(batch.slot, CounterKind::ForcedReleases, 1),
             Measurement::InputAfterDeadline => batch.add_count(batch.slot, CounterKind::InputsAfterDeadline, 1),

@@ -73,6 +73,8 @@ pub enum Measurement {
     FutureDiskLoss { node: NodeId, slot: Slot },
     /// A prover started on the block of `slot`. Its `ProverCpu` follows when it finishes or is cancelled.
     ProverStarted { slot: Slot },
+    /// `WallTimeToSave` for a `slot` before the latest start of `node`. It counts only if that save is no catch-up.
+    WallTimeToSaveAfterRestart { node: NodeId, slot: Slot, duration: Nanos },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Saveable)]

@@ -33,6 +33,8 @@ pub struct OpenBatch {
     action_indices_by_slot: HashMap<Slot, Vec<u32>>,
     steps: Vec<Step>,
     samples: Vec<((Slot, SampleKind), Vec<u16>)>,
+    /// The bin of each [`crate::Measurement::WallTimeToSaveAfterRestart`].
+    pub restart_wall_bins: BTreeMap<(NodeId, Slot), u16>,
     pub arrivals: Vec<(ArrivalKey, Vec<Arrival>)>,
     /// The true time of each vote, by its slot.
     vote_times: Vec<(Slot, Vec<(ProtocolTime, NodeId)>)>,
@@ -153,6 +155,7 @@ impl OpenBatch {
         other.counters.into_iter().for_each(|((slot, kind), count)| self.add_count(slot, kind, count));
         other.arrivals.into_iter().for_each(|(key, arrivals)| get_or_insert(&mut self.arrivals, key).extend(arrivals));
         other.vote_times.into_iter().for_each(|(slot, times)| get_or_insert(&mut self.vote_times, slot).extend(times));
+        self.restart_wall_bins.extend(other.restart_wall_bins);
         self.node_traffic.extend(other.node_traffic);
         self.commitments.extend(other.commitments);
         self.bid_bases.extend(other.bid_bases);
@@ -240,7 +243,10 @@ impl OpenBatch {
                         (*start_slot, *first_timed_slot) = (self.slot, self.slot)
                     }
                     Action::Saved(record) if record.slot >= *first_timed_slot && record.outcome != Outcome::Empty => {
-                        save_bins[step.action_index as usize].push(step.bin)
+                        save_bins[step.action_index as usize].push(step.bin);
+                        if let Some(&bin) = self.restart_wall_bins.get(&(step.node, record.slot)) {
+                            get_or_insert(&mut self.samples, (record.slot, SampleKind::WallSaved)).push(bin);
+                        }
                     }
                     _ => {}
                 }

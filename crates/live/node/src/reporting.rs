@@ -30,10 +30,14 @@ impl Process {
         }
         if let Event::Saved(record) = &event
             && record.outcome != Outcome::Empty
-            && record.slot >= self.incarnation.start_slot
             && let Some(duration) = self.clock.measure_wall_time_since(&self.config, record.slot + 1)
         {
-            self.log_measurement(time, Measurement::WallTimeToSave { slot: record.slot, duration });
+            let (node, slot) = (self.id, record.slot);
+            let measurement = match slot >= self.incarnation.start_slot {
+                true => Measurement::WallTimeToSave { slot, duration },
+                false => Measurement::WallTimeToSaveAfterRestart { node, slot, duration },
+            };
+            self.log_measurement(time, measurement);
         }
         self.log_entry(LogEntry { time, item: LogItem::Event(event) });
     }
@@ -104,12 +108,17 @@ mod tests {
         process.log_event(time, Event::Saved(Box::new(record)));
         process.write_log(time, None).unwrap();
         let entries = EventLogReader::new(&arguments.event_log).read_entries(usize::MAX).unwrap();
-        entries.iter().any(|it| matches!(it.item, LogItem::Measurement(Measurement::WallTimeToSave { .. })))
+        entries.iter().any(|it| {
+            matches!(
+                it.item,
+                LogItem::Measurement(
+                    Measurement::WallTimeToSave { .. } | Measurement::WallTimeToSaveAfterRestart { .. }
+                )
+            )
+        })
     }
 
-    /// See `journal/bugs/figures/restart-hides-wall-time-to-save.md`.
     #[test]
-    #[should_panic(expected = "the save after a restart has no wall time")]
     fn block_that_is_saved_only_after_a_restart_has_a_wall_time_to_save() {
         assert!(is_save_measured(Slot::GENESIS));
         assert!(is_save_measured(Slot(21)), "the save after a restart has no wall time");

@@ -82,3 +82,19 @@ fn summary_does_not_understate_the_saves_that_a_failure_prevents() {
     assert!(expected.p99 > Some(10_000.0) && expected.max >= expected.p99, "{expected:?}");
     assert_eq!((actual.p50.is_some(), actual.p99, actual.max), (true, None, None));
 }
+
+#[test]
+fn wall_time_of_a_save_after_a_restart_counts_unless_the_save_is_catch_up() {
+    // The other nodes save slot 5 in slot 6, while validator 3 is down, or after its restart.
+    for (is_stalled, expected) in [(false, false), (true, true)] {
+        let mut run = Run::new(if is_stalled { "pppppeeepp" } else { "pppppppppp" });
+        run.restart_node(3, 6, 7, 4, false);
+        let is_save = |(_, node, input): &&(_, NodeId, _)| {
+            node.0 == 3 && matches!(input, crate::support::Input::Event(Event::Saved(record)) if record.slot == Slot(5))
+        };
+        let time = run.inputs.iter().find(is_save).unwrap().0;
+        let measurement = Measurement::WallTimeToSaveAfterRestart { node: NodeId(3), slot: Slot(5), duration: SECOND };
+        run.add_measurement(time, 3, measurement);
+        assert_eq!(run.check().0.wall_time_to_save_ms.is_some(), expected, "is_stalled is {is_stalled}");
+    }
+}
