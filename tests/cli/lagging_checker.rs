@@ -12,8 +12,13 @@ use crate::hosts::kill_process;
 
 /// Returns a workspace with the run `virtual`, in which all nodes save slot 5 and then lose their disks at the start of slot 7.
 fn create_workspace() -> Workspace {
-    let fault = "{ kind = 'crash', validators = 'all', builders = 'all', slots = 6, offset = '30%', disk = 'empty' }";
-    let workspace = Workspace::new(16, &format!("faults = [{fault}]"));
+    create_workspace_with_faults(
+        "{ kind = 'crash', validators = 'all', builders = 'all', slots = 6, offset = '30%', disk = 'empty' }",
+    )
+}
+
+fn create_workspace_with_faults(faults: &str) -> Workspace {
+    let workspace = Workspace::new(16, &format!("faults = [{faults}]"));
     assert_output(&workspace.execute("run small.toml --engine virtual --output virtual"), 1, "payload lost");
     workspace
 }
@@ -35,11 +40,22 @@ fn loss_of_all_disks_has_the_results_of_the_virtual_run() {
     assert_results_of_virtual_run(&workspace);
 }
 
-/// The replay must reach the bound of the log, and so erases the disks before slot 6 is checked.
 #[test]
-#[should_panic(expected = "the live run differs from the virtual run")]
 fn resume_just_before_the_loss_of_all_disks_has_the_results_of_the_virtual_run() {
-    let workspace = create_workspace();
+    resume_in_slot_6(create_workspace());
+}
+
+#[test]
+#[ignore = "runs in real time"]
+fn replay_that_ends_at_a_crash_and_a_loss_of_disks_has_the_results_of_the_virtual_run() {
+    resume_in_slot_6(create_workspace_with_faults(
+        "{ kind = 'crash', validators = 'all', slots = 6, offset = '30%', disk = 'empty' }, \
+         { kind = 'crash', builders = 'all', slots = 7, disk = 'empty' }",
+    ));
+}
+
+/// Kills and resumes the live run before slot 6 is checked. Its replay must not reach the faults of slot 7.
+fn resume_in_slot_6(workspace: Workspace) {
     let run = workspace.spawn("run small.toml --clock fast --output out");
     run.hold_clock_at(6);
     // The clock reaches slot 6 only once the bound covers it.

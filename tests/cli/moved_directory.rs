@@ -1,8 +1,13 @@
-//! A live run whose directory is renamed while it runs.
+//! A live run whose directory is renamed or replaced while it runs.
 
 use std::fs;
 
-use crate::cluster::{Workspace, assert_output, wait_until};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::cluster::{Workspace, assert_output, erase_directory, get_parent_pid, get_process_state, wait_until};
+use crate::resume::read_files;
+use crate::store_damage::OPTIONS;
 
 #[test]
 fn live_run_stops_when_its_directory_is_renamed() {
@@ -16,4 +21,43 @@ fn live_run_stops_when_its_directory_is_renamed() {
     wait_until("the agent has ended", || slotsim_results::lock_directory(&workspace.get_path("moved/hosts/0")).is_ok());
     assert_output(&run.wait_for_output(), 3, "was moved, deleted or replaced");
     assert_output(&workspace.execute("resume moved"), 0, "all five promises hold");
+}
+
+#[test]
+#[ignore = "runs in real time"]
+fn suspended_run_changes_no_file_of_the_next_run_at_its_path() {
+    for (is_directory_kept, signal) in [(true, Signal::SIGTSTP), (false, Signal::SIGTSTP), (false, Signal::SIGSTOP)] {
+        let workspace = Workspace::new(400, "");
+        let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS}"));
+        workspace.wait_for_saved_slot(0, 2);
+        let node_pids = Vec::from_iter(workspace.read_endpoints().iter().filter_map(|endpoint| endpoint.pid));
+        let agent_pid = get_parent_pid(node_pids[0]);
+        let pids = [node_pids, vec![agent_pid, get_parent_pid(agent_pid)]].concat();
+        // Only Ctrl-Z makes the coordinator pass the signals on.
+        let send_signal = |sent_signal| match signal {
+            Signal::SIGTSTP => run.send_signal(sent_signal),
+            _ => pids.iter().for_each(|&pid| _ = kill(Pid::from_raw(pid), sent_signal)),
+        };
+        send_signal(signal);
+        wait_until("every process is stopped", || pids.iter().all(|&pid| get_process_state(pid) == Some('T')));
+
+        let path = workspace.get_path("out");
+        if is_directory_kept {
+            for entry in fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path()) {
+                fs::remove_dir_all(&entry).or_else(|_| fs::remove_file(&entry)).unwrap();
+            }
+        } else {
+            erase_directory(&path);
+        }
+        assert_output(&workspace.execute(&format!("run small.toml --output out --slots 4 {OPTIONS}")), 0, "");
+        let expected = read_files(&path);
+        send_signal(Signal::SIGCONT);
+        let output = run.wait_for_output();
+        wait_until("every process has ended", || pids.iter().all(|&pid| get_process_state(pid).is_none()));
+        let files = read_files(&path);
+        let changed_paths =
+            Vec::from_iter(files.keys().chain(expected.keys()).filter(|&it| files.get(it) != expected.get(it)));
+        assert!(changed_paths.is_empty(), "after {signal}, the first run has changed {changed_paths:?}");
+        assert_output(&output, 3, "was moved, deleted or replaced");
+    }
 }

@@ -7,10 +7,8 @@ use crate::hosts::kill_process;
 use crate::resume::read_files;
 use crate::store_damage::OPTIONS;
 
-/// See `journal/bugs/resume-and-interruption/lead-refused-resume-changes-logs.md`.
 #[test]
-#[ignore = "shows a known issue"]
-#[should_panic(expected = "the refusal has changed a log")]
+#[ignore = "runs in real time"]
 fn refusal_after_a_power_loss_changes_no_log() {
     let workspace = Workspace::new(40, "");
     let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS}"));

@@ -16,11 +16,18 @@ run that could not start.
 **Failed attempt.** That was not enough for a live run after a rename. Its agent restarted nodes in the second run's directory, and
 the run had not ended a minute later. On one machine the agent now verifies the directory in its main loop too.
 
-**Limits.** The check and the write are two system calls. The nodes of a live run do not check, so one that continues from a
-suspension can write to another run's `nodes/` before the agent ends it. A backup that is copied over the files of a running run
-keeps both inodes, and counts as an edit of those files.
+**Second fix.** The nodes of a suspended live run still wrote to the second run's `nodes/` until the agent ended them. On one machine the
+run directory is now the working directory of the agent and the nodes, and their paths are relative to it. That does not cover a directory
+that was emptied and used again, so after Ctrl-Z the coordinator also verifies it before any descendant continues, and otherwise kills
+them and exits. It verifies the directory before it writes `plan.json` or starts an agent, too.
+
+**Limits.** The coordinator's check and its write are two system calls. If something other than Ctrl-Z suspends the nodes, and the directory
+is emptied instead of deleted, they can write to it before the agent ends them. The hosts of a run on several machines write by path. A backup
+that is copied over the files of a running run keeps both inodes, and counts as an edit of those files.
 
 **Test.** `replaced_directory` of `slotsim-results`, whose three tests of a second run failed without the fix, and
 `moved_directory::live_run_stops_when_its_directory_is_renamed`, which was not run without it.
+`moved_directory::suspended_run_changes_no_file_of_the_next_run_at_its_path` failed without the second fix.
 
-**Cost.** Two `stat` calls for each verification, which were not timed.
+**Cost.** Two `stat` calls for each verification, which were not timed. On one machine, the errors of the agent and the nodes name files
+relative to the run directory.

@@ -10,4 +10,4 @@ incomplete.
 **Fix.** The checker holds the clock before the slot of such a restart until the earlier slots are checked, and at its end until
 that slot is.
 
-**Limit.** The wall clock cannot wait. A replay can also pass the hold: see `replay-erases-disks-before-their-audit.md`.
+**Limit.** The wall clock cannot wait. For replays, see `replay-erases-disks-before-their-audit.md`.

@@ -5,9 +5,7 @@ use crate::{
     clocks::ClockHistory,
 };
 use slotsim_link::{NetworkEffect, NetworkRule};
-use slotsim_scenario::{
-    DiskMode, FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario, SharedFaultSchedule,
-};
+use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario, SharedFaultSchedule};
 use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, BlockRef, Config, FrozenView, Nanos, NodeId, ProtocolTime, Slot};
 use std::{
@@ -143,9 +141,9 @@ impl ScheduleReader {
         let schedule = Some(self.faults.load().clone()).filter(|schedule| schedule.has_fault(FaultKind::Crash))?;
         let mut cursor = self.node_actions.clone();
         cursor.replace_schedule(schedule);
-        let restart = cursor.take_actions(self.config.get_slot_start(last_slot + 1) - 1).find(|timed| {
-            matches!(timed.action, NodeAction::Restart(DiskMode::Stale | DiskMode::Corrupt | DiskMode::Empty))
-        });
+        let restart = cursor
+            .take_actions(self.config.get_slot_start(last_slot + 1) - 1)
+            .find(|timed| timed.action.is_disk_damage());
         restart.map(|timed| self.config.get_slot_at(timed.time))
     }
 

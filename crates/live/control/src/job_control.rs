@@ -4,23 +4,25 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{self, SigHandler, SigSet, Signal, kill, raise};
 use nix::unistd::Pid;
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use procfs::process::{Process, all_processes};
 use signal_hook::consts::{SIGCONT, SIGSTOP, SIGTSTP};
 use signal_hook::iterator::Signals;
+use slotsim_results::{DirectoryIdentity, EXIT_INCOMPLETE};
 
 /// A thread that is blocked on a disk for longer than this stops when its system call returns.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 static SUSPENSION_LOCK: RwLock<()> = RwLock::new(());
+static WATCHED_DIRECTORIES: Mutex<Vec<Weak<DirectoryIdentity>>> = Mutex::new(Vec::new());
 
 /// Ignores SIGHUP and the warnings of batch systems, SIGUSR1 and SIGUSR2. Makes SIGTSTP stop this process and its `slotsim`
 /// descendants until it receives SIGCONT.
@@ -47,6 +49,14 @@ pub fn install_job_control() -> io::Result<()> {
             if last_signal.load(Ordering::SeqCst) == SIGTSTP as usize {
                 let _ = raise(Signal::SIGSTOP);
             }
+            let result =
+                WATCHED_DIRECTORIES.lock().iter().filter_map(Weak::upgrade).try_for_each(|it| it.verify_path());
+            if let Err(error) = result {
+                // The descendants would write to the files of another run.
+                stopped_pids.iter().rev().for_each(|&pid| _ = kill(pid, Signal::SIGKILL));
+                slotsim_console::eprintln!("error: {error}");
+                std::process::exit(EXIT_INCOMPLETE.into());
+            }
             // Children continue before their parent, which therefore has not reaped them and never finds them stopped.
             for &pid in stopped_pids.iter().rev() {
                 let _ = kill(pid, Signal::SIGCONT);
@@ -54,6 +64,13 @@ pub fn install_job_control() -> io::Result<()> {
         }
     };
     thread::Builder::new().name("job-control".into()).spawn(handle_signals).map(drop)
+}
+
+/// While `directory` exists, a suspension ends this process and its descendants if the directory was replaced meanwhile.
+pub fn watch_directory(directory: &Arc<DirectoryIdentity>) {
+    let mut directories = WATCHED_DIRECTORIES.lock();
+    directories.retain(|directory| directory.strong_count() > 0);
+    directories.push(Arc::downgrade(directory));
 }
 
 /// Defers Ctrl-Z until the guard is dropped. Hold it to start, stop or continue a child process.

@@ -28,6 +28,13 @@ impl Layout {
         Layout::new(root).or_else(|_| Ok(Layout { root: std::path::absolute(root)? }))
     }
 
+    /// Makes `root` the working directory of this process and of its later children, and returns paths that are relative to it.
+    /// They never name a file of another directory that takes the path `root`.
+    pub fn enter_root(root: &Path) -> Result<Layout> {
+        std::env::set_current_dir(root).with_context(|| format!("cannot access {}", root.display()))?;
+        Ok(Layout { root: ".".into() })
+    }
+
     pub fn get_root(&self) -> &Path {
         &self.root
     }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use slotsim_clock::{ClockMode, ClockTable, Schedule, get_monotonic_time};
 use slotsim_node::Genesis;
-use slotsim_scenario::{FaultCommand, FaultSchedule, Scenario};
+use slotsim_scenario::{FaultCommand, FaultKind, FaultSchedule, NodeActionCursor, Scenario};
 use slotsim_supervisor::{GenerationId, HostIndex, JoinedHost, Lineage, ProcessId, Replay, Settings};
 use slotsim_types::{Config, Digest, MonotonicTime, NodeId, ProtocolTime, Slot};
 
@@ -161,6 +161,14 @@ pub fn merge_joined_hosts(known_hosts: &mut Vec<JoinedHost>, hosts: &[JoinedHost
         let end = hosts.len().min(known_hosts.len());
         known_hosts.splice(common_count..end, hosts[common_count..].iter().cloned());
     }
+}
+
+fn apply_fault_commands<'a>(
+    scenario: &Scenario,
+    commands: impl IntoIterator<Item = &'a FaultCommand>,
+) -> Result<Arc<FaultSchedule>> {
+    let apply_command = |schedule: Arc<FaultSchedule>, command| Ok(Arc::new(schedule.apply_command(command)?));
+    commands.into_iter().try_fold(scenario.get_fault_schedule().clone(), apply_command)
 }
 
 impl Plan {
@@ -384,8 +392,21 @@ impl Plan {
     }
 
     pub fn create_fault_schedule(&self, scenario: &Scenario) -> Result<Arc<FaultSchedule>> {
-        let apply_command = |schedule: Arc<FaultSchedule>, command| Ok(Arc::new(schedule.apply_command(command)?));
-        self.fault_commands.iter().try_fold(scenario.get_fault_schedule().clone(), apply_command)
+        apply_fault_commands(scenario, &self.fault_commands)
+    }
+
+    /// Returns whether the replay of a generation that starts at `start_time` ends before the actions at that time. It does
+    /// if a slot begins then in which a fault damages a disk, because the checker must first audit the earlier slots.
+    ///
+    /// All hosts must agree, so it ignores the commands that can have been committed after that start.
+    pub fn is_replay_end_held(&self, config: &Config, scenario: &Scenario, start_time: ProtocolTime) -> Result<bool> {
+        let commands = self.fault_commands.iter().take_while(|command| command.time < start_time);
+        let (schedule, slot) = (apply_fault_commands(scenario, commands)?, config.get_slot_at(start_time));
+        Ok(start_time == config.get_slot_start(slot)
+            && schedule.has_fault(FaultKind::Crash)
+            && NodeActionCursor::new(schedule)
+                .take_actions(config.get_slot_start(slot + 1) - 1)
+                .any(|timed| timed.time >= start_time && timed.action.is_disk_damage()))
     }
 
     /// Returns the last slot of the run if the nodes have settled by then.

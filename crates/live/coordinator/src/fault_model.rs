@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use slotsim_scenario::{DiskMode, FaultKind, FaultSchedule, NodeAction, NodeActionCursor};
+use slotsim_scenario::{FaultKind, FaultSchedule, NodeActionCursor};
 use slotsim_types::{Bitmap, Config, ProtocolTime};
 
 /// Returns the validators that are Byzantine, or whose disks a fault damages at `time` or at any later time. Nothing bounds
@@ -13,9 +13,7 @@ pub fn list_scheduled_faulty_validators(config: &Config, schedule: &Arc<FaultSch
         config.iter_validators().filter(|&node| schedule.is_byzantine_validator(node)).collect();
     if schedule.has_fault(FaultKind::Crash) {
         for timed in NodeActionCursor::new(schedule.clone()).take_actions(ProtocolTime::MAX) {
-            let is_wipe =
-                matches!(timed.action, NodeAction::Restart(DiskMode::Stale | DiskMode::Corrupt | DiskMode::Empty));
-            if is_wipe && timed.time >= time && config.is_validator(timed.node) {
+            if timed.action.is_disk_damage() && timed.time >= time && config.is_validator(timed.node) {
                 validators.insert(timed.node);
             }
         }

@@ -67,6 +67,7 @@ fn send_plans(shared_plan: &Weak<SharedPlan>, mut input: ChildStdin) -> Result<(
 }
 
 fn spawn_agent(plan: &Arc<SharedPlan>) -> Result<Child> {
+    plan.verify_directory()?;
     let child = create_child_command("host").arg(plan.layout.get_root()).arg("--index=0").stdin(Stdio::piped()).spawn();
     let mut child = child.context("cannot start `slotsim host`")?;
     let (plan, input) = (Arc::downgrade(plan), child.stdin.take().expect("the standard input is a pipe"));

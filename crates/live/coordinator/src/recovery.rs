@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
+use slotsim_agent::host::stage_host_journal;
 use slotsim_agent::lease::LEASE_EXPIRY_DELAY;
 use slotsim_agent::requests::create_transport;
 use slotsim_clock::ClockMode;
@@ -19,6 +20,7 @@ use slotsim_input_log::LoggedInput;
 use slotsim_replication::{SupervisorHandle, Transport};
 use slotsim_results::get_build_id;
 use slotsim_scenario::{Scenario, SharedFaultSchedule};
+use slotsim_store::StagedLogs;
 use slotsim_supervisor::{
     Cause, CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, GenerationId, HostIndex, Input,
     Lineage, Output, ReplaySettings, WITNESS_TIMEOUT,
@@ -59,12 +61,15 @@ pub struct Recovery {
     pub step_count: Arc<AtomicU64>,
     status: Mutex<RecoveryStatus>,
     config: Arc<Config>,
+    scenario: Scenario,
     plan: Arc<SharedPlan>,
     faults: SharedFaultSchedule,
     /// `None` on one machine.
     cluster_client: Option<Arc<ClusterClient>>,
     gate: Arc<ReplayGate>,
     checkpoints: Arc<CheckpointKeeper>,
+    /// On one machine: what the host journal adds to the stores, from the first count of their shards until the admission.
+    staged_logs: Mutex<Option<StagedLogs>>,
 }
 
 /// Dropping it stops the supervisor.
@@ -133,11 +138,13 @@ impl Recovery {
             step_count: Arc::default(),
             status: Mutex::default(),
             config,
+            scenario: scenario.clone(),
             plan,
             faults,
             cluster_client,
             gate,
             checkpoints,
+            staged_logs: Mutex::default(),
         });
         let guard = RecoveryGuard(recovery.clone());
         thread::spawn(move || {
@@ -216,7 +223,7 @@ impl Recovery {
             match output {
                 Output::RaiseBound(bound) => self.get_status().bound = bound,
                 Output::Start(lineage) => {
-                    self.record_start(&lineage);
+                    self.record_start(&lineage)?;
                     self.update_bundle();
                 }
                 Output::LearnHosts(hosts) => {
@@ -315,15 +322,27 @@ impl Recovery {
         }
     }
 
-    fn record_start(&self, lineage: &Lineage) {
+    fn record_start(&self, lineage: &Lineage) -> Result<()> {
+        self.staged_logs.lock().take();
         let (plan, mut status) = (self.plan.get_copy(), self.get_status());
         (status.wait_cause, status.has_pending_losses) = (None, false);
-        let Some((_, restart)) = lineage.generations.last() else { return };
+        let Some((_, restart)) = lineage.generations.last() else { return Ok(()) };
         status.bound = status.bound.max(restart.time - 1);
         if restart.get_replay().is_some() {
-            self.gate.set_replay_end(restart.time);
+            self.gate
+                .set_replay_end(restart.time, plan.is_replay_end_held(&self.config, &self.scenario, restart.time)?);
         }
         status.notifications.extend(describe_start(&plan, lineage));
+        Ok(())
+    }
+
+    /// On one machine this process reads the stores, to which the host writes its journal only once it is admitted.
+    fn stage_local_journal(&self) -> Result<()> {
+        let mut logs = self.staged_logs.lock();
+        if logs.is_none() && self.cluster_client.is_none() && !self.plan.get_copy().is_admitted() {
+            *logs = stage_host_journal(&self.plan.layout, &self.config, 0)?.map(|(_, logs)| logs);
+        }
+        Ok(())
     }
 
     fn start_shard_audit(
@@ -335,7 +354,8 @@ impl Recovery {
         let recovery = self.clone();
         thread::spawn(move || {
             let cluster = recovery.cluster_client.as_ref().map(|client| &client.cluster);
-            let result = check_shards(ShardAudit { config: &recovery.config, layout: &recovery.plan.layout, cluster });
+            let audit = ShardAudit { config: &recovery.config, layout: &recovery.plan.layout, cluster };
+            let result = recovery.stage_local_journal().and_then(|()| check_shards(audit));
             let result = result.map_err(|error| format!("{error:#}"));
             recovery.supervisor.send_input(Input::ShardsChecked { generation, result });
             recovery.get_status().shard_check_count -= 1;

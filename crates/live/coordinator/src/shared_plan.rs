@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use slotsim_control::job_control::watch_directory;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::Plan;
+use slotsim_results::DirectoryIdentity;
 use slotsim_types::MonotonicTime;
 
 pub struct SharedPlan {
     pub layout: Layout,
+    /// `None` if the root of `layout` does not exist.
+    directory: Option<Arc<DirectoryIdentity>>,
     /// Held during a change. `plan` stays readable while the disk hangs.
     write_lock: Mutex<()>,
     plan: Mutex<Arc<Plan>>,
@@ -18,7 +22,14 @@ pub struct SharedPlan {
 impl SharedPlan {
     /// The first [`SharedPlan::update`] writes the file.
     pub fn new(layout: Layout, plan: Plan) -> Arc<SharedPlan> {
-        Arc::new(SharedPlan { layout, write_lock: Mutex::default(), plan: Mutex::new(plan.into()) })
+        let directory = DirectoryIdentity::read(layout.get_root()).ok().map(Arc::new);
+        directory.iter().for_each(watch_directory);
+        Arc::new(SharedPlan { layout, directory, write_lock: Mutex::default(), plan: Mutex::new(plan.into()) })
+    }
+
+    /// Fails if another directory has taken the path of the run.
+    pub fn verify_directory(&self) -> Result<()> {
+        Ok(self.directory.iter().try_for_each(|directory| directory.verify_path())?)
     }
 
     pub fn get_copy(&self) -> Arc<Plan> {
@@ -31,6 +42,7 @@ impl SharedPlan {
         let mut plan = Plan::clone(&self.get_copy());
         change(&mut plan);
         plan.revision += 1;
+        self.verify_directory()?;
         plan.write(&self.layout)?;
         *self.plan.lock() = plan.into();
         Ok(())

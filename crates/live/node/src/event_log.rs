@@ -290,6 +290,12 @@ impl EventLogWriter {
     /// Opens or creates the log at `path`, and truncates an incomplete last frame. The frames after a corrupt one stay,
     /// because a reader that has passed it can still decode them.
     pub fn open(path: &Path) -> Result<EventLogWriter, EventLogError> {
+        EventLogWriter::open_with_min_length(path, 0)
+    }
+
+    /// Like [`EventLogWriter::open`], for a log that had `min_length` bytes after its latest write. A shorter one stays
+    /// unchanged, and the error is [`EventLogError::Missing`], because a further segment would hide the gap.
+    pub fn open_with_min_length(path: &Path, min_length: u64) -> Result<EventLogWriter, EventLogError> {
         let mut reader = EventLogReader::open_near(path, ProtocolTime::MAX);
         let is_corrupt = loop {
             match reader.read_entries(1024) {
@@ -299,6 +305,11 @@ impl EventLogWriter {
                 Err(error) => return Err(error),
             }
         };
+        let wrap_error = |source| EventLogError::Io { path: path.into(), source };
+        let length = if is_corrupt { fs::metadata(path).map_err(wrap_error)?.len() } else { reader.offset };
+        if length < min_length {
+            return Err(EventLogError::Missing { path: path.into() });
+        }
         let empty_frame =
             create_empty_frame(if matches!(reader.decoder, FrameDecoder::Version1 { .. }) && !is_corrupt {
                 4
@@ -307,7 +318,6 @@ impl EventLogWriter {
             });
         let start_segment = || {
             OpenOptions::new().create(true).read(true).write(true).truncate(false).open(path).and_then(|mut file| {
-                let length = if is_corrupt { file.metadata()?.len() } else { reader.offset };
                 // An append or a truncation within a bad sector fails, so writing the last byte again replaces that first.
                 let mut last_byte = vec![0; usize::from(length > 0)];
                 read_range(&file, &mut last_byte, length.saturating_sub(1))?;
@@ -319,8 +329,7 @@ impl EventLogWriter {
                 file.write_all(&empty_frame).map(|()| (file, offset))
             })
         };
-        let (file, offset) =
-            retry_while_full(start_segment).map_err(|source| EventLogError::Io { path: path.into(), source })?;
+        let (file, offset) = retry_while_full(start_segment).map_err(wrap_error)?;
         Ok(EventLogWriter {
             path: path.into(),
             file: Arc::new(file),

@@ -32,7 +32,7 @@ pub const MAX_BATCH_DURATION: Nanos = MILLISECOND;
 /// What the event log needs to know of the node's latest start.
 #[derive(Default, Saveable)]
 pub struct Incarnation {
-    /// Earlier records are catch-up, and have no time to save.
+    /// Earlier records may be catch-up, which has no time to save.
     pub start_slot: Slot,
     /// Whether the log has this start's `Measurement::CaughtUp`.
     pub is_caught_up: bool,
@@ -146,6 +146,10 @@ impl Process {
             }),
             wake_node: Box::new(move || lookup_notifier.set_readable()),
         };
+        let min_log_length = match clock {
+            Clock::Protocol(table) if !arguments.is_replay => table.get_event_log_length(id),
+            _ => 0,
+        };
         let api = Arc::new(slotsim_api::start_server(listener, options)?);
         Ok(Process {
             backup,
@@ -160,7 +164,7 @@ impl Process {
             published_time: ProtocolTime::MIN,
             published_status: Status::default(),
             has_rebuilt: false,
-            log: EventLogWriter::open(&arguments.event_log)?,
+            log: EventLogWriter::open_with_min_length(&arguments.event_log, min_log_length)?,
             frozen_slot: Slot::GENESIS,
             is_log_synced: id.0.is_multiple_of(config.validator_count.div_ceil(SYNCED_LOG_COUNT)),
             id,

@@ -14,7 +14,7 @@ pub struct ReplayedLog {
     /// The events of the file that the replay has not repeated yet. Measurements depend on the host, so none is compared.
     expected_events: VecDeque<LogEntry>,
     /// What the file's [`Measurement::WallTimeToSave`] have measured, which is what clients saw.
-    wall_times_to_save: BTreeMap<Slot, Nanos>,
+    wall_times_to_save: BTreeMap<(ProtocolTime, Slot), Nanos>,
     first_mismatch: Option<String>,
 }
 
@@ -25,8 +25,11 @@ impl ReplayedLog {
         for entry in if is_compared { LogSuffix::read_file(path, start_time)?.entries } else { Vec::new() } {
             match entry.item {
                 LogItem::Event(_) => expected_events.push_back(entry),
-                LogItem::Measurement(Measurement::WallTimeToSave { slot, duration }) => {
-                    wall_times_to_save.insert(slot, duration);
+                LogItem::Measurement(
+                    Measurement::WallTimeToSave { slot, duration }
+                    | Measurement::WallTimeToSaveAfterRestart { slot, duration, .. },
+                ) => {
+                    wall_times_to_save.insert((entry.time, slot), duration);
                 }
                 LogItem::Measurement(_) => {}
             }
@@ -42,8 +45,11 @@ impl ReplayedLog {
                     self.first_mismatch.get_or_insert_with(|| format!("it has {entry:?}; the log has {expected:?}"));
                 }
             }
-            LogItem::Measurement(Measurement::WallTimeToSave { slot, duration }) => {
-                *duration = self.wall_times_to_save.get(slot).copied().unwrap_or(*duration);
+            LogItem::Measurement(
+                Measurement::WallTimeToSave { slot, duration }
+                | Measurement::WallTimeToSaveAfterRestart { slot, duration, .. },
+            ) => {
+                *duration = self.wall_times_to_save.get(&(entry.time, *slot)).copied().unwrap_or(*duration);
             }
             LogItem::Measurement(_) => {}
         }
@@ -137,18 +143,21 @@ mod tests {
         replay_times(&path, [7, 9], false).check_completeness().unwrap();
     }
 
-    /// An open bug: the second writer takes the truncated file for the whole log, so the gap counts as a mismatch.
     #[test]
-    #[should_panic(expected = "ReplayMismatch")]
     fn log_that_was_truncated_between_two_writers_is_no_mismatch() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("events");
         write_original_log(&path);
-        fs::write(&path, []).unwrap();
-        let mut writer = EventLogWriter::open(&path).unwrap();
-        writer.append_entry(&create_entry(12));
-        writer.write_frames().unwrap();
-        replay_times(&path, START_TIME..13, true).check_completeness().unwrap();
+        let bytes = fs::read(&path).unwrap();
+        for length in 0..=bytes.len() {
+            fs::write(&path, &bytes[..length]).unwrap();
+            let result = EventLogWriter::open_with_min_length(&path, bytes.len() as u64).and_then(|mut writer| {
+                writer.append_entry(&create_entry(12));
+                writer.write_frames()
+            });
+            replay_times(&path, START_TIME..13, true).check_completeness().unwrap();
+            assert_eq!(result.is_ok(), length == bytes.len(), "length {length}");
+        }
     }
 
     #[test]

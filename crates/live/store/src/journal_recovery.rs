@@ -4,10 +4,10 @@
 //! depends, so the logs get every flush that the host journal has, and lose every flush after the first absent one.
 
 use crate::{
-    bad_sector::{PagedFile, write_range},
-    error::{IoContext, Result, allow_missing},
-    layout::{Layout, get_log_path, open_writable},
+    error::{Result, allow_missing},
+    layout::{Layout, get_log_path},
     log::{FlushRecord, FlushTag, Rotation, read_log_file, read_rotations},
+    staged_logs::StagedLogs,
 };
 use rayon::prelude::*;
 use slotsim_journal::JournalContents;
@@ -28,42 +28,45 @@ struct LoggedFlush {
     is_complete: bool,
 }
 
-/// Applies `journal` to the closed stores in `directories`, without syncing them. It changes no log that has lost nothing
-/// and depends on nothing lost.
-pub fn apply_journal(
+/// Applies `journal` to the closed stores in `directories`, in memory. It changes no log that has lost nothing and depends
+/// on nothing lost.
+pub fn stage_journal(
     journal: &JournalContents,
     config: &Arc<Config>,
     directories: &BTreeMap<NodeId, PathBuf>,
-) -> Result<()> {
+) -> Result<StagedLogs> {
+    let paths = directories.values().flat_map(|directory| [0, 1].map(|index| get_log_path(directory, index)));
+    let logs = StagedLogs::new(paths.collect());
     let mut records = BTreeMap::<_, Vec<_>>::new();
     for record in journal.records.iter().filter_map(|it| borsh::from_slice::<FlushRecord>(&it.payload).ok()) {
         records.entry(record.node).or_default().push(record);
     }
     let restore_store = |(&node, directory): (&NodeId, &PathBuf)| {
         let layout = Layout::new(directory, config.clone(), node);
-        restore_flushes(&layout, records.get(&node).map_or(&[], Vec::as_slice))?;
+        restore_flushes(&logs, &layout, records.get(&node).map_or(&[], Vec::as_slice))?;
         Ok((list_flushes(&layout, journal.id)?, layout))
     };
     let stores = directories.par_iter().map(restore_store).collect::<Result<Vec<_>>>()?;
     let end = find_consistent_end(journal, stores.iter().flat_map(|(flushes, _)| flushes));
     stores.par_iter().try_for_each(|(flushes, layout)| {
-        let mut later_flushes = flushes.iter().filter(|flush| flush.tag.journal_offsets.end > end);
-        later_flushes.try_for_each(|flush| erase_suffix(&layout.get_log_path(flush.file_index), flush.start_offset))
-    })
+        let find_first = |index| flushes.iter().find(|it| it.file_index == index && it.tag.journal_offsets.end > end);
+        (0..2).filter_map(find_first).try_for_each(|flush| erase_suffix(&logs, layout, flush))
+    })?;
+    Ok(logs)
 }
 
 /// Writes to each log file the `records` of its rotation that it lacks.
-fn restore_flushes(layout: &Layout, records: &[FlushRecord]) -> Result<()> {
-    restore_rotation_start(layout, records)?;
+fn restore_flushes(logs: &StagedLogs, layout: &Layout, records: &[FlushRecord]) -> Result<()> {
+    restore_rotation_start(logs, layout, records)?;
     for (file_index, rotation) in read_rotations(layout)? {
         let is_of_rotation = |record: &&FlushRecord| record.offset > 0 && Some(record.rotation_id) == rotation.id;
-        write_records(layout, file_index, records.iter().filter(is_of_rotation))?;
+        write_records(logs, layout, file_index, records.iter().filter(is_of_rotation))?;
     }
     Ok(())
 }
 
 /// Only the start of the latest rotation can be absent from its file, since the log is synced before the next one.
-fn restore_rotation_start(layout: &Layout, records: &[FlushRecord]) -> Result<()> {
+fn restore_rotation_start(logs: &StagedLogs, layout: &Layout, records: &[FlushRecord]) -> Result<()> {
     let Some(record) = records.iter().rfind(|record| record.offset == 0) else { return Ok(()) };
     let (rotations, started) = (read_rotations(layout)?, Rotation::decode(layout.seed, &record.frames));
     for ((_, previous), (file_index, overwritten)) in rotations.iter().zip(rotations.iter().rev()) {
@@ -71,13 +74,14 @@ fn restore_rotation_start(layout: &Layout, records: &[FlushRecord]) -> Result<()
         let is_replaceable = overwritten.number < started.number
             || (overwritten.number == started.number && overwritten.id.is_none_or(|id| Some(id) == started.id));
         if previous.id == Some(record.rotation_id) && is_replaceable {
-            write_records(layout, *file_index, [record])?;
+            write_records(logs, layout, *file_index, [record])?;
         }
     }
     Ok(())
 }
 
 fn write_records<'a>(
+    logs: &StagedLogs,
     layout: &Layout,
     file_index: usize,
     records: impl IntoIterator<Item = &'a FlushRecord>,
@@ -85,7 +89,7 @@ fn write_records<'a>(
     let (path, bytes) = (layout.get_log_path(file_index), read_log_file(layout, file_index)?);
     for FlushRecord { offset, frames, .. } in records {
         if !bytes.get(*offset as usize..).is_some_and(|bytes| bytes.starts_with(frames)) {
-            write_range(&open_writable(&path)?, frames, *offset).add_context("write", &path)?;
+            logs.stage_write(path.clone(), *offset, frames.clone());
         }
     }
     Ok(())
@@ -115,10 +119,11 @@ fn find_consistent_end<'a>(journal: &JournalContents, flushes: impl Iterator<Ite
     end
 }
 
-fn erase_suffix(path: &Path, offset: u64) -> Result<()> {
-    let file = open_writable(path)?;
-    let erase_bytes = |length: u64| write_range(&file, &vec![0; (length - offset) as usize], offset);
-    file.get_length().and_then(erase_bytes).add_context("write", path)
+/// Overwrites `flush` and the rest of its file with zeros.
+fn erase_suffix(logs: &StagedLogs, layout: &Layout, flush: &LoggedFlush) -> Result<()> {
+    let length = read_log_file(layout, flush.file_index)?.len() - flush.start_offset as usize;
+    logs.stage_write(layout.get_log_path(flush.file_index), flush.start_offset, vec![0; length]);
+    Ok(())
 }
 
 /// Makes the log of the store in `directory` durable, if it has one. Its node may be running.

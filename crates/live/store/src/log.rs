@@ -7,6 +7,7 @@ use crate::{
     bad_sector::read_file,
     error::Result,
     layout::{CHECKSUM_BYTES, Layout, decode_checked, encode, encode_checked},
+    staged_logs::apply_staged_writes,
     state::State,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -178,7 +179,10 @@ impl Rotation {
 
 /// Returns the contents of log file `file_index`; none if it is absent.
 pub(crate) fn read_log_file(layout: &Layout, file_index: usize) -> Result<Vec<u8>> {
-    Ok(read_file(&layout.get_log_path(file_index))?.unwrap_or_default())
+    let path = layout.get_log_path(file_index);
+    let mut contents = read_file(&path)?.unwrap_or_default();
+    apply_staged_writes(&path, &mut contents);
+    Ok(contents)
 }
 
 /// Returns the rotation of each log file with the index of that file, the earlier rotation first.

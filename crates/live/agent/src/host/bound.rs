@@ -43,7 +43,11 @@ pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, fi
                 // During a replay the table already reads its end, and a failed replay must not have raised the bound.
                 // A host without nodes also promises that end at once, so only the time that all hosts have reached counts.
                 Some(clock) => {
-                    compute_bound(clock.switch.read_scheduler(|scheduler| scheduler.get_permitted_time() + 1))
+                    let bound =
+                        compute_bound(clock.switch.read_scheduler(|scheduler| scheduler.get_permitted_time() + 1));
+                    // A limit at the end of a slot precedes or follows a fault that damages a disk, and no replay may pass it.
+                    let hold = Some(table.get_checker_limit()).filter(|&limit| limit == get_slot_end(limit));
+                    hold.map_or(bound, |limit| bound.min(limit))
                         .max(get_slot_end(table.get_awaited_bound()))
                         .min(final_time.max(table.get_checker_limit()).max(table.get_time()))
                 }

@@ -26,7 +26,9 @@ use slotsim_control::layout::{Durability, Layout, create_directory, retry_step_w
 use slotsim_control::process::create_child_command;
 use slotsim_control::setup::write_node_files;
 use slotsim_input_log::LoggedInput;
-use slotsim_node::{Command, DecodedGenesis, EventLogWriter, Genesis, LogEntry, LogItem, NodeArguments, NodeTemplate};
+use slotsim_node::{
+    Command, DecodedGenesis, EventLogError, EventLogWriter, Genesis, LogEntry, LogItem, NodeArguments, NodeTemplate,
+};
 use slotsim_rebuild::{RebuildClient, Rebuilder};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{FailureKind, Measurement};
@@ -209,13 +211,19 @@ impl JobContext {
     }
 
     /// Appends to the event log of a node that is down, where it is ordered between the node's last event and its next start.
+    ///
+    /// A log that has lost entries gets none. Its reader or the node's next start then causes a replay, which writes them all.
     pub fn log_measurements(
         &self,
         node: NodeId,
         time: ProtocolTime,
         measurements: impl IntoIterator<Item = Measurement>,
     ) -> Result<()> {
-        let mut log = EventLogWriter::open(&self.layout.get_node_arguments(&self.config, node).event_log)?;
+        let (path, table) = (self.layout.get_node_arguments(&self.config, node).event_log, &self.table);
+        let mut log = match EventLogWriter::open_with_min_length(&path, table.get_event_log_length(node)) {
+            Err(EventLogError::Missing { .. }) => return Ok(()),
+            result => result?,
+        };
         for measurement in measurements {
             log.append_entry(&LogEntry { time, item: LogItem::Measurement(measurement) });
             // A power loss must not keep the damage and erase its cause.
@@ -223,7 +231,11 @@ impl JobContext {
                 log.request_sync();
             }
         }
-        Ok(log.write_frames()?)
+        log.write_frames()?;
+        if self.clock.is_some() {
+            table.set_event_log_length(node, log.get_length());
+        }
+        Ok(())
     }
 
     pub fn spawn_node(&self, node: NodeId, api_address: Option<SocketAddr>, is_replay: bool) -> Result<NodeProcess> {

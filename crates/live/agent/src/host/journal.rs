@@ -12,12 +12,12 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockTable;
-use slotsim_control::layout::iter_nodes;
+use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_journal::{HostJournal, JournalContents};
 use slotsim_node::remove_uncommitted_events;
-use slotsim_store::{SectorReader, apply_journal, read_store_progress, select_journal_capacity, sync_log};
+use slotsim_store::{SectorReader, StagedLogs, read_store_progress, select_journal_capacity, stage_journal, sync_log};
 use slotsim_supervisor::Input;
-use slotsim_types::{Nanos, NodeId, ProtocolTime, Slot};
+use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, Slot};
 
 use super::clock::ProtocolClock;
 use super::directory::lock_directory;
@@ -31,29 +31,59 @@ const TRIM_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A device serves concurrent syncs faster than consecutive ones.
 const SYNC_THREAD_COUNT: usize = 8;
 
+fn get_journal_path(layout: &Layout, host_index: usize) -> PathBuf {
+    layout.get_host_directory(host_index).join("journal")
+}
+
+fn list_store_directories(layout: &Layout, config: &Config) -> BTreeMap<NodeId, PathBuf> {
+    let get_entry = |node| (node, layout.get_node_arguments(config, node).data_directory);
+    iter_nodes(config).map(get_entry).filter(|(_, directory)| directory.is_dir()).collect()
+}
+
+/// Shows this process the stores with the flushes in the journal of a host whose nodes have ended. It changes no file.
+pub fn stage_host_journal(
+    layout: &Layout,
+    config: &Arc<Config>,
+    host_index: usize,
+) -> Result<Option<(JournalContents, StagedLogs)>> {
+    let path = get_journal_path(layout, host_index);
+    if !path.exists() {
+        return Ok(None);
+    }
+    let contents = retry_io_errors(|| Ok(JournalContents::read(SectorReader(File::open(&path)?))?));
+    let Some(contents) = contents.with_context(|| format!("cannot read {}", path.display()))? else { return Ok(None) };
+    let logs = stage_journal(&contents, config, &list_store_directories(layout, config))?;
+    Ok(Some((contents, logs)))
+}
+
 impl JobContext {
     fn get_journal_path(&self) -> PathBuf {
-        self.layout.get_host_directory(self.host_index).join("journal")
+        get_journal_path(&self.layout, self.host_index)
     }
 
     fn list_store_directories(&self) -> BTreeMap<NodeId, PathBuf> {
-        let get_entry = |node| (node, self.layout.get_node_arguments(&self.config, node).data_directory);
-        iter_nodes(&self.config).map(get_entry).filter(|(_, directory)| directory.is_dir()).collect()
+        list_store_directories(&self.layout, &self.config)
     }
 
-    /// Gives the stores the flushes in the journal of an earlier process, if there is one. It must precede any read of them.
+    /// Stages the journal of an earlier process, if there is one. It must precede any read of the stores.
+    pub fn stage_previous_journal(&self) -> Result<Option<StagedLogs>> {
+        Ok(self.lock_previous_journal()?.map(|(.., logs)| logs))
+    }
+
+    /// Writes the flushes in the journal of an earlier process to the stores.
     pub fn apply_previous_journal(&self) -> Result<Option<JournalContents>> {
-        let path = self.get_journal_path();
-        if self.lock.get().is_some() || !path.exists() {
+        let Some((_lock, contents, logs)) = self.lock_previous_journal()? else { return Ok(None) };
+        Ok(logs.write_files().map(|()| Some(contents))?)
+    }
+
+    /// Returns the lock of the directory, and the result of [`stage_host_journal`].
+    fn lock_previous_journal(&self) -> Result<Option<(File, JournalContents, StagedLogs)>> {
+        if self.lock.get().is_some() || !self.get_journal_path().exists() {
             return Ok(None);
         }
-        let _lock = lock_directory(&self.layout, self.host_index)?;
-        let contents = retry_io_errors(|| Ok(JournalContents::read(SectorReader(File::open(&path)?))?));
-        let contents = contents.with_context(|| format!("cannot read {}", path.display()))?;
-        contents
-            .iter()
-            .try_for_each(|contents| apply_journal(contents, &self.config, &self.list_store_directories()))?;
-        Ok(contents)
+        let lock = lock_directory(&self.layout, self.host_index)?;
+        Ok(stage_host_journal(&self.layout, &self.config, self.host_index)?
+            .map(|(contents, logs)| (lock, contents, logs)))
     }
 
     /// Replaces the `previous` journal, and starts the threads of the new one. The directory must be locked.

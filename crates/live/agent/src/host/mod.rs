@@ -32,6 +32,7 @@ mod takeover;
 mod timeline;
 mod watchdog;
 
+pub use self::journal::stage_host_journal;
 pub use self::local::run_local_host;
 pub use self::member::{HostRole, run_cluster_host};
 pub use self::migration::select_latest_proofs;

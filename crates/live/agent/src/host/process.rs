@@ -23,6 +23,7 @@ use slotsim_control::setup::parse_scenario;
 use slotsim_node::{Genesis, READY_PREFIX};
 use slotsim_preflight::raise_soft_limits;
 use slotsim_replication::{SupervisorHandle, Transport};
+use slotsim_results::DirectoryIdentity;
 use slotsim_scenario::Scenario;
 use slotsim_supervisor::Output;
 use slotsim_types::NodeId;
@@ -51,6 +52,8 @@ pub struct HostProcess {
     pub parts: Arc<PartStore>,
     clock: Option<ProtocolClock>,
     table: Arc<ClockTable>,
+    /// On one machine the host stops once another directory has the path of this one.
+    pub run_directory: Option<DirectoryIdentity>,
     heartbeat_mesh: Option<Arc<Mesh>>,
     input_log: MemoryCopy,
     read_barrier: Arc<ReadBarrier>,
@@ -92,6 +95,7 @@ impl HostProcess {
             input_log: MemoryCopy::create()?,
             read_barrier: Arc::new(ReadBarrier::new(state.process_id, table.clone())),
             table,
+            run_directory: None,
             layout,
             index,
             genesis,
@@ -171,6 +175,7 @@ impl HostProcess {
             state,
             clock,
             table,
+            run_directory,
             heartbeat_mesh,
             event_sender,
             events,
@@ -211,7 +216,7 @@ impl HostProcess {
             (report_sender, reporter.write_step_count.clone()),
         )?;
         let reporter_thread = thread::spawn(move || reporter.write_reports(reports));
-        let result = agent.run_to_end(&events, is_needed);
+        let result = agent.run_to_end(&events, run_directory, is_needed);
         supervisor.stop();
         reporter_thread.join().map_err(|_| anyhow!("the reporter thread panicked"))?.and(result)
     }

@@ -70,7 +70,9 @@ impl Reporter {
                 && state.phase != HostPhase::Starting
                 && pids != published_pids
             {
-                write_endpoints(&self.layout, &self.genesis, &Plan::default(), &raw_pids, |_| &self.layout)?;
+                // The file has absolute paths.
+                let node_layout = Layout::new_uncreated(self.layout.get_root())?;
+                write_endpoints(&self.layout, &self.genesis, &Plan::default(), &raw_pids, |_| &node_layout)?;
                 published_pids.clone_from(&pids);
             }
             if state.phase == HostPhase::Running && sampled_at.is_none_or(|time| time.elapsed() >= SAMPLE_INTERVAL) {

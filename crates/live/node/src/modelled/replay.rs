@@ -111,11 +111,14 @@ impl<'a> ModelDriver<'a> {
         }
         self.has_unpublished_state = true;
         let machine = &self.state.machine;
-        Ok(Ok(match machine.process {
+        let outcome = match machine.process {
             Some(_) => ReplayOutcome::Running,
             None if machine.has_failed_write() => ReplayOutcome::FailedWrite,
             None => ReplayOutcome::Crashed,
-        }))
+        };
+        // The agent applies a crash at the end time without another grant, so the node handles it now.
+        self.run_until(self.state.horizon, &[])?;
+        Ok(Ok(outcome))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::*;
 use slotsim_journal::{HostJournal, JournalContents};
-use slotsim_store::apply_journal;
+use slotsim_store::stage_journal;
 
 const NODE_COUNT: u64 = 3;
 const PAGE_BYTES: usize = 4096;
@@ -44,7 +44,7 @@ impl Host {
     fn recover_flushes(mut self, files: &Files) -> u64 {
         files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         let contents = JournalContents::read(&files[&self.disk.get_path("journal")][..]).unwrap().unwrap();
-        apply_journal(&contents, &self.disk.config, &self.directories).unwrap();
+        stage_journal(&contents, &self.disk.config, &self.directories).unwrap().write_files().unwrap();
         self.journal = HostJournal::create(NODE_COUNT as usize).unwrap();
         self.journal.create_file(&self.disk.get_path("journal"), 8, PAGE_BYTES as u64, 0).unwrap();
         let stores = self.open_stores();

@@ -28,6 +28,13 @@ pub enum NodeAction {
     SetDiskDelay(Nanos),
 }
 
+impl NodeAction {
+    /// Returns whether it is a restart that loses durable data.
+    pub fn is_disk_damage(self) -> bool {
+        matches!(self, NodeAction::Restart(DiskMode::Stale | DiskMode::Corrupt | DiskMode::Empty))
+    }
+}
+
 /// A [`NodeAction`] with its node and its true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]
 pub struct TimedNodeAction {

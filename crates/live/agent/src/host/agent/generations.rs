@@ -105,7 +105,9 @@ impl Agent {
             Some(_) => self.list_store_reports()?,
             None => {
                 self.context.check_directory()?;
-                self.context.apply_previous_journal()?;
+                // A refused `resume` must change no file.
+                self.staged_logs = None;
+                self.staged_logs = self.context.stage_previous_journal()?;
                 let stores = read_stores(&self.context, &self.scenario, &self.plan)?;
                 self.state.unrepaired_nodes =
                     stores.iter().filter(|(_, it)| it.is_unrepaired).map(|(&node, _)| node).collect();
@@ -163,6 +165,7 @@ impl Agent {
                 self.state.phase = HostPhase::Starting;
             }
             (self.started_at, self.startup_deadline) = (Instant::now(), self.stopwatch.read_time() + STARTUP_TIMEOUT);
+            self.staged_logs = None;
             let (previous_journal, events) = (context.apply_previous_journal()?, self.event_sender.clone());
             context.claim_directory()?;
             context
@@ -215,6 +218,8 @@ impl Agent {
         }
         let new_nodes = self.list_new_nodes(lineage);
         for &node in &new_nodes {
+            // The takeover records what the log lacks.
+            context.table.set_event_log_length(node, 0);
             slotsim_store::discard_seal(&context.layout.get_node_arguments(&context.config, node).data_directory)?;
         }
         if is_admission {
@@ -248,8 +253,6 @@ impl Agent {
         }
         if let Some(clock) = &context.clock {
             let nodes = Vec::from_iter(self.nodes.keys().copied());
-            // The takeover has recorded what the logs lack.
-            nodes.iter().for_each(|&node| clock.table.set_event_log_length(node, 0));
             context.get_rebuilder()?.restart_from_stores(context.connect_hosts(&lineage.node_hosts), &nodes)?;
             clock.switch.rewind_clock(start.time, start.time);
             clock.table.raise_time(start.time);

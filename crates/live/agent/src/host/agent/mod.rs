@@ -31,6 +31,7 @@ use slotsim_control::stopwatch::Stopwatch;
 use slotsim_node::ReplayOutcome;
 use slotsim_results::DirectoryIdentity;
 use slotsim_scenario::{Scenario, TimedNodeAction};
+use slotsim_store::StagedLogs;
 use slotsim_supervisor::{CheckpointId, CheckpointPlan, GenerationId, Lineage, Output};
 use slotsim_switch::Generation as SwitchGeneration;
 use slotsim_types::{MILLISECOND, MonotonicTime, Nanos, NodeId, ProtocolTime};
@@ -129,6 +130,8 @@ pub struct Agent {
     /// Indexed by node.
     api_addresses: Vec<SocketAddr>,
     pending_fence: Option<PendingFence>,
+    /// The previous journal's changes to the stores, from the first fence until the admission.
+    staged_logs: Option<StagedLogs>,
     /// The generation that has started, until the switch begins it.
     pending_generation: Option<SwitchGeneration>,
     /// On the protocol clock: set from a failure or a fence until the next generation. No node starts meanwhile.
@@ -202,6 +205,7 @@ impl Agent {
             clock_reading,
             api_addresses: Vec::new(),
             pending_fence: None,
+            staged_logs: None,
             pending_generation: None,
             is_halted: false,
             replay: None,
@@ -246,12 +250,14 @@ impl Agent {
         self.plan.get_time().filter(|_| self.has_clock_started && self.stop_requested_at.is_none())
     }
 
-    pub fn run_to_end(mut self, events: &Receiver<AgentEvent>, mut is_needed: impl FnMut(&Plan) -> bool) -> Result<()> {
-        // On one machine the nodes write to the run directory by path, where another run may have taken its place.
-        let root = self.context.layout.get_root();
-        let identity = self.context.bundle.is_none().then(|| DirectoryIdentity::read(root)).transpose()?;
+    pub fn run_to_end(
+        mut self,
+        events: &Receiver<AgentEvent>,
+        run_directory: Option<DirectoryIdentity>,
+        mut is_needed: impl FnMut(&Plan) -> bool,
+    ) -> Result<()> {
         while self.state.phase != HostPhase::Stopped || (!self.is_exit_requested && is_needed(&self.plan)) {
-            identity.iter().try_for_each(DirectoryIdentity::verify_path)?;
+            run_directory.iter().try_for_each(DirectoryIdentity::verify_path)?;
             self.reload_plan()?;
             let has_ended = self.replay.is_none() && self.plan.has_ended(&self.context.config, &self.scenario);
             self.is_exit_requested |= self.is_leaving && self.plan.is_interrupted;
@@ -312,7 +318,10 @@ impl Agent {
             return self.skip_actions(replay.end_time - 1, &Vec::from_iter(self.nodes.keys().copied()));
         }
         // The checker needs the watermark at the end of a slot, and must read the disks before the actions at that time.
-        let is_held = self.context.clock.as_ref().is_some_and(|clock| clock.table.get_checker_limit() == now - 1);
+        // They also wait for the bound, because a replay to an earlier one may end before them.
+        let is_held = (self.context.clock.as_ref()).is_some_and(|clock| {
+            [clock.table.get_checker_limit(), clock.table.get_durable_bound()].contains(&(now - 1))
+        });
         let actions: Vec<_> = self.timeline.take_due_actions(if is_held { now - 1 } else { now }).collect();
         // A node handles its crash just before the clock reaches it.
         self.abandon_checkpoint(|time| actions.iter().any(|action| action.time == time));
