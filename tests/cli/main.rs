@@ -33,6 +33,7 @@ mod interruption;
 mod io_errors;
 mod lagging_checker;
 mod locking;
+mod loss_after_move;
 mod memory;
 mod move_reversal;
 mod moved_directory;

@@ -25,6 +25,6 @@ decoder now read those too.
 **Cost.** Each checkpoint makes one request to each of the hosts that together have a third of the stake. Without a deficit it writes nothing. The preflight counts the spare shards of a run without faults, and not those that faults add.
 The time was not measured.
 
-**Not covered.** The loss of two hosts at once during a fault can still leave too few shards.
+**Later.** On four or more hosts the spare shards [cover the loss of two](hosts-loss-after-move-lacks-spare-shards.md).
 
 **Tests.** The four tests of `crates/live/rebuild/tests/rebuild/spare_shards.rs`. All failed with the spare shards and the count of undo directories taken out.

@@ -179,7 +179,7 @@ impl DataService {
                 Ok(borsh::to_vec(&self.serve_events(coordinator_id, from, checker_limit)?)?)
             }
             Request::HeldSlots { part, nodes } => {
-                Ok(borsh::to_vec(&HostPart::read(&self.parts, part)?.catalog.list_held_slots(&self.config, &nodes)?)?)
+                Ok(borsh::to_vec(&HostPart::read(&self.parts, part)?.list_held_slots(&self.config, &nodes)?)?)
             }
             Request::Release => {
                 self.plan.lock().release_hosts();

@@ -12,6 +12,7 @@ pub mod lease;
 
 mod log_entries;
 pub mod messages;
+mod moved_stores;
 pub mod part_transfer;
 pub mod rebuild_hosts;
 pub mod requests;

@@ -68,8 +68,7 @@ pub enum Request {
     },
     /// Returns the highest such `Slot`.
     ReleasedSlot,
-    /// Returns a `Vec<(Slot, usize)>` with the slots of which any of `nodes` holds a shard in the checkpoint of `part`, and
-    /// the stake of their spare shards.
+    /// Returns the [`HeldSlots`](crate::host_part::HeldSlots) of `part` for the lost `nodes`.
     HeldSlots {
         part: PartId,
         nodes: Bitmap,

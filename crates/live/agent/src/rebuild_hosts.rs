@@ -11,15 +11,19 @@ use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::layout::{Layout, iter_nodes};
 use slotsim_node::DecodedGenesis;
 use slotsim_rebuild::{HostFiles, HostRequest, Hosts, Rebuilder};
+use slotsim_supervisor::Lineage;
 use slotsim_types::{Bitmap, Config, NodeId};
 
 use crate::messages::Request;
+use crate::moved_stores::list_moved_stores;
 
 pub fn open_host_files(layout: &Layout, config: &Arc<Config>) -> HostFiles {
     let (node_layout, node_config) = (layout.clone(), config.clone());
-    HostFiles::new(layout.get_root(), config.clone(), move |node| {
+    let files = HostFiles::new(layout.get_root(), config.clone(), move |node| {
         node_layout.get_node_arguments(&node_config, node).data_directory
-    })
+    });
+    let layout = layout.clone();
+    files.with_moved_stores(move || list_moved_stores(&layout))
 }
 
 pub fn start_rebuilder(layout: &Layout, genesis: &DecodedGenesis) -> Result<Rebuilder> {
@@ -35,6 +39,8 @@ pub struct RunHosts {
     /// The host whose stores are `files`.
     local_index: Option<usize>,
     hosts: Vec<(usize, Bitmap)>,
+    /// See [`Hosts::list_source_hosts`].
+    source_hosts: Vec<(usize, Bitmap)>,
     /// With the index of their host.
     idle_clients: Mutex<Vec<(usize, Client)>>,
 }
@@ -49,19 +55,49 @@ impl RunHosts {
     ) -> RunHosts {
         let mut hosts = BTreeMap::<usize, Bitmap>::new();
         nodes.for_each(|node| _ = hosts.entry(node_hosts[node.as_usize()]).or_default().insert(node));
-        let (cluster, hosts) = (cluster.cloned(), hosts.into_iter().collect());
-        RunHosts { files, cluster, local_index: None, hosts, idle_clients: Mutex::default() }
+        let (cluster, hosts) = (cluster.cloned(), Vec::from_iter(hosts));
+        RunHosts {
+            files,
+            cluster,
+            local_index: None,
+            source_hosts: hosts.clone(),
+            hosts,
+            idle_clients: Mutex::default(),
+        }
+    }
+
+    /// Adds the stores that host `host_index` has kept of those `checkpoint_nodes` that have left it since the checkpoint.
+    /// `node_hosts` holds the present host of each node.
+    pub fn add_previous_stores(
+        &mut self,
+        host_index: usize,
+        checkpoint_nodes: impl Iterator<Item = NodeId>,
+        node_hosts: &[usize],
+    ) {
+        let mut nodes = Bitmap::from_iter(checkpoint_nodes.filter(|node| node_hosts[node.as_usize()] != host_index));
+        self.source_hosts.extract_if(.., |host| host.0 == host_index).for_each(|host| nodes.union_with(&host.1));
+        self.source_hosts.push((host_index, nodes));
     }
 
     /// Returns all stores as host `host_index` reads them: first its own, and then those of the following hosts.
     pub fn new_for_host(
         (layout, config): (&Layout, &Arc<Config>),
         cluster: Option<&ClusterSettings>,
-        node_hosts: &[usize],
+        lineage: &Lineage,
         host_index: usize,
     ) -> Arc<RunHosts> {
+        let node_hosts = &lineage.node_hosts;
         let mut run_hosts = RunHosts::new(open_host_files(layout, config), cluster, node_hosts, iter_nodes(config));
         run_hosts.hosts.sort_by_key(|(index, _)| index.wrapping_sub(host_index));
+        if let Some((generation, start)) = lineage.generations.last()
+            && let Some(replay) = start.get_replay()
+        {
+            let previous_hosts = lineage.list_node_hosts_at(replay.checkpoint.id);
+            for &member in generation.members.keys() {
+                let nodes = iter_nodes(config).filter(|node| previous_hosts[node.as_usize()] == member);
+                run_hosts.add_previous_stores(member, nodes, node_hosts);
+            }
+        }
         Arc::new(RunHosts { local_index: Some(host_index), ..run_hosts })
     }
 }
@@ -69,6 +105,10 @@ impl RunHosts {
 impl Hosts for RunHosts {
     fn list_hosts(&self) -> &[(usize, Bitmap)] {
         &self.hosts
+    }
+
+    fn list_source_hosts(&self) -> &[(usize, Bitmap)] {
+        &self.source_hosts
     }
 
     fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>> {

@@ -4,7 +4,7 @@ use slotsim_clock::ClockMode;
 use slotsim_results::estimate_result_bytes;
 use slotsim_scenario::{FaultKind, Scenario};
 use slotsim_supervisor::CheckpointSpacing;
-use slotsim_types::{Config, NodeId, SECOND, SNAPSHOT_BYTES};
+use slotsim_types::{Bitmap, Config, NodeId, SECOND, SNAPSHOT_BYTES};
 
 /// The payloads in the nodes' buffers and working sets. A part holds each distinct one once.
 const SHARED_PAYLOAD_COUNT: f64 = 30.0;
@@ -33,11 +33,16 @@ pub fn compute_spare_share(config: &Config, nodes: &[NodeId], other_hosts: &[Vec
     if other_hosts.len() + 1 < MIN_REDUNDANT_HOST_COUNT {
         return 0.0;
     }
-    let compute_own_share = |nodes: &[NodeId]| {
-        let validators = nodes.iter().copied().filter(|&node| config.is_validator(node));
-        let own_stake: usize = validators.clone().map(|node| config.get_stake(node)).sum();
-        let (mut stake, mut spare_bytes) = (config.get_total_stake() - own_stake, 0.0);
-        for validator in validators {
+    let list_validators = |nodes: &[NodeId]| nodes.iter().copied().filter(|&node| config.is_validator(node)).collect();
+    let hosts: Vec<Bitmap> =
+        [nodes].into_iter().chain(other_hosts.iter().map(Vec::as_slice)).map(list_validators).collect();
+    let stakes = Vec::from_iter(hosts.iter().map(|validators| config.sum_stake(validators)));
+    let compute_own_share = |index: usize| {
+        let other_stakes = [&stakes[..index], &stakes[index + 1..]].concat();
+        // On four or more hosts, the largest other one may be lost too.
+        let lost_stake = other_stakes.iter().max().filter(|_| hosts.len() > MIN_REDUNDANT_HOST_COUNT).unwrap_or(&0);
+        let (mut stake, mut spare_bytes) = (other_stakes.iter().sum::<usize>() - lost_stake, 0.0);
+        for validator in hosts[index].iter() {
             if stake < config.get_holder_threshold() {
                 stake += config.get_stake(validator);
                 spare_bytes += f64::from(config.get_validator_shard_length(config.max_payload_bytes, validator));
@@ -45,7 +50,7 @@ pub fn compute_spare_share(config: &Config, nodes: &[NodeId], other_hosts: &[Vec
         }
         spare_bytes / f64::from(config.max_payload_bytes.max(1))
     };
-    2.0 * compute_own_share(nodes) + other_hosts.iter().map(|nodes| compute_own_share(nodes)).sum::<f64>()
+    compute_own_share(0) + (0..hosts.len()).map(compute_own_share).sum::<f64>()
 }
 
 #[derive(Default)]

@@ -374,6 +374,8 @@ mod tests {
         let added_bytes = [[0..10, 10..11, 11..13], [10..11, 0..10, 11..13], [0..8, 8..10, 10..13]];
         assert_eq!(added_bytes.map(|hosts| estimate_added_bytes(&hosts) / 100_000_000), [10, 5, 0]);
         assert_eq!(estimate_added_bytes(&[0..10, 10..13]), 0);
+        // Each of the two large hosts covers the loss of both.
+        assert_eq!(estimate_added_bytes(&[0..5, 5..10, 10..11, 11..13]) / 100_000_000, 15);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What the archives of a host's nodes hold, with each distinct chain entry once.
 
+use crate::count::SlotShards;
 use crate::entry_file::{EntryFile, Location};
 use crate::spare_files::{SpareFile, list_spare_holders};
 use anyhow::Result;
@@ -93,10 +94,10 @@ impl CatalogIndex {
         (block_slot == slot && child.is_parent_proven && is_in_custody).then_some(entry)
     }
 
-    /// Returns for each slot up to `last_slot` the stake of the validators that have saved it and do not lack its shard.
-    pub fn sum_held_stake(&self, config: &Config, last_slot: Slot) -> Vec<usize> {
+    /// Returns for each slot up to `last_slot` the stake of those `validators` that have saved it and do not lack its shard.
+    pub fn sum_held_stake(&self, config: &Config, validators: &Bitmap, last_slot: Slot) -> Vec<usize> {
         let mut stakes = vec![0; last_slot.0 as usize + 1];
-        let validators = self.nodes.iter().filter(|(node, _)| config.is_validator(**node));
+        let validators = self.nodes.iter().filter(|(node, _)| validators.contains(**node));
         for (&node, archive) in validators.clone().filter(|(_, archive)| archive.tip_slot > Slot::GENESIS) {
             stakes[last_slot.min(archive.tip_slot - 1).0 as usize] += config.get_stake(node);
         }
@@ -241,14 +242,19 @@ impl SavedCatalog {
         Ok(state.load_root(&Environment::default())?)
     }
 
-    /// Returns the slots of which any of `nodes` holds a shard, each with the stake of those nodes' spare shards.
-    pub fn list_held_slots(&self, config: &Config, nodes: &Bitmap) -> Result<Vec<(Slot, usize)>> {
-        let (mut index, spare_holders) = (self.load_index()?, list_spare_holders(&self.spare_files));
+    /// Returns the slots of which any of the lost `nodes` holds a shard, and those with spare shards.
+    pub fn list_held_slots(&self, config: &Config, nodes: &Bitmap) -> Result<Vec<(Slot, SlotShards)>> {
+        let mut index = self.load_index()?;
+        // A host imports only the parts from which it takes nodes.
+        let spare_holders = list_spare_holders(if index.nodes.is_empty() { &[] } else { &self.spare_files });
+        let create_entry = |(slot, spare_holders)| (slot, SlotShards { spare_holders, needs_decoding: false });
+        let mut slots = BTreeMap::from_iter(spare_holders.into_iter().map(create_entry));
         index.nodes.retain(|&node, _| nodes.contains(node));
-        let sum_spare_stake = |slot| {
-            let holders = spare_holders.get(&slot).into_iter().flat_map(Bitmap::iter);
-            holders.filter(|&node| nodes.contains(node)).map(|node| config.get_stake(node)).sum()
-        };
-        Ok(index.list_held_entries(config).into_iter().map(|(slot, _)| (slot, sum_spare_stake(slot))).collect())
+        for (slot, _) in index.list_held_entries(config) {
+            let shards = slots.entry(slot).or_default();
+            let mut nodes = index.nodes.keys().filter(|&&node| !shards.spare_holders.contains(node));
+            shards.needs_decoding = nodes.any(|&node| index.find_held_entry(config, node, slot).is_some());
+        }
+        Ok(slots.into_iter().collect())
     }
 }

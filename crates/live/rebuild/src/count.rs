@@ -3,10 +3,28 @@
 use crate::host_files::{HostRequest, ShardSources};
 use crate::hosts::{Hosts, ShardShortage, find_custody_start, query_all_hosts, query_host};
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use slotsim_store::CHAIN_FILE_SLOTS;
-use slotsim_types::{Config, Slot};
+use slotsim_types::{Bitmap, Config, Slot};
 use std::collections::BTreeMap;
+
+/// What a checkpoint has and lacks for a rebuild of the shards of one slot.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct SlotShards {
+    /// The validators whose shards are spare shards.
+    pub(crate) spare_holders: Bitmap,
+    /// Whether a lost store had a shard that is not among them.
+    pub(crate) needs_decoding: bool,
+}
+
+impl SlotShards {
+    /// Adds those of another part of the checkpoint.
+    pub fn merge_part(&mut self, other: &SlotShards) {
+        self.spare_holders.union_with(&other.spare_holders);
+        self.needs_decoding |= other.needs_decoding;
+    }
+}
 
 /// Returns the proven slots of the longest chain that the nodes of `hosts` hold together, except those past the retention.
 pub fn list_unexpired_slots(config: &Config, hosts: &dyn Hosts) -> Result<Vec<Slot>> {
@@ -26,28 +44,38 @@ pub fn list_unexpired_slots(config: &Config, hosts: &dyn Hosts) -> Result<Vec<Sl
 
 /// Fails unless the nodes of `hosts` hold W shards of the payload of each of the increasing `slots` that has not expired.
 pub fn check_shard_counts(config: &Config, hosts: &dyn Hosts, slots: &[Slot]) -> Result<()> {
-    check_counts(config, hosts, &slots.iter().map(|&slot| (slot, 0)).collect(), ShardSources::ArchiveAndLogs)
+    let spare_holders = Bitmap::default();
+    check_counts(
+        config,
+        hosts,
+        &slots.iter().map(|&slot| (slot, &spare_holders)).collect(),
+        ShardSources::ArchiveAndLogs,
+    )
 }
 
-/// Like [`check_shard_counts`] for a rebuild, which also has the `spare_stakes` of a checkpoint and the stores' undo data.
-pub fn check_rebuild_counts(config: &Config, hosts: &dyn Hosts, spare_stakes: &BTreeMap<Slot, usize>) -> Result<()> {
-    check_counts(config, hosts, spare_stakes, ShardSources::All)
+/// Like [`check_shard_counts`] for a rebuild, which also has the spare shards of a checkpoint, the stores' undo data, and the
+/// stores that moved nodes have left.
+pub fn check_rebuild_counts(config: &Config, hosts: &dyn Hosts, slots: &BTreeMap<Slot, SlotShards>) -> Result<()> {
+    let slots = slots.iter().filter(|(_, shards)| shards.needs_decoding);
+    check_counts(config, hosts, &slots.map(|(&slot, it)| (slot, &it.spare_holders)).collect(), ShardSources::All)
 }
 
 fn check_counts(
     config: &Config,
     hosts: &dyn Hosts,
-    spare_stakes: &BTreeMap<Slot, usize>,
+    spare_holders: &BTreeMap<Slot, &Bitmap>,
     sources: ShardSources,
 ) -> Result<()> {
     let threshold = config.get_holder_threshold();
     let list_shortages = |slots: &[Slot], sources| -> Result<Vec<_>> {
-        let counts = slots.iter().zip(count_holders(hosts, slots, sources)?);
-        let shortages =
-            counts.map(|(&slot, count)| ShardShortage { slot, count: count + spare_stakes[&slot], threshold });
-        Ok(shortages.filter(|shortage| shortage.count < threshold).collect())
+        let count_shards = |(&slot, mut holders): (&Slot, Bitmap)| {
+            holders.union_with(spare_holders[&slot]);
+            ShardShortage { slot, count: config.sum_stake(&holders), threshold }
+        };
+        let counts = slots.iter().zip(list_holders(hosts, slots, sources)?).map(count_shards);
+        Ok(counts.filter(|shortage| shortage.count < threshold).collect())
     };
-    let shortages = list_shortages(&Vec::from_iter(spare_stakes.keys().copied()), ShardSources::Archive)?;
+    let shortages = list_shortages(&Vec::from_iter(spare_holders.keys().copied()), ShardSources::Archive)?;
     if shortages.is_empty() {
         return Ok(());
     }
@@ -57,14 +85,18 @@ fn check_counts(
 }
 
 /// A request covers the slots of one file, so that a host answers it well within its timeout.
-fn count_holders(hosts: &dyn Hosts, slots: &[Slot], sources: ShardSources) -> Result<Vec<usize>> {
-    let count_batch = |slots: &[Slot]| {
-        let request = HostRequest::CountHolders { slots: slots.to_vec(), sources };
-        hosts.list_hosts().par_iter().map(|host| query_host::<Vec<usize>>(hosts, host, &request)).try_reduce(
-            || vec![0; slots.len()],
-            |totals, counts| Ok(totals.iter().zip(counts).map(|(total, count)| total + count).collect()),
+fn list_holders(hosts: &dyn Hosts, slots: &[Slot], sources: ShardSources) -> Result<Vec<Bitmap>> {
+    let host_list = if sources == ShardSources::All { hosts.list_source_hosts() } else { hosts.list_hosts() };
+    let list_batch = |slots: &[Slot]| {
+        let request = HostRequest::ListHolders { slots: slots.to_vec(), sources };
+        host_list.par_iter().map(|host| query_host::<Vec<Bitmap>>(hosts, host, &request)).try_reduce(
+            || vec![Bitmap::default(); slots.len()],
+            |mut totals, holders| {
+                totals.iter_mut().zip(&holders).for_each(|(total, holders)| total.union_with(holders));
+                Ok(totals)
+            },
         )
     };
     let batches = slots.par_chunk_by(|slot, next| slot.0 / CHAIN_FILE_SLOTS == next.0 / CHAIN_FILE_SLOTS);
-    Ok(batches.map(count_batch).collect::<Result<Vec<_>>>()?.concat())
+    Ok(batches.map(list_batch).collect::<Result<Vec<_>>>()?.concat())
 }

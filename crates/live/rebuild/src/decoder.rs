@@ -1,12 +1,30 @@
 //! Decodes payloads from the shards in the hosts' files.
 
 use crate::host_files::{HostRequest, ShardSources};
-use crate::hosts::{Hosts, ShardShortage, query_all_hosts, query_host};
+use crate::hosts::{Hosts, ShardShortage, query_all_hosts, query_host, query_source_hosts};
 use crate::spare_files::SpareFiles;
 use anyhow::Result;
 use slotsim_backend::RealBackend;
 use slotsim_types::{Backend, Config, EncodedPayload, Fragment, NodeId, PayloadId};
 use std::sync::Arc;
+
+/// The shards of one payload, verified against its commitment.
+pub enum PayloadShards {
+    Decoded(Arc<dyn EncodedPayload>),
+    /// Those that remain of a payload that cannot be decoded.
+    Copied(Vec<Fragment>, ShardShortage),
+}
+
+impl PayloadShards {
+    pub fn get_shard(&self, node: NodeId) -> Result<Fragment, ShardShortage> {
+        match self {
+            PayloadShards::Decoded(encoded) => Ok(encoded.get_shard(node)),
+            PayloadShards::Copied(shards, shortage) => {
+                shards.iter().find(|shard| shard.index == node.0).cloned().ok_or(*shortage)
+            }
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Decoder {
@@ -33,22 +51,22 @@ impl Decoder {
         lists
     }
 
-    /// Returns the payload, verified against its commitment. If `shards` do not suffice, it searches the spare shards
-    /// and every file of every store. The error is a [`ShardShortage`] only if every host has answered.
-    pub fn decode_payload(&self, payload: PayloadId, shards: &[Fragment]) -> Result<Arc<dyn EncodedPayload>> {
+    /// If `shards` do not suffice, it searches the spare shards and every file of every store. That fails unless every host
+    /// answers.
+    pub fn decode_payload(&self, payload: PayloadId, shards: &[Fragment]) -> Result<PayloadShards> {
         if let Some(encoded) = self.backend.rebuild_shards(payload, shards) {
-            return Ok(encoded);
+            return Ok(PayloadShards::Decoded(encoded));
         }
         let spare_shards = self.spare_files.read_shards(payload)?;
         if !spare_shards.is_empty()
             && let Some(encoded) =
                 self.backend.rebuild_shards(payload, &deduplicate_shards([shards, &spare_shards].concat()))
         {
-            return Ok(encoded);
+            return Ok(PayloadShards::Decoded(encoded));
         }
         let request = HostRequest::ReadShards { payloads: vec![(payload, usize::MAX)], sources: ShardSources::All };
-        let mut shards = query_all_hosts::<Vec<Vec<Fragment>>>(&*self.hosts, &request)?.concat().concat();
-        shards.extend(spare_shards);
+        let mut shards = query_source_hosts::<Vec<Vec<Fragment>>>(&*self.hosts, &request)?.concat().concat();
+        shards.extend(query_all_hosts::<Vec<Fragment>>(&*self.hosts, &HostRequest::ReadSpareShards(payload))?.concat());
         shards.retain(|shard| self.backend.verify_shard(shard));
         let shards = deduplicate_shards(shards);
         let shortage = ShardShortage {
@@ -56,7 +74,8 @@ impl Decoder {
             count: shards.iter().map(|shard| self.config.get_stake(NodeId(shard.index))).sum(),
             threshold: self.config.get_holder_threshold(),
         };
-        Ok(self.backend.rebuild_shards(payload, &shards).ok_or(shortage)?)
+        let encoded = self.backend.rebuild_shards(payload, &shards);
+        Ok(encoded.map_or(PayloadShards::Copied(shards, shortage), PayloadShards::Decoded))
     }
 }
 

@@ -69,10 +69,9 @@ impl DemandDecoder {
     ) -> Result<Fragment> {
         let encoded = decoder.decode_payload(payload, &decoder.gather_shards(&[payload])[0])?;
         for &validator in unrebuilt_nodes.iter().filter(|&&it| decoder.config.is_validator(it)).chain([&node]) {
-            let shard = encoded.get_shard(validator);
-            self.cache.lock().insert_shard(shard);
+            encoded.get_shard(validator).into_iter().for_each(|shard| self.cache.lock().insert_shard(shard));
         }
-        Ok(encoded.get_shard(node))
+        Ok(encoded.get_shard(node)?)
     }
 
     pub fn clear_cache(&self) {

@@ -9,6 +9,11 @@ pub trait Hosts: Send + Sync {
     /// Returns the index and the nodes of each host, in the order in which to ask them.
     fn list_hosts(&self) -> &[(usize, Bitmap)];
 
+    /// Like [`Hosts::list_hosts`], but a host also has the nodes that have left their stores on it since the checkpoint.
+    fn list_source_hosts(&self) -> &[(usize, Bitmap)] {
+        self.list_hosts()
+    }
+
     /// Returns the result of [`HostFiles::answer_request`](crate::HostFiles::answer_request) on host `host_index`.
     fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>>;
 }
@@ -32,6 +37,10 @@ pub(crate) fn query_host<T: BorshDeserialize>(
 
 pub(crate) fn query_all_hosts<T: BorshDeserialize>(hosts: &dyn Hosts, request: &HostRequest) -> Result<Vec<T>> {
     hosts.list_hosts().iter().map(|host| query_host(hosts, host, request)).collect()
+}
+
+pub(crate) fn query_source_hosts<T: BorshDeserialize>(hosts: &dyn Hosts, request: &HostRequest) -> Result<Vec<T>> {
+    hosts.list_source_hosts().iter().map(|host| query_host(hosts, host, request)).collect()
 }
 
 /// Returns the slot below which payloads have expired. A node that lags still holds shards that the others have deleted.

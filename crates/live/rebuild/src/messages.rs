@@ -38,6 +38,8 @@ pub enum Query {
     CustodyWindows,
     /// Returns a `bool` for the slots from the first to the second.
     AreShardsRetained(Slot, Slot),
-    /// Returns a `Vec<usize>` with the stake of the host's validators that hold a shard of each slot up to this one.
-    HeldStake(Slot),
+    /// Returns a `Vec<usize>` with the stake of the host's validators that hold a shard of each slot up to `last_slot`.
+    HeldStake { last_slot: Slot, skips_unrebuilt: bool },
+    /// Returns a `Vec<Fragment>`. It fails unless these are the host's nodes.
+    SpareShards(Bitmap, PayloadId),
 }

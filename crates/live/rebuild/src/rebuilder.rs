@@ -132,11 +132,11 @@ impl Rebuilder {
         catalog.save_state()
     }
 
-    /// Adds to `catalog` the shards that a rebuild of this host's stores would not find on the other hosts.
-    pub fn add_spare_shards(&self, catalog: &mut SavedCatalog) -> Result<()> {
-        let index = catalog.load_index()?;
-        catalog.spare_files = update_spare_files(&self.shared, &self.spare_files, &index)?;
-        Ok(())
+    /// Adds to `catalog` the shards that a rebuild of this host's stores would not find on the other hosts. Returns false
+    /// if the previous checkpoint must stay in use while [`Rebuilder::are_shards_needed`].
+    pub fn add_spare_shards(&self, catalog: &mut SavedCatalog) -> Result<bool> {
+        let files = update_spare_files(&self.shared, &self.spare_files, &catalog.load_index()?)?;
+        Ok(files.map(|files| catalog.spare_files = files).is_some())
     }
 
     /// Lets retention delete the shards that only a replay from before `oldest_time` would need.

@@ -1,12 +1,13 @@
 //! Takes the reports and answers the queries of a host's nodes, and polls the other hosts for what those need.
 
+use crate::decoder::Decoder;
 use crate::host_files::HostRequest;
 use crate::hosts::{ShardShortage, query_all_hosts};
 use crate::messages::{Query, SHARD_TIMEOUT};
 use crate::retention::CustodyWindows;
 use crate::shared::{Shared, State};
 use crate::writer::rebuild_slot;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use slotsim_store::{ArchiveExtent, ArchiveReport};
 use slotsim_types::{Bitmap, Fragment, NodeId, PayloadId};
@@ -98,8 +99,17 @@ fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
         Query::AreShardsRetained(first_slot, last_slot) => {
             borsh::to_vec(&shared.lock_state().retention.is_in_custody(first_slot, last_slot))
         }
-        Query::HeldStake(last_slot) => {
-            borsh::to_vec(&shared.lock_state().catalog.index.sum_held_stake(&shared.files.config, last_slot))
+        Query::HeldStake { last_slot, skips_unrebuilt } => {
+            let is_counted = |node| !(skips_unrebuilt && shared.files.is_unrebuilt(node));
+            let validators = shared.files.config.iter_validators().filter(|&node| is_counted(node)).collect();
+            let index = &shared.lock_state().catalog.index;
+            borsh::to_vec(&index.sum_held_stake(&shared.files.config, &validators, last_slot))
+        }
+        Query::SpareShards(nodes, payload) => {
+            // A replay sets the hosts and imports the spare files under one lock.
+            let has_nodes = |decoder: &Decoder| decoder.hosts.list_hosts().iter().any(|host| host.1 == nodes);
+            let decoder = shared.lock_state().decoder.clone().filter(has_nodes);
+            borsh::to_vec(&decoder.context("the host is recovering")?.spare_files.read_shards(payload)?)
         }
         Query::IsReplaying => borsh::to_vec(&shared.lock_state().is_replaying),
     }?)

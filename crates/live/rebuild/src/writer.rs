@@ -2,7 +2,7 @@
 
 use crate::decoder::Decoder;
 use crate::host_files::HostRequest;
-use crate::hosts::{ShardShortage, find_custody_start, query_all_hosts};
+use crate::hosts::{find_custody_start, query_all_hosts};
 use crate::marker::remove_marker;
 use crate::shared::{RANGE_SLOTS, Shared, State};
 use anyhow::{Result, ensure};
@@ -185,13 +185,13 @@ impl Step<'_> {
         let (decoder, mut node_shards) = (&self.decoder, BTreeMap::<NodeId, Vec<Fragment>>::new());
         let shard_lists = decoder.gather_shards(&Vec::from_iter(batch.iter().map(|(payload, _)| *payload)));
         for ((payload, nodes), shards) in batch.iter().zip(shard_lists) {
-            let encoded = match decoder.decode_payload(*payload, &shards) {
-                Err(error) if error.is::<ShardShortage>() && payload.slot < find_custody_start(&*decoder.hosts)? => {
-                    continue;
+            let encoded = decoder.decode_payload(*payload, &shards)?;
+            for &node in nodes {
+                match encoded.get_shard(node) {
+                    Err(_) if payload.slot < find_custody_start(&*decoder.hosts)? => break,
+                    result => node_shards.entry(node).or_default().push(result?),
                 }
-                result => result?,
-            };
-            nodes.iter().for_each(|&node| node_shards.entry(node).or_default().push(encoded.get_shard(node)));
+            }
         }
         for (&node, shards) in &node_shards {
             let _guard = self.lock_writes()?;

@@ -46,7 +46,9 @@ impl JobContext {
         part.nodes.par_iter().try_for_each(|(&node, _)| {
             sync_checkpoint(&self.layout.get_node_arguments(&self.config, node).data_directory)
         })?;
-        self.get_rebuilder()?.add_spare_shards(&mut part.catalog)?;
+        while !self.get_rebuilder()?.add_spare_shards(&mut part.catalog)? {
+            token.wait_until(|| !self.are_shards_needed())?;
+        }
         let (owner, state) = (Party::Host(self.host_index), SavedState::new(&part));
         let HostPart { nodes, catalog, .. } = part;
         drop(nodes);
@@ -76,12 +78,9 @@ impl JobContext {
     /// only takes space, until the next call.
     pub fn prune_checkpoints(&self, is_kept: impl Fn(PartId) -> bool, nodes: &[NodeId], time: ProtocolTime) {
         _ = self.parts.retain_parts(is_kept);
-        // The list comes first, because a replay adds to it only once the shards are needed.
-        let moved_directories = self.list_moved_directories();
         if self.are_shards_needed() {
             return;
         }
-        moved_directories.iter().for_each(|path| _ = std::fs::remove_dir_all(path));
         self.rebuilder.get().into_iter().for_each(|rebuilder| rebuilder.discard_checkpoints(time));
         nodes.par_iter().for_each(|&node| {
             _ = discard_undo_data(&self.layout.get_node_arguments(&self.config, node).data_directory, time);

@@ -34,7 +34,7 @@ use slotsim_replication::SupervisorHandle;
 use slotsim_results::{FailureKind, Measurement};
 use slotsim_scenario::TimedNodeAction;
 use slotsim_store::{DamagePlanFile, DiskFault, StoreError, apply_disk_fault};
-use slotsim_supervisor::{LossCause, Party};
+use slotsim_supervisor::{Lineage, LossCause, Party};
 use slotsim_switch::Switch;
 use slotsim_types::{Config, NodeId, ProtocolTime};
 
@@ -169,10 +169,10 @@ impl JobContext {
         self.rebuilder.get().is_some_and(Rebuilder::are_shards_needed)
     }
 
-    /// Returns the sources of a rebuild. `node_hosts` is indexed by node.
-    pub fn connect_hosts(&self, node_hosts: &[usize]) -> Arc<RunHosts> {
+    /// Returns the sources of a rebuild in the last generation of `lineage`.
+    pub fn connect_hosts(&self, lineage: &Lineage) -> Arc<RunHosts> {
         let cluster = self.bundle.as_ref().map(|bundle| &bundle.cluster);
-        RunHosts::new_for_host((&self.layout, &self.config), cluster, node_hosts, self.host_index)
+        RunHosts::new_for_host((&self.layout, &self.config), cluster, lineage, self.host_index)
     }
 
     /// Iterates over clients of the other hosts among `parties`.

@@ -121,9 +121,7 @@ impl JobContext {
         }
         let catalogs =
             Vec::from_iter(catalogs.iter().map(|(catalog, restore_files)| CatalogPart { catalog, restore_files }));
-        if let Err(error) =
-            self.get_rebuilder()?.start_replay(self.connect_hosts(&lineage.node_hosts), nodes, &catalogs)
-        {
+        if let Err(error) = self.get_rebuilder()?.start_replay(self.connect_hosts(lineage), nodes, &catalogs) {
             return self.classify_error(error, &replay.checkpoint, &owners);
         }
         self.isolate_moved_nodes(lineage, checkpoint.generation)?;
@@ -131,6 +129,9 @@ impl JobContext {
         stopped_nodes.par_iter().try_for_each(|&node| {
             let loss = start.losses.get(&node);
             if let Some(&cause) = loss {
+                if node_hosts[node.as_usize()] == self.host_index && start.moves.iter().any(|it| it.node == node) {
+                    self.isolate_previous_store(node, generation.id)?;
+                }
                 self.stores.rename_store(node, cause)?;
                 if checkpoint != CheckpointId::GENESIS {
                     mark_unrebuilt(&self.layout.get_node_arguments(&self.config, node).data_directory)?;

@@ -1,4 +1,4 @@
-//! Seven validators' stores with real shards, on three hosts in one process.
+//! Seven validators' stores with real shards, on several hosts in one process.
 
 use crate::common::{create_aggregate, create_child, create_genesis};
 use anyhow::{Result, ensure};
@@ -36,6 +36,7 @@ pub struct Network {
 
 struct TestHosts {
     hosts: Vec<(usize, Bitmap)>,
+    source_hosts: Vec<(usize, Bitmap)>,
     files: Vec<HostFiles>,
     network: Arc<Network>,
 }
@@ -43,6 +44,10 @@ struct TestHosts {
 impl Hosts for TestHosts {
     fn list_hosts(&self) -> &[(usize, Bitmap)] {
         &self.hosts
+    }
+
+    fn list_source_hosts(&self) -> &[(usize, Bitmap)] {
+        &self.source_hosts
     }
 
     fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>> {
@@ -62,9 +67,11 @@ pub struct Cluster {
     pub rebuilders: Vec<Rebuilder>,
     pub network: Arc<Network>,
     pub chain: Vec<(Arc<Block>, Arc<dyn EncodedPayload>)>,
-    node_hosts: [usize; 7],
+    pub node_hosts: [usize; 7],
+    /// The stores that moved nodes have left, with the index of their host.
+    pub previous_stores: Vec<(usize, NodeId)>,
     files: Vec<HostFiles>,
-    directories: [TempDir; 3],
+    pub directories: Vec<TempDir>,
 }
 
 pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
@@ -78,6 +85,10 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
 impl Cluster {
     /// Every seventh slot is empty, and every fifth a no-op. Another `payload_bytes` gives another timeline of the same run.
     pub fn start(custody_retention_slots: Option<u64>, payload_bytes: u32) -> Cluster {
+        Cluster::start_on_hosts(NODE_HOSTS, custody_retention_slots, payload_bytes)
+    }
+
+    pub fn start_on_hosts(node_hosts: [usize; 7], custody_retention_slots: Option<u64>, payload_bytes: u32) -> Cluster {
         let config =
             Arc::new(Config { custody_retention_slots, max_payload_bytes: 100_000, ..Config::new_uniform(7, 1) });
         let backend = Arc::new(RealBackend::from_seed(config.clone()).unwrap());
@@ -87,15 +98,18 @@ impl Cluster {
             parent = create_child(&config, &parent, payload.get_id(), parent.slot.0 % 5 != 0);
             chain.push((parent.clone(), payload));
         }
-        let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let directories = Vec::from_iter((0..=node_hosts[6]).map(|_| tempfile::tempdir().unwrap()));
         let roots = directories.iter().map(|directory| directory.path().to_owned());
-        let files = Vec::from_iter(
-            roots.map(|root| HostFiles::new(&root.clone(), config.clone(), move |node| root.join(node.to_string()))),
-        );
+        let files = Vec::from_iter(roots.map(|root| {
+            let moved_stores =
+                Vec::from_iter((0..7).map(NodeId).map(|node| (node, root.join(format!("{node}.moved")))));
+            HostFiles::new(&root.clone(), config.clone(), move |node| root.join(node.to_string()))
+                .with_moved_stores(move || Ok(moved_stores.iter().filter(|it| it.1.exists()).cloned().collect()))
+        }));
         let rebuilders = files.iter().map(|files| Rebuilder::start(files.clone(), backend.clone()).unwrap()).collect();
-        let (stores, network) = Default::default();
+        let (stores, network, previous_stores) = Default::default();
         let mut cluster =
-            Cluster { config, stores, rebuilders, network, chain, node_hosts: NODE_HOSTS, files, directories };
+            Cluster { config, stores, rebuilders, network, chain, node_hosts, previous_stores, files, directories };
         for (host_index, rebuilder) in cluster.rebuilders.iter().enumerate() {
             rebuilder.restart_from_stores(cluster.create_hosts(0..7), &cluster.list_nodes(host_index)).unwrap();
         }
@@ -110,8 +124,11 @@ impl Cluster {
     pub fn create_hosts(&self, nodes: impl Iterator<Item = u32>) -> Arc<dyn Hosts> {
         let mut hosts = BTreeMap::<usize, Bitmap>::new();
         nodes.for_each(|index| _ = hosts.entry(self.node_hosts[index as usize]).or_default().insert(NodeId(index)));
+        let mut source_hosts = hosts.clone();
+        self.previous_stores.iter().for_each(|&(host, node)| _ = source_hosts.entry(host).or_default().insert(node));
         Arc::new(TestHosts {
             hosts: hosts.into_iter().collect(),
+            source_hosts: source_hosts.into_iter().collect(),
             files: self.files.clone(),
             network: self.network.clone(),
         })
@@ -161,7 +178,7 @@ impl Cluster {
 
     pub fn save_catalog(&self, host_index: usize) -> SavedCatalog {
         let mut catalog = self.rebuilders[host_index].save_catalog(ProtocolTime::from_nanos(1)).unwrap();
-        self.rebuilders[host_index].add_spare_shards(&mut catalog).unwrap();
+        assert!(self.rebuilders[host_index].add_spare_shards(&mut catalog).unwrap());
         catalog
     }
 

@@ -4,6 +4,7 @@ mod cluster;
 #[path = "../../../store/tests/common/mod.rs"]
 mod common;
 mod lost_payloads;
+mod moves;
 mod spare_shards;
 
 use cluster::{Cluster, LOST_NODES, wait_until};
@@ -320,10 +321,11 @@ fn count_reads_the_index_and_no_shard() {
         text.split_whitespace().nth(1).unwrap().parse().unwrap()
     };
     let cluster = start_cluster(100_000);
-    let request = HostRequest::CountHolders { slots: (1..=50).map(Slot).collect(), sources: ShardSources::Archive };
+    let request = HostRequest::ListHolders { slots: (1..=50).map(Slot).collect(), sources: ShardSources::Archive };
     let initial_count = read_byte_count();
     let response = cluster.create_hosts(0..7).send_request(0, &Bitmap::from_iter([NODE]), &request).unwrap();
     let byte_count = read_byte_count() - initial_count;
     assert!(byte_count < 50_000, "the count has read {byte_count} bytes, and the index has 49,152");
-    assert_eq!(borsh::from_slice::<Vec<usize>>(&response).unwrap()[..8], [1, 1, 1, 1, 0, 1, 0, 1]);
+    let counts = Vec::from_iter(borsh::from_slice::<Vec<Bitmap>>(&response).unwrap().iter().map(Bitmap::len));
+    assert_eq!(counts[..8], [1, 1, 1, 1, 0, 1, 0, 1]);
 }

@@ -9,14 +9,17 @@ use std::fs;
 
 /// Validators 1 and 2 are down from slot 11 on, so hosts 0 and 1 have two of the three required shards.
 fn start_cluster_with_crash() -> Cluster {
-    let mut cluster = Cluster::start(None, 3000);
+    commit_blocks_with_crash(Cluster::start(None, 3000))
+}
+
+pub fn commit_blocks_with_crash(mut cluster: Cluster) -> Cluster {
     cluster.commit_everywhere(1..=10);
     [0, 3, 4, 5, 6].into_iter().for_each(|index| cluster.commit_blocks(NodeId(index), 11..=50));
     cluster
 }
 
 #[track_caller]
-fn assert_host_is_rebuilt(mut cluster: Cluster, catalogs: [SavedCatalog; 2]) {
+pub fn assert_host_is_rebuilt(mut cluster: Cluster, catalogs: [SavedCatalog; 2]) {
     let slots = catalogs[1].list_held_slots(&cluster.config, &Bitmap::from_iter(LOST_NODES)).unwrap();
     check_rebuild_counts(&cluster.config, &*cluster.create_hosts(0..4), &slots.into_iter().collect()).unwrap();
     let expected_files = LOST_NODES.map(|node| cluster.read_files(node));
@@ -73,16 +76,6 @@ fn spare_shards_are_written_once_and_deleted_when_the_other_hosts_have_enough() 
     [1, 2].into_iter().for_each(|index| cluster.commit_blocks(NodeId(index), 11..=50));
     assert_eq!(list_spare_files(&cluster), []);
     assert!(!files.iter().any(|(name, _)| cluster.get_root(LOST_NODES[0]).join(name).exists()));
-}
-
-/// Validator 3 has moved to the lost host since the checkpoint, and host 1 still has its previous store.
-#[test]
-#[should_panic(expected = "2 shards of the payload")]
-fn host_that_is_lost_between_a_move_and_the_next_checkpoint_is_rebuilt() {
-    let cluster = start_cluster_with_crash();
-    let slots = cluster.save_catalog(2).list_held_slots(&cluster.config, &(3..7).map(NodeId).collect()).unwrap();
-    let result = check_rebuild_counts(&cluster.config, &*cluster.create_hosts(0..3), &slots.into_iter().collect());
-    result.map_err(|error| error.to_string()).unwrap();
 }
 
 #[test]

@@ -56,6 +56,8 @@ impl Agent {
                     .log
                     .as_ref()
                     .map(|log| self.context.isolate_moved_nodes(&log.lineage, checkpoint.id.generation));
+                let context = self.context.clone();
+                self.pool.spawn_fifo(move || context.remove_moved_directories());
                 self.prune_checkpoints(checkpoint.id, checkpoint.id)
             }
             Output::Start(lineage) => self.start_generation(&lineage)?,
@@ -253,7 +255,7 @@ impl Agent {
         }
         if let Some(clock) = &context.clock {
             let nodes = Vec::from_iter(self.nodes.keys().copied());
-            context.get_rebuilder()?.restart_from_stores(context.connect_hosts(&lineage.node_hosts), &nodes)?;
+            context.get_rebuilder()?.restart_from_stores(context.connect_hosts(lineage), &nodes)?;
             clock.switch.rewind_clock(start.time, start.time);
             clock.table.raise_time(start.time);
             // The checker needs the earlier events of this host before its limit lets another round end.
