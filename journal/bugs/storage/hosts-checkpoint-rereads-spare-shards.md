@@ -6,6 +6,12 @@
 
 **Cause.** A checkpoint verifies everything that it reuses: the spare files, and [each object of each copy](storage-damaged-checkpoint-object-is-reused.md). Without retention, the spare shards of such a host grow with the run.
 
-**Open.** No fix was tried. Verifying a bounded, rotating share at each checkpoint would end the growth, and find damage later. A placement by stake would avoid most spare shards.
+**Fix.** A process remembers the inode, length and change time of each file that it has verified. A checkpoint reads the files that are new or have changed, and a bounded share of the
+others in turn: one spare file, and 8 MiB of the file objects of each part. That also bounds the reads of the catalog and of the coordinator's results. The objects of the state are all read, as before.
+A checkpoint that must hash or copy the spare files again, after a failure, first verifies them all.
 
-**Tests.** `checkpoint_does_not_read_the_spare_shards_of_earlier_ones` in `spare_shards.rs` is expected to fail.
+**Cost.** Any write to an object is still found by the next checkpoint. Corruption below the file system is found only when its turn comes, which takes one checkpoint for each 8 MiB of the part's files.
+A recovery still verifies everything that it uses. A checkpoint still takes a `stat` of each object, and the header grows by 32 bytes for each MiB.
+
+**Tests.** `checkpoint_does_not_read_the_spare_shards_of_earlier_ones` was expected to fail, and passes unchanged.
+`new_part_reads_a_bounded_share_of_a_file_and_still_replaces_its_overwritten_objects` failed without the fix. `changed_files_are_due_at_once_and_the_others_in_turn` covers the schedule.

@@ -10,8 +10,8 @@ that its file exists.
 **Fix.** Each new part reads and verifies every object that it shares, and writes a damaged one again. So does the writer of a run
 directory's checkpoints, which the virtual engine uses too.
 
-**Cost.** A host reads its whole part and its copies at each checkpoint, in the background, and these grow with the run. A scrub with a
-budget would be cheaper, but it would leave checkpoints that count as complete and cannot be loaded.
+**Cost.** A host reads its whole part and its copies at each checkpoint, in the background, and these grow with the run. Those reads
+were [bounded later](hosts-checkpoint-rereads-spare-shards.md).
 
 **Tests.** `new_part_replaces_the_damaged_objects_that_it_shares_with_an_earlier_one` and `writer_replaces_its_own_damaged_objects`. Both
 failed without the fix.

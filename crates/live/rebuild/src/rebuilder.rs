@@ -139,6 +139,11 @@ impl Rebuilder {
         Ok(files.map(|files| catalog.spare_files = files).is_some())
     }
 
+    /// Makes the next [`Rebuilder::add_spare_shards`] verify every spare file, because a checkpoint will hash or copy them again.
+    pub fn request_spare_scrub(&self) {
+        self.spare_files.request_full_scrub();
+    }
+
     /// Lets retention delete the shards that only a replay from before `oldest_time` would need.
     pub fn discard_checkpoints(&self, oldest_time: ProtocolTime) {
         self.shared.lock_state().retention.discard_checkpoints(oldest_time);

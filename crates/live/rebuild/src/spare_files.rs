@@ -2,9 +2,10 @@
 
 use crate::messages::DIRECTORY_NAME;
 use parking_lot::Mutex;
+use slotsim_checkpoint::ScrubSchedule;
 use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, Fragment, NodeId, PayloadId, Slot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 use xxhash_rust::xxh3::xxh3_64;
@@ -38,24 +39,47 @@ pub struct SpareFiles {
     run_directory: PathBuf,
     /// By hash.
     files: Mutex<BTreeMap<u64, SpareFile>>,
+    scrub_schedule: ScrubSchedule,
 }
 
 impl SpareFiles {
     pub fn new(run_directory: &Path) -> SpareFiles {
-        SpareFiles { run_directory: run_directory.into(), files: Mutex::default() }
+        SpareFiles {
+            run_directory: run_directory.into(),
+            files: Mutex::default(),
+            scrub_schedule: ScrubSchedule::default(),
+        }
+    }
+
+    fn get_path(&self, file: &SpareFile) -> PathBuf {
+        self.run_directory.join(file.get_name())
     }
 
     /// Returns `None` if the file is absent or corrupt.
     fn read_file(&self, file: &SpareFile) -> io::Result<Option<Vec<u8>>> {
-        match fs::read(self.run_directory.join(file.get_name())) {
+        let path = self.get_path(file);
+        let read_file = || match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             result => Ok(Some(result?).filter(|bytes| xxh3_64(bytes) == file.hash)),
-        }
+        };
+        self.scrub_schedule.verify_file(&path, read_file, |result| matches!(result, Ok(Some(_))))
     }
 
+    /// It reads the files that have changed since their last read, and one other.
     pub fn list_intact_files(&self) -> io::Result<Vec<SpareFile>> {
-        let files = Vec::from_iter(self.files.lock().values().cloned());
-        files.into_iter().filter_map(|file| self.read_file(&file).map(|it| it.map(|_| file)).transpose()).collect()
+        let mut files = self.files.lock().clone();
+        let due_files = self.scrub_schedule.select_files(files.values().map(|it| (it.clone(), self.get_path(it))), 0);
+        for file in due_files {
+            if self.read_file(&file)?.is_none() {
+                files.remove(&file.hash);
+            }
+        }
+        Ok(files.into_values().collect())
+    }
+
+    /// Makes the next [`SpareFiles::list_intact_files`] read every file.
+    pub fn request_full_scrub(&self) {
+        self.scrub_schedule.retain_files(|_| false);
     }
 
     pub fn read_shards(&self, payload: PayloadId) -> io::Result<Vec<Fragment>> {
@@ -75,8 +99,10 @@ impl SpareFiles {
         shards.iter().for_each(|shard| holders.entry(shard.payload.slot).or_default().push(NodeId(shard.index)));
         let file = SpareFile { hash: xxh3_64(&bytes), length: bytes.len() as u64, holders };
         let mut files = self.files.lock();
-        fs::write(self.run_directory.join(file.get_name()), bytes)?;
+        fs::write(self.get_path(&file), bytes)?;
         files.insert(file.hash, file.clone());
+        drop(files);
+        self.read_file(&file)?.ok_or_else(|| io::Error::other(format!("{} is corrupt", file.get_name())))?;
         Ok(file)
     }
 
@@ -93,7 +119,7 @@ impl SpareFiles {
                 if !path.exists() {
                     restore_files(directory)?;
                 }
-                fs::rename(path, self.run_directory.join(file.get_name()))?;
+                fs::rename(path, self.get_path(file))?;
             }
             self.files.lock().insert(file.hash, file.clone());
         }
@@ -107,6 +133,8 @@ impl SpareFiles {
             std::mem::replace(&mut *files, kept_files.iter().map(|it| (it.hash, it.clone())).collect());
         other_files.retain(|hash, _| !files.contains_key(hash));
         // A file that remains only takes space until the process ends.
-        other_files.values().for_each(|file| _ = fs::remove_file(self.run_directory.join(file.get_name())));
+        other_files.values().for_each(|file| _ = fs::remove_file(self.get_path(file)));
+        let kept_paths = HashSet::<_>::from_iter(kept_files.iter().map(|file| self.get_path(file)));
+        self.scrub_schedule.retain_files(|path| kept_paths.contains(path));
     }
 }

@@ -13,9 +13,11 @@
 mod format;
 mod part;
 mod reader;
+mod scrub;
 mod writer;
 
 pub use format::{CHECKPOINT_DIRECTORY, FilePrefix, Hash, Identity, discard_damage};
 pub use part::{EncodedPart, Owner, PartEncoder, PartId, PartSource, PartStore, PartTarget, StoredPart, copy_part};
 pub use reader::{Checkpoint, CheckpointReader};
+pub use scrub::ScrubSchedule;
 pub use writer::CheckpointWriter;

@@ -118,6 +118,30 @@ fn new_part_replaces_the_damaged_objects_that_it_shares_with_an_earlier_one() {
     assert!(store.read_state(create_id(2)).is_ok_and(|state| state == create_state(2)));
 }
 
+/// The file has 24 objects, of which a new part scrubs 8.
+#[test]
+fn new_part_reads_a_bounded_share_of_a_file_and_still_replaces_its_overwritten_objects() {
+    let read_byte_count = || -> usize {
+        fs::read_to_string("/proc/thread-self/io").unwrap().split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    let ((directory, store), run) = (create_store(&[]), tempdir().unwrap());
+    fs::write(run.path().join("spare"), derive_bytes(9, 24 * MEBIBYTE)).unwrap();
+    let mut encoder = PartEncoder::new(run.path(), IDENTITY);
+    let mut write_part = |time| {
+        let (file_lengths, initial_count) = (vec![("spare".into(), 24 * MEBIBYTE as u64)], read_byte_count());
+        store.write_part(&encoder.encode_part(create_id(time), SavedState::new(&time), file_lengths).unwrap()).unwrap();
+        read_byte_count() - initial_count
+    };
+    // The counter covers only this thread.
+    rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().install(|| {
+        let byte_counts = [1, 2, 3].map(&mut write_part);
+        assert_eq!(byte_counts[2] / MEBIBYTE, 8);
+        list_files(&directory).iter().for_each(|path| fs::write(path, "damaged").unwrap());
+        write_part(4);
+    });
+    assert!(store.verify_part(create_id(4)).unwrap());
+}
+
 #[test]
 fn part_that_cannot_be_read_is_neither_damaged_nor_deleted() {
     let (directory, store) = create_store(&[1]);

@@ -46,7 +46,11 @@ impl JobContext {
         part.nodes.par_iter().try_for_each(|(&node, _)| {
             sync_checkpoint(&self.layout.get_node_arguments(&self.config, node).data_directory)
         })?;
-        while !self.get_rebuilder()?.add_spare_shards(&mut part.catalog)? {
+        let rebuilder = self.get_rebuilder()?;
+        if self.part_encoder.lock().is_none() {
+            rebuilder.request_spare_scrub();
+        }
+        while !rebuilder.add_spare_shards(&mut part.catalog)? {
             token.wait_until(|| !self.are_shards_needed())?;
         }
         let (owner, state) = (Party::Host(self.host_index), SavedState::new(&part));
@@ -56,13 +60,17 @@ impl JobContext {
         let mut encoder = previous_encoder.unwrap_or_else(|| PartEncoder::new(self.layout.get_root(), identity));
         let hashed_length = encoder.get_hashed_length(&catalog.get_file_length().0);
         let result = encoder.encode_part(create_part_id(plan.id, owner), state, catalog.list_file_lengths());
-        let rebuilder = self.get_rebuilder()?;
         rebuilder.verify_catalog(&catalog, hashed_length)?;
         let part = &result?;
         *self.part_encoder.lock() = Some(encoder);
         // A copy fails for ever if the catalog is damaged after this. The finding starts a recovery, which cancels `token`.
         let retry_copy = |copy: &mut dyn FnMut() -> Result<()>| {
-            token.retry_operation(|| copy().inspect_err(|_| _ = rebuilder.verify_catalog(&catalog, 0)))
+            token.retry_operation(|| {
+                copy().inspect_err(|_| {
+                    rebuilder.request_spare_scrub();
+                    _ = rebuilder.verify_catalog(&catalog, 0);
+                })
+            })
         };
         thread::scope(|scope| {
             for mut client in self.iter_peer_clients(plan.holders.get(&owner)) {

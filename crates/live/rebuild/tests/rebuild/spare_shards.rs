@@ -79,7 +79,6 @@ fn spare_shards_are_written_once_and_deleted_when_the_other_hosts_have_enough() 
 }
 
 #[test]
-#[should_panic(expected = "the checkpoint has read")]
 fn checkpoint_does_not_read_the_spare_shards_of_earlier_ones() {
     let read_byte_count = || -> u64 {
         fs::read_to_string("/proc/thread-self/io").unwrap().split_whitespace().nth(1).unwrap().parse().unwrap()

@@ -44,7 +44,14 @@ pub(super) struct PartHeader {
 
 impl PartHeader {
     pub fn list_objects(&self) -> BTreeSet<Hash> {
-        let values = self.large_values.iter().map(|(_, hashes)| hashes);
-        values.chain(self.files.iter().map(|(_, hashes)| hashes)).chain([&self.state]).flatten().copied().collect()
+        &self.list_state_objects() | &self.list_file_objects()
+    }
+
+    pub fn list_state_objects(&self) -> BTreeSet<Hash> {
+        self.large_values.iter().flat_map(|(_, hashes)| hashes).chain(&self.state).copied().collect()
+    }
+
+    pub fn list_file_objects(&self) -> BTreeSet<Hash> {
+        self.files.iter().flat_map(|(_, hashes)| hashes).copied().collect()
     }
 }

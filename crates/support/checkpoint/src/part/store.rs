@@ -7,6 +7,7 @@ use crate::format::{
     CHECKPOINT_DIRECTORY, Hash, Identity, create_decoding_error, discard_damage, get_object_directory, get_object_path,
     read_frame, read_header, read_object, require,
 };
+use crate::scrub::ScrubSchedule;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
@@ -23,6 +24,8 @@ use std::{
 const COMMITTED_EXTENSION: &str = "part";
 /// The header of a part whose objects are being written.
 const PENDING_EXTENSION: &str = "pending";
+/// The files of a part grow with the run, so a new part reads only this much of their unchanged objects again.
+const SCRUB_BYTES: u64 = 8 << 20;
 
 /// One process at a time may change a directory, from any number of threads.
 pub struct PartStore {
@@ -30,6 +33,7 @@ pub struct PartStore {
     identity: Identity,
     /// The objects that this process has written or verified, and that no later read has found damaged.
     intact_objects: Mutex<HashSet<Hash>>,
+    scrub_schedule: ScrubSchedule,
     /// A deletion holds it exclusively.
     deletion_lock: RwLock<()>,
 }
@@ -53,8 +57,14 @@ fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
 impl PartStore {
     /// The parts are in `checkpoints` below `parent_directory`, which the first write creates.
     pub fn new(parent_directory: &Path, identity: Identity) -> PartStore {
-        let (intact_objects, deletion_lock) = Default::default();
-        PartStore { parent_directory: parent_directory.to_owned(), identity, intact_objects, deletion_lock }
+        let (intact_objects, scrub_schedule, deletion_lock) = Default::default();
+        PartStore {
+            parent_directory: parent_directory.to_owned(),
+            identity,
+            intact_objects,
+            scrub_schedule,
+            deletion_lock,
+        }
     }
 
     /// Returns once `part` is durable.
@@ -125,6 +135,7 @@ impl PartStore {
         }
         self.intact_objects.lock().retain(|hash| used_objects.contains(hash));
         let used_paths: HashSet<_> = used_objects.into_iter().map(|hash| self.get_object_path(hash)).collect();
+        self.scrub_schedule.retain_files(|path| used_paths.contains(path));
         let paths = list_files(&get_object_directory(&self.parent_directory))?;
         paths.into_iter().filter(|path| !used_paths.contains(path)).try_for_each(fs::remove_file)
     }
@@ -151,7 +162,9 @@ impl PartStore {
     }
 
     fn read_object(&self, hash: Hash) -> io::Result<Bytes> {
-        let result = File::open(self.get_object_path(hash)).and_then(|mut file| read_object(&mut file, hash));
+        let path = self.get_object_path(hash);
+        let result =
+            self.scrub_schedule.verify_file(&path, || read_object(&mut File::open(&path)?, hash), Result::is_ok);
         let mut intact_objects = self.intact_objects.lock();
         _ = if result.is_ok() { intact_objects.insert(hash) } else { intact_objects.remove(&hash) };
         result
@@ -191,7 +204,10 @@ impl PartTarget for PartStore {
         // The header keeps the objects from now on. The threads of the pool may themselves be waiting for this lock.
         drop(guard);
         // An object may have been damaged since its last use, and no later part would then be loadable.
-        Ok(header.list_objects().into_par_iter().filter(|&hash| self.read_object(hash).is_err()).collect())
+        let mut hashes = header.list_state_objects();
+        let file_objects = header.list_file_objects().into_iter().map(|hash| (hash, self.get_object_path(hash)));
+        hashes.extend(self.scrub_schedule.select_files(file_objects, SCRUB_BYTES));
+        Ok(hashes.into_par_iter().filter(|&hash| self.read_object(hash).is_err()).collect())
     }
 
     fn write_objects(&self, objects: Vec<Vec<u8>>) -> io::Result<()> {
