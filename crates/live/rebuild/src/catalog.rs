@@ -1,8 +1,7 @@
 //! What the archives of a host's nodes hold, with each distinct chain entry once.
 
-use crate::count::SlotShards;
 use crate::entry_file::{EntryFile, Location};
-use crate::spare_files::{SpareFile, list_spare_holders};
+use crate::spare_files::{SlotShards, SpareFile, list_spare_holders};
 use anyhow::Result;
 use bytes::Bytes;
 use slotsim_state::{ChunkedVec, Environment, Saveable, SavedState};

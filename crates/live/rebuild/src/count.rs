@@ -2,29 +2,12 @@
 
 use crate::host_files::{HostRequest, ShardSources};
 use crate::hosts::{Hosts, ShardShortage, find_custody_start, query_all_hosts, query_host};
+use crate::spare_files::SlotShards;
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use slotsim_store::CHAIN_FILE_SLOTS;
 use slotsim_types::{Bitmap, Config, Slot};
 use std::collections::BTreeMap;
-
-/// What a checkpoint has and lacks for a rebuild of the shards of one slot.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct SlotShards {
-    /// The validators whose shards are spare shards.
-    pub(crate) spare_holders: Bitmap,
-    /// Whether a lost store had a shard that is not among them.
-    pub(crate) needs_decoding: bool,
-}
-
-impl SlotShards {
-    /// Adds those of another part of the checkpoint.
-    pub fn merge_part(&mut self, other: &SlotShards) {
-        self.spare_holders.union_with(&other.spare_holders);
-        self.needs_decoding |= other.needs_decoding;
-    }
-}
 
 /// Returns the proven slots of the longest chain that the nodes of `hosts` hold together, except those past the retention.
 pub fn list_unexpired_slots(config: &Config, hosts: &dyn Hosts) -> Result<Vec<Slot>> {

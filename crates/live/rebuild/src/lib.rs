@@ -32,8 +32,9 @@ mod writer;
 
 pub use catalog::SavedCatalog;
 pub use client::RebuildClient;
-pub use count::{SlotShards, check_rebuild_counts, check_shard_counts, list_unexpired_slots};
+pub use count::{check_rebuild_counts, check_shard_counts, list_unexpired_slots};
 pub use host_files::{HostFiles, HostRequest, ShardSources};
 pub use hosts::{Hosts, ShardShortage};
 pub use marker::{is_unrebuilt, mark_unrebuilt};
 pub use rebuilder::{CatalogPart, Rebuilder};
+pub use spare_files::SlotShards;

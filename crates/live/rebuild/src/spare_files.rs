@@ -1,6 +1,7 @@
 //! The files of a host's spare shards, which never change once they are written.
 
 use crate::messages::DIRECTORY_NAME;
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use slotsim_checkpoint::ScrubSchedule;
 use slotsim_state::Saveable;
@@ -23,6 +24,23 @@ impl SpareFile {
     /// Returns its path in the run directory. A checkpoint's encoder remembers the hashes of a file by that path.
     pub fn get_name(&self) -> String {
         format!("{DIRECTORY_NAME}/spare-{:016x}.bin", self.hash)
+    }
+}
+
+/// What a checkpoint has and lacks for a rebuild of the shards of one slot.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct SlotShards {
+    /// The validators whose shards are spare shards.
+    pub(crate) spare_holders: Bitmap,
+    /// Whether a lost store had a shard that is not among them.
+    pub(crate) needs_decoding: bool,
+}
+
+impl SlotShards {
+    /// Adds those of another part of the checkpoint.
+    pub fn merge_part(&mut self, other: &SlotShards) {
+        self.spare_holders.union_with(&other.spare_holders);
+        self.needs_decoding |= other.needs_decoding;
     }
 }
 
