@@ -15,3 +15,5 @@ A recovery still verifies everything that it uses. A checkpoint still takes a `s
 
 **Tests.** `checkpoint_does_not_read_the_spare_shards_of_earlier_ones` was expected to fail, and passes unchanged.
 `new_part_reads_a_bounded_share_of_a_file_and_still_replaces_its_overwritten_objects` failed without the fix. `changed_files_are_due_at_once_and_the_others_in_turn` covers the schedule.
+
+With the fix, the finder's script measured 47 MB a checkpoint interval in slots 10 to 70, and 63 MB in slots 240 to 300, in one run on a loaded machine.
