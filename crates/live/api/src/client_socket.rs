@@ -3,6 +3,7 @@
 //! Both end the stream. Only the first resets the connection when it receives data, so the first bytes of the response, which
 //! do not depend on its status, are sent while the handler still runs.
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 use std::{
     future::pending,
@@ -45,6 +46,19 @@ impl ClientSocket<'_> {
 
     pub async fn wait_for_reset(&self) {
         let _ = self.stream.ready(Interest::ERROR).await;
+    }
+
+    /// Ends the stream once the kernel has sent every byte. It gives a closed socket less time than that socket's timeout.
+    pub async fn finish_stream(&self) -> io::Result<()> {
+        // The socket is then writable only while it has no unsent byte.
+        SockRef::from(self.stream).set_tcp_notsent_lowat(1)?;
+        let check_writability =
+            || match poll(&mut [PollFd::new(self.stream, PollFlags::OUT)], Some(&Timespec::default()))? {
+                0 => Err(io::ErrorKind::WouldBlock.into()),
+                _ => Ok(()),
+            };
+        self.stream.async_io(Interest::WRITABLE, check_writability).await?;
+        SockRef::from(self.stream).shutdown(Shutdown::Write)
     }
 
     /// Makes a client that has disconnected reset the connection. Call it only while a response is due and has not begun.
@@ -90,7 +104,8 @@ impl AsyncWrite for &ClientSocket<'_> {
         Poll::Ready(Ok(()))
     }
 
+    /// [`ClientSocket::finish_stream`] does that, also for a connection that has timed out.
     fn poll_shutdown(self: Pin<&mut Self>, _context: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(SockRef::from(self.stream).shutdown(Shutdown::Write))
+        Poll::Ready(Ok(()))
     }
 }

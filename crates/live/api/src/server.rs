@@ -191,10 +191,14 @@ async fn serve_connection(
         subscription.notified().await;
         socket.wait_for_end_of_stream().await;
     };
+    // An error concerns this client alone, and hyper has answered it where HTTP allows.
+    let serve_requests = async {
+        _ = connection.await;
+        _ = socket.finish_stream().await;
+    };
     tokio::select! {
         biased;
-        // An error concerns this client alone, and hyper has answered it where HTTP allows.
-        _ = connection => {}
+        () = serve_requests => {}
         () = socket.wait_for_reset() => {}
         () = wait_for_unsubscription => {}
     }

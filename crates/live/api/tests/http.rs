@@ -890,6 +890,23 @@ fn closes_connections_whose_request_is_incomplete() {
     }
 }
 
+/// The kernel gives a closed socket about five minutes, whatever its timeout is.
+#[test]
+fn keeps_a_connection_open_until_the_end_of_its_response_has_been_sent() {
+    let node = TestNode::start(NodeId(0));
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.set_recv_buffer_size(1).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.connect(&node.address.into()).unwrap();
+    let mut stream = TcpStream::from(socket);
+    stream.write_all(b"GET /openapi.json HTTP/1.0\r\n\r\n").unwrap();
+    stream.peek(&mut [0]).unwrap();
+    // The count includes the connection of this request.
+    assert_eq!(node.read_metric("http_connections"), 2);
+    assert_eq!(read_json(BufReader::new(stream)), node.get_json("/openapi.json"));
+    node.wait_for_metric("http_connections", 1);
+}
+
 #[test]
 #[ignore = "waits for the stall timeout of 30 s"]
 fn closes_a_connection_whose_client_accepts_no_data_unless_half_of_the_connections_were_free() {
