@@ -195,7 +195,10 @@ work_time_factor = {work_time_factor:?}
         );
         let list_indices = |count| (0..count as u32).collect();
         let (validators, builders) = (list_indices(validator_count), list_indices(builder_count));
-        let weaker_rule = draw_weaker_rule(&mut random.fork("weaker rule"), validator_count);
+        let has_exercised_options = economics_keys == VOLATILE_ECONOMICS;
+        // Releases at the last moment split the views until the final slot, which a weaker rule may therefore lose.
+        let weaker_rule =
+            draw_weaker_rule(&mut random.fork("weaker rule"), validator_count).filter(|_| !has_exercised_options);
         let other_strategy = random.fork("strategy").draw_boolean(SIMPLE_STRATEGY_PERCENT).then(|| "simple".into());
         let scenario_text = format!("seed = {scenario_seed}\n{tables}");
         let target_order = TargetOrder::draw(&mut random.fork("target order"), &scenario_text, &stakes);
@@ -204,7 +207,7 @@ work_time_factor = {work_time_factor:?}
             stakes,
             target_order,
             builders,
-            has_exercised_options: economics_keys == VOLATILE_ECONOMICS,
+            has_exercised_options,
             economics_keys,
             slot_ms,
             prevote_percent,
