@@ -122,3 +122,26 @@ fn transfers_change_no_model_column_if_builders_take_part_in_a_fork() {
     let [run, expected] = [(1..=24).map(create_entry).collect(), Vec::new()].map(|it| run_with_entries(settings, it).0);
     assert_eq!(run.summary.model_digest.unwrap(), expected.summary.model_digest.unwrap());
 }
+
+/// The stalled chain gives a builder and its twin the same parent, and only the former has the transfers.
+#[test]
+fn transfers_change_no_model_column_if_a_builder_and_its_twin_build_on_one_state() {
+    let settings = r#"
+        seed = 363
+        slots = 30
+        builders.win_shares = [0.5, 0.5]
+        faults = [
+            { kind = "invalid-signature", validators = "5-6", slots = "4-15" },
+            { kind = "withhold-proof", slots = "12-13", release_at = "300%" },
+            { kind = "late-proposer", slots = "16-28", validators = "all", amount = "90%" },
+            { kind = "equivocate", validators = "5-6" },
+            { kind = "fork", validators = "5-6", builders = "0-0" },
+            { kind = "partition", slots = "20-26", groups = [{ validators = "0-2" }] },
+        ]"#;
+    let create_entry = |slot: u32| InputEntry {
+        time: ProtocolTime::from_nanos(Nanos::from(slot) * SLOT_DURATION),
+        input: LoggedInput::Transfers([create_transfer(slot, 0)].into()),
+    };
+    let [run, expected] = [(1..=30).map(create_entry).collect(), Vec::new()].map(|it| run_with_entries(settings, it).0);
+    assert_eq!(run.summary.model_digest.unwrap(), expected.summary.model_digest.unwrap());
+}

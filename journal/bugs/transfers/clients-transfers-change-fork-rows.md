@@ -8,6 +8,6 @@
 
 **Fix.** `TransfersLogged` passes no layer.
 
-**Not changed.** The twin gets no transfers. Its payloads can therefore differ from the member's where they would be equal without clients. The test and the finder's script show no changed row from that.
+**Not changed.** The twin gets no transfers. We saw no changed row from that, but [a later test did](clients-fork-twin-lacks-transfers.md).
 
 **Tests.** `transfers_change_no_model_column_if_builders_take_part_in_a_fork` in `crates/virtual/tests/input_log.rs`. It failed without the fix.

@@ -33,7 +33,8 @@ impl NodeFactory {
     fn wrap_node(&self, node: NodeId, is_twin: bool) -> Box<dyn Node> {
         let mut honest_node = (self.create_honest_node)(node);
         if self.schedule.load().get_config().is_builder(node) {
-            honest_node = Box::new(BuilderWrapper::new(honest_node, self.schedule.clone(), self.workload.clone()));
+            honest_node =
+                Box::new(BuilderWrapper::new(honest_node, self.schedule.clone(), self.workload.clone(), is_twin));
         }
         let (slot_faults, state) = Default::default();
         let details = Box::new(WrapperDetails { factory: self.clone(), is_twin, slot_faults, state });

@@ -11,7 +11,12 @@ use std::sync::Arc;
 pub struct MiscodingBackend<'a, F> {
     pub inner: &'a dyn Backend,
     pub is_miscoded: F,
+    /// A twin has no clients' transfers. Its payloads never equal the member's, so that no transfer decides whether they do.
+    pub is_twin: bool,
 }
+
+/// Set in the builder's id with which a twin's payload begins.
+const TWIN_ID_BIT: u32 = 1 << 31;
 
 macro_rules! delegate_methods {
     ($(fn $name:ident($($parameter:ident: $type:ty),*) -> $result:ty;)*) => {
@@ -30,6 +35,7 @@ impl<F: Fn(Slot) -> bool + Send + Sync> Backend for MiscodingBackend<'_, F> {
         length: u32,
         transfers: &[Transfer],
     ) -> Arc<dyn EncodedPayload> {
+        let builder = if self.is_twin { NodeId(builder.0 | TWIN_ID_BIT) } else { builder };
         let encoded = self.inner.build_payload(state, slot, builder, length, transfers);
         if (self.is_miscoded)(slot) { self.inner.miscode_payload(&encoded.get_payload()) } else { encoded }
     }

@@ -38,6 +38,7 @@ pub struct BuilderWrapper {
     honest_node: Box<dyn Node>,
     schedule: SharedFaultSchedule,
     workload: Arc<dyn Workload>,
+    is_twin: bool,
     state: FaultState,
 }
 
@@ -85,8 +86,9 @@ impl BuilderWrapper {
         honest_node: Box<dyn Node>,
         schedule: SharedFaultSchedule,
         workload: Arc<dyn Workload>,
+        is_twin: bool,
     ) -> BuilderWrapper {
-        BuilderWrapper { honest_node, schedule, workload, state: FaultState::default() }
+        BuilderWrapper { honest_node, schedule, workload, is_twin, state: FaultState::default() }
     }
 
     fn get_faults(&self, context: &Context, slot: Slot) -> BuilderFaults {
@@ -238,7 +240,7 @@ impl Node for BuilderWrapper {
         let start = context.outputs.len();
         let (schedule, node) = (&self.schedule, context.node);
         let is_miscoded = |slot| schedule.load().get_builder_faults(slot, node).bad_encoding;
-        let backend = &MiscodingBackend { inner: context.backend, is_miscoded };
+        let backend = &MiscodingBackend { inner: context.backend, is_miscoded, is_twin: self.is_twin };
         self.honest_node.handle_input(&mut Context { backend, outputs: context.outputs, ..*context }, input);
         let Some(offset) = context.outputs[start..].iter().position(|output| self.needs_rewrite(output)) else {
             return;
@@ -267,7 +269,7 @@ impl Node for BuilderWrapper {
     }
 
     fn save_node(&self, saver: &mut Saver) -> SavedNode {
-        let BuilderWrapper { honest_node, schedule: _, workload: _, state } = self;
+        let BuilderWrapper { honest_node, schedule: _, workload: _, is_twin: _, state } = self;
         SavedNode { fault_state: Some(saver.create_section(state)), ..honest_node.save_node(saver) }
     }
 
