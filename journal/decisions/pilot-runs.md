@@ -34,8 +34,16 @@ Under `whole` gossip the backlog grows for longer than 8 slots, so all 24 runs b
 | A longer screening for every run | Not built. 64 slots would cost each run of 1,000 validators about a second. |
 | **A second screening of 64 slots, if a payload or a proof used over half of its time in the first** | Chosen. Eight outcomes say little about a tail, but eight arrival times do. The payloads of `standard` use a sixth of their time. |
 
-A sample of payloads of one size needs no extra predecessors, so it now has 96 payloads in the same 98 slots. The error at 8 MB is still up to 18 points, because late slots come in bursts.
-A payload that is early in all 8 slots and far slower in a rare one, such as that of a builder on a slow link who seldom wins, still passes.
+A sample of payloads of one size needs no extra predecessors, so it now has 96 payloads in the same 98 slots. That still left an error of up to 18 points at 8 MB, so [mixed outcomes now start a longer sample](../bugs/figures/late-bursts-outlast-payload-sample.md).
+
+## Builders on different links
+
+| Option | Result |
+|---|---|
+| Pilots for each builder | Not built. They cost 40 times as much in `standard`, and the errors of the estimates would decide who wins among equal builders. |
+| Pilots for each class and region | Not built. `standard` has builders in several regions, whose mean latencies differ by under 1% of the slot. |
+| A group wins every slot of its pilots | Not built. A rare winner's uplink would get a backlog that it never has in the run. |
+| **Pilots for each class and band of latencies, in which other builders win up to three slots between two trials** | Chosen. A scenario with one group has the pilots that it had. |
 
 ## Bounding the cost
 

@@ -68,7 +68,7 @@ pub struct RunOptions<'a> {
     pub thread_count: Option<usize>,
     /// Called on the calling thread after every slot.
     pub on_progress: Option<&'a mut dyn FnMut(RunProgress)>,
-    /// Called with the description of each long pilot of [`calibrate_bids`], before it starts.
+    /// Called with the description of each long pilot of [`calibrate_bids`] before it starts, and with its next slot every 10 s.
     pub on_long_pilot: Option<&'a mut dyn FnMut(String)>,
     /// Once it is true, the run ends after the current slot and is marked incomplete.
     pub interrupt: Option<&'a AtomicBool>,

@@ -1,14 +1,18 @@
 //! Measures the proving budget, the late payloads and the decision time in pilot runs, so that a builder's chance is the share
 //! of such blocks that are proven (`journal/decisions/pilot-runs.md`).
 
-use crate::economics::{ProvingBudget, limit_decision_time};
+mod release;
+
+use crate::beliefs::{BeliefSettings, Beliefs};
+use crate::builder_groups::{BuilderGroup, list_builder_groups};
 use crate::periods::{append_period, list_periods};
-use crate::settings::{CostOverride, LatePayloadSettings, ProvingBudgetSettings, SizeOverride};
+use crate::pilot_plan::PilotPlan;
+use crate::settings::{CostOverride, EconomicsSettings, LatePayloadSettings, ProvingBudgetSettings, SizeOverride};
 use crate::{FaultSettings, Scenario, ScenarioWorkload, Settings};
-use slotsim_types::{Digest, Nanos, Slot};
+use slotsim_types::{Digest, Nanos, NodeId, Slot};
 use slotsim_values::distribution::Distribution;
-use slotsim_values::selection::IndexRanges;
-use slotsim_values::units::{Duration, Share, Size, SlotTime};
+use slotsim_values::selection::{IndexRanges, NodeSet};
+use slotsim_values::units::{Share, Size, SlotTime};
 use std::f64::consts::FRAC_PI_2;
 
 /// The slots of the pilot that every run has. It tests whether the run's largest payload can be late.
@@ -24,6 +28,9 @@ const BUDGET_SLOT_COUNTS: [PilotLength; 3] =
 
 /// The payloads from which the late sizes are estimated.
 const PAYLOAD_SAMPLE_COUNT: PilotLength = PilotLength { min: 8, max: 32 };
+/// The payloads of a second sample, if the first had late and timely ones of the late sizes. Late slots come in bursts, of
+/// which the first sample has only a few.
+const LONG_PAYLOAD_SAMPLE_COUNT: PilotLength = PilotLength { min: 8, max: 192 };
 /// A sampled payload follows this many of its predecessors in the run, because their backlog can delay it.
 const PREDECESSOR_COUNT: usize = 2;
 
@@ -35,9 +42,8 @@ const FULL_LENGTH_VALIDATOR_COUNT: f64 = 1024.0;
 /// A run of this many slots has pilots of the maximum length, which add about a tenth to its cost.
 const FULL_LENGTH_SLOT_COUNT: f64 = 2000.0;
 
-/// The default decision time precedes the mean of the latest successful release by at least this share of the delivery
-/// time. The pilots are too short to show the tail that packet loss gives that time.
-const MIN_DECISION_MARGIN: f64 = 0.25;
+/// A pilot of payloads may deliver this many bytes to all validators together, even if the run itself delivers fewer.
+const MIN_DELIVERY_LIMIT_BYTES: u64 = 100_000_000_000;
 
 #[derive(Clone, Copy)]
 struct PilotLength {
@@ -50,6 +56,15 @@ impl PilotLength {
         let share = (FULL_LENGTH_VALIDATOR_COUNT / f64::from(settings.validators.count))
             .max(settings.slots as f64 / FULL_LENGTH_SLOT_COUNT);
         ((share * self.max as f64) as usize).clamp(self.min, self.max)
+    }
+
+    /// Like [`Self::resolve_count`] for items of `block_count` blocks that have the largest of the run's `sizes`. On a large
+    /// network they carry no more bytes than the run, because a longer overload is expensive and says nothing about the run.
+    fn resolve_payload_count(self, settings: &Settings, sizes: &[u32], block_count: usize) -> usize {
+        let run_bytes: u64 = sizes.iter().copied().map(u64::from).sum();
+        let max_bytes = run_bytes.max(MIN_DELIVERY_LIMIT_BYTES / u64::from(settings.validators.count));
+        let max_block_count = max_bytes.div_ceil(sizes.iter().copied().fold(1, u32::max).into()) as usize;
+        self.resolve_count(settings).min(max_block_count.div_ceil(block_count)).max(self.min)
     }
 }
 
@@ -81,23 +96,76 @@ impl PilotOutcome {
     }
 }
 
+/// What one slot of a pilot run has shown.
+#[derive(Clone, Copy, Debug)]
+pub struct PilotResult {
+    pub outcome: PilotOutcome,
+    /// The builder of the slot's block.
+    pub builder: Option<NodeId>,
+    /// The offset in the slot at which a quorum had the proof. It is measured only if [`Scenario::needs_quorum_times`].
+    pub quorum_time: Option<Nanos>,
+}
+
+impl From<PilotOutcome> for PilotResult {
+    fn from(outcome: PilotOutcome) -> PilotResult {
+        PilotResult { outcome, builder: None, quorum_time: None }
+    }
+}
+
+type PilotRunner<'a, E> = dyn FnMut(&Scenario) -> Result<Vec<PilotResult>, E> + 'a;
+
+/// The pilots of one group of builders in one period of a run.
+struct Calibration<'a, E> {
+    scenario: &'a Scenario,
+    workload: &'a ScenarioWorkload,
+    /// The payload size of each slot of the run.
+    sizes: &'a [u32],
+    /// The lowest and the highest proving budget on which a bid depends, as shares of the slot.
+    relevant_times: (f64, f64),
+    group: &'a BuilderGroup,
+    run_pilot: &'a mut PilotRunner<'a, E>,
+}
+
+/// The times over which [`measure_threshold`] searches. They are shares of the slot.
+#[derive(Clone, Copy)]
+struct ThresholdRange {
+    /// The earliest time, and the share of the blocks that are proven with it.
+    start: f64,
+    start_probability: f64,
+    end: f64,
+    /// Only the times from `min_time` to `max_time` matter.
+    min_time: f64,
+    max_time: f64,
+    pilot_lengths: &'static [PilotLength],
+}
+
+impl ThresholdRange {
+    fn new((min_time, max_time): (f64, f64)) -> ThresholdRange {
+        ThresholdRange {
+            start: 0.0,
+            start_probability: 1.0,
+            end: 1.0,
+            min_time,
+            max_time,
+            pilot_lengths: &BUDGET_SLOT_COUNTS,
+        }
+    }
+}
+
 impl Scenario {
-    /// Returns this scenario with `economics.proving_budget` and `economics.decision_time` set wherever the builders depend
-    /// on them. `run_pilot` returns the outcome of each slot of a scenario.
+    /// Returns this scenario with `proving_budget` and `decision_time` set wherever the builders depend on them, in
+    /// `economics` or its overrides. `run_pilot` returns the result of each slot of a scenario.
     pub fn calibrate_bids<E>(
         &self,
-        mut run_pilot: impl FnMut(&Scenario) -> Result<Vec<PilotOutcome>, E>,
+        mut run_pilot: impl FnMut(&Scenario) -> Result<Vec<PilotResult>, E>,
     ) -> Result<Scenario, E> {
         let (mut calibrated, mut first_slot, mut has_measured) = (None, 0, false);
         for (end_slot, mut settings) in list_periods(self.get_settings()) {
             if settings.economics.proving_budget.is_none() && !self.get_topology().is_host_network() {
                 // The settings omit fault commands, which a live run receives only after its calibration.
-                let period = resolve_variant(settings.clone());
-                settings.economics.proving_budget = measure_budget(&period, &mut run_pilot)?;
-                if let Some(budget) = &mut settings.economics.proving_budget {
-                    has_measured = true;
-                    calibrate_release(&period, budget, &mut settings.economics.decision_time, &mut run_pilot)?;
-                }
+                let economics = calibrate_period(&resolve_variant(settings.clone()), &mut run_pilot)?;
+                has_measured |= economics != settings.economics;
+                settings.economics = economics;
             }
             calibrated = Some(append_period(calibrated, first_slot, settings));
             first_slot = end_slot;
@@ -109,110 +177,125 @@ impl Scenario {
     }
 }
 
+/// Returns the `economics` of `scenario` with the results of each group's pilots.
+fn calibrate_period<E>(scenario: &Scenario, run_pilot: &mut PilotRunner<E>) -> Result<EconomicsSettings, E> {
+    let (settings, workload) =
+        (scenario.get_settings(), &scenario.create_workload(&scenario.create_shared_fault_schedule()));
+    let sizes = &Vec::from_iter((1..=settings.slots).map(|slot| workload.get_payload_bytes(Slot(slot))));
+    let (min_time, max_time) = workload.compute_relevant_budgets(settings.slots);
+    let relevant_times = [min_time, max_time].map(|time| time / settings.timing.slot.0 as f64).into();
+    let mut economics = settings.economics.clone();
+    for group in &list_builder_groups(scenario, workload) {
+        let mut calibration = Calibration { scenario, workload, sizes, relevant_times, group, run_pilot };
+        let Some(budget) = calibration.measure_budget()? else { continue };
+        let rational_builders = calibration.list_rational_builders();
+        if group.builders.len() == settings.builders.count as usize {
+            economics.proving_budget = Some(budget);
+        } else {
+            let beliefs = BeliefSettings { decision_time: None, proving_budget: Some(budget) };
+            economics.overrides.push(beliefs.create_override(&group.builders, settings.validators.count));
+        }
+        if !rational_builders.is_empty() {
+            let beliefs = calibration.calibrate_release(budget)?;
+            economics.overrides.push(beliefs.create_override(&rational_builders, settings.validators.count));
+        }
+    }
+    Ok(economics)
+}
+
 fn resolve_variant(settings: Settings) -> Scenario {
     let voting_rule = settings.protocol.voting_rule.clone();
     Scenario::resolve_settings(settings, &[&voting_rule], false).expect("a variant of valid settings is valid")
 }
 
-/// Returns `None` if the estimated budget makes all proofs of `scenario` certain, and no payload is late.
-fn measure_budget<E>(
-    scenario: &Scenario,
-    run_pilot: &mut impl FnMut(&Scenario) -> Result<Vec<PilotOutcome>, E>,
-) -> Result<Option<ProvingBudgetSettings>, E> {
-    let (settings, workload) =
-        (scenario.get_settings(), scenario.create_workload(&scenario.create_shared_fault_schedule()));
-    let mut run_blocks = |blocks: &[PilotBlock]| run_pilot(&create_pilot(settings, blocks));
-    let sizes = Vec::from_iter((1..=settings.slots).map(|slot| workload.get_payload_bytes(Slot(slot))));
-    let (economics, (min_time, max_time)) =
-        (workload.get_economics(), workload.compute_relevant_budgets(settings.slots));
-    // The estimate ignores packet loss and most links, on which the time of a large proof depends.
-    let are_proofs_certain = scenario.create_config(Digest::default()).has_small_proofs()
-        && economics.proving_budget.compute_proof_probability(max_time, 0.0) == 1.0
-        && (!economics.has_rational_builder() || economics.release_probability == 1.0);
-    let [min_time, max_time, decision_time] =
-        [min_time, max_time, economics.decision_time as f64].map(|time| time / settings.timing.slot.0 as f64);
-    let decision_time = economics.has_rational_builder().then_some(decision_time);
+impl<'a, E> Calibration<'a, E> {
+    /// Returns the beliefs of the group's builders before the calibration.
+    fn get_beliefs(&self) -> &'a Beliefs {
+        self.workload.get_beliefs(self.group.get_first_builder())
+    }
 
-    let largest_block = PilotBlock {
-        payload_bytes: sizes.iter().copied().max().unwrap_or(0),
-        proving_time: if are_proofs_certain { max_time } else { 0.0 },
-        decision_time: decision_time.filter(|_| are_proofs_certain),
-    };
-    let mut outcomes = run_blocks(&vec![largest_block; SCREENING_SLOT_COUNT.resolve_count(settings)])?;
-    if outcomes.iter().all(PilotOutcome::is_proven) && outcomes.iter().any(|&it| it != PilotOutcome::Proven) {
-        outcomes = run_blocks(&vec![largest_block; LONG_SCREENING_SLOT_COUNT.resolve_count(settings)])?;
+    fn list_rational_builders(&self) -> NodeSet {
+        self.group.builders.iter().filter(|&builder| self.workload.is_rational(builder)).collect()
     }
-    let are_payloads_certain = outcomes.iter().all(PilotOutcome::is_proven);
-    if are_proofs_certain && are_payloads_certain {
-        return Ok(None);
-    }
-    let mut late_payloads =
-        if are_payloads_certain { None } else { measure_late_payloads(settings, &sizes, &mut run_blocks)? };
-    if let Some(late) = late_payloads.as_mut().filter(|_| workload.has_partial_blocks()) {
-        late.min_size = measure_min_late_size(settings, *late, &mut run_blocks)?;
-    }
-    let create_block = |slot, proving_time| PilotBlock {
-        payload_bytes: choose_pilot_size(settings, &workload, late_payloads, slot, proving_time),
-        proving_time,
-        decision_time: None,
-    };
-    let (mean, deviation) = measure_threshold(settings, create_block, (min_time, max_time), &mut run_blocks)?;
-    Ok(Some(ProvingBudgetSettings {
-        mean: convert_share(mean),
-        deviation: convert_share(deviation),
-        late_payloads,
-        release_probability: None,
-    }))
-}
 
-/// If `scenario` has a rational builder, sets the chance of its release in `budget`. Without a `decision_time`, it also sets
-/// the latest one from which the proofs reach a quorum. The budget decides neither, because the proofs of all systems then
-/// leave at once.
-fn calibrate_release<E>(
-    scenario: &Scenario,
-    budget: &mut ProvingBudgetSettings,
-    decision_time: &mut Option<SlotTime>,
-    run_pilot: &mut impl FnMut(&Scenario) -> Result<Vec<PilotOutcome>, E>,
-) -> Result<(), E> {
-    let (settings, config) = (scenario.get_settings(), scenario.create_config(Digest::default()));
-    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
-    let (economics, slot_duration) = (workload.get_economics(), config.timing.slot_duration as f64);
-    if !economics.has_rational_builder() {
-        return Ok(());
+    /// Returns the result of each of `trials` as a block of the group. Other builders win the slots between them, with
+    /// payloads of the run. A trial that another builder wins says nothing, like an empty slot.
+    fn run_trials(&mut self, trials: &[PilotBlock], needs_quorum_times: bool) -> Result<Vec<PilotResult>, E> {
+        let (settings, builders) = (self.scenario.get_settings(), &self.group.builders);
+        let (mut blocks, mut trial_slots) = (Vec::new(), Vec::new());
+        for (trial_index, &trial) in (0..).zip(trials) {
+            for _ in 0..self.group.draw_gap_slot_count(settings.seed, trial_index) {
+                let payload_bytes = self.sizes[blocks.len() % self.sizes.len()].min(trial.payload_bytes);
+                blocks.push(PilotBlock { payload_bytes, proving_time: 0.0, decision_time: None });
+            }
+            blocks.push(trial);
+            trial_slots.push(Slot(blocks.len() as u64));
+        }
+        let plan = PilotPlan { builders: builders.clone(), trial_slots: trial_slots.clone(), needs_quorum_times };
+        let results = (self.run_pilot)(&create_pilot(settings, &blocks).with_pilot_plan(plan))?;
+        let get_result = |slot: Slot| match results[slot.0 as usize - 1] {
+            PilotResult { builder: Some(builder), .. } if !builders.contains(builder) => PilotOutcome::Empty.into(),
+            result => result,
+        };
+        Ok(trial_slots.into_iter().map(get_result).collect())
     }
-    let late_payloads = budget.late_payloads;
-    let create_block = |slot, time: f64| PilotBlock {
-        payload_bytes: choose_pilot_size(settings, &workload, late_payloads, slot, time),
-        proving_time: time.min(workload.compute_min_proving_time(slot) / slot_duration),
-        decision_time: Some(time),
-    };
-    if decision_time.is_some() {
-        let slots = (1..=settings.slots).cycle().take(LONG_SCREENING_SLOT_COUNT.resolve_count(settings));
-        let time = economics.decision_time as f64 / slot_duration;
-        let outcomes =
-            run_pilot(&create_pilot(settings, &Vec::from_iter(slots.map(|slot| create_block(Slot(slot), time)))))?;
-        let proven_count = outcomes.iter().filter(|outcome| outcome.is_proven()).count() as f64;
-        let late_count = outcomes.iter().filter(|&&outcome| outcome == PilotOutcome::ProofLate).count() as f64;
-        budget.release_probability = Some(Share::from_f64(1.0 - late_count / (proven_count + late_count).max(1.0)));
-        return Ok(());
+
+    fn run_blocks(&mut self, blocks: &[PilotBlock]) -> Result<Vec<PilotOutcome>, E> {
+        Ok(self.run_trials(blocks, false)?.into_iter().map(|result| result.outcome).collect())
     }
-    // A split view leaves the outcome to the next proposer.
-    let require_quorum =
-        |outcome| if outcome == PilotOutcome::ProvenAfterSplit { PilotOutcome::ProofLate } else { outcome };
-    let run_blocks = &mut |blocks: &[PilotBlock]| {
-        Ok(run_pilot(&create_pilot(settings, blocks))?.into_iter().map(require_quorum).collect())
-    };
-    let (mean, deviation) = measure_threshold(settings, create_block, (0.0, 1.0), run_blocks)?;
-    let release = ProvingBudget { mean: mean * slot_duration, deviation: deviation * slot_duration };
-    let min_margin = MIN_DECISION_MARGIN * (config.timing.observation_deadline as f64 - release.mean);
-    let mut time = release.get_certain_time().min(release.mean - min_margin) as Nanos;
-    // The estimate holds for a small proof wherever the budget is not measured, so a measurement only makes it earlier.
-    if config.has_small_proofs() {
-        time = time.min(economics.decision_time);
+
+    /// Returns `None` if the estimated budget makes all proofs of the group certain, and no payload is late.
+    fn measure_budget(&mut self) -> Result<Option<ProvingBudgetSettings>, E> {
+        let (settings, workload, sizes) = (self.scenario.get_settings(), self.workload, self.sizes);
+        let (beliefs, has_rational_builder) = (self.get_beliefs(), !self.list_rational_builders().is_empty());
+        let (range, slot_duration) = (ThresholdRange::new(self.relevant_times), settings.timing.slot.0 as f64);
+        // The estimate ignores packet loss and most links, on which the time of a large proof depends.
+        let has_small_proofs = self.scenario.create_config(Digest::default()).has_small_proofs();
+        let are_proofs_certain = has_small_proofs
+            && beliefs.proving_budget.compute_proof_probability(range.max_time * slot_duration, 0.0) == 1.0
+            && (!has_rational_builder || beliefs.release_probability == 1.0);
+        let decision_time = has_rational_builder.then_some(beliefs.decision_time as f64 / slot_duration);
+        let run_blocks = &mut |blocks: &[PilotBlock]| self.run_blocks(blocks);
+
+        let largest_block = PilotBlock {
+            payload_bytes: sizes.iter().copied().max().unwrap_or(0),
+            proving_time: if are_proofs_certain { range.max_time } else { 0.0 },
+            decision_time: decision_time.filter(|_| are_proofs_certain),
+        };
+        let mut outcomes = run_blocks(&vec![largest_block; SCREENING_SLOT_COUNT.resolve_count(settings)])?;
+        if outcomes.iter().all(PilotOutcome::is_proven) && outcomes.iter().any(|&it| it != PilotOutcome::Proven) {
+            let slot_count = LONG_SCREENING_SLOT_COUNT.resolve_payload_count(settings, sizes, 1);
+            outcomes = run_blocks(&vec![largest_block; slot_count])?;
+        }
+        let are_payloads_certain = outcomes.iter().all(PilotOutcome::is_proven);
+        if are_proofs_certain && are_payloads_certain {
+            return Ok(None);
+        }
+        // A small proof that takes no time is late only behind the copies of its payload.
+        let attribute_to_payload = |outcome| match outcome {
+            PilotOutcome::ProofLate if has_small_proofs => PilotOutcome::PayloadLate,
+            outcome => outcome,
+        };
+        let run_payloads =
+            &mut |blocks: &[PilotBlock]| Ok(run_blocks(blocks)?.into_iter().map(attribute_to_payload).collect());
+        let mut late_payloads =
+            if are_payloads_certain { None } else { measure_late_payloads(settings, sizes, run_payloads)? };
+        if let Some(late) = late_payloads.as_mut().filter(|_| workload.has_partial_blocks()) {
+            late.min_size = measure_min_late_size(settings, *late, run_payloads)?;
+        }
+        let create_block = |slot, proving_time| PilotBlock {
+            payload_bytes: choose_pilot_size(settings, workload, late_payloads, slot, proving_time),
+            proving_time,
+            decision_time: None,
+        };
+        let (mean, deviation) = measure_threshold(settings, create_block, range, run_blocks)?;
+        Ok(Some(ProvingBudgetSettings {
+            mean: convert_share(mean),
+            deviation: convert_share(deviation),
+            late_payloads,
+            release_probability: None,
+        }))
     }
-    let time = limit_decision_time(&config.timing, config.timing.round_to_tick(time));
-    (*decision_time, budget.release_probability) = (Some(SlotTime::Duration(Duration(time))), Some(Share::ONE));
-    Ok(())
 }
 
 /// Returns the payload of a pilot that tests a proof of `slot` at `time`, a share of the slot. A payload that is usually late
@@ -237,43 +320,104 @@ fn choose_pilot_size(
 }
 
 /// Returns the result of [`estimate_threshold`] for the blocks that `create_block` makes from a slot of the run and a time.
-/// Only the times from `min_time` to `max_time` matter. Times are shares of the slot.
+/// Times are shares of the slot.
 fn measure_threshold<E>(
     settings: &Settings,
     create_block: impl Fn(Slot, f64) -> PilotBlock,
-    (min_time, max_time): (f64, f64),
+    range: ThresholdRange,
     run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
 ) -> Result<(f64, f64), E> {
-    let timing = &settings.timing;
-    let deadline = timing.observation_deadline.to_duration(timing.slot.0).0 as f64 / timing.slot.0 as f64;
-    let (mut start, mut end, mut mean, mut deviation) = (0.0, 1.0, 0.0, 0.0);
-    for slot_count in BUDGET_SLOT_COUNTS.map(|length| length.resolve_count(settings)) {
+    let deadline = compute_deadline_share(settings);
+    let (mut start, mut end, mut mean, mut deviation) = (range.start, range.end, 0.0, 0.0);
+    for slot_count in range.pilot_lengths.iter().map(|length| length.resolve_count(settings)) {
         let step = (end - start) / slot_count as f64;
         let slots = (1..=settings.slots).cycle().take(slot_count).enumerate();
         let blocks =
             Vec::from_iter(slots.map(|(index, slot)| create_block(Slot(slot), start + (index as f64 + 0.5) * step)));
-        (mean, deviation) = estimate_threshold(&run_blocks(&blocks)?, start, step, deadline);
+        (mean, deviation) = estimate_threshold(&run_blocks(&blocks)?, start, step, deadline, range.start_probability);
         // A few trials can hide the deviation, which grows with the time of a proof's delivery.
         let margin = (2.5 * deviation).max((deadline - mean).abs() / 2.0) + 1.5 * step;
-        (start, end) = ((mean - margin).max(0.0), (mean + margin).min(1.0));
-        if max_time < start - step || min_time > end + step {
+        (start, end) = ((mean - margin).max(range.start), (mean + margin).min(1.0));
+        if range.max_time < start - step || range.min_time > end + step {
             break;
         }
     }
     Ok((mean, deviation))
 }
 
-/// Runs a sample of the payloads `sizes` with proofs that take no time.
+/// Samples the payloads `sizes`, and more of them if the outcomes are mixed.
 fn measure_late_payloads<E>(
     settings: &Settings,
     sizes: &[u32],
     run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
 ) -> Result<Option<LatePayloadSettings>, E> {
+    let [sample_count, long_count] = [PAYLOAD_SAMPLE_COUNT, LONG_PAYLOAD_SAMPLE_COUNT]
+        .map(|length| length.resolve_payload_count(settings, sizes, 1 + PREDECESSOR_COUNT));
+    let mut sample = run_payload_sample(sizes, sample_count, run_blocks)?;
+    if estimate_late_payloads(sample.clone()).is_some_and(|late| late.probability < Share::ONE)
+        && long_count > sample_count
+    {
+        sample = run_payload_sample(sizes, long_count, run_blocks)?;
+    }
+    let Some(mut late) = estimate_late_payloads(sample.clone()) else { return Ok(None) };
+    // The sample favours large payloads, and so may end above the smallest late one.
+    if !sample.iter().any(|(size, outcome)| u64::from(*size) < late.min_size.0 && outcome.is_proven()) {
+        late.min_size = measure_min_late_run_size(settings, sizes, late, run_blocks)?;
+    }
+    Ok(Some(late))
+}
+
+/// Like [`measure_min_late_size`], among the run's own `sizes`.
+fn measure_min_late_run_size<E>(
+    settings: &Settings,
+    sizes: &[u32],
+    late: LatePayloadSettings,
+    run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
+) -> Result<Size, E> {
+    let mut candidates = Vec::from_iter(sizes.iter().copied().filter(|&size| u64::from(size) < late.min_size.0));
+    candidates.sort_unstable();
+    candidates.dedup();
+    // The candidates before `start` are timely, and those from `end` on are late.
+    let (mut start, mut end) = (0, candidates.len());
+    for _ in 0..SIZE_BISECTION_COUNT {
+        if start == end {
+            break;
+        }
+        let index = start.midpoint(end);
+        match is_size_late(settings, candidates[index], late, run_blocks)? {
+            true => end = index,
+            false => start = index + 1,
+        }
+    }
+    Ok(candidates.get(start).map_or(late.min_size, |&size| Size(size.into())))
+}
+
+/// Returns whether payloads of `payload_bytes` are late at least half as often as `late` says.
+fn is_size_late<E>(
+    settings: &Settings,
+    payload_bytes: u32,
+    late: LatePayloadSettings,
+    run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
+) -> Result<bool, E> {
+    let block = PilotBlock { payload_bytes, proving_time: 0.0, decision_time: None };
+    let mut outcomes = run_blocks(&vec![block; SCREENING_SLOT_COUNT.resolve_count(settings)])?;
+    outcomes.retain(|&outcome| outcome != PilotOutcome::Empty);
+    let late_count = outcomes.iter().filter(|&&outcome| outcome == PilotOutcome::PayloadLate).count();
+    Ok(late_count as f64 >= late.probability.as_f64() / 2.0 * outcomes.len() as f64)
+}
+
+/// Runs `sample_count` of the payloads `sizes`, each after its predecessors, with proofs that take no time. Returns the
+/// size and the outcome of each.
+fn run_payload_sample<E>(
+    sizes: &[u32],
+    sample_count: usize,
+    run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
+) -> Result<Vec<(u32, PilotOutcome)>, E> {
     let (mut pilot_sizes, mut sample_indices) = (Vec::new(), Vec::new());
     // Payloads of one size are each other's predecessors, so the same number of slots holds a larger sample. A backlog
     // also needs that time to reach its level.
     let size_factor = if sizes.iter().all(|&size| size == sizes[0]) { 1 + PREDECESSOR_COUNT } else { 1 };
-    for index in sample_by_size(sizes, size_factor * PAYLOAD_SAMPLE_COUNT.resolve_count(settings)) {
+    for index in sample_by_size(sizes, size_factor * sample_count) {
         let predecessors = &sizes[index.saturating_sub(PREDECESSOR_COUNT)..index];
         if !pilot_sizes.ends_with(predecessors) {
             pilot_sizes.extend(predecessors);
@@ -283,7 +427,7 @@ fn measure_late_payloads<E>(
     }
     let create_block = |&payload_bytes| PilotBlock { payload_bytes, proving_time: 0.0, decision_time: None };
     let outcomes = run_blocks(&Vec::from_iter(pilot_sizes.iter().map(create_block)))?;
-    Ok(estimate_late_payloads(sample_indices.into_iter().map(|index| (pilot_sizes[index], outcomes[index])).collect()))
+    Ok(sample_indices.into_iter().map(|index| (pilot_sizes[index], outcomes[index])).collect())
 }
 
 /// Bisects the sizes below `late.min_size`, for the smallest that is late at least half as often as `late` says.
@@ -294,12 +438,8 @@ fn measure_min_late_size<E>(
 ) -> Result<Size, E> {
     let (mut timely_size, mut late_size) = (0u32, late.min_size.0 as u32);
     for _ in 0..SIZE_BISECTION_COUNT {
-        let block =
-            PilotBlock { payload_bytes: timely_size.midpoint(late_size), proving_time: 0.0, decision_time: None };
-        let outcomes = run_blocks(&vec![block; SCREENING_SLOT_COUNT.resolve_count(settings)])?;
-        let late_count = outcomes.iter().filter(|&&outcome| outcome == PilotOutcome::PayloadLate).count();
-        let is_late = late_count as f64 >= late.probability.as_f64() / 2.0 * outcomes.len() as f64;
-        *if is_late { &mut late_size } else { &mut timely_size } = block.payload_bytes;
+        let size = timely_size.midpoint(late_size);
+        *if is_size_late(settings, size, late, run_blocks)? { &mut late_size } else { &mut timely_size } = size;
     }
     // A size between the two may be late, and so is bid as late.
     Ok(Size(late_size.min(timely_size + 1).into()))
@@ -321,6 +461,11 @@ fn sample_by_size(sizes: &[u32], sample_count: usize) -> Vec<usize> {
 
 fn get_sampling_weight(payload_bytes: u32) -> u64 {
     u64::from(payload_bytes) + 1
+}
+
+/// Returns the observation deadline as a share of the slot.
+fn compute_deadline_share(Settings { timing, .. }: &Settings) -> f64 {
+    timing.observation_deadline.to_duration(timing.slot.0).0 as f64 / timing.slot.0 as f64
 }
 
 fn convert_share(share: f64) -> SlotTime {
@@ -352,14 +497,21 @@ fn create_pilot(settings: &Settings, blocks: &[PilotBlock]) -> Scenario {
         late_payloads: None,
         release_probability: None,
     });
+    pilot.economics.overrides.clear();
     pilot.virtual_engine.real_backend = false;
-    resolve_variant(pilot).with_threshold_costs()
+    resolve_variant(pilot)
 }
 
 /// Returns the mean and the standard deviation of the proving time above which the blocks of a pilot run are no-ops.
 /// The mean is the area under the share of proven blocks (Spearman and Kärber). The outcomes on the other side of the
-/// mean add up to the mean absolute deviation.
-fn estimate_threshold(outcomes: &[PilotOutcome], start: f64, step: f64, deadline: f64) -> (f64, f64) {
+/// mean add up to the mean absolute deviation. Both are relative to `max_probability`, the share before the threshold.
+fn estimate_threshold(
+    outcomes: &[PilotOutcome],
+    start: f64,
+    step: f64,
+    deadline: f64,
+    max_probability: f64,
+) -> (f64, f64) {
     // A slot that says nothing about the proof repeats the previous outcome, unless its proof follows the deadline.
     let mut is_proven = true;
     let trials = Vec::from_iter(outcomes.iter().enumerate().map(|(index, &outcome)| {
@@ -367,14 +519,18 @@ fn estimate_threshold(outcomes: &[PilotOutcome], start: f64, step: f64, deadline
         is_proven = outcome.is_proven() || (can_be_timely && is_proven);
         is_proven
     }));
-    let count_proven = |trials: &[bool]| trials.iter().filter(|&&is_proven| is_proven).count();
-    let proven_count = count_proven(&trials);
-    let absolute_deviation = 2.0 * count_proven(&trials[proven_count..]) as f64 * step;
-    (start + proven_count as f64 * step, absolute_deviation * FRAC_PI_2.sqrt())
+    let count_proven = |trials: &[bool]| trials.iter().filter(|&&is_proven| is_proven).count() as f64 / max_probability;
+    let proven_count = count_proven(&trials).min(trials.len() as f64);
+    let absolute_deviation = 2.0 * count_proven(&trials[proven_count as usize..]) * step;
+    (start + proven_count * step, absolute_deviation * FRAC_PI_2.sqrt())
 }
 
 /// Fits a step to the share of late payloads by least squares. `sample` has the sizes and outcomes of [`sample_by_size`].
 fn estimate_late_payloads(mut sample: Vec<(u32, PilotOutcome)>) -> Option<LatePayloadSettings> {
+    // The backlog of the predecessors has kept the builder from every further block.
+    if sample.iter().all(|(_, outcome)| *outcome == PilotOutcome::Empty) {
+        return Some(LatePayloadSettings { min_size: Size(sample.last()?.0.into()), probability: Share::ONE });
+    }
     sample.retain(|(_, outcome)| outcome.is_proven() || *outcome == PilotOutcome::PayloadLate);
     let (mut late_weight, mut total_weight, mut max_score, mut best_step) = (0.0, 0.0, 0.0, None);
     for group in sample.chunk_by(|left, right| left.0 == right.0).rev() {

@@ -1,15 +1,13 @@
 //! What a block is worth, what builders bid for it, and when a rational builder withholds its proof
 //! (`docs/concepts/economics.md`, `journal/decisions/economics.md`). Amounts are in gwei.
 
-use crate::settings::{LatePayloadSettings, Settings, Strategy};
-use slotsim_types::{
-    BidBasis, Config, GossipMode, INITIAL_WINDOW_BYTES, NOOP_UNIT, Nanos, Slot, Timing, derive_random,
-};
+use crate::beliefs::{Beliefs, MAX_ERROR_DEVIATIONS, MIN_PROOF_PROBABILITY, resolve_beliefs};
+use crate::settings::{Settings, Strategy};
+use slotsim_types::{BidBasis, NOOP_UNIT, Nanos, Slot, derive_random};
 use slotsim_values::distribution::{convert_to_lognormal, convert_to_normal};
 use slotsim_values::error::{SettingError, SettingResult, check_range};
 use slotsim_values::selection::{NodeGroup, NodeSet, SelectionScope};
-use slotsim_values::units::{Duration, Share, SlotTime};
-use std::f64::consts::SQRT_2;
+use slotsim_values::units::Share;
 
 /// The median and the lognormal sigma of [`draw_base_value`].
 const MEDIAN_BLOCK_VALUE: f64 = 50_000_000.0;
@@ -20,17 +18,6 @@ pub(crate) const MAX_BLOCK_VALUE: f64 = 1e13;
 
 /// A block of this size and of the median cost has its base value.
 const REFERENCE_PAYLOAD_BYTES: f64 = 1_000_000.0;
-
-/// The fastest builder bids as if it had at least this chance, and the others in proportion to their speed. A block that
-/// none expects to prove is therefore still built, and by one of the fastest.
-const MIN_PROOF_PROBABILITY: f64 = 0.001;
-
-/// What a hop adds under `announced` gossip, for the announcement, the request and the transfer of a chunk. It is
-/// measured in journal/bugs/figures/results-too-slow-builder-still-wins.md.
-const ANNOUNCED_HOP_ROUND_TRIP_COUNT: Nanos = 3;
-
-/// No draw of the estimate's error or of the budget is expected beyond this many standard deviations.
-const MAX_ERROR_DEVIATIONS: f64 = 4.0;
 
 const DEFAULT_SAFETY_MARGIN: Share = Share::from_percent(20);
 const DEFAULT_PENALTY_STEP: Share = Share::from_percent(10);
@@ -44,34 +31,6 @@ pub fn draw_base_value(seed: u64, slot: Slot) -> u64 {
     (MEDIAN_BLOCK_VALUE * convert_to_lognormal(random_bits, BLOCK_VALUE_SIGMA)) as u64
 }
 
-/// The normal distribution of the longest proving time with which a block is proven, in nanoseconds.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct ProvingBudget {
-    pub mean: f64,
-    pub deviation: f64,
-}
-
-impl ProvingBudget {
-    /// The result is rounded, so that it is exactly 0 or 1 far from the mean, whatever the error of the mean.
-    /// The real proving time is lognormal around `proving_time`, with the sigma `estimate_error`.
-    pub fn compute_proof_probability(self, proving_time: f64, estimate_error: f64) -> f64 {
-        let excess = if estimate_error == 0.0 {
-            (proving_time - self.mean) / self.deviation.max(1.0)
-        } else {
-            // The budget is taken as lognormal too, which is close while its deviation is small.
-            let mean = self.mean.max(1.0);
-            libm::log(proving_time / mean) / libm::hypot(estimate_error, self.deviation / mean)
-        };
-        let probability = libm::erfc(excess / SQRT_2) / 2.0;
-        (probability / MIN_PROOF_PROBABILITY).round() * MIN_PROOF_PROBABILITY
-    }
-
-    /// Returns the latest time of a release that is certain to be in time. It may be negative.
-    pub fn get_certain_time(self) -> f64 {
-        self.mean - MAX_ERROR_DEVIATIONS * self.deviation
-    }
-}
-
 /// The validated `[economics]` table and `builders.strategies`.
 #[derive(Debug)]
 pub(crate) struct Economics {
@@ -82,14 +41,10 @@ pub(crate) struct Economics {
     cost_weight: f64,
     noop_penalty: Share,
     penalty_step: Share,
-    pub proving_budget: ProvingBudget,
     estimate_error: f64,
     safety_margin: f64,
-    late_payloads: Option<LatePayloadSettings>,
-    /// The offset in a slot at which a rational builder decides.
-    pub decision_time: Nanos,
-    /// The chance that a proof which is released at `decision_time` is in time.
-    pub release_probability: f64,
+    /// Indexed by builder.
+    pub beliefs: Vec<Beliefs>,
     /// Indexed by builder.
     pub strategies: Vec<Strategy>,
 }
@@ -100,40 +55,6 @@ impl Economics {
         let check_share =
             |key, share, max_share| check_range(&format!("economics.{key}"), share, Share::ZERO..=max_share);
         let size_weight = check_share("size_weight", economics.size_weight, Share::ONE)?;
-        let delivery_time = estimate_proof_delivery_time(scope.config);
-        let release_time = (timing.observation_deadline - delivery_time).max(0);
-        let resolve_time = |key, time: SlotTime| {
-            let range = Duration(0)..=Duration(timing.slot_duration);
-            check_range(key, time.to_duration(timing.slot_duration), range).map(|duration| duration.0 as f64)
-        };
-        let proving_budget = match economics.proving_budget {
-            Some(budget) => ProvingBudget {
-                mean: resolve_time("economics.proving_budget.mean", budget.mean)?,
-                deviation: resolve_time("economics.proving_budget.deviation", budget.deviation)?,
-            },
-            // `calibration` replaces this unless it makes every proof of the run certain.
-            None => ProvingBudget { mean: release_time as f64, deviation: delivery_time as f64 / 4.0 },
-        };
-        let late_payloads = economics.proving_budget.and_then(|budget| budget.late_payloads);
-        if let Some(late_payloads) = late_payloads {
-            check_share("proving_budget.late_payloads.probability", late_payloads.probability, Share::ONE)?;
-        }
-        let (decision_time, release_probability) = match economics.decision_time {
-            Some(time) => {
-                let range = Duration(0)..=Duration(timing.observation_deadline);
-                let time = check_range("economics.decision_time", time.to_duration(timing.slot_duration), range)?.0;
-                (time, proving_budget.compute_proof_probability(time as f64, 0.0))
-            }
-            // `calibration` sets the time whenever it measures the budget.
-            None => {
-                let believed_time = economics.proving_budget.map_or(f64::MAX, |_| proving_budget.get_certain_time());
-                (limit_decision_time(timing, release_time.min(believed_time as Nanos)), 1.0)
-            }
-        };
-        let release_probability = match economics.proving_budget.and_then(|budget| budget.release_probability) {
-            Some(share) => check_share("proving_budget.release_probability", share, Share::ONE)?.as_f64(),
-            None => release_probability,
-        };
         let safety_margin = settings.builders.safety_margin.unwrap_or(DEFAULT_SAFETY_MARGIN);
         let estimate_error = settings.prover.estimate_error.unwrap_or(0.0);
         if economics.penalty_step.is_some() && settings.protocol.noop_target.is_none() {
@@ -150,19 +71,12 @@ impl Economics {
                 .as_f64(),
             noop_penalty: check_share("noop_penalty", economics.noop_penalty, MAX_NOOP_PENALTY)?,
             penalty_step: check_share("penalty_step", penalty_step, MAX_NOOP_PENALTY)?,
-            proving_budget,
             estimate_error: check_range("prover.estimate_error", estimate_error, 0.0..=MAX_ESTIMATE_ERROR)?,
             safety_margin: check_range("builders.safety_margin", safety_margin, Share::ZERO..=Share::from_percent(99))?
                 .as_f64(),
-            late_payloads,
-            decision_time,
-            release_probability,
+            beliefs: resolve_beliefs(settings, scope)?,
             strategies: resolve_strategies(settings, scope)?,
         })
-    }
-
-    pub fn has_rational_builder(&self) -> bool {
-        self.strategies.contains(&Strategy::Rational)
     }
 
     /// Returns the share of the bid that a no-op costs on top of the bid.
@@ -177,8 +91,8 @@ impl Economics {
     }
 
     /// Returns the share of a block that a `fit-deadline` builder keeps, if it needs `proving_time` for all of it.
-    pub fn compute_fitting_share(&self, proving_time: f64) -> f64 {
-        let available_time = (1.0 - self.safety_margin) * self.proving_budget.mean;
+    pub fn compute_fitting_share(&self, builder_index: usize, proving_time: f64) -> f64 {
+        let available_time = (1.0 - self.safety_margin) * self.beliefs[builder_index].proving_budget.mean;
         if proving_time <= available_time { 1.0 } else { available_time / proving_time }
     }
 
@@ -205,9 +119,15 @@ impl Economics {
 
     /// Returns whether the block's value at the decision time, which is its expected final value, is a greater loss than
     /// the penalty. The bid is paid either way.
-    pub fn is_withholding_profitable(&self, slot: Slot, block_value: u64, bid_value: u64, basis: BidBasis) -> bool {
-        self.draw_value_at(slot, block_value, self.decision_time)
-            < -self.get_noop_penalty(basis).multiply(bid_value as i64)
+    pub fn is_withholding_profitable(
+        &self,
+        slot: Slot,
+        decision_time: Nanos,
+        block_value: u64,
+        bid_value: u64,
+        basis: BidBasis,
+    ) -> bool {
+        self.draw_value_at(slot, block_value, decision_time) < -self.get_noop_penalty(basis).multiply(bid_value as i64)
     }
 
     /// The value is a Brownian motion. Its end is drawn first and `offset` from the bridge to it, so that runs with
@@ -224,56 +144,23 @@ impl Economics {
     /// fastest builder.
     pub fn compute_break_even_share(
         &self,
-        strategy: Strategy,
+        builder_index: usize,
         proving_time: f64,
         min_proving_time: f64,
         payload_bytes: u32,
         basis: BidBasis,
     ) -> f64 {
-        let late_payloads = self.late_payloads.filter(|late| u64::from(payload_bytes) >= late.min_size.0);
+        let beliefs = &self.beliefs[builder_index];
+        let late_payloads = beliefs.late_payloads.filter(|late| u64::from(payload_bytes) >= late.min_size.0);
         let payload_probability = late_payloads.map_or(1.0, |late| 1.0 - late.probability.as_f64());
         let min_probability = MIN_PROOF_PROBABILITY * (min_proving_time / proving_time.max(1.0));
-        let mut proof_probability = self.proving_budget.compute_proof_probability(proving_time, self.estimate_error);
-        if strategy == Strategy::Rational {
-            proof_probability = proof_probability.min(self.release_probability);
-        }
+        let proof_probability = match self.strategies[builder_index] {
+            Strategy::Rational => beliefs.compute_held_proof_probability(proving_time, self.estimate_error),
+            _ => beliefs.proving_budget.compute_proof_probability(proving_time, self.estimate_error),
+        };
         let probability = (payload_probability * proof_probability).max(min_probability);
         probability / (1.0 + (1.0 - probability) * self.get_noop_penalty(basis).as_f64())
     }
-}
-
-/// Returns the latest valid decision time up to `time`. The builder's bid for the next slot must be able to carry the proof.
-pub(crate) fn limit_decision_time(timing: &Timing, time: Nanos) -> Nanos {
-    time.min(timing.observation_deadline).min(timing.slot_duration - timing.bid_cutoff).max(0)
-}
-
-/// Estimates the time from a proof's release until nearly every validator has it.
-fn estimate_proof_delivery_time(config: &Config) -> Nanos {
-    let slow_start_round_count = match config.transport.is_ideal() {
-        true => 0,
-        false => config.proof_wire_bytes.div_ceil(INITIAL_WINDOW_BYTES).max(1).ilog2(),
-    };
-    if config.has_gossiped_proofs() {
-        // At each hop through the mesh, a validator sends one copy to each mesh peer.
-        let (gossip, size) = (&config.gossip, config.proof_wire_bytes as usize);
-        let hop_count = 1 + config.validator_count.ilog(gossip.mesh_degree.max(2));
-        let upload_times =
-            config.iter_validators().map(|node| config.get_upload_time(node, gossip.mesh_degree as usize * size));
-        let hop_time = upload_times.sum::<Nanos>() / Nanos::from(config.validator_count)
-            + Nanos::from(slow_start_round_count) * gossip.round_trip_time
-            + config.proof_verification_time;
-        if gossip.mode == GossipMode::Announced {
-            // Each chunk is forwarded at once, so the transfers of all hops overlap.
-            let hop_latency = ANNOUNCED_HOP_ROUND_TRIP_COUNT * gossip.round_trip_time;
-            return config.timing.round_to_tick(hop_time) + hop_latency * Nanos::from(hop_count);
-        }
-        return config.timing.round_to_tick(hop_time + gossip.round_trip_time / 2) * Nanos::from(hop_count);
-    }
-    // The builder sends two copies for each group, and a relay one for each member.
-    let copy_count = 3 * config.validator_count.isqrt() as usize;
-    let upload_time = config.get_upload_time(config.get_builder_id(0), copy_count * config.proof_wire_bytes as usize);
-    let hop_time = Nanos::from(slow_start_round_count) * config.gossip.round_trip_time + config.proof_verification_time;
-    config.timing.relay_timeout.max(2 * config.gossip.round_trip_time) + upload_time + 2 * hop_time
 }
 
 fn resolve_strategies(settings: &Settings, scope: SelectionScope) -> SettingResult<Vec<Strategy>> {

@@ -18,6 +18,8 @@
 
 #![forbid(unsafe_code)]
 
+mod beliefs;
+mod builder_groups;
 mod builtin;
 mod calibration;
 mod coding;
@@ -30,6 +32,7 @@ mod load;
 mod network;
 mod overlap;
 mod periods;
+mod pilot_plan;
 mod proof_systems;
 mod protocol;
 mod rule_parameters;
@@ -39,7 +42,7 @@ mod stakes;
 mod workload;
 
 pub use builtin::{BUILTIN_SCENARIOS, BuiltinScenario, find_builtin_scenario};
-pub use calibration::PilotOutcome;
+pub use calibration::{PilotOutcome, PilotResult};
 pub use data_files::{LATENCY_FILE, WORKLOAD_FILE};
 pub use economics::draw_base_value;
 pub use file_cache::FileCache;

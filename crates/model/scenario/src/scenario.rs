@@ -3,6 +3,7 @@
 use crate::data_files::embed_data_files;
 use crate::economics::Economics;
 use crate::periods::{check_changes, find_earlier_settings};
+use crate::pilot_plan::PilotPlan;
 use crate::proof_systems::SystemFactors;
 use crate::settings::{FORMAT_VERSION, Settings, TraceSettings};
 use crate::workload::{SlotDistributions, get_size_distribution, get_win_shares, resolve_workload};
@@ -29,8 +30,8 @@ pub struct Scenario {
     faults: Arc<FaultSchedule>,
     trace_filter: Option<TraceFilter>,
     max_clock_skew: Nanos,
-    /// Whether a block's cost is the proving time of the system that completes its proof, as in a pilot run.
-    has_threshold_costs: bool,
+    /// Only a pilot run has one. Its block's cost is the proving time of the system that completes the proof.
+    pilot_plan: Option<Arc<PilotPlan>>,
     /// The slot of the last `[[before]]` entry, and the scenario before it.
     earlier: Option<(Slot, Arc<Scenario>)>,
 }
@@ -99,7 +100,7 @@ impl Scenario {
             topology,
             distributions,
             max_clock_skew,
-            has_threshold_costs: false,
+            pilot_plan: None,
             earlier,
         })
     }
@@ -187,10 +188,11 @@ impl Scenario {
         let earlier = self.earlier.as_ref().map(|(slot, scenario)| (*slot, Box::new(scenario.create_workload(faults))));
         ScenarioWorkload::new(
             &self.settings,
-            SystemFactors::new(&self.settings, &self.config, self.has_threshold_costs),
+            SystemFactors::new(&self.settings, &self.config, self.is_pilot()),
             self.distributions.clone(),
             self.economics.clone(),
             faults.clone(),
+            self.pilot_plan.clone(),
             earlier,
         )
     }
@@ -215,10 +217,20 @@ impl Scenario {
         Scenario { settings: other.settings, economics: other.economics, earlier: other.earlier, ..self.clone() }
     }
 
-    /// Returns this scenario with each block's cost as the proving time of the system that completes its proof. The other
-    /// systems keep their times relative to that one.
-    pub(crate) fn with_threshold_costs(self) -> Scenario {
-        Scenario { has_threshold_costs: true, ..self }
+    /// Returns this scenario as a pilot run. Each block's cost is then the proving time of the system that completes its
+    /// proof. The other systems keep their times relative to that one.
+    pub(crate) fn with_pilot_plan(self, plan: PilotPlan) -> Scenario {
+        Scenario { pilot_plan: Some(Arc::new(plan)), ..self }
+    }
+
+    /// Returns whether [`Scenario::calibrate_bids`] has created this scenario.
+    pub fn is_pilot(&self) -> bool {
+        self.pilot_plan.is_some()
+    }
+
+    /// Returns whether this is a pilot whose results must have a [`crate::PilotResult::quorum_time`].
+    pub fn needs_quorum_times(&self) -> bool {
+        self.pilot_plan.as_ref().is_some_and(|plan| plan.needs_quorum_times)
     }
 
     /// Returns this scenario with another trace. Unlike a `[trace]` table, `filter` may select slot 0 and extra slots.

@@ -275,7 +275,18 @@ define_table! {
         /// What builders believe about the longest proving time with which a block is proven. Default: measured before
         /// the run.
         proving_budget: Option<ProvingBudgetSettings> = None,
+        /// Replaces `decision_time` or `proving_budget` for some builders. Later entries take precedence.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        overrides: Vec<EconomicsOverride> = Vec::new(),
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields, expecting = "a table")]
+pub struct EconomicsOverride {
+    pub builders: NodeSelection,
+    pub decision_time: Option<SlotTime>,
+    pub proving_budget: Option<ProvingBudgetSettings>,
 }
 
 /// A normal distribution.

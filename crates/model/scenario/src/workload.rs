@@ -1,7 +1,9 @@
 //! The builders' bids, payload sizes and proving costs. Every draw depends only on the seed and the slot.
 
+use crate::beliefs::Beliefs;
 use crate::data_files::{WorkloadRow, parse_workload_rows};
 use crate::economics::Economics;
+use crate::pilot_plan::PilotPlan;
 use crate::proof_systems::SystemFactors;
 use crate::settings::{RowOrder, Settings, Strategy};
 use crate::{FaultKind, InjectedCost, SharedFaultSchedule};
@@ -99,6 +101,7 @@ pub struct ScenarioWorkload {
     /// Indexed by builder. They sum to 1.
     win_shares: Vec<f64>,
     faults: SharedFaultSchedule,
+    pilot_plan: Option<Arc<PilotPlan>>,
     /// The slot of the latest fork, and the draws before it.
     earlier: Option<(Slot, Box<ScenarioWorkload>)>,
 }
@@ -111,6 +114,7 @@ impl ScenarioWorkload {
         distributions: Arc<SlotDistributions>,
         economics: Arc<Economics>,
         faults: SharedFaultSchedule,
+        pilot_plan: Option<Arc<PilotPlan>>,
         earlier: Option<(Slot, Box<ScenarioWorkload>)>,
     ) -> ScenarioWorkload {
         let mut win_shares: Vec<f64> = get_win_shares(settings).into_iter().map(Share::as_f64).collect();
@@ -133,6 +137,7 @@ impl ScenarioWorkload {
             economics,
             win_shares,
             faults,
+            pilot_plan,
             earlier,
         }
     }
@@ -173,8 +178,11 @@ impl ScenarioWorkload {
 
     /// Returns the share of the size and the cost of `slot` that the block of `builder` has.
     fn get_kept_share(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> f64 {
-        let fitting_share = match self.economics.strategies[self.get_builder_index(builder)] {
-            Strategy::FitDeadline => self.economics.compute_fitting_share(self.estimate_proving_time(slot, builder)),
+        let builder_index = self.get_builder_index(builder);
+        let fitting_share = match self.economics.strategies[builder_index] {
+            Strategy::FitDeadline => {
+                self.economics.compute_fitting_share(builder_index, self.estimate_proving_time(slot, builder))
+            }
             _ => 1.0,
         };
         let Some((available_bytes, size)) = basis.available_bytes.zip(self.transaction_size) else {
@@ -236,11 +244,13 @@ impl ScenarioWorkload {
         let uniform = convert_to_uniform(derive_random(self.seed, "bid", &[slot.0, builder_index as u64]));
         let draw = -libm::log(uniform) / self.win_shares[builder_index];
         let mut bid_share = MIN_BID_SHARE + (MAX_BID_SHARE - MIN_BID_SHARE) / (1.0 + draw);
-        let (kept_share, strategy) =
-            (self.get_kept_share(slot, builder, basis), self.economics.strategies[builder_index]);
-        if strategy != Strategy::Naive {
+        if self.pilot_plan.as_ref().is_some_and(|plan| plan.is_outbid(slot, builder)) {
+            bid_share *= MIN_BID_SHARE / MAX_BID_SHARE / 2.0;
+        }
+        let kept_share = self.get_kept_share(slot, builder, basis);
+        if self.economics.strategies[builder_index] != Strategy::Naive {
             bid_share *= self.economics.compute_break_even_share(
-                strategy,
+                builder_index,
                 kept_share * self.estimate_proving_time(slot, builder),
                 kept_share * self.compute_min_proving_time(slot),
                 self.get_kept_bytes(slot, kept_share),
@@ -280,14 +290,35 @@ impl ScenarioWorkload {
         let speeds = (0..self.win_shares.len()).map(|index| get_listed_speed(&self.speeds, index));
         let (mut min_time, mut max_time) = (min_cost / self.max_speed, max_cost / speeds.fold(f64::MAX, f64::min));
         if self.faults.load().has_fault(FaultKind::SlowBuilder) {
-            for slot in (1..=slot_count).map(Slot) {
-                for builder in self.iter_builders().filter(|&builder| self.find_slowdown(slot, builder).is_some()) {
-                    let time = self.estimate_proving_time(slot, builder);
-                    (min_time, max_time) = (min_time.min(time), max_time.max(time));
-                }
+            for (slot, (min_factor, max_factor)) in self.iter_slowed_time_factors(slot_count) {
+                let cost = self.draw_threshold_cost(slot);
+                (min_time, max_time) = (min_time.min(cost * min_factor), max_time.max(cost * max_factor));
             }
         }
         self.economics.compute_relevant_budgets(min_time, max_time)
+    }
+
+    /// Iterates over the slots up to `slot_count` in which any builders expect a slowdown, with the lowest and the highest ratio
+    /// of their expected proving time to the cost. It queries the builders only if the faults of the preceding slots change.
+    fn iter_slowed_time_factors(&self, slot_count: u64) -> impl Iterator<Item = (Slot, (f64, f64))> {
+        let faults = self.faults.load().clone();
+        let (mut previous_slowdowns, mut equal_slot_count, mut slowed_slot_count) = (Vec::new(), 0, 0);
+        let mut factor_range = None;
+        (1..=slot_count).map(Slot).filter_map(move |slot| {
+            let slowdowns = faults.list_slowdowns(slot - 1);
+            equal_slot_count = if slowdowns == previous_slowdowns { equal_slot_count + 1 } else { 1 };
+            slowed_slot_count = if slowdowns.is_empty() { 0 } else { slowed_slot_count + 1 };
+            previous_slowdowns = slowdowns;
+            if slowed_slot_count < SLOWDOWN_DETECTION_SLOTS {
+                return None;
+            }
+            if equal_slot_count <= SLOWDOWN_DETECTION_SLOTS {
+                let get_factor = |builder| Some(self.find_slowdown(slot, builder)? / self.get_speed(builder));
+                let ranges = self.iter_builders().filter_map(get_factor).map(|factor| (factor, factor));
+                factor_range = ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
+            }
+            Some((slot, factor_range?))
+        })
     }
 
     /// Returns the time in which the fastest builder completes the proof of a whole block of `slot`.
@@ -295,8 +326,16 @@ impl ScenarioWorkload {
         self.draw_threshold_cost(slot) / self.max_speed
     }
 
-    pub(crate) fn get_economics(&self) -> &Economics {
-        &self.economics
+    pub(crate) fn get_beliefs(&self, builder: NodeId) -> &Beliefs {
+        &self.economics.beliefs[self.get_builder_index(builder)]
+    }
+
+    pub(crate) fn is_rational(&self, builder: NodeId) -> bool {
+        self.economics.strategies[self.get_builder_index(builder)] == Strategy::Rational
+    }
+
+    pub(crate) fn get_win_share(&self, builder: NodeId) -> f64 {
+        self.win_shares[self.get_builder_index(builder)]
     }
 
     fn get_speed(&self, builder: NodeId) -> f64 {
@@ -345,14 +384,14 @@ impl Workload for ScenarioWorkload {
     /// A fault that decides the release of the proof takes precedence over the builder's strategy.
     fn find_proof_option(&self, slot: Slot, builder: NodeId, basis: BidBasis) -> Option<ProofOption> {
         let period = self.select_period(slot);
-        let economics = &period.economics;
-        let has_option = economics.strategies[period.get_builder_index(builder)] == Strategy::Rational
+        let (economics, decision_time) = (&period.economics, period.get_beliefs(builder).decision_time);
+        let has_option = period.is_rational(builder)
             && !period.faults.load().get_builder_faults(slot, builder).decides_proof_release();
         has_option.then(|| {
             let (block_value, bid_value) =
                 (period.get_fitted_value(slot, builder, basis), period.get_bid_value(slot, builder, basis));
-            let is_exercised = economics.is_withholding_profitable(slot, block_value, bid_value, basis);
-            ProofOption { decision_time: economics.decision_time, is_exercised }
+            let is_exercised = economics.is_withholding_profitable(slot, decision_time, block_value, bid_value, basis);
+            ProofOption { decision_time, is_exercised }
         })
     }
 }
@@ -444,4 +483,30 @@ pub(crate) fn resolve_workload(settings: &Settings) -> SettingResult<SlotDistrib
         false => cost_scale * find_median(rows.iter().map(|row| row.proving_ms).collect()),
     };
     Ok(SlotDistributions { sizes, costs, rows, row_order: settings.workload.order, cost_scale, median_cost })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Overrides, Scenario};
+
+    #[test]
+    fn slowed_time_factors_equal_those_from_a_query_of_each_builder_and_slot() {
+        let text = "slots = 80\nvalidators.count = 4\nbuilders = { count = 4, speeds = [2, 0.5] }\nfaults = [
+            { kind = 'slow-builder', builders = '0', factor = 3, slots = '1-30' },
+            { kind = 'slow-builder', builders = '1-2', factor = 5, slots = '10-20,25-26' },
+            { kind = 'slow-builder', builders = 'random:2', factor = 7, slots = '28-50' },
+            { kind = 'slow-builder', factor = 2, slots = '55-80', probability = 0.8 },
+        ]";
+        let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+        let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
+        let find_range = |slot| {
+            let get_factor = |builder| Some(workload.find_slowdown(slot, builder)? / workload.get_speed(builder));
+            let factors = || workload.iter_builders().filter_map(get_factor);
+            Some((slot, (factors().reduce(f64::min)?, factors().reduce(f64::max)?)))
+        };
+        let expected = Vec::from_iter((1..=80).map(Slot).filter_map(find_range));
+        assert!(expected.len() > 30, "{expected:?}");
+        assert_eq!(Vec::from_iter(workload.iter_slowed_time_factors(80)), expected);
+    }
 }

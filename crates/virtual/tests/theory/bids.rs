@@ -9,7 +9,7 @@ use std::convert::Infallible;
 
 /// Returns the chance that each block's builder assumed, and whether the block was proven, by increasing proving time.
 /// The chance is the bid divided by that of a naive builder, which is certain.
-fn list_chances(text: &str) -> Vec<(f64, bool)> {
+pub fn list_chances(text: &str) -> Vec<(f64, bool)> {
     let assignments = vec!["builders.strategies=[{ builders = 'all', strategy = 'naive' }]".into()];
     let (overrides, rule_names) =
         (Overrides { assignments, ..Overrides::default() }, slotsim_core::voting::list_rule_names());
@@ -145,6 +145,32 @@ fn chances_match_outcomes_if_the_largest_payload_is_only_sometimes_late() {
     }
 }
 
+/// Returns the calibration of `text` and the slots of each pilot, if `get_outcome` decides each slot of a pilot.
+fn calibrate_with_outcomes(text: &str, get_outcome: fn(u64) -> PilotOutcome) -> (Scenario, Vec<u64>) {
+    let (scenario, mut slot_counts) = (Scenario::parse("test", text, &Overrides::default(), &["view-merge"]), vec![]);
+    let Ok(calibrated) = scenario.unwrap().calibrate_bids::<Infallible>(|pilot| {
+        slot_counts.push(pilot.get_slot_count());
+        Ok((1..=pilot.get_slot_count()).map(|slot| get_outcome(slot).into()).collect())
+    });
+    (calibrated, slot_counts)
+}
+
+#[test]
+fn sample_of_payloads_spans_several_bursts_of_late_ones() {
+    let get_outcome = |slot| if slot % 120 < 48 { PilotOutcome::PayloadLate } else { PilotOutcome::Proven };
+    let (scenario, _) =
+        calibrate_with_outcomes("slots = 200\nvalidators.count = 22\npayload.size = '2MB'", get_outcome);
+    let late_payloads = scenario.get_settings().economics.proving_budget.unwrap().late_payloads.unwrap();
+    assert!((late_payloads.probability.as_f64() - 0.4).abs() < 0.04, "{late_payloads:?}");
+}
+
+#[test]
+fn pilots_of_a_large_network_have_no_longer_overload_than_the_run() {
+    let text =
+        "slots = 35\npayload = { max_size = '6MB', size = '0B', overrides = [{ slots = '11-30', size = '6MB' }] }";
+    assert_eq!(calibrate_with_outcomes(text, |_| PilotOutcome::NarrowlyProven).1, [8, 20]);
+}
+
 /// Returns the slots of each pilot of a scenario in which a block is proven if its proof takes less than 800 ms.
 fn list_pilot_slot_counts(text: &str) -> Vec<u64> {
     let rule_names = slotsim_core::voting::list_rule_names();
@@ -159,7 +185,7 @@ fn list_pilot_slot_counts(text: &str) -> Vec<u64> {
             false => PilotOutcome::ProofLate,
         };
         slot_counts.push(pilot.get_slot_count());
-        Ok((1..=pilot.get_slot_count()).map(get_outcome).collect())
+        Ok((1..=pilot.get_slot_count()).map(get_outcome).map(Into::into).collect())
     });
     slot_counts
 }
@@ -258,7 +284,6 @@ fn fault_commands_do_not_change_the_calibration() {
 }
 
 #[test]
-#[should_panic(expected = "the bids ignore the slow uplink")]
 fn rare_winner_on_a_slow_uplink_bids_by_its_own_chance() {
     let outcome = run_scenario(
         "slots = 200\nvalidators.count = 20\nbuilders = { count = 3, win_shares = [0.49, 0.49, 0.02] }

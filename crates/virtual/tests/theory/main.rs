@@ -2,6 +2,7 @@
 
 mod bids;
 mod builder_faults;
+mod builder_links;
 mod delays;
 mod economics;
 mod faults;

@@ -7,7 +7,7 @@ use crate::{ActiveFaults, BuilderFaults, FaultContext, FaultKind, definition::Sc
 use slotsim_link::{NetworkConditions, NetworkEffect, NetworkRule, Topology};
 use slotsim_types::{Bitmap, Config, Nanos, NodeId, ProtocolTime, Slot, derive_random};
 use slotsim_values::error::{ScenarioError, SettingError, SettingResult};
-use slotsim_values::selection::{IndexRanges, NodeLabels};
+use slotsim_values::selection::{IndexRanges, NodeLabels, NodeSet};
 use std::collections::{BTreeSet, HashMap};
 use std::{iter, ops::Range, sync::Arc};
 
@@ -176,6 +176,18 @@ impl FaultSchedule {
             result.has_secret_proof |= is_chosen && kind == FaultKind::SecretProof;
         }
         result
+    }
+
+    /// Returns the builders and the factor of each `slow-builder` fault of `slot`. `None` selects all builders.
+    pub fn list_slowdowns(&self, slot: Slot) -> Vec<(Option<NodeSet>, f64)> {
+        let get_slowdown = |(_, occurrence): (&FaultEntry, &Occurrence)| {
+            let (effect, mut faults) = (self.get_effect(occurrence), BuilderFaults::default());
+            effect.fault.change_block(&mut faults, slot);
+            Some((effect.nodes.clone(), faults.proving_time_factor?))
+        };
+        let resolved = self.resolve_slot(slot);
+        let occurrences = self.iter_occurrences(&resolved, Scope::Builder);
+        occurrences.filter(|(fault, _)| fault.kind == FaultKind::SlowBuilder).filter_map(get_slowdown).collect()
     }
 
     /// Returns the faults that the wrapper of `node` carries out in `slot`.

@@ -98,11 +98,31 @@ fn only_a_rational_builder_whose_faults_leave_the_release_open_has_an_option() {
 }
 
 #[test]
+fn later_override_of_the_economics_takes_precedence_for_its_builders_and_keys() {
+    let scenario = parse_scenario(&format!(
+        "{RATIONAL}economics.decision_time = '50%'\neconomics.overrides = [
+            {{ builders = '1-2', decision_time = '40%' }},
+            {{ builders = '2', decision_time = '30%' }},
+            {{ builders = 'all', proving_budget = {{ mean = '60%', deviation = '1%' }} }},
+        ]"
+    ));
+    assert_eq!(parse_scenario(&scenario.to_toml()).get_settings(), scenario.get_settings());
+    let workload = create_workload(&scenario);
+    let get_time = |node| workload.find_proof_option(Slot(1), NodeId(node), Default::default()).unwrap().decision_time;
+    assert_eq!([1000, 1001, 1002].map(get_time), [600, 480, 360].map(|time| time * MILLISECOND));
+}
+
+#[test]
 fn invalid_economics_are_refused() {
     for (text, expected) in [
         ("economics.value_volatility = 30", "3000% is out of range"),
         ("economics.size_weight = '80%'", "economics.cost_weight: 25% is out of range; expected 0% to 20%"),
         ("economics.decision_time = '80%'", "960ms is out of range"),
+        (
+            "economics.overrides = [{ builders = 0, decision_time = '80%' }]",
+            "economics.overrides.0.decision_time: 960ms",
+        ),
+        ("economics.overrides = [{ builders = 40 }]", "builder 40 of `40` does not exist"),
         ("builders.strategies = [{ builders = 40, strategy = 'rational' }]", "builder 40 of `40` does not exist"),
         ("builders.strategies = [{ builders = 0, strategy = 'rationl' }]", "did you mean `rational`"),
     ] {

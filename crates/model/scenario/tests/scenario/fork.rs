@@ -131,7 +131,7 @@ fn longer_fork_that_traces_a_new_slot_can_be_calibrated() {
     let fork = fork_scenario(&parse_text(TEXT, &[]).unwrap(), 61, &["slots=90", "trace.slots=80"]).unwrap();
     let shorter_fork = fork_scenario(&fork, 30, &["slots=85"]).unwrap();
     for scenario in [fork, shorter_fork] {
-        let run_pilot = |pilot: &Scenario| Ok(vec![PilotOutcome::ProofLate; pilot.get_slot_count() as usize]);
+        let run_pilot = |pilot: &Scenario| Ok(vec![PilotOutcome::ProofLate.into(); pilot.get_slot_count() as usize]);
         let Ok(calibrated) = scenario.calibrate_bids::<Infallible>(run_pilot);
         assert_eq!(calibrated.get_settings().trace.as_ref().unwrap().slots, Some("80".parse().unwrap()));
     }

@@ -1,0 +1,77 @@
+//! The builders that share the results of pilot runs, and the slots that such a group wins in them
+//! (`journal/decisions/pilot-runs.md`).
+
+use crate::{Scenario, ScenarioWorkload};
+use slotsim_types::{Digest, Nanos, NodeId, derive_random};
+use slotsim_values::distribution::convert_to_uniform;
+use slotsim_values::selection::NodeSet;
+
+/// The mean latencies of a group's builders to the validators differ by at most the slot divided by this.
+const LATENCY_TOLERANCE_DIVISOR: Nanos = 40;
+const MAX_LATENCY_SAMPLE_COUNT: usize = 256;
+
+/// The most slots that other builders win between two trials. A rare winner's uplink sends its backlog during them.
+const MAX_GAP_SLOT_COUNT: u64 = 3;
+
+/// Builders with equal link classes and decision times, and with similar latencies.
+#[derive(Clone, Debug)]
+pub(crate) struct BuilderGroup {
+    pub builders: NodeSet,
+    /// The probability that one of `builders` makes the highest bid of a slot, if all builders have the same chance.
+    win_share: f64,
+}
+
+impl BuilderGroup {
+    pub fn get_first_builder(&self) -> NodeId {
+        self.builders.iter().next().expect("a group has a builder")
+    }
+
+    /// Returns the number of slots that other builders win before the trial `trial_index`.
+    pub fn draw_gap_slot_count(&self, seed: u64, trial_index: u64) -> u64 {
+        let is_lost = |&attempt: &u64| {
+            convert_to_uniform(derive_random(seed, "pilot-gap", &[trial_index, attempt])) > self.win_share
+        };
+        (0..MAX_GAP_SLOT_COUNT).take_while(is_lost).count() as u64
+    }
+}
+
+/// Returns the groups of the builders that have no `proving_budget`. `scenario` has no `before`.
+pub(crate) fn list_builder_groups(scenario: &Scenario, workload: &ScenarioWorkload) -> Vec<BuilderGroup> {
+    let (config, topology) = (scenario.create_config(Digest::default()), scenario.get_topology());
+    let get_settings = |builder| workload.get_beliefs(builder).settings;
+    // Only the classes of a profile have no settings, and no two of those are equal.
+    let get_key = |builder| {
+        let name = topology.get_class_name(builder);
+        let class = scenario.get_settings().network.classes.iter().flatten().find(|class| class.name == name);
+        let link = class.map(|class| {
+            let access_latency = class.access_latency.map_or(0, |latency| latency.0);
+            (class.uplink, class.downlink, access_latency, class.packet_loss.map_or(0, |loss| loss.0))
+        });
+        (link.ok_or(name), get_settings(builder).decision_time)
+    };
+    let sample_step = (config.validator_count as usize).div_ceil(MAX_LATENCY_SAMPLE_COUNT);
+    let validators = Vec::from_iter(config.iter_validators().step_by(sample_step));
+    let compute_mean_latency = |builder| {
+        let latencies = validators.iter().map(|&validator| topology.get_latency(builder, validator));
+        latencies.sum::<Nanos>() / validators.len() as Nanos
+    };
+    let builders = config.iter_builders().filter(|&builder| get_settings(builder).proving_budget.is_none());
+    let mut builders = Vec::from_iter(builders.map(|builder| (compute_mean_latency(builder), builder)));
+    builders.sort();
+
+    let tolerance = config.timing.slot_duration / LATENCY_TOLERANCE_DIVISOR;
+    let mut groups: Vec<(_, Nanos, Vec<NodeId>)> = Vec::new();
+    for (latency, builder) in builders {
+        let key = get_key(builder);
+        match groups.iter_mut().find(|(other_key, max_latency, _)| *other_key == key && latency <= *max_latency) {
+            Some((.., members)) => members.push(builder),
+            None => groups.push((key, latency + tolerance, vec![builder])),
+        }
+    }
+    let create_group = |(.., members): (_, _, Vec<NodeId>)| {
+        let builders = NodeSet::from_iter(members);
+        let others = config.iter_builders().filter(|&builder| !builders.contains(builder));
+        BuilderGroup { win_share: 1.0 - others.map(|builder| workload.get_win_share(builder)).sum::<f64>(), builders }
+    };
+    groups.into_iter().map(create_group).collect()
+}
