@@ -274,6 +274,31 @@ fn machine_joins_although_its_directory_records_a_join_that_the_run_lacks() {
 
 #[test]
 #[ignore = "needs many processes"]
+fn machine_joins_a_restored_run_although_it_has_completed_the_discarded_one() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(1));
+    let (run, [first_host]) = spawn_hosts(&workspace, &format!("{options} {NO_FAILOVER}"));
+    interrupt_run(&workspace, run);
+    first_host.wait_for_output();
+    let directories = [("out", "out-backup"), ("disks/host-0", "host-backup")];
+    directories.iter().for_each(|(path, backup)| copy_directory(&workspace, path, backup));
+    let completion_path = workspace.get_path("disks/host-1/hosts/1/complete.json");
+    for _ in 0..2 {
+        let generation = workspace.read_generation();
+        let (run, first_host) = (workspace.spawn("resume out"), spawn_host(&workspace, 0));
+        wait_for_recovery(&workspace, generation, &[0]);
+        let second_host = spawn_joining_host(&workspace, "first.json", 3);
+        wait_for_hosts(&workspace, &[0, 1]);
+        assert!(!completion_path.exists(), "the record would stop the run after a restart of the host");
+        [run, first_host, second_host].into_iter().for_each(kill_process);
+        // The host writes this record at the end of the run.
+        let chain_id = &read_json(&workspace, "first.json")["contents"]["genesis"]["config"]["chain_id"];
+        fs::write(&completion_path, chain_id.to_string()).unwrap();
+        directories.iter().for_each(|(path, backup)| copy_directory(&workspace, backup, path));
+    }
+}
+
+#[test]
+#[ignore = "needs many processes"]
 fn moved_node_takes_another_port_if_a_foreign_program_has_its_own() {
     let (workspace, (options, _ports)) = (Workspace::new(60, ""), create_options(3));
     let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 10s"));

@@ -116,6 +116,16 @@ impl Layout {
         write_json(&self.get_completion_path(host_index), &config.chain_id, Durability::Synced)
     }
 
+    /// Call it when a generation has admitted the host, whose record is then of another timeline.
+    pub fn remove_completion(&self, host_index: usize) -> Result<()> {
+        let path = self.get_completion_path(host_index);
+        if path.exists() {
+            let result = fs::remove_file(&path).and_then(|()| slotsim_files::sync_parent_directory(&path));
+            result.with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        Ok(())
+    }
+
     pub fn is_run_complete(&self, config: &Config, host_index: usize) -> Result<bool> {
         Ok(read_json(&self.get_completion_path(host_index))? == Some(config.chain_id))
     }

@@ -292,8 +292,10 @@ impl Attempt {
                 return Err(Abort::Refused(Cause::OtherTimeline(outside_hosts)));
             }
         }
-        // Such a host has deleted its checkpoints, so its nodes would restart and run further slots.
-        let complete_hosts = self.sealed_hosts.iter().filter(|(_, host)| host.inventory.is_run_complete);
+        // Such a host has deleted its checkpoints, so its nodes would restart and run further slots. The end of a timeline
+        // that a restore has discarded does not count.
+        let is_complete = |host: &SealedHost| host.inventory.final_generation.is_some_and(|it| state.is_in_lineage(it));
+        let complete_hosts = self.sealed_hosts.iter().filter(|(_, host)| is_complete(host));
         let complete_hosts = BTreeSet::from_iter(complete_hosts.map(|(&index, _)| index));
         if !complete_hosts.is_empty() {
             return Err(Abort::Refused(Cause::RunComplete(complete_hosts)));

@@ -58,8 +58,8 @@ pub struct Inventory {
     pub clock_time: Option<ProtocolTime>,
     /// See [`ReplaySettings::build`](crate::ReplaySettings::build). `None` stands for that of the coordinator.
     pub build: Option<String>,
-    /// Whether a coordinator has completed the run with this directory.
-    pub is_run_complete: bool,
+    /// The generation in which a coordinator has completed the run with this directory.
+    pub final_generation: Option<GenerationId>,
     /// The last generation that has started here, if the host has not finished its replay.
     pub unfinished_replay: Option<GenerationId>,
     /// The ports that nodes which move here would get, and on which other programs listen.

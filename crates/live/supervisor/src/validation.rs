@@ -9,6 +9,7 @@ use crate::cause::{Cause, HostLosses};
 use crate::checkpoint::{Checkpoint, PartHolders, Party, Verification, select_holders};
 use crate::entry::{LossCause, NodeMove, PlacementRecord, Replay, RestartCause, Start, StartMode};
 use crate::failure::Failure;
+use crate::generation::list_remaining_hosts;
 use crate::message::SealedHost;
 use crate::move_reversal::{list_previous_stores, reverse_planned_moves};
 use crate::placement::Placement;
@@ -85,7 +86,7 @@ pub(crate) enum Verdict {
 impl Assessment {
     /// `state` is that of the whole log from which the generation continues.
     pub fn new(
-        Replica { settings, recorded_versions: own_records, failure_record, .. }: &Replica,
+        replica @ Replica { settings, recorded_versions: own_records, failure_record, .. }: &Replica,
         state: &LogState,
         hosts: &BTreeMap<HostIndex, Arc<SealedHost>>,
         &CoordinatorSettings { reached_time: recording_time, ref declared_lost_hosts, ref replay, .. }: &CoordinatorSettings,
@@ -161,7 +162,10 @@ impl Assessment {
                 assessment.returning_nodes.insert(node);
             }
         }
-        for (&index, host) in hosts {
+        // A running coordinator has already continued this timeline, whatever a machine that joins has kept of another.
+        let remaining_hosts = list_remaining_hosts(settings, state.get_generation().map(Arc::as_ref));
+        let is_witness = |index| !replica.has_had_generation() || remaining_hosts.contains(index);
+        for (&index, host) in hosts.iter().filter(|(index, _)| is_witness(index)) {
             for (&node, _) in host.inventory.stores.iter().filter(|(_, it)| !state.is_in_lineage(it.version.generation))
             {
                 assessment.foreign_stores.entry(index).or_default().insert(node, LossCause::Foreign);

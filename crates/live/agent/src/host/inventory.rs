@@ -18,6 +18,16 @@ use super::migration::UnstampedHost;
 /// A host stores its time at least this often, unless its disk stalls.
 const MAX_UNSTORED_DURATION: Nanos = 2 * SECOND;
 
+impl JobContext {
+    /// Returns the generation in which a coordinator has completed the run with this directory, if one has.
+    pub fn read_final_generation(&self) -> Result<Option<GenerationId>> {
+        if !self.layout.is_run_complete(&self.config, self.host_index)? {
+            return Ok(None);
+        }
+        Ok(Some(HostState::read(&self.layout, self.host_index)?.generation.unwrap_or_default()))
+    }
+}
+
 /// Returns a report of every store in the directory. The host does not know its nodes until it has the replicated log.
 pub fn read_stores(context: &JobContext, scenario: &Scenario, plan: &Plan) -> Result<BTreeMap<NodeId, StoreReport>> {
     let JobContext { layout, config, stores, .. } = context;

@@ -75,8 +75,8 @@ pub fn release_hosts(cluster: &ClusterSettings, is_selected: impl Fn(&HostStatus
 /// its supervisor only then, and a standby would otherwise take it for silent. Returns false if a host knows that the run is complete.
 pub fn introduce_standby(cluster: &ClusterSettings, plan: &Plan, waiting_processes: &mut BTreeSet<ProcessId>) -> bool {
     let introduce_to_host = |mut client| {
-        let status = request_status(&mut client).ok().filter(|status| status.plan_version.0 == 0)?;
-        if waiting_processes.contains(&status.process_id) {
+        let status = request_status(&mut client).ok()?;
+        if status.plan_version.0 == 0 && waiting_processes.contains(&status.process_id) {
             let (coordinator_id, plan) = (plan.coordinator_id, Some(plan.clone()));
             let update = Box::new(Json(PlanUpdate { coordinator_id, plan, genesis_monotonic_time: None }));
             _ = client.send_request::<Json<HostStatus>>(&Request::Status { update: Some((status.process_id, update)) });
@@ -84,6 +84,8 @@ pub fn introduce_standby(cluster: &ClusterSettings, plan: &Plan, waiting_process
         Some(status)
     };
     let statuses = Vec::from_iter(call_hosts(cluster, introduce_to_host).into_iter().flatten());
-    *waiting_processes = statuses.iter().map(|status| status.process_id).collect();
-    !statuses.iter().any(|status| status.was_run_complete)
+    let mut waiting_hosts = statuses.iter().filter(|status| status.plan_version.0 == 0);
+    *waiting_processes = waiting_hosts.clone().map(|status| status.process_id).collect();
+    // A host that joins a running generation can have seen the end of a timeline that a restore has discarded.
+    statuses.iter().any(|status| status.is_admitted) || !waiting_hosts.any(|status| status.was_run_complete)
 }

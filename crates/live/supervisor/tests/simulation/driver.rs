@@ -268,7 +268,7 @@ fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
         unready_nodes: process.unready_nodes.clone(),
         clock_time: (process.generation.is_some() && !world.settings.is_wall_clock).then_some(process.time),
         build: Some(process.build.to_string()),
-        is_run_complete: snapshot.disk.is_run_complete,
+        final_generation: snapshot.disk.final_generation,
         unfinished_replay: process.replay.as_ref().and(process.generation.as_ref()).map(|generation| generation.id),
         occupied_ports: [index as u16].into(),
     };

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use slotsim_supervisor::{Cause, Input, JoinedHost, LossCause, WITNESS_TIMEOUT};
+use slotsim_supervisor::{Cause, GenerationId, Input, JoinedHost, LossCause, WITNESS_TIMEOUT};
 use slotsim_types::NodeId;
 
 use crate::checker::Excess;
 use crate::driver::{run_step, run_ticks};
 use crate::elasticity::{request_join, request_leave};
 use crate::history::{Outcome, wait_for_outcome};
-use crate::machine::Disk;
+use crate::machine::{Disk, Store};
 use crate::scripting::*;
 use crate::world::{Defect, Mode, World};
 
@@ -255,6 +255,18 @@ fn leaving_host_stays_until_the_next_checkpoint_and_not_for_the_rebuild() {
     let [_, (handover, _), (_, departure)] = &world.checker.lineage.generations[..] else { panic!("no handover") };
     assert_eq!(departure.get_replay().unwrap().checkpoint.id.generation, handover.id);
     assert_eq!(count_nodes(&world), [(0, 8), (1, 8), (2, 8)]);
+}
+
+#[test]
+fn machine_that_has_completed_another_timeline_joins() {
+    let mut world = start_elastic_run(3, 1);
+    let (generation, mut store) = (GenerationId { number: 2, id: 7 }, Store { is_foreign: true, ..Store::default() });
+    store.report.version.generation = generation;
+    world.machines[3].disk.stores = (0..12).map(|node| (NodeId(node), store)).collect();
+    world.machines[3].disk.final_generation = Some(generation);
+    request_join(&mut world, 0);
+    run_ticks(&mut world, 300);
+    assert_eq!(count_nodes(&world), [(0, 6), (1, 6), (2, 6), (3, 6)], "{:?}", world.cause);
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use slotsim_supervisor::{
-    Address, Checkpoint, CheckpointId, CheckpointPlan, Failure, Generation, Input, InputEntry, JoinedHost, Log,
-    LogWrite, Output, PartDigest, Party, Replay, StoreReport, StoreVersions, StoredState, Supervisor,
+    Address, Checkpoint, CheckpointId, CheckpointPlan, Failure, Generation, GenerationId, Input, InputEntry,
+    JoinedHost, Log, LogWrite, Output, PartDigest, Party, Replay, StoreReport, StoreVersions, StoredState, Supervisor,
 };
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
@@ -81,7 +81,7 @@ pub struct Disk {
     pub stores: BTreeMap<NodeId, Store>,
     pub parts: BTreeMap<(CheckpointId, Party), Part>,
     pub joined_hosts: Vec<JoinedHost>,
-    pub is_run_complete: bool,
+    pub final_generation: Option<GenerationId>,
     pub recording_time: Option<ProtocolTime>,
     pub saved_slot: Slot,
     /// What the processes that used this disk have acted on. Only the checker reads it.

@@ -156,7 +156,7 @@ fn replaced_coordinator_cannot_resume_a_run_that_one_host_knows_to_be_complete()
     assert_running(&mut world);
     cut_power(&mut world);
     world.machines.iter_mut().for_each(|machine| machine.disk.parts.clear());
-    world.machines[2].disk.is_run_complete = true;
+    world.machines[2].disk.final_generation = world.checker.lineage.generations.last().map(|(it, _)| it.id);
     let expected_disks = world.copy_disks();
     world.start_process(COORDINATOR);
     assert_eq!(assert_refused(&mut world), Cause::RunComplete([2].into()));

@@ -124,15 +124,14 @@ impl Agent {
         let is_wall_clock_running = self.has_clock_started && self.context.clock.is_none();
         let clock_time = self.plan.get_time().filter(|&time| is_wall_clock_running && time >= ProtocolTime::ZERO);
         let build = Some(slotsim_results::get_build_id()?.to_string());
-        let is_run_complete = self.state.generation.is_none()
-            && self.context.layout.is_run_complete(&self.context.config, self.context.host_index)?;
+        let final_generation = self.state.generation.is_none().then(|| self.context.read_final_generation());
         let is_occupied = |address| TcpListener::bind(address).is_err_and(|it| it.kind() == ErrorKind::AddrInUse);
         let inventory = Inventory {
             stores,
             unready_nodes: self.unready_nodes.clone(),
             clock_time,
             build,
-            is_run_complete,
+            final_generation: final_generation.transpose()?.flatten(),
             unfinished_replay: self.replay.as_ref().map(|replay| replay.generation),
             occupied_ports: self.plan.list_occupied_ports(&self.context.genesis, self.context.host_index, is_occupied),
         };
@@ -170,6 +169,7 @@ impl Agent {
             self.staged_logs = None;
             let (previous_journal, events) = (context.apply_previous_journal()?, self.event_sender.clone());
             context.claim_directory()?;
+            context.layout.remove_completion(context.host_index)?;
             context
                 .start_journal(previous_journal, start.time, move |error| _ = events.send(AgentEvent::Failed(error)))?;
         }
