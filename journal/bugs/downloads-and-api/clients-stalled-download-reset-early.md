@@ -12,3 +12,5 @@ its `TCP_USER_TIMEOUT`; that part is inferred from the sizes and times. The end 
 **Cost.** A stalled client holds its connection for that whole timeout, whatever the size of its response. Each close takes two more system calls.
 
 **Test.** `keeps_a_connection_open_until_the_end_of_its_response_has_been_sent` in `crates/live/api/tests/http.rs` failed without the fix.
+
+The finder's script, which pauses for 400 s, passes. No test of the project waits that long.

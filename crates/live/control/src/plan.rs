@@ -246,6 +246,11 @@ impl Plan {
         self.log.is_some()
     }
 
+    /// Returns whether the hosts' logs may have a generation. The plan of a bundle does not show that.
+    pub fn may_have_run(&self) -> bool {
+        self.generation.number > 0 || self.is_from_bundle
+    }
+
     pub fn can_replay(&self) -> bool {
         self.clock != ClockMode::Wall && !self.is_stop_requested
     }

@@ -232,7 +232,13 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         let launcher = if has_running_hosts {
             crate::remote::check_builds(&self.plan, &hosts).map_err(StartError::from)?;
             if changes.hosts.is_some() || changes.first_port.is_some() {
-                self.warn("the run's hosts are still running, so the options that start them are ignored");
+                self.warn("the run's hosts are still running, so --hosts and --first-port are ignored");
+            }
+            let launcher =
+                Launcher::select(&self.layout, &self.plan, &DeploymentChanges { hosts: None, ..changes.clone() });
+            let is_changed = changes.launcher.is_some() || changes.host_directory.is_some();
+            if is_changed && let Ok(launcher) = &launcher {
+                Launcher::record(launcher.as_ref(), &self.layout)?;
             }
             // It starts only the hosts that have exited.
             launcher.ok().flatten().map(|launcher| Launch { launcher, assignment: None })

@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use nix::unistd::Uid;
 use slotsim_control::host_state::HostState;
 use slotsim_control::layout::{Layout, create_directory, sync_path};
+use slotsim_files::retry_while_full;
 use slotsim_node::Genesis;
 
 use crate::log_entries::iter_log_entries;
@@ -49,9 +50,19 @@ pub fn check_directory_owner(path: &Path, user: Uid) -> Result<()> {
     Ok(())
 }
 
+/// Creates the directory `root` of a host. Whatever the umask is, no other user can write a parent that this creates, because
+/// `--ssh` would refuse to keep its program there.
+pub fn create_root_directory(root: &Path) -> Result<()> {
+    let parent = root.parent().unwrap_or(root);
+    retry_while_full(|| fs::DirBuilder::new().recursive(true).mode(0o755).create(parent))
+        .with_context(|| format!("cannot create {}", parent.display()))?;
+    create_directory(root)
+}
+
 /// Creates the directory if it is absent, and keeps other host processes out of it until the result is dropped.
 pub fn lock_directory(layout: &Layout, host_index: usize) -> Result<fs::File> {
     let path = layout.get_host_directory(host_index);
+    create_root_directory(layout.get_root())?;
     create_directory(&path)?;
     Ok(slotsim_results::lock_directory(&path)?)
 }

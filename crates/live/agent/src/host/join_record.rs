@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use slotsim_control::bundle::ClusterSettings;
-use slotsim_control::layout::{Durability, create_directory, read_json, write_checked_json};
+use slotsim_control::layout::{Durability, read_json, write_checked_json};
 use slotsim_supervisor::{HostIndex, JoinedHost};
 use slotsim_types::Digest;
 
@@ -29,7 +29,7 @@ pub fn write_join_record(
 ) -> Result<()> {
     let Some(position) = host_index.checked_sub(cluster.host_addresses.len()) else { return Ok(()) };
     let joined_hosts = cluster.list_joined_hosts()[..=position].to_vec();
-    create_directory(root)?;
+    super::directory::create_root_directory(root)?;
     write_checked_json(&get_record_path(root), &JoinRecord { chain_id, joined_hosts }, Durability::Synced)
 }
 

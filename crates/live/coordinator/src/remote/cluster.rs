@@ -157,7 +157,7 @@ impl ClusterHosts {
     /// and otherwise lets the others replace it. A new run and the wall clock need every host.
     fn can_start_without_failed_hosts(&self, plan: &Plan) -> bool {
         let has_failed = |&index: &usize| self.cluster_client.get_contact(index).exit_cause.is_some();
-        (plan.generation.number > 0 || plan.is_from_bundle)
+        plan.may_have_run()
             && plan.clock != ClockMode::Wall
             && 2 * plan.iter_members().filter(has_failed).count() < plan.iter_members().count()
     }

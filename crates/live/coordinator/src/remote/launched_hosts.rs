@@ -107,7 +107,7 @@ impl LaunchedHosts {
         };
         let tasks = machines.iter_mut().zip(&launcher.machines).map(create_task).collect::<Vec<_>>();
         // `resume` continues without a machine that `ssh` cannot reach, as it does after any failure of a host.
-        let is_required = !launcher.is_ssh() || client.get_plan().generation.number == 0;
+        let is_required = !launcher.is_ssh() || !client.get_plan().may_have_run();
         let children = if tasks.is_empty() {
             Vec::new()
         } else {

@@ -3,7 +3,7 @@
 # Usage: DIRECTORY NAME install CHECKSUM   stores standard input as the program NAME, unless an intact copy exists
 #        DIRECTORY NAME start ARGUMENTS... runs that program
 directory=$1 name=$2 operation=$3; shift 3;
-report_error() { echo "error: $1" >&2; exit 2; };
+report_error() { echo "error on $(uname -n): $1" >&2; exit 2; };
 (umask 022 && mkdir -p -- "$directory") || exit 2;
 # The descriptor names the verified directory, also if the owner of a parent directory replaces it.
 exec 9<"$directory";
