@@ -98,7 +98,7 @@ before it:
 - was separated from the asked node by a `partition`, or by `delay` that adds more than half a slot to a round trip; or
 - was on a host that did not answer.
 
-A retrieval that is still running when the run ends is not judged or counted, so fewer than 8 `extra_slots` can hide a failure in the last slots.
+A run on the protocol clock [continues until its last seeded retrieval is decided](../bugs/verdicts/run-ends-before-open-verdict.md).
 
 A pause or a silent host of the asked node leaves out all others. Under `--clock wall`, a node that is stopped from
 outside counts as paused. Under `loss`, the answers to one round of

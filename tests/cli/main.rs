@@ -38,6 +38,7 @@ mod loss_after_move;
 mod memory;
 mod move_reversal;
 mod moved_directory;
+mod open_verdicts;
 mod other_build;
 mod power_loss;
 mod refused_resume;

@@ -92,10 +92,10 @@ pub struct RunProgress {
 pub struct RunOutcome {
     pub summary: Summary,
     pub rows: Vec<SlotRow>,
-    /// The nodes' statuses after each of the last slots, oldest first. They begin at the scenario's last slot or later.
+    /// The nodes' statuses after each of the last `extra_slots`, oldest first. They begin at the scenario's last slot or later.
     /// Each entry is indexed by node id, and has `None` for a node that was down.
     pub statuses: Vec<Vec<Option<Status>>>,
-    /// The slot of the oldest client request that had neither an answer nor a timeout when the run ended.
+    /// The slot of the oldest client request that had neither an answer nor a timeout at the end of the `extra_slots`.
     pub unanswered_request_slot: Option<Slot>,
 }
 

@@ -149,8 +149,7 @@ fn finish_run(mut supervisor: Supervisor, segment_counts: Option<SegmentCounts>)
     }
     supervisor.recorder.discard_pending_inputs();
     let (summary, rows) = supervisor.recorder.finish_with_rows([], &mut supervisor.image, report)?;
-    let workers = supervisor.image.workers.iter();
-    let unanswered_request_slot = workers.filter_map(|worker| worker.unanswered_request_slot).min();
+    let unanswered_request_slot = supervisor.unanswered_request_slot;
     Ok(RunOutcome { summary, rows, statuses: supervisor.statuses, unanswered_request_slot })
 }
 

@@ -32,6 +32,8 @@ pub struct Supervisor<'a> {
     pub spill_file: Option<Arc<File>>,
     /// See [`crate::RunOutcome::statuses`].
     pub statuses: Vec<Vec<Option<Status>>>,
+    /// See [`crate::RunOutcome::unanswered_request_slot`].
+    pub unanswered_request_slot: Option<Slot>,
     /// The usage when the workers were created, and the clocks at that time.
     start_usage: Usage,
     started_at: Instant,
@@ -66,6 +68,7 @@ impl<'a> Supervisor<'a> {
             interrupt: None,
             spill_file: None,
             statuses: Vec::new(),
+            unanswered_request_slot: None,
             start_usage: Usage::default(),
             started_at: Instant::now(),
             start_cpu_time: read_cpu_time(has_threads),
@@ -86,9 +89,12 @@ impl<'a> Supervisor<'a> {
         self.next_slot = slot + 1;
         self.recorder.advance(collectors, self.setup.model.config.get_slot_start(self.next_slot), &mut self.image)?;
         self.image.release_old_blocks(self.spill_file.as_ref());
-        if slot.0 >= self.setup.model.slot_count {
+        if slot.0 >= self.setup.model.slot_count && slot < self.setup.end_slot {
             self.statuses.push(self.image.list_statuses());
             self.statuses.drain(..self.statuses.len().saturating_sub(MAX_STATUS_SLOT_COUNT));
+        }
+        if self.next_slot == self.setup.end_slot {
+            self.unanswered_request_slot = self.image.workers.iter().filter_map(|it| it.unanswered_request_slot).min();
         }
         if let Some(on_progress) = &mut self.on_progress {
             on_progress(RunProgress {
@@ -101,9 +107,10 @@ impl<'a> Supervisor<'a> {
         Ok(if is_interrupted || self.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 
-    /// The run outlasts its `extra_slots` while a restarted node gains on the chain, so that its recovery can be judged.
+    /// The run outlasts its `extra_slots` while the verdict on a recovery or a retrieval is open. A pilot has no verdicts.
     pub fn is_complete(&self) -> bool {
-        self.next_slot >= self.setup.end_slot && !self.recorder.get_progress().has_advancing_sync
+        self.next_slot >= self.setup.end_slot
+            && (self.setup.scenario.is_pilot() || !self.recorder.get_progress().has_open_verdict())
     }
 
     pub fn measure_usage(&self) -> Usage {

@@ -5,8 +5,8 @@ mod common;
 use common::{create_scenario, format_fault};
 use slotsim_results::{ExcessCause, PromiseStatus, Reason, RowOutcome, StallCause, Summary, ViolationKind};
 use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::{BackgroundJob, Context, Input, Message, Node, Output, Slot, Status};
-use slotsim_virtual::{NodeWrapper, RunOptions, run_in_memory};
+use slotsim_types::{BackgroundJob, Context, Input, Message, Node, NodeId, Output, Slot, Status};
+use slotsim_virtual::{NodeWrapper, RunOptions, RunProgress, run_in_memory};
 use std::sync::Arc;
 
 /// Runs 10 validators, of which W = 4 and Q = 7.
@@ -226,6 +226,61 @@ fn outcome_names_a_request_whose_timeout_follows_the_end_of_the_run() {
         let outcome = run_in_memory(&scenario, RunOptions { node_wrapper, ..Default::default() }).unwrap();
         assert_eq!(outcome.unanswered_request_slot, expected);
     }
+}
+
+#[test]
+fn run_continues_until_its_last_retrieval_is_decided() {
+    let scenario =
+        parse_scenario("slots = 40\nextra_slots = 2\nvalidators.count = 10\nbuilders.count = 3\npayload.size = '20kB'");
+    let is_dropped = |slot: Slot, output: &Output| slot.0 >= 40 && matches!(output, Output::PayloadRetrieved { .. });
+    for thread_count in [Some(1), Some(2)] {
+        for (node_wrapper, expected) in
+            [(None, (Slot(42), PromiseStatus::Holds)), (drop_outputs(is_dropped), (Slot(48), PromiseStatus::Violated))]
+        {
+            let mut last_slot = Slot::GENESIS;
+            let on_progress = &mut |progress: RunProgress| last_slot = progress.slot;
+            let options =
+                RunOptions { thread_count, node_wrapper, on_progress: Some(on_progress), ..Default::default() };
+            let summary = run_in_memory(&scenario, options).unwrap().summary;
+            assert_eq!((last_slot, summary.promises.availability.status), expected, "{summary}");
+        }
+    }
+}
+
+#[test]
+fn run_continues_for_a_limited_time_while_a_builder_regains_its_state() {
+    let scenario = parse_scenario(
+        "slots = 100\nextra_slots = 2\nvalidators.count = 4\nbuilders = { count = 2, win_shares = [1.0] }
+        payload.size = '20kB'
+        network.classes = [
+            { name = 'fast', share = '100%', uplink = '1Gbit/s', downlink = '1Gbit/s' },
+            { name = 'slow', share = '0%', uplink = '100Mbit/s', downlink = '150kbit/s' },
+        ]
+        network.overrides = [{ builders = '1', class = 'slow' }]
+        faults = [{ kind = 'crash', builders = '1', slots = '95-100', disk = 'empty' }]",
+    );
+    let summary = run_in_memory(&scenario, RunOptions::default()).unwrap().summary;
+    assert_eq!(summary.get_exit_status(), 0, "{summary}");
+    assert!(summary.recovery_slots.caught_up.unwrap().max > 4.0, "{summary}");
+
+    // No page of a state and no payload is sent on request, so the builder cannot recover.
+    let node_wrapper = drop_outputs(|slot, output| match output {
+        Output::Send {
+            to: NodeId(5),
+            message:
+                Message::Snapshot(_)
+                | Message::PayloadChunk(_)
+                | Message::Shard(_)
+                | Message::ShardRange(_)
+                | Message::RetrievalPart(_),
+        } => slot > Slot(95),
+        _ => false,
+    });
+    let mut last_slot = Slot::GENESIS;
+    let on_progress = &mut |progress: RunProgress| last_slot = progress.slot;
+    let options = RunOptions { node_wrapper, on_progress: Some(on_progress), ..Default::default() };
+    let summary = run_in_memory(&scenario, options).unwrap().summary;
+    assert_eq!((last_slot, summary.promises.recovery.status), (Slot(230), PromiseStatus::Incomplete), "{summary}");
 }
 
 #[test]

@@ -24,4 +24,4 @@ With 333 down it also exited with 0, both before and after the limit on sync req
 
 **Wrong guess.** A sync later seemed to stall after a dropped message. The virtual engine had begun to discard the events after the extra slots.
 
-**Limits.** A run on the wall clock waits for at most 30 slots, and recovery is then incomplete. A builder's replay reports no progress, so no virtual run waits for it.
+**Limits.** A run on the wall clock waits for at most 30 slots, and recovery is then incomplete. A builder's replay reports no progress, so a run waits for it [a bounded time](run-ends-before-open-verdict.md).

@@ -17,6 +17,9 @@ pub const RECOVERY_SLOTS: u64 = 3;
 const RECOVERY_LIMIT_SLOTS: u64 = 5;
 /// A run waits at most this long for those saves, because finality may have stalled.
 const SYNC_TIMEOUT_SLOTS: u64 = 30;
+/// A builder reports no progress while it regains its state, which takes longer the longer the run is. A run waits for it as
+/// many slots as the run has, plus `SYNC_TIMEOUT_SLOTS`, and at most this many.
+const MAX_STATE_WAIT_SLOTS: u64 = 1000;
 
 const RECOVERED_STATES: &str = "recovered_states";
 
@@ -173,6 +176,13 @@ impl RecoveryChecker {
             sync.progress_slot.is_some_and(|slot| run.timeline.current_slot < slot + SYNC_TIMEOUT_SLOTS)
                 && !self.is_overdue(run, node)
         })
+    }
+
+    /// Returns whether a restarted builder lacks its execution state, and the run may still wait for it.
+    pub fn has_pending_state_recovery(&self, run: &RunHistory) -> bool {
+        let wait_slot_count = (run.slot_count + SYNC_TIMEOUT_SLOTS).min(MAX_STATE_WAIT_SLOTS);
+        run.timeline.current_slot < Slot(run.slot_count + wait_slot_count)
+            && self.syncs.keys().any(|node| run.timeline.nodes[node.as_usize()].is_lagging)
     }
 
     /// Returns the true `slot`, or the slot that fast clocks had saved by then if that is higher.

@@ -43,14 +43,22 @@ impl RunHistory {
         }
     }
 
-    /// Returns whether every honest node that is up has saved the run's last slot and has finished recovering.
+    /// Returns whether every honest node that is up has saved the run's last slot, has finished recovering, and has no
+    /// pending retrieval.
     pub fn is_settled(&self) -> bool {
         let last_slot = Slot(self.slot_count);
         let mut nodes = self.timeline.iter_honest_nodes().filter(|(_, state)| !state.is_down);
         self.chain.saved_slot >= last_slot
+            && self.find_retrieving_node().is_none()
             && nodes.all(|(_, state)| {
                 state.saved_slot >= last_slot && !state.is_recovering && !(state.is_catching_up && state.is_lagging)
             })
+    }
+
+    /// Returns an honest node that is up and has a retrieval without an answer or a timeout.
+    pub fn find_retrieving_node(&self) -> Option<NodeId> {
+        let mut nodes = self.timeline.iter_honest_nodes();
+        nodes.find(|(_, state)| state.has_pending_retrieval && !state.is_down).map(|(node, _)| node)
     }
 
     /// Returns whether validators must still hold their shards of `slot`. Disks may be a slot ahead of the reports.

@@ -84,7 +84,9 @@ impl Analysis {
             has_down_node: run.timeline.nodes.iter().any(|state| state.is_down),
             is_settled: run.is_settled(),
             is_disturbed: self.failure_log.disturbed_from_slot.is_some(),
-            has_advancing_sync: self.checker.recovery.has_advancing_sync(run),
+            has_advancing_sync: self.checker.recovery.has_advancing_sync(run)
+                || self.checker.recovery.has_pending_state_recovery(run),
+            has_pending_retrieval: run.find_retrieving_node().is_some(),
         }
     }
 

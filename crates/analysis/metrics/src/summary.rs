@@ -203,6 +203,15 @@ pub struct Progress {
     pub is_settled: bool,
     /// An unplanned failure has changed the run.
     pub is_disturbed: bool,
-    /// A restarted node is still catching up with the chain, so a run that ends now leaves recovery incomplete.
+    /// A restarted node is still catching up with the chain or its state, so a run that ends now leaves recovery incomplete.
     pub has_advancing_sync: bool,
+    /// A seeded retrieval is still running, so a run that ends now leaves availability incomplete.
+    pub has_pending_retrieval: bool,
+}
+
+impl Progress {
+    /// Returns whether a run on the protocol clock must continue beyond its `extra_slots`.
+    pub fn has_open_verdict(&self) -> bool {
+        self.has_advancing_sync || self.has_pending_retrieval
+    }
 }

@@ -152,6 +152,9 @@ pub enum Action {
     BlockAfterPrevoteDeadline(BlockRef),
     /// The end of a restarted validator's lease. It is recorded only if a fast clock has put it ahead of the true slot.
     FutureLease(Slot),
+    PendingRetrievals {
+        is_pending: bool,
+    },
 }
 
 impl Action {
@@ -168,6 +171,7 @@ impl Action {
             | Action::DiskUnreadable
             | Action::FutureDiskLoss { .. }
             | Action::FutureLease(_)
+            | Action::PendingRetrievals { .. }
             | Action::Unobserved
             | Action::QueueFull
             | Action::Unreachable => Slot::GENESIS,

@@ -250,6 +250,9 @@ impl EventCollector {
                 batch.retrievals.push((node, slot, result));
                 batch.failed_retrievals.extend(result.is_failure().then_some((node, slot, requested_at, time)));
             }
+            Measurement::PendingRetrievals { node, is_pending } => {
+                batch.add_action(node, Action::PendingRetrievals { is_pending }, 0)
+            }
             Measurement::NodeUnreachable(node) => batch.add_action(node, Action::Unreachable, 0),
             Measurement::UnplannedFailure { kind, node, host, wall_time_lost } => {
                 batch.failures.push(FailureReport { kind, host, time, node, wall_time_lost })

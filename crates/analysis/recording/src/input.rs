@@ -75,6 +75,8 @@ pub enum Measurement {
     ProverStarted { slot: Slot },
     /// `WallTimeToSave` for a `slot` before the latest start of `node`. It counts only if that save is no catch-up.
     WallTimeToSaveAfterRestart { node: NodeId, slot: Slot, duration: Nanos },
+    /// The node began or ceased to have seeded retrievals without an answer or a timeout. A stop of the node ends them too.
+    PendingRetrievals { node: NodeId, is_pending: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Saveable)]

@@ -234,7 +234,7 @@ impl StreamingCheck {
         (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
     }
 
-    /// Returns the time at which the run ends, as a virtual run does, unless a restarted node still gains on the chain.
+    /// Returns the time at which the run ends, as a virtual run does, unless a verdict needs further slots.
     /// Returns `None` if the run is no function of its inputs, and so continues until its nodes have settled.
     pub fn find_exact_end(&self, clock: ClockMode) -> Option<ProtocolTime> {
         let is_exact = clock != ClockMode::Wall && !self.get_progress().is_disturbed;
@@ -243,7 +243,7 @@ impl StreamingCheck {
 
     pub fn has_reached_exact_end(&self, clock: ClockMode) -> bool {
         self.find_exact_end(clock).is_some_and(|time| self.config.get_slot_start(self.get_open_slot()) >= time)
-            && !self.get_progress().has_advancing_sync
+            && !self.get_progress().has_open_verdict()
     }
 
     /// Reads the logs of stopped nodes to their end. The slot of the last entry stays open. A failure during the stop

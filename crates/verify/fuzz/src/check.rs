@@ -56,15 +56,14 @@ pub enum Failure {
 pub fn run_scenario(text: &str) -> Result<(Scenario, RunOutcome), Failure> {
     let scenario = Scenario::parse("case", text, &Overrides::default(), &slotsim_core::voting::list_rule_names())
         .map_err(reject_case)?;
-    let mut last_slot = Slot::GENESIS;
-    let mut record_slot = |progress: RunProgress| last_slot = progress.slot;
+    let (final_slot, mut has_late_sync) = (scenario.get_final_slot(), false);
+    let mut record_slot = |progress: RunProgress| {
+        has_late_sync |= progress.slot >= final_slot && progress.results.has_advancing_sync;
+    };
     let options = RunOptions { thread_count: Some(1), on_progress: Some(&mut record_slot), ..RunOptions::default() };
     let outcome = run_in_memory(&scenario, options).map_err(reject_case)?;
-    if last_slot > scenario.get_final_slot() {
-        return Err(Failure::Incomplete(format!(
-            "a restarted node was still syncing in slot {}",
-            scenario.get_final_slot()
-        )));
+    if has_late_sync {
+        return Err(Failure::Incomplete(format!("a restarted node was still syncing in slot {final_slot}")));
     }
     Ok((scenario, outcome))
 }
@@ -167,7 +166,7 @@ fn check_status_history(history: &[Vec<Option<Status>>], final_slot: u64, is_con
     Ok(())
 }
 
-/// A case ends before the timeout of its last retrievals, so the checker cannot see those fail.
+/// On the quiet network at the end of a case, a retrieval must take far less time than the checker allows.
 pub fn check_last_retrievals(unanswered_request_slot: Option<Slot>, final_slot: Slot) -> Result<(), Failure> {
     let overdue_slot = unanswered_request_slot.filter(|&slot| slot + MAX_UNANSWERED_SLOTS < final_slot);
     overdue_slot.map_or(Ok(()), |slot| Err(Failure::UnansweredRetrieval(slot.0)))

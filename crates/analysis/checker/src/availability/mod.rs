@@ -125,6 +125,10 @@ impl AvailabilityChecker {
         }
         if report.is_complete {
             self.check_final_holdings_count(run);
+            if let Some(node) = run.find_retrieving_node() {
+                let message = format!("the run ended before {} had answered a retrieval", run.describe_node(node));
+                self.result.add_missing_data(Slot(run.slot_count), message);
+            }
             if report.clock.is_some() {
                 self.retrievals.check_client_answers(&mut self.result);
             }

@@ -35,6 +35,8 @@ pub struct NodeState {
     pub is_catching_up: bool,
     /// A builder that lacks the execution state of its head.
     pub is_lagging: bool,
+    /// A seeded retrieval of the node's current process has neither an answer nor a timeout.
+    pub(crate) has_pending_retrieval: bool,
     /// The disk lost data since the node last started.
     pub has_pending_disk_loss: bool,
     /// The store was replaced by a copy since then.
@@ -84,6 +86,7 @@ impl NodeState {
             Action::Attested(ref statement) => self.apply_statement(statement, role),
             Action::Started { saved_slot, is_restart } => {
                 self.apply_start(saved_slot, current_slot);
+                self.has_pending_retrieval = false;
                 if is_restart {
                     (self.restart_slot, self.first_timed_slot) = (Some(current_slot), current_slot);
                     (self.is_catching_up, self.is_lagging, self.is_recovering) = (true, false, role.is_validator);
@@ -93,6 +96,7 @@ impl NodeState {
             Action::QueueFull => self.queue_drop_slot = Some(current_slot),
             Action::Unreachable => self.cut_off_slot = Some(current_slot),
             Action::ExecutionLag { is_lagging } => self.is_lagging = is_lagging,
+            Action::PendingRetrievals { is_pending } => self.has_pending_retrieval = is_pending,
             Action::Down => self.is_down = true,
             Action::Unobserved => {
                 if !self.is_unobserved {

@@ -176,6 +176,23 @@ fn builder_that_never_regains_its_state_leaves_recovery_incomplete() {
     }
 }
 
+#[test]
+fn retrieval_that_outlasts_the_run_leaves_availability_incomplete_unless_its_node_restarts() {
+    for (is_pending, is_restarted, expected) in [
+        (true, false, PromiseStatus::Incomplete),
+        (false, false, PromiseStatus::Holds),
+        (true, true, PromiseStatus::Holds),
+    ] {
+        let (mut run, node) = (create_run(""), NodeId(11));
+        run.add_measurement(get_time(3, 0), 11, Measurement::PendingRetrievals { node, is_pending: true });
+        run.add_measurement(get_time(4, 0), 11, Measurement::PendingRetrievals { node, is_pending });
+        if is_restarted {
+            run.restart_node(11, 5, 6, 3, false);
+        }
+        assert_eq!(run.check().0.promises.availability.status, expected);
+    }
+}
+
 /// Returns the marks of a recovery of validator 3 from slot 4 to slot 18, while `fault` is in force in slots 2 to 15.
 fn list_marked_ranges_of_long_recovery(fault: &str) -> Vec<(u64, u64)> {
     let mut run = create_run(&format!("{{ {fault}, slots = '2-15' }}"));

@@ -33,6 +33,10 @@ impl<E: Engine> Step<'_, E> {
         let status = self.machine.get_started_process().map(|process| process.get_status());
         let Some(status) = status.filter(|status| status.is_caught_up) else { return Ok(()) };
         let Some(payload) = self.select_payload(status.saved_slot)? else { return Ok(()) };
+        if self.machine.cold.retrievals.is_empty() {
+            let (time, node) = (self.get_record_time(), self.machine.id);
+            self.engine.record_measurement(time, Measurement::PendingRetrievals { node, is_pending: true });
+        }
         self.machine.cold.retrievals.push((payload, self.now));
         let order = EventClass::Timeout.get_order(0);
         self.engine.schedule_event(get_expiry(config, self.now), order, EventKind::RetrievalTimeout);
@@ -90,9 +94,13 @@ impl<E: Engine> Step<'_, E> {
         is_selected: impl Fn(PayloadId, ProtocolTime) -> bool,
     ) {
         let (node, retrievals) = (self.machine.id, &mut self.machine.cold.retrievals);
+        let was_pending = !retrievals.is_empty();
         for (payload, requested_at) in retrievals.extract_if(.., |&mut (payload, start)| is_selected(payload, start)) {
             self.engine
                 .record_measurement(time, Measurement::Retrieval { node, slot: payload.slot, result, requested_at });
+        }
+        if was_pending && retrievals.is_empty() {
+            self.engine.record_measurement(time, Measurement::PendingRetrievals { node, is_pending: false });
         }
     }
 }

@@ -1,0 +1,20 @@
+# A run ended before its last retrieval failed, or before a builder had its state
+
+**Found by.** A model that reviewed the checker's limits.
+
+**Symptom.** With `extra_slots = 2`, a run in which a retrieval of the last slot could not succeed exited with 0. With 8 it exited with 1. A builder that needed 17 slots for its
+state left recovery incomplete, although the run could have waited.
+
+**Cause.** The checker learned of a retrieval only at its end. Only the sync of the chain extended a run.
+
+**Fix.** A node's machine reports when it begins and ceases to have pending retrievals, and both engines continue until none is left. That takes at most 8 further slots after the last request. A run that ends
+earlier all the same leaves availability incomplete. Both also continue while a restarted builder lacks its state. A builder reports no progress, so that wait is bounded by the run's own length.
+
+The fuzzer still judges the nodes' statuses and its limit for retrievals at the end of the `extra_slots`, and still fails a case whose builder lags then.
+
+**Cost.** Two actions in the recording for each retrieval. A run whose builder can never regain its state takes up to 1,000 further slots.
+
+**Limit.** On the wall clock the run's HTTP client makes the requests, and those that are running at the end are not judged.
+
+**Tests.** `tests/cli/open_verdicts.rs`, the two `run_continues_` tests of retrievals and builders in `crates/virtual/tests/verdicts.rs`, and
+`retrieval_that_outlasts_the_run_leaves_availability_incomplete_unless_its_node_restarts`. The scenarios of the first were seen to give the wrong exit status without the fix.
