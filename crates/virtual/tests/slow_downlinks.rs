@@ -155,15 +155,18 @@ fn payloads_stay_available_on_a_downlink_below_the_payload_rate() {
 
 /// See journal/bugs/gossip-and-links/fuzz-retrieval-on-slow-downlink.md.
 #[test]
-#[should_panic(expected = "failed to return the payload")]
 fn payloads_stay_available_on_a_downlink_below_the_payload_rate_under_whole_gossip() {
-    assert_available_on_slow_downlinks("payload.size = '600kB'\nnetwork.gossip = 'whole'");
+    for setting in ["", "network.congestion_control = 'cubic'", "protocol.availability = 'sampling'"] {
+        assert_available_on_slow_downlinks(&format!("payload.size = '600kB'\nnetwork.gossip = 'whole'\n{setting}"));
+    }
 }
 
-/// The holders' downlinks are saturated too, so each request takes about a slot or is dropped.
+/// The holders' downlinks are saturated too, so each request for a whole shard takes about a slot or is dropped.
 #[test]
 fn payloads_stay_available_if_every_downlink_is_slow_under_whole_gossip() {
-    for (seed, downlink) in [(1, "1500kbit/s"), (2, "1500kbit/s"), (1, "2Mbit/s"), (2, "2Mbit/s"), (1, "3Mbit/s")] {
+    for (seed, downlink) in
+        [(1, "500kbit/s"), (1, "1500kbit/s"), (2, "1500kbit/s"), (1, "2Mbit/s"), (2, "2Mbit/s"), (1, "3Mbit/s")]
+    {
         let run = run_scenario(&format!(
             "seed = {seed}\nslots = 40\nvalidators.count = 13\nbuilders = {{ count = 4, win_shares = [] }}
             network.gossip = 'whole'\npayload.size = '2MB'
@@ -196,7 +199,7 @@ fn requests_for_withheld_payloads_starve_no_retrieval() {
     assert_eq!(run.summary.get_exit_status(), 0, "{}", run.summary);
 }
 
-/// The link carries 150 kB a slot, which is at most 1.35 MB in a retrieval. Under `whole`, a payload that would fit fails too.
+/// The link carries 150 kB a slot, which is at most 1.35 MB in a retrieval. A payload that would fit fails beside other retrievals.
 #[test]
 fn violation_says_whether_the_downlink_could_not_carry_the_payload_alone() {
     for (size, gossip, is_impossible) in [("2MB", "segmented", true), ("1MB", "whole", false)] {

@@ -31,7 +31,7 @@ In the last row, the failed retrievals fell from 215 to 22 under `segmented`, an
 
 **Attempts on the way.**
 
-- Under `whole`, a window of 32 KiB made the fourth row worse than before, with 10 runs against 3. Parts wait behind chunks there, so the window is now always 256 KiB, and the reservation starts at once.
+- Under `whole`, a window of 32 KiB made the fourth row worse than before, with 10 runs against 3. Parts wait behind chunks there, so the window was always 256 KiB until the second fix, and the reservation started at once.
 - With the budget, the chain proved 92% of its blocks instead of 16% in `builder_regains_its_state_over_a_downlink_that_is_slower_than_every_uplink`, and the builder never finished the longer replay.
   A recovering builder now requests no chunks on a saturated link. It catches up in 60 to 132 slots, against 242 to 584 in version 0.6.0 (8 seeds).
 - The budget first withheld IWANTs too. `whole` models the overload of gossipsub, so now only a reservation does, and unpaced `whole` has no flow control.
@@ -40,12 +40,32 @@ In the last row, the failed retrievals fell from 215 to 22 under `segmented`, an
 The failure that we traced in the last two rows under `segmented` was of the second kind: parts filled over 90% of the link throughout. The checker still reports these as violations.
 If the link could not carry the payload even alone, the violation says so with both sizes (`violation_says_whether_the_downlink_could_not_carry_the_payload_alone`).
 
-**Open.** Under `whole`, a downlink that carries less than one payload a slot still fails retrievals. Peers have written whole payloads and shards to their connections before a pause can reach them, and each
-takes the link several slots. We tried pausing the builders' shards too, renewing every pause in each slot, and pausing newly grafted peers. All three are kept, but do not suffice.
-`payloads_stay_available_on_a_downlink_below_the_payload_rate_under_whole_gossip` is expected to fail.
+**The second fix, for `whole`.** A downlink that carried about one payload a slot or less still failed retrievals. Pausing the builders' shards too, renewing every pause in each slot, and pausing
+newly grafted peers did not suffice. Peers write many slots of chunks to their connections before a pause reaches them. Parts shared those connections,
+so they timed out behind chunks and whole shards, and their repetitions and the duplicate shards filled the link. Bounding each connection's backlog to a slot helped little.
+
+Parts, their requests and the pauses are no gossipsub messages, so they now have their own connection and the highest priority under `whole` too (`Priority::Retrieval`). They still use the bandwidth of both links.
+All three modes now have the same rules for retrievals, and [the exemptions for `whole`](protocol-whole-retrieval-regresses.md) are gone. Unpaced `whole` sends none of these messages.
+
+Each cell has the runs under `whole` that violate availability. The first five rows have the three downlinks of the table above.
+
+| Case | Before | Bounded connections (not kept) | With the priority |
+|---|---|---|---|
+| 400 kB payloads | 5 of 10 | 7 | 0 |
+| 600 kB | 10 of 10 | 8 | 0 |
+| 600 kB, `cubic` | 10 of 10 | 9 | 0 |
+| 600 kB, `sampling` | 10 of 10 | 10 | 0 |
+| 1 MB | 10 of 10 | 10 | 2 |
+| 600 kB, 12 slow validators of 40 | 4 of 5 | 2 | 0 |
+| 2 MB, all 7 validators at 500 kbit/s | 8 of 8 | 7 | 0 |
+| 2 MB, all 7 at 700 kbit/s | 7 of 8 | 3 | 0 |
+| 2 MB, two of 7 at 700 kbit/s | 8 of 8 | 5 | 0 |
+
+With 1 MB, the failed retrievals fell from 116 to 2, against 9 under `segmented`. Two such payloads take the link 7 slots. Traffic rose by up to 8%.
+The rows of `whole` runs with an overdue retrieval change. `payloads_stay_available_on_a_downlink_below_the_payload_rate_under_whole_gossip` was an expected failure, and now also covers `cubic` and `sampling`.
 
 **Cost.** There are three new messages, and the recording has a new entry for the capacity of a downlink. The rows of runs with a saturated downlink or an overdue retrieval change. A node that reserves its downlink misses votes or bids.
-Up to 32 KiB of parts can precede a vote on a slow link, and 256 KiB under `whole`. `standard` keeps its digest over 300 virtual slots, and `quickstart` keeps its own.
+Up to 32 KiB of parts can precede a vote on a slow link. `standard` keeps its digest over 300 virtual slots, and `quickstart` keeps its own.
 Every message passes the flow control. Those 300 slots took a median of 10.3 CPU seconds instead of 9.4, in five pairs of runs of a development build on a loaded machine. No release build was measured.
 
 **Tests.** The five cases failed before: `retrieval_succeeds_under_the_lowest_drawn_bandwidth`, and the regression cases `shard-exceeds-link-queue`, `retrieval-needs-most-of-downlink`, `whole-pushes-starve-retrieval`

@@ -8,7 +8,7 @@
 and the traced retrieval got about 100 kB a slot on an otherwise idle link. A whole shard needs one request, but four rules stopped those: the reservation and the budget withheld
 the requests, arriving parts suspended them, and a paused holder dropped the response. The earlier tests slowed only some of the holders.
 
-**Fix.** Under `whole`, these rules no longer apply to the shards of a client's retrieval, as long as the link carries a shard in a slot (`FlowControl::needs_whole_shards`).
+**First fix, since replaced.** Under `whole`, these rules no longer apply to the shards of a client's retrieval, as long as the link carries a shard in a slot.
 The parts are then requested from the other end of the holders' order, so that they duplicate fewer shards.
 
 Each cell has the runs that violate availability, with 2 MB payloads and a `bandwidth` fault in slots 5 to 35 of 40.
@@ -35,7 +35,10 @@ Over 13 slow-link cases with 16 seeds each, 0.6.0 had 426 violations, the fix ab
 **Failed attempts.** A window of parts as large as one or two slots of the link still failed runs at 1,500 kbit/s, and raised the violations at 500 kbit/s by half.
 Exempting the shards from only the reservation and the pauses left 7 of 8 runs failing with 13 validators at 1,500 kbit/s.
 
+**Later.** Parts and their requests [now overtake chunks](fuzz-retrieval-on-slow-downlink.md) under `whole` too, which removes the cause. The exemptions are gone with their two unit tests.
+Of the table's rows we repeated eight, with 8 seeds each, and none has a violation.
+
 **Cost.** The rows of `whole` runs with an overdue retrieval change. A link may carry both a shard and parts of it. The reported scenario keeps its digest under `segmented` and `announced`.
 
 **Tests.** `payloads_stay_available_if_every_downlink_is_slow_under_whole_gossip` and its unpaced twin are in `slow_downlinks.rs`. Their scenarios failed when the program without the fix ran them;
-the tests themselves were not built without the fix. Two tests of `flow_control` cover the exemptions and their limits.
+the tests themselves were not built without the fix.

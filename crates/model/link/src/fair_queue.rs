@@ -8,11 +8,13 @@ use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId, ProtocolTime};
 use std::collections::VecDeque;
 
-/// Replaces [`Downlink`](crate::Downlink) if [`Topology::has_fair_downlinks`]. `T` stands for a message.
+/// Replaces [`Downlink`](crate::Downlink) if [`Topology::uses_fair_queue`]. `T` stands for a message.
 #[derive(Saveable)]
 pub struct FairQueue<T> {
     /// When the message that was popped last is delivered.
     busy_until: ProtocolTime,
+    /// The download time of the messages that have overtaken this queue since then.
+    reserved_time: Nanos,
     /// The highest `now` so far. On the wall clock, a host may hand over an arrival after a later one.
     latest_time: ProtocolTime,
     /// The connections with a waiting message, in the order of their turns.
@@ -32,6 +34,7 @@ impl<T> Default for FairQueue<T> {
     fn default() -> FairQueue<T> {
         FairQueue {
             busy_until: ProtocolTime::from_nanos(Nanos::MIN / 2),
+            reserved_time: 0,
             latest_time: ProtocolTime::MIN,
             connections: VecDeque::new(),
         }
@@ -63,6 +66,14 @@ impl<T> FairQueue<T> {
         Ok(())
     }
 
+    /// Charges the downlink of `to` with a message that [`Downlink`](crate::Downlink) has accepted in place of this queue.
+    #[inline]
+    pub fn reserve_time(&mut self, topology: &Topology, to: NodeId, wire_size: usize) {
+        if topology.has_fair_downlinks() {
+            self.reserved_time += topology.get_download_time(to, wire_size);
+        }
+    }
+
     /// Returns the next message and its delivery time, at least `now`, unless the downlink is busy. Call it after each
     /// push, and at each delivery time that it has returned.
     pub fn pop_message(&mut self, now: ProtocolTime) -> Option<(ProtocolTime, T)> {
@@ -73,7 +84,7 @@ impl<T> FairQueue<T> {
         if !connection.messages.is_empty() {
             self.connections.push_back(connection);
         }
-        self.busy_until = now.max(self.busy_until + download_time);
+        self.busy_until = now.max(self.busy_until + std::mem::take(&mut self.reserved_time) + download_time);
         Some((self.busy_until, message))
     }
 }

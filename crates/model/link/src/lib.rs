@@ -5,7 +5,7 @@
 //! 1. The sender calls [`Uplink::send_message`] and gets the time at which the last bit reaches the recipient. If
 //!    [`Topology::uses_socket_queue`], it gets that time later, from its [`SocketQueues`].
 //! 2. At that time the recipient calls [`Downlink::receive_message`] and gets the delivery time, which is the same
-//!    unless the downlink is congested. If [`Topology::has_fair_downlinks`], it uses a [`FairQueue`] instead.
+//!    unless the downlink is congested. If [`Topology::uses_fair_queue`], it uses a [`FairQueue`] instead.
 //!
 //! Either may drop the message. All times are true times, not a node's skewed clock. A message from a node to itself
 //! uses no link. `docs/concepts/network-model.md` gives the formulas and what they leave out.

@@ -74,9 +74,9 @@ impl Backlog {
 #[inline]
 fn get_level(topology: &Topology, priority: Priority) -> usize {
     match priority {
-        Priority::Bulk if !topology.has_priority_queues => 0,
-        Priority::Control => 0,
-        Priority::Bulk => 1,
+        Priority::Retrieval => 0,
+        Priority::Control if topology.has_priority_queues => 0,
+        Priority::Control | Priority::Bulk => 1,
         Priority::Background => 2,
     }
 }
@@ -87,11 +87,17 @@ fn get_level(topology: &Topology, priority: Priority) -> usize {
 fn needs_connection(topology: &Topology, from: NodeId, to: NodeId, wire_size: usize, priority: Priority) -> bool {
     !topology.transport.is_ideal()
         && (!is_sparse(wire_size, priority)
-            || !topology.has_priority_queues
+            || get_level(topology, priority) > 0
             || topology.get_loss_threshold(from, to) > 0)
 }
 
 impl Topology {
+    /// Returns whether a message passes [`crate::FairQueue`] instead of [`Downlink::receive_message`].
+    #[inline]
+    pub fn uses_fair_queue(&self, priority: Priority) -> bool {
+        self.has_fair_downlinks() && priority != Priority::Retrieval
+    }
+
     /// Returns whether a message passes [`crate::SocketQueues`] instead of [`Uplink::send_message`].
     #[inline]
     pub fn uses_socket_queue(&self, from: NodeId, to: NodeId, wire_size: usize, priority: Priority) -> bool {
@@ -103,7 +109,7 @@ impl Topology {
 
 #[inline]
 fn is_sparse(wire_size: usize, priority: Priority) -> bool {
-    priority == Priority::Control && wire_size <= INITIAL_WINDOW_BYTES as usize
+    matches!(priority, Priority::Retrieval | Priority::Control) && wire_size <= INITIAL_WINDOW_BYTES as usize
 }
 
 impl Uplink {

@@ -32,7 +32,8 @@ pub struct TopologyOptions {
     pub jitter: f64,
     /// A link drops a message that would wait longer than this.
     pub max_queue_delay: Nanos,
-    /// If false, control and bulk messages share one FIFO queue. Background messages still wait for both.
+    /// If false, control and bulk messages share one FIFO queue. Retrieval messages still overtake both, and
+    /// background messages wait for both.
     pub has_priority_queues: bool,
     pub transport: TransportModel,
     pub congestion_control: CongestionControl,

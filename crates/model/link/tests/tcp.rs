@@ -152,6 +152,19 @@ fn lower_priority_delays_a_message_only_if_it_is_bulk_without_priority_queues() 
 }
 
 #[test]
+fn retrieval_overtakes_bulk_data_without_priority_queues() {
+    for packet_loss in [0.0, 1e-9] {
+        let measure_after = |earlier_bytes| {
+            let mut sender =
+                Sender::new(50, TopologyOptions { has_priority_queues: false, packet_loss, ..TCP_OPTIONS });
+            sender.measure_delay(0, 1, earlier_bytes, Priority::Bulk);
+            sender.measure_delay(MILLISECOND, 1, 8192, Priority::Retrieval)
+        };
+        assert_eq!(measure_after(2_000_000), measure_after(1));
+    }
+}
+
+#[test]
 fn higher_priorities_delay_later_messages_of_lower_ones() {
     let mut sender = Sender::new(50, TCP_OPTIONS);
     let priorities = [Priority::Control, Priority::Bulk, Priority::Control, Priority::Background, Priority::Bulk];
@@ -279,4 +292,18 @@ fn connections_take_turns_on_a_fair_downlink_and_overflow_alone() {
         now = time.as_nanos();
     }
     assert_eq!(deliveries, [(1, 0), (2, 24), (1, 48), (2, 72), (1, 96)]);
+}
+
+#[test]
+fn retrieval_bypasses_the_fair_queue_and_still_consumes_its_bandwidth() {
+    let topology = Sender::new(50, TopologyOptions { has_priority_queues: false, ..TCP_OPTIONS }).topology;
+    assert_eq!([Priority::Retrieval, Priority::Control].map(|it| topology.uses_fair_queue(it)), [false, true]);
+    let mut queue = FairQueue::default();
+    (0..3).for_each(|index| queue.push_message(&topology, (NodeId(1), NodeId(0)), WINDOW, index).unwrap());
+    let (first_time, _) = queue.pop_message(ProtocolTime::ZERO).unwrap();
+    queue.reserve_time(&topology, NodeId(0), WINDOW);
+    let (second_time, _) = queue.pop_message(first_time).unwrap();
+    let (third_time, _) = queue.pop_message(second_time).unwrap();
+    let download_time = topology.get_download_time(NodeId(0), WINDOW);
+    assert_eq!([second_time - first_time, third_time - second_time], [2 * download_time, download_time]);
 }

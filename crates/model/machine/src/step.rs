@@ -55,7 +55,7 @@ impl<E: Engine> Step<'_, E> {
         }
         let is_delivered = match event.kind {
             EventKind::Arrival { .. } if machine.process.is_none() => false,
-            EventKind::Arrival { wire_size, .. } if topology.has_fair_downlinks() => {
+            EventKind::Arrival { wire_size, priority } if topology.uses_fair_queue(priority) => {
                 self.push_fair_queue(order, wire_size);
                 return Ok(());
             }
@@ -68,6 +68,7 @@ impl<E: Engine> Step<'_, E> {
                     self.record_downlink_drop(&input);
                     return Ok(());
                 };
+                machine.cold.fair_queue.reserve_time(topology, machine.id, wire_size as usize);
                 self.engine.record_received_message(wire_size);
                 if time > self.now {
                     self.engine.get_event().kind = EventKind::Completion { incarnation: machine.incarnation };

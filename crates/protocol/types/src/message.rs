@@ -151,7 +151,7 @@ pub enum Message {
         payload: PayloadId,
         part_index: u32,
     },
-    /// The response to a `RetrievalPartRequest`. It has the priority of a vote, and at most [`RETRIEVAL_PART_BYTES`] of a shard.
+    /// The response to a `RetrievalPartRequest`. It has at most [`RETRIEVAL_PART_BYTES`] of a shard.
     RetrievalPart(Box<ShardPart>),
     /// `true` asks the recipient to send nothing of [`Priority::Bulk`] for two slots, and `false` ends that pause.
     PushPause(bool),
@@ -292,6 +292,9 @@ impl Message {
         match self {
             _ if self.is_gossip_chunk() => Priority::Bulk,
             Message::Shard(_) | Message::ShardRange(_) => Priority::Bulk,
+            Message::RetrievalPartRequest { .. } | Message::RetrievalPart(_) | Message::PushPause(_) => {
+                Priority::Retrieval
+            }
             Message::Twin(message) => message.get_priority(config),
             Message::Repair(message) => message.get_priority(),
             Message::PayloadChunk(_) | Message::Snapshot(_) => Priority::Background,

@@ -180,14 +180,17 @@ impl Network {
     pub fn pass_downlink(&mut self, conditions: &NetworkConditions, in_flight: InFlight) -> Option<Delivery> {
         let topology = conditions.select_topology(&self.topology);
         let (Envelope { from, stamp, message }, wire_size) = (&in_flight.envelope, in_flight.wire_size);
+        let priority = message.get_priority(&self.config);
         let dropped = if self.topology.is_host_network() {
             return Some(self.deliver_message(stamp.arrival, in_flight));
-        } else if self.topology.has_fair_downlinks() {
+        } else if self.topology.uses_fair_queue(priority) {
             self.fair_queue.push_message(topology, (*from, self.node), wire_size, in_flight).err()?
         } else {
-            let priority = message.get_priority(&self.config);
             match self.downlink.receive_message(topology, stamp.arrival, wire_size, priority) {
-                Some(modelled_time) => return Some(self.deliver_message(modelled_time, in_flight)),
+                Some(modelled_time) => {
+                    self.fair_queue.reserve_time(topology, self.node, wire_size);
+                    return Some(self.deliver_message(modelled_time, in_flight));
+                }
                 None => in_flight,
             }
         };

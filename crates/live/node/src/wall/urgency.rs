@@ -22,7 +22,8 @@ impl Urgency {
     pub fn classify_message(message: &Message, config: &Config) -> Urgency {
         match message {
             Message::ProofGossip(_) => Urgency::Prompt,
-            _ if message.get_priority(config) == Priority::Control || message.get_proof().is_some() => Urgency::Prompt,
+            _ if matches!(message.get_priority(config), Priority::Retrieval | Priority::Control) => Urgency::Prompt,
+            _ if message.get_proof().is_some() => Urgency::Prompt,
             _ => Urgency::Deferrable,
         }
     }

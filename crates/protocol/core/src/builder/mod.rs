@@ -187,7 +187,7 @@ impl Node for Builder {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
         let first_output_index = context.outputs.len();
         self.route_input(context, input);
-        self.follower.payloads.filter_outputs(context, first_output_index);
+        self.follower.payloads.flow_control.filter_outputs(context, first_output_index);
     }
 
     fn is_timer_obsolete(&self, timer: Timer) -> bool {

@@ -10,9 +10,7 @@ mod traffic;
 
 use rate::RateMeter;
 use slotsim_state::Saveable;
-use slotsim_types::{
-    Bitmap, Config, Context, GossipMode, Message, Nanos, NodeId, NodeTime, Output, PayloadId, Priority,
-};
+use slotsim_types::{Bitmap, Config, Context, GossipMode, Message, Nanos, NodeId, NodeTime, Output, Priority};
 use std::collections::BTreeMap;
 
 /// A pause of pushes ends after this many slots, unless the peer renews it.
@@ -30,7 +28,7 @@ struct OutstandingBytes {
     /// Keyed by the peer and the [`Priority`] of the response.
     connections: BTreeMap<(NodeId, u8), u64>,
     /// Indexed by [`Priority`].
-    totals: [u64; 3],
+    totals: [u64; 4],
 }
 
 impl OutstandingBytes {
@@ -96,16 +94,6 @@ impl FlowControl {
         self.meter.get_slot_capacity(context).is_some()
     }
 
-    /// Returns whether a client's retrieval of `payload` keeps requesting whole shards beside its parts.
-    ///
-    /// Under `whole` gossip, each request waits behind chunks on the holder's downlink, or is dropped there. A shard needs one
-    /// request, whereas parts need one for each window. This node's link drops a shard that takes it more than a slot.
-    pub fn needs_whole_shards(&self, context: &Context, payload: &PayloadId) -> bool {
-        let shard_length = u64::from(context.config.get_shard_length(payload.length));
-        context.config.gossip.mode == GossipMode::Whole
-            && self.meter.get_slot_capacity(context).is_none_or(|capacity| shard_length <= capacity)
-    }
-
     pub fn is_reserved(&self) -> bool {
         self.reservation.is_some()
     }
@@ -142,19 +130,11 @@ impl FlowControl {
     }
 
     /// Removes the requests that exceed the budget, and the data for paused peers, from the outputs after `first_index`.
-    /// `has_client` returns whether a client waits for a payload.
     #[inline]
-    pub fn filter_outputs(
-        &mut self,
-        context: &mut Context,
-        first_index: usize,
-        has_client: impl Fn(&PayloadId) -> bool,
-    ) {
+    pub fn filter_outputs(&mut self, context: &mut Context, first_index: usize) {
         let mut outputs = std::mem::take(context.outputs);
         let is_withheld = |output: &mut Output| match output {
-            Output::Send { to, message } => {
-                *to != context.node && !self.admit_message(context, *to, message, &has_client)
-            }
+            Output::Send { to, message } => *to != context.node && !self.admit_message(context, *to, message),
             _ => false,
         };
         outputs.extract_if(first_index.., is_withheld).for_each(drop);
@@ -171,20 +151,10 @@ impl FlowControl {
     }
 
     #[inline]
-    fn admit_message(
-        &mut self,
-        context: &Context,
-        to: NodeId,
-        message: &Message,
-        has_client: impl Fn(&PayloadId) -> bool,
-    ) -> bool {
+    fn admit_message(&mut self, context: &Context, to: NodeId, message: &Message) -> bool {
         if !self.paused_peers.is_empty() && message.get_priority(context.config) == Priority::Bulk {
-            // A validator sends its own shard only on request. See `needs_whole_shards`.
-            let is_requested_shard = context.config.gossip.mode == GossipMode::Whole
-                && matches!(message, Message::Shard(shard) if shard.index == context.node.0);
             let timeout = PAUSE_SLOTS * context.config.timing.slot_duration;
-            return is_requested_shard
-                || self.paused_peers.iter().all(|&(peer, at)| peer != to || context.has_timed_out(at, timeout));
+            return self.paused_peers.iter().all(|&(peer, at)| peer != to || context.has_timed_out(at, timeout));
         }
         let Some((priority, byte_count)) = traffic::estimate_response(context, to, message) else { return true };
         // A response does not wait for those of a lower priority.
@@ -197,10 +167,7 @@ impl FlowControl {
             Message::Gossip(_) | Message::ProofGossip(_) if context.config.gossip.mode == GossipMode::Whole => true,
             _ => queued_bytes < capacity,
         });
-        // The scheduler limits these requests, and would repeat a withheld one only after two slots.
-        let is_for_client = matches!(message, Message::ShardRequest(payload)
-            if has_client(payload) && self.needs_whole_shards(context, payload));
-        let is_admitted = is_for_client || (has_room && !self.is_reserved());
+        let is_admitted = has_room && !self.is_reserved();
         if is_admitted {
             self.outstanding[1].add_request(to, priority, byte_count);
         }

@@ -49,7 +49,7 @@ impl BusyPeriod {
 #[derive(Saveable)]
 pub struct RateMeter {
     /// The latest arrival of each [`Priority`].
-    last_received_at: [NodeTime; 3],
+    last_received_at: [NodeTime; 4],
     period: BusyPeriod,
     /// The latest rate of a saturated period, and when that period ended.
     measurement: Option<(Rate, NodeTime)>,
@@ -58,7 +58,7 @@ pub struct RateMeter {
 impl Default for RateMeter {
     fn default() -> RateMeter {
         let period = BusyPeriod::new(NodeTime::ZERO, NodeId(0));
-        RateMeter { last_received_at: [NodeTime::ZERO; 3], period, measurement: None }
+        RateMeter { last_received_at: [NodeTime::ZERO; 4], period, measurement: None }
     }
 }
 

@@ -13,7 +13,6 @@ struct Fixture {
     config: Arc<Config>,
     flow_control: FlowControl,
     now: NodeTime,
-    client_payload: Option<PayloadId>,
 }
 
 fn create_shard(index: u32) -> Message {
@@ -23,12 +22,7 @@ fn create_shard(index: u32) -> Message {
 impl Fixture {
     fn new() -> Fixture {
         let config = Arc::new(Config::new_uniform(10, 1));
-        Fixture {
-            now: config.get_slot_start(PAYLOAD.slot),
-            config,
-            flow_control: FlowControl::default(),
-            client_payload: None,
-        }
+        Fixture { now: config.get_slot_start(PAYLOAD.slot), config, flow_control: FlowControl::default() }
     }
 
     /// Returns a node whose downlink carries ten shards a slot.
@@ -49,7 +43,7 @@ impl Fixture {
             outputs: &mut outputs,
         };
         call(&mut self.flow_control, context);
-        self.flow_control.filter_outputs(context, 0, |payload| self.client_payload == Some(*payload));
+        self.flow_control.filter_outputs(context, 0);
         let find_message = |output| if let Output::Send { to, message } = output { Some((to, message)) } else { None };
         outputs.into_iter().filter_map(find_message).collect()
     }
@@ -173,33 +167,4 @@ fn recovery_of_the_state_precedes_gossip_only_on_a_saturated_downlink() {
         fixture.flow_control.is_recovering_state = true;
         assert_eq!([&chunk_request, &SHARD_REQUEST].map(|message| fixture.count_admitted(message)), expected);
     }
-}
-
-#[test]
-fn client_requests_shards_that_fit_in_a_slot_despite_budget_and_reservation_under_whole_gossip() {
-    let large_payload = PayloadId { length: 20 * PAYLOAD.length, ..PAYLOAD };
-    for (mode, payload, has_client, expected) in [
-        (GossipMode::Whole, PAYLOAD, true, 100),
-        (GossipMode::Whole, PAYLOAD, false, 0),
-        (GossipMode::Whole, large_payload, true, 0),
-        (GossipMode::Announced, PAYLOAD, true, 0),
-    ] {
-        let mut fixture = Fixture::new_saturated();
-        Arc::get_mut(&mut fixture.config).unwrap().gossip.mode = mode;
-        fixture.client_payload = has_client.then_some(payload);
-        fixture.list_sent_messages(|flow_control, context| flow_control.set_reserved(context, true));
-        assert_eq!(
-            fixture.count_admitted(&Message::ShardRequest(payload)),
-            expected,
-            "{mode:?}, {payload:?}, {has_client}"
-        );
-    }
-}
-
-#[test]
-fn paused_peer_gets_requested_shards_but_no_pushed_ones_under_whole_gossip() {
-    let mut fixture = Fixture::new();
-    Arc::get_mut(&mut fixture.config).unwrap().gossip.mode = GossipMode::Whole;
-    fixture.receive_message(NodeId(3), &Message::PushPause(true));
-    assert_eq!([0, 3].map(|index| fixture.count_admitted(&create_shard(index))), [100, 0]);
 }

@@ -8,7 +8,8 @@ use slotsim_types::{
 /// Returns whether `message` carries bytes of a payload, a large proof or a snapshot.
 #[inline]
 pub fn is_data(config: &Config, message: &Message) -> bool {
-    message.get_priority(config) != Priority::Control || matches!(message, Message::RetrievalPart(_))
+    matches!(message.get_priority(config), Priority::Bulk | Priority::Background)
+        || matches!(message, Message::RetrievalPart(_))
 }
 
 /// Returns the priority and the approximate size of the response, if `message` requests data from `peer`.

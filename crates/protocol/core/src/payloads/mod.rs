@@ -222,12 +222,6 @@ impl Payloads {
         }
     }
 
-    /// Applies the flow control to the outputs after `first_index`.
-    #[inline]
-    pub fn filter_outputs(&mut self, context: &mut Context, first_index: usize) {
-        self.flow_control.filter_outputs(context, first_index, |payload| has_client(&self.retrievals, payload));
-    }
-
     /// Reserves a congested downlink for the clients' retrievals that have precedence, and releases it when they have ended.
     fn update_reservation(&mut self, context: &mut Context) {
         let has_precedence = |retrieval: &Retrieval| retrieval.client_age_slots >= Some(CLIENT_PRECEDENCE_SLOTS);
@@ -235,8 +229,7 @@ impl Payloads {
         let is_congested = self.flow_control.is_reserved()
             || self.flow_control.is_saturated(context)
             || self.gossip.is_congested(context);
-        let waits_for_pushes = !overdue::has_part_priority(context.config);
-        let is_needed = self.retrievals.iter().any(has_precedence) || (self.overdue.is_some() && waits_for_pushes);
+        let is_needed = self.retrievals.iter().any(has_precedence);
         self.flow_control.set_reserved(context, is_congested && is_needed);
     }
 
@@ -253,11 +246,7 @@ impl Payloads {
         if context.config.is_validator(node) {
             context.send(node, Message::ShardRequest(payload));
         }
-        let mut holders: VecDeque<_> = iter_holders(context, &payload).filter(|&holder| holder != node).collect();
-        if self.flow_control.needs_whole_shards(context, &payload) {
-            // The scheduler starts at the front, and parts of the same shards would be duplicates.
-            holders.make_contiguous().reverse();
-        }
+        let holders = iter_holders(context, &payload).filter(|&holder| holder != node).collect();
         let is_first = self.overdue.is_none();
         let overdue = self.overdue.get_or_insert_with(|| OverdueRetrievals::new(context));
         overdue.add_retrieval(payload, holders);
@@ -444,8 +433,7 @@ impl Payloads {
         let first = retrievals.clone().min_by_key(|retrieval| retrieval.client_age_slots.is_none());
         let only_retrieval = first.filter(|_| self.gossip.is_congested(context));
         let overdue = self.overdue.as_ref().filter(|_| self.flow_control.is_saturated(context));
-        let mut progressing_payloads = overdue.map(|overdue| overdue.list_progressing(context)).unwrap_or_default();
-        progressing_payloads.retain(|payload| !self.flow_control.needs_whole_shards(context, payload));
+        let progressing_payloads = overdue.map(|overdue| overdue.list_progressing(context)).unwrap_or_default();
         rebuilds.send_requests(
             context,
             |payload| {

@@ -6,8 +6,8 @@
 use super::scheduler::ShardScheduler;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Blob, Config, Context, Fragment, GossipMode, MAX_CHUNK_BYTES, Message, Nanos, NodeId, NodeTime, PayloadId,
-    RETRIEVAL_PART_BYTES, ShardPart,
+    Blob, Context, Fragment, MAX_CHUNK_BYTES, Message, Nanos, NodeId, NodeTime, PayloadId, RETRIEVAL_PART_BYTES,
+    ShardPart,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -17,16 +17,6 @@ const MAX_WINDOW_BYTES: usize = 32 * RETRIEVAL_PART_BYTES;
 const QUEUE_DELAY_DIVISOR: Nanos = 6;
 /// A holder that has sent parts is replaced after this many timeouts without another. One that has sent none, after one.
 const MAX_TIMEOUT_COUNT: Nanos = 4;
-
-/// Returns whether parts overtake chunks. Under `whole` gossip they share a queue.
-pub fn has_part_priority(config: &Config) -> bool {
-    config.gossip.mode != GossipMode::Whole
-}
-
-/// A part that waits behind chunks has a long round trip, which a smaller window would not shorten.
-fn get_min_window_bytes(config: &Config) -> usize {
-    if has_part_priority(config) { MIN_WINDOW_BYTES } else { MAX_WINDOW_BYTES }
-}
 
 #[derive(Clone, Copy, Saveable)]
 struct PartRequest {
@@ -155,17 +145,12 @@ pub struct OverdueRetrievals {
 
 impl OverdueRetrievals {
     pub fn new(context: &Context) -> Box<OverdueRetrievals> {
-        let (config, timing) = (context.config, &context.config.timing);
-        let timeout = if has_part_priority(config) {
-            timing.round_to_tick(timing.slot_duration / 6)
-        } else {
-            timing.slot_duration
-        };
+        let timing = &context.config.timing;
         Box::new(OverdueRetrievals {
             retrievals: Vec::new(),
-            window_bytes: get_min_window_bytes(config),
+            window_bytes: MIN_WINDOW_BYTES,
             min_round_trip_time: Nanos::MAX,
-            timeout,
+            timeout: timing.round_to_tick(timing.slot_duration / 6),
             timer_id: 0,
         })
     }
@@ -250,7 +235,7 @@ impl OverdueRetrievals {
         self.min_round_trip_time = self.min_round_trip_time.min(round_trip_time);
         let has_queue = round_trip_time - self.min_round_trip_time > config.get_delay_bound() / QUEUE_DELAY_DIVISOR;
         let window_bytes = if has_queue { self.window_bytes - part_bytes } else { self.window_bytes + part_bytes };
-        self.window_bytes = window_bytes.clamp(get_min_window_bytes(config), MAX_WINDOW_BYTES);
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         // Holders differ in their round trips, so the timeout falls slowly.
         let timeout = (2 * round_trip_time + timing.relay_timeout).max(timing.round_to_tick(self.timeout * 7 / 8));
         self.timeout = timeout.min(2 * timing.slot_duration);

@@ -302,7 +302,7 @@ impl Node for Validator {
             }
             input => self.follower.handle_input(context, input),
         }
-        self.follower.payloads.filter_outputs(context, first_output_index);
+        self.follower.payloads.flow_control.filter_outputs(context, first_output_index);
         self.uploads.pace_outputs(context, first_output_index);
     }
 
