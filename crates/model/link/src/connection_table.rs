@@ -34,6 +34,10 @@ impl ConnectionTable {
         self.entries.len()
     }
 
+    pub fn find_connection_mut(&mut self, key: ConnectionKey) -> Option<&mut Connection> {
+        self.indices.get(&key).map(|&index| &mut self.entries[index as usize].connection)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (ConnectionKey, &Connection)> {
         self.entries.iter().map(|entry| (entry.key, &entry.connection))
     }

@@ -3,7 +3,7 @@
 //! A message passes two states, each owned by one node:
 //!
 //! 1. The sender calls [`Uplink::send_message`] and gets the time at which the last bit reaches the recipient. If
-//!    [`Topology::uses_socket_queue`], it gets that time later, from its [`SocketQueues`].
+//!    [`Uplink::uses_socket_queue`], it gets that time later, from its [`SocketQueues`].
 //! 2. At that time the recipient calls [`Downlink::receive_message`] and gets the delivery time, which is the same
 //!    unless the downlink is congested. If [`Topology::uses_fair_queue`], it uses a [`FairQueue`] instead.
 //!
@@ -17,6 +17,7 @@ mod conditions;
 mod congestion;
 mod connection;
 mod connection_table;
+mod downlink_backlog;
 mod draws;
 mod fair_queue;
 mod profile;

@@ -22,7 +22,9 @@ pub struct Uplink {
     counters: MessageCounters,
     /// When the last byte in `tcp` leaves the uplink. After that, a control message does not touch `tcp`.
     tcp_finish: ProtocolTime,
-    tcp: Box<TcpSender>,
+    pub(crate) tcp: Box<TcpSender>,
+    /// Whether [`crate::SocketQueues`] has messages that wait for a limited downlink. Later ones must queue behind them.
+    pub(crate) has_downlink_backlog: bool,
 }
 
 /// The receiving side of a node's link.
@@ -97,14 +99,6 @@ impl Topology {
     pub fn uses_fair_queue(&self, priority: Priority) -> bool {
         self.has_fair_downlinks() && priority != Priority::Retrieval
     }
-
-    /// Returns whether a message passes [`crate::SocketQueues`] instead of [`Uplink::send_message`].
-    #[inline]
-    pub fn uses_socket_queue(&self, from: NodeId, to: NodeId, wire_size: usize, priority: Priority) -> bool {
-        self.congestion_control != CongestionControl::Reno
-            && !self.is_host_network()
-            && needs_connection(self, from, to, wire_size, priority)
-    }
 }
 
 #[inline]
@@ -115,7 +109,24 @@ fn is_sparse(wire_size: usize, priority: Priority) -> bool {
 impl Uplink {
     pub fn new(node: NodeId) -> Uplink {
         let counters = MessageCounters::new();
-        Uplink { node, backlog: Backlog::EMPTY, counters, tcp_finish: ProtocolTime::MIN, tcp: Box::default() }
+        Uplink {
+            node,
+            backlog: Backlog::EMPTY,
+            counters,
+            tcp_finish: ProtocolTime::MIN,
+            tcp: Box::default(),
+            has_downlink_backlog: false,
+        }
+    }
+
+    /// Returns whether a message passes [`crate::SocketQueues`] instead of [`Uplink::send_message`].
+    #[inline]
+    pub fn uses_socket_queue(&self, topology: &Topology, to: NodeId, wire_size: usize, priority: Priority) -> bool {
+        (topology.congestion_control != CongestionControl::Reno
+            || self.has_downlink_backlog
+            || topology.is_downlink_limited(to))
+            && !topology.is_host_network()
+            && needs_connection(topology, self.node, to, wire_size, priority)
     }
 
     /// Forgets the transmissions and the connections that no message from `now` on depends on.
@@ -155,10 +166,7 @@ impl Uplink {
         let arrival = if topology.is_host_network() {
             now
         } else if needs_connection(topology, self.node, to, wire_size, priority) {
-            let (arrival, finish) =
-                self.tcp.send_message(topology, now, self.backlog.0[0], message).ok_or(DropCause::QueueFull)?;
-            self.tcp_finish = self.tcp_finish.max(finish);
-            arrival
+            self.send_with_reno(topology, now, message)?.0
         } else {
             let upload_time = topology.get_upload_time(self.node, wire_size);
             let mut start = self.backlog.enqueue(topology, priority, now, upload_time).ok_or(DropCause::QueueFull)?;
@@ -169,6 +177,20 @@ impl Uplink {
             start + upload_time.max(topology.get_download_time(to, wire_size)) + message.latency
         };
         impairment.apply_to(arrival)
+    }
+
+    /// Returns when the last byte of `message` arrives, and when it leaves the uplink.
+    #[inline]
+    pub(crate) fn send_with_reno(
+        &mut self,
+        topology: &Topology,
+        now: ProtocolTime,
+        message: Transmission,
+    ) -> Result<(ProtocolTime, ProtocolTime), DropCause> {
+        let (arrival, finish) =
+            self.tcp.send_message(topology, now, self.backlog.0[0], message).ok_or(DropCause::QueueFull)?;
+        self.tcp_finish = self.tcp_finish.max(finish);
+        Ok((arrival, finish))
     }
 
     /// Draws the latency and the faults of the next message. It fails if a partition drops the message.

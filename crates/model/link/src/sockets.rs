@@ -4,6 +4,8 @@
 //! flight leaves. Each connection has at most one flight in the uplink's queue, which makes the connections take turns.
 //! With an `uplink_buffer`, the queue is in a router instead. Only windows and pacing then limit the senders, and the router
 //! drops what would wait too long.
+//!
+//! Under Reno, only the messages that may have to wait in a [`DownlinkBacklog`] pass here.
 
 use crate::{
     DropCause, NetworkConditions, Topology, Uplink,
@@ -11,6 +13,7 @@ use crate::{
     congestion::{Algorithm, BURST_BYTES, FlightReport},
     connection::Connection,
     connection_table::ConnectionKey,
+    downlink_backlog::{Departure, DownlinkBacklog, SentMessage},
     tcp::MAX_IDLE_CONNECTION_COUNT,
     transmission::Transmission,
 };
@@ -32,7 +35,7 @@ const MAX_PREFETCHED_HEAP_BYTES: usize = 512;
 /// The real-world seconds after which a node closes an unused connection, under `tcp`.
 const IDLE_TIMEOUT_SECONDS: Nanos = 60;
 
-/// The unsent messages of one node for which [`Topology::uses_socket_queue`]. `T` stands for a message.
+/// The unsent messages of one node for which [`Uplink::uses_socket_queue`]. `T` stands for a message.
 #[derive(Saveable)]
 pub struct SocketQueues<T> {
     sockets: Vec<Socket<T>>,
@@ -45,6 +48,9 @@ pub struct SocketQueues<T> {
     wake_time: Option<ProtocolTime>,
     /// The number of sockets that causes the next sweep.
     sweep_count: usize,
+    downlink_backlog: DownlinkBacklog<T>,
+    /// The messages that were pushed under Reno and have not been sent.
+    reno_messages: VecDeque<QueuedMessage<T>>,
 }
 
 #[derive(Saveable)]
@@ -61,16 +67,48 @@ struct Socket<T> {
 #[derive(Saveable)]
 struct QueuedMessage<T> {
     transmission: Transmission,
+    /// `transmission` has only the unsent bytes.
+    wire_size: u32,
     impairment: Impairment,
     /// The message is dropped unless its first flight starts by then.
     expiry: ProtocolTime,
     value: T,
 }
 
+impl<T> QueuedMessage<T> {
+    /// Passes a message that has left its socket to `backlog`. `times` has its arrival, and when its last byte leaves the uplink.
+    fn finish_upload(
+        self,
+        topology: &Topology,
+        backlog: &mut DownlinkBacklog<T>,
+        now: ProtocolTime,
+        times: Result<(ProtocolTime, ProtocolTime), DropCause>,
+    ) -> Option<Departure<T>> {
+        let QueuedMessage { transmission, wire_size, impairment, value, .. } = self;
+        let Transmission { from, to, level, latency, .. } = transmission;
+        let (arrival, min_arrival) = match times {
+            Ok((arrival, finish)) => (arrival, finish + latency),
+            Err(cause) => return Some((to, value, Err(cause))),
+        };
+        let latency = topology.get_latency(from, to);
+        let message = SentMessage { arrival, min_arrival, latency, wire_size, impairment, value };
+        backlog.push_message(topology, now, (to, level as u32), message)
+    }
+}
+
 impl<T> Default for SocketQueues<T> {
     fn default() -> SocketQueues<T> {
-        let (sockets, socket_indices, ready_times) = Default::default();
-        SocketQueues { sockets, socket_indices, ready_times, turn_count: 0, wake_time: None, sweep_count: 0 }
+        let (sockets, socket_indices, ready_times, downlink_backlog, reno_messages) = Default::default();
+        SocketQueues {
+            sockets,
+            socket_indices,
+            ready_times,
+            turn_count: 0,
+            wake_time: None,
+            sweep_count: 0,
+            downlink_backlog,
+            reno_messages,
+        }
     }
 }
 
@@ -86,16 +124,21 @@ impl<T> SocketQueues<T> {
     ) -> Result<(), DropCause> {
         let (transmission, impairment) =
             uplink.draw_transmission(topology, conditions, now, to, wire_size, priority)?;
+        let (key, from) = ((to, transmission.level as u32), transmission.from);
+        let expiry = now + topology.max_queue_delay;
+        let message = QueuedMessage { transmission, wire_size: wire_size as u32, impairment, expiry, value };
+        if topology.congestion_control == CongestionControl::Reno {
+            self.reno_messages.push_back(message);
+            return Ok(());
+        }
         if self.sockets.len() >= self.sweep_count {
             self.close_idle_sockets(now);
         }
-        let (key, from) = ((to, transmission.level as u32), transmission.from);
         let index = *self.socket_indices.entry(key).or_insert_with(|| {
             self.sockets.push(Socket::new(topology, from, key, now));
             self.sockets.len() - 1
         });
         let socket = &mut self.sockets[index];
-        let message = QueuedMessage { transmission, impairment, expiry: now + topology.max_queue_delay, value };
         if socket.first_message.is_some() {
             socket.later_messages.push_back(message);
         } else {
@@ -117,20 +160,43 @@ impl<T> SocketQueues<T> {
 
     /// Sends the flights that are ready by `now` until one ends a message. Returns that message with its recipient, and
     /// with the result that [`Uplink::send_message`] has for others. Call it until it returns `None`.
-    pub fn pop_message(
+    pub fn pop_message(&mut self, topology: &Topology, uplink: &mut Uplink, now: ProtocolTime) -> Option<Departure<T>> {
+        self.wake_time.take_if(|time| *time <= now);
+        let departure = self.downlink_backlog.pop_message(topology, now, |key, arrival| {
+            uplink.tcp.set_last_arrival(key, arrival);
+            if let Some(&index) = self.socket_indices.get(&key) {
+                self.sockets[index].connection.last_arrival = arrival;
+            }
+        });
+        let departure = departure
+            .or_else(|| self.send_reno_messages(topology, uplink, now))
+            .or_else(|| self.send_flights(topology, uplink, now));
+        uplink.has_downlink_backlog = self.downlink_backlog.get_poll_time().is_some();
+        departure
+    }
+
+    fn send_reno_messages(
         &mut self,
         topology: &Topology,
         uplink: &mut Uplink,
         now: ProtocolTime,
-    ) -> Option<(NodeId, T, Result<ProtocolTime, DropCause>)> {
-        self.wake_time.take_if(|time| *time <= now);
+    ) -> Option<Departure<T>> {
+        std::iter::from_fn(|| self.reno_messages.pop_front()).find_map(|message| {
+            let times = uplink.send_with_reno(topology, now, message.transmission);
+            message.finish_upload(topology, &mut self.downlink_backlog, now, times)
+        })
+    }
+
+    fn send_flights(&mut self, topology: &Topology, uplink: &mut Uplink, now: ProtocolTime) -> Option<Departure<T>> {
         while let Some(&Reverse((ready_time, _, index))) = self.ready_times.peek().filter(|next| next.0.0 <= now) {
             for &Reverse((.., index)) in self.ready_times.as_slice().iter().take(PREFETCHED_SOCKET_COUNT) {
                 prefetch_value(&self.sockets[index]);
             }
             let socket = &mut self.sockets[index];
             let result = socket.send_flight(topology, uplink, ready_time);
-            let finished = result.and_then(|result| Some((socket.key.0, socket.pop_value()?, result)));
+            let finished = result.and_then(|times| {
+                socket.pop_message()?.finish_upload(topology, &mut self.downlink_backlog, now, times)
+            });
             if socket.first_message.is_some() {
                 self.turn_count += 1;
                 *self.ready_times.peek_mut()? =
@@ -147,7 +213,8 @@ impl<T> SocketQueues<T> {
 
     /// Returns a time at which to call [`SocketQueues::pop_message`] again, unless an earlier result is still pending.
     pub fn take_wake_time(&mut self) -> Option<ProtocolTime> {
-        let Reverse((ready_time, ..)) = *self.ready_times.peek()?;
+        let flight_time = self.ready_times.peek().map(|&Reverse((time, ..))| time);
+        let ready_time = flight_time.into_iter().chain(self.downlink_backlog.get_poll_time()).min()?;
         self.wake_time.is_none_or(|time| ready_time < time).then(|| *self.wake_time.insert(ready_time))
     }
 
@@ -200,20 +267,19 @@ impl<T> Socket<T> {
         Socket { key, connection, has_handshake: false, first_message: None, later_messages: VecDeque::new() }
     }
 
-    /// Removes the first message, and returns its value.
-    fn pop_value(&mut self) -> Option<T> {
-        std::mem::replace(&mut self.first_message, self.later_messages.pop_front()).map(|message| message.value)
+    fn pop_message(&mut self) -> Option<QueuedMessage<T>> {
+        std::mem::replace(&mut self.first_message, self.later_messages.pop_front())
     }
 
-    /// Sends one flight of the first message, and returns that message's result if it has no further one.
+    /// Sends one flight of the first message, and returns its arrival and the end of its upload if it has no further one.
     fn send_flight(
         &mut self,
         topology: &Topology,
         uplink: &mut Uplink,
         ready_time: ProtocolTime,
-    ) -> Option<Result<ProtocolTime, DropCause>> {
+    ) -> Option<Result<(ProtocolTime, ProtocolTime), DropCause>> {
         let (connection, is_only_message) = (&mut self.connection, self.later_messages.is_empty());
-        let QueuedMessage { transmission, impairment, expiry, .. } = self.first_message.as_mut()?;
+        let QueuedMessage { transmission, expiry, .. } = self.first_message.as_mut()?;
         let start = uplink.backlog.find_start(transmission.level, ready_time);
         if start > std::mem::replace(expiry, ProtocolTime::MAX) {
             return Some(Err(DropCause::QueueFull));
@@ -252,6 +318,6 @@ impl<T> Socket<T> {
         if has_router {
             connection.sent_until += release_time - finish;
         }
-        is_last.then(|| impairment.apply_to(connection.last_arrival))
+        is_last.then_some(Ok((connection.last_arrival, finish)))
     }
 }

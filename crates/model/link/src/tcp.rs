@@ -9,7 +9,7 @@ use crate::{
     calendar::Calendar,
     congestion::Reno,
     connection::Connection,
-    connection_table::ConnectionTable,
+    connection_table::{ConnectionKey, ConnectionTable},
     transmission::{LEVEL_COUNT, Transmission},
 };
 use slotsim_state::Saveable;
@@ -39,6 +39,10 @@ pub(crate) struct TcpSender {
 impl TcpSender {
     pub fn get_connection_count(&self) -> usize {
         self.connections.len()
+    }
+
+    pub fn set_last_arrival(&mut self, key: ConnectionKey, arrival: ProtocolTime) {
+        self.connections.find_connection_mut(key).into_iter().for_each(|connection| connection.last_arrival = arrival);
     }
 
     #[inline]

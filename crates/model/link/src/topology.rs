@@ -105,6 +105,7 @@ pub struct Topology {
 struct NodeLink {
     uplink_time_per_byte: u64,
     downlink_time_per_byte: u64,
+    is_downlink_limited: bool,
     access_latency: Nanos,
     region: usize,
     packet_loss_threshold: u64,
@@ -128,6 +129,7 @@ impl Topology {
                 let link = NodeLink {
                     uplink_time_per_byte: options.get_time_per_byte(class.uplink_bits_per_second),
                     downlink_time_per_byte: options.get_time_per_byte(class.downlink_bits_per_second),
+                    is_downlink_limited: false,
                     access_latency: count_ticks(class.access_latency),
                     region,
                     packet_loss_threshold: convert_to_threshold(class.packet_loss),
@@ -181,8 +183,15 @@ impl Topology {
         let get_time_per_byte = |rate: Option<u64>| rate.map_or(0, |rate| self.options.get_time_per_byte(rate));
         let mut link = *self.get_link(node);
         link.uplink_time_per_byte = link.uplink_time_per_byte.max(get_time_per_byte(limit.uplink));
+        link.is_downlink_limited |= get_time_per_byte(limit.downlink) > link.downlink_time_per_byte;
         link.downlink_time_per_byte = link.downlink_time_per_byte.max(get_time_per_byte(limit.downlink));
         self.link_indices[node.as_usize()] = find_or_add_link(&mut self.links, link);
+    }
+
+    /// Returns whether [`Topology::limit_rates`] has slowed the downlink of `node`.
+    #[inline]
+    pub(crate) fn is_downlink_limited(&self, node: NodeId) -> bool {
+        self.get_link(node).is_downlink_limited
     }
 
     pub fn get_region_name(&self, node: NodeId) -> &str {

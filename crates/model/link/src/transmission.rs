@@ -7,7 +7,7 @@ use slotsim_types::{Nanos, NodeId};
 pub(crate) const LEVEL_COUNT: usize = 3;
 
 /// One message on its way from the application to a connection.
-#[derive(Saveable)]
+#[derive(Clone, Copy, Saveable)]
 pub(crate) struct Transmission {
     pub from: NodeId,
     pub to: NodeId,

@@ -1,8 +1,9 @@
 //! CUBIC and BBR on a shared uplink.
 
 use slotsim_link::*;
-use slotsim_types::CongestionControl::{self, Bbr, Cubic};
+use slotsim_types::CongestionControl::{self, Bbr, Cubic, Reno};
 use slotsim_types::{MILLISECOND, Nanos, NodeId, Priority, ProtocolTime, SECOND, TransportModel};
+use std::collections::BTreeSet;
 
 const ROUND_TRIP_TIME: Nanos = 100 * MILLISECOND;
 
@@ -73,6 +74,32 @@ impl Sender {
         results.into_iter().map(|(_, delay)| delay).collect()
     }
 
+    /// Writes 60 messages of 100 kB to node 1, and one more after 8 s. Until `limit_end`, its downlink has 800 kbit/s.
+    fn list_arrivals_under_limit(&mut self, limit_end: Nanos) -> Vec<Nanos> {
+        let (mut limited_topology, conditions) = (self.topology.clone(), NetworkConditions::default());
+        limited_topology.limit_rates(NodeId(1), RateLimit { uplink: None, downlink: Some(800_000) });
+        let mut events = BTreeSet::from_iter((0..60).map(|index| (0, Some(index))).chain([(8 * SECOND, Some(60))]));
+        let mut arrivals = Vec::new();
+        while let Some((time, index)) = events.pop_first() {
+            let topology = if time < limit_end { &limited_topology } else { &self.topology };
+            let (now, route @ (to, size, priority)) =
+                (ProtocolTime::from_nanos(time), (NodeId(1), 100_000, Priority::Bulk));
+            match index {
+                Some(index) if self.uplink.uses_socket_queue(topology, to, size, priority) => {
+                    self.sockets.push_message((topology, &conditions), &mut self.uplink, now, route, index).unwrap()
+                }
+                Some(_) => arrivals.push(self.uplink.send_message(topology, &conditions, now, to, size, priority)),
+                None => {}
+            }
+            while let Some((.., arrival)) = self.sockets.pop_message(topology, &mut self.uplink, now) {
+                assert!(arrival.unwrap() >= now + ROUND_TRIP_TIME / 2, "{arrival:?} has no latency at {time}");
+                arrivals.push(arrival);
+            }
+            events.extend(self.sockets.take_wake_time().map(|time| (time.as_nanos(), None)));
+        }
+        arrivals.into_iter().map(|arrival| arrival.unwrap().as_nanos()).collect()
+    }
+
     fn count_rounds(&mut self, start: Nanos, byte_count: usize) -> f64 {
         self.measure_delays(start, &[(1, byte_count)])[0].unwrap() as f64 / ROUND_TRIP_TIME as f64
     }
@@ -116,6 +143,21 @@ fn packet_loss_limits_cubic_but_not_bbr() {
 fn message_that_waits_longer_than_the_queue_limit_is_dropped() {
     let results = Sender::new(Cubic, 1, 0.0).measure_delays(0, &[(1, 2_000_000), (1, 100_000), (2, 100_000)]);
     assert!(matches!(results[..], [Ok(_), Err(DropCause::QueueFull), Ok(_)]), "{results:?}");
+}
+
+#[test]
+fn backlog_of_a_limited_downlink_follows_its_current_rate() {
+    for congestion_control in [Reno, Cubic, Bbr] {
+        // Each message takes the limited downlink slightly over a second.
+        let list_arrival_seconds = |limit_end| -> Vec<Nanos> {
+            let arrivals = Sender::new(congestion_control, 1000, 0.0).list_arrivals_under_limit(limit_end);
+            arrivals.into_iter().map(|arrival| arrival / SECOND).collect()
+        };
+        let (permanent, temporary) = (list_arrival_seconds(Nanos::MAX), list_arrival_seconds(5 * SECOND));
+        assert_eq!((permanent.len(), permanent[3], permanent[59]), (61, 4, 62), "{congestion_control:?}");
+        assert_eq!((temporary.len(), &temporary[..4]), (61, &permanent[..4]), "{congestion_control:?}");
+        assert!(temporary[4..].iter().all(|second| (5..=8).contains(second)), "{congestion_control:?}: {temporary:?}");
+    }
 }
 
 #[test]

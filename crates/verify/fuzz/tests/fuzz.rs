@@ -45,7 +45,6 @@ fn retrieval_succeeds_under_the_lowest_drawn_bandwidth() {
 
 /// See journal/bugs/gossip-and-links/backlog-outlasts-bandwidth-fault.md.
 #[test]
-#[should_panic(expected = "expected it to be proven")]
 fn blocks_are_proven_soon_after_large_payloads_on_slow_links() {
     let text = include_str!("backlog-outlasts-bandwidth-fault.toml");
     assert_cases_pass(rayon::iter::once(("2 MB at 200 kbit/s".into(), text.into())));

@@ -114,7 +114,7 @@ impl Network {
         counters.sent_bytes.inc_by(wire_size as u64);
         counters.sent_messages.inc_by(1);
         let topology = conditions.select_topology(&self.topology);
-        if topology.uses_socket_queue(self.node, to, wire_size, priority) {
+        if self.uplink.uses_socket_queue(topology, to, wire_size, priority) {
             let (network, route) = ((topology, conditions), (to, wire_size, priority));
             if self.sockets.push_message(network, &mut self.uplink, departure, route, (message, host_delay)).is_err() {
                 counters.dropped_messages.inc_by(1);

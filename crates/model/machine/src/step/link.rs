@@ -28,7 +28,7 @@ impl<E: Engine> Step<'_, E> {
             self.engine.record_sent_message(from, send_time, wire_size);
             let conditions = self.engine.get_calendar().get_network_conditions(send_time);
             let topology = conditions.select_topology(topology);
-            if topology.uses_socket_queue(from, to, wire_size, priority) {
+            if machine.uplink.uses_socket_queue(topology, to, wire_size, priority) {
                 let (network, route, message) =
                     ((topology, conditions), (to, wire_size, priority), take_message(message));
                 if machine.cold.sockets.push_message(network, &mut machine.uplink, send_time, route, message).is_err() {
@@ -47,8 +47,7 @@ impl<E: Engine> Step<'_, E> {
         fill_input(input, Input::Message { from, received_at: NodeTime::ZERO, message: take_message(message) });
     }
 
-    /// Under CUBIC and BBR, schedules the arrival of each message whose last flight is ready by `time`, and the uplink's
-    /// next turn.
+    /// Schedules the arrival of each queued message for which it is final by `time`, and the uplink's next turn.
     #[inline(never)]
     pub(super) fn pop_socket_queues(&mut self, time: ProtocolTime) {
         let limited_topology = self.engine.get_calendar().find_limited_topology(time);
