@@ -1,6 +1,6 @@
-//! The verdict on a restart after fast clocks have signed or saved future slots.
+//! Progress after fast clocks, and the verdict on a restart after they have signed or saved future slots.
 
-use slotsim_results::PromiseStatus;
+use slotsim_results::{PromiseStatus, RowOutcome};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_types::{Context, Event, Input, Nanos, Node, NodeId, Output, Slot, Status, Write};
 use slotsim_virtual::{NodeWrapper, RunOptions, run_in_memory};
@@ -12,17 +12,21 @@ const FUTURE_SAVES: &str = r#"faults = [
     { kind = "clock-offset", amount = "60s", validators = "all", builders = "all", slots = "5-10" },
 ]"#;
 
-/// Validator 0 prevotes 12 slots ahead, which extends its lease.
+/// Validator 0 prevotes 12 slots ahead, which extends its lease. Validators 2 to 4 complete the observations that the block
+/// needs (A3), and are past their prevote deadline when it arrives.
 const FUTURE_LEASE: &str = r#"economics.proving_budget = { mean = "70%", deviation = "0%" }
 faults = [
     { kind = "crash", validators = "0", slots = "30" },
-    { kind = "clock-offset", amount = "15s", validators = "0-1", builders = "0", slots = "10-29" },
+    { kind = "clock-offset", amount = "13.8s", validators = "0-1", builders = "0", slots = "10-29" },
+    { kind = "clock-offset", amount = "14.4s", validators = "2-4", slots = "28-29" },
 ]"#;
 
-/// Validator 0 crashes during the flush that extends its lease, and so never sends that prevote.
+/// Validator 0 crashes during the flush that extends its lease, and so never sends that prevote. Validators 2 to 4 only
+/// complete the observations that the block needs.
 const UNATTESTED_LEASE: &str = r#"payload.size = "1kB"
 faults = [
-    { kind = "clock-offset", validators = "0-1", builders = "0", slots = "5-6", amount = "16.8s" },
+    { kind = "clock-offset", validators = "0-4", builders = "0", slots = "5-6", amount = "16.8s" },
+    { kind = "pause", validators = "2-4", slots = "6" },
     { kind = "slow-disk", validators = "0", slots = "6", amount = "100ms" },
     { kind = "crash", validators = "0", slots = "6-7", offset = "50ms" },
 ]"#;
@@ -121,5 +125,27 @@ fn lease_beyond_the_slots_that_the_clock_has_shown_violates_recovery() {
         assert_eq!(run_recovery(&settings, true), PromiseStatus::Holds, "{faults}");
         let status = run_wrapped(&settings, |node| Box::new(ExcessiveLeaseNode(node)));
         assert_eq!(status, PromiseStatus::Violated, "{faults}");
+    }
+}
+
+/// Four of seven validators are too few to certify a future slot, and too many to spare in the current ones.
+#[test]
+fn finality_resumes_when_fast_clocks_below_a_quorum_are_corrected() {
+    for fault in [
+        "kind = 'clock-offset', amount = '15s', slots = '10-13'",
+        "kind = 'clock-offset', amount = '15s', slots = '1-13'",
+        "kind = 'clock-offset', amount = '9s', slots = '10-12', offset = '500ms'",
+        "kind = 'clock-drift', amount = '600ms', slots = '4-13'",
+    ] {
+        for seed in 1..=8 {
+            let text = format!(
+                "seed = {seed}\nslots = 30\nvalidators.count = 7\nbuilders.count = 2\npayload.size = '20kB'
+                prover.cost = '150ms'\nfaults = [{{ {fault}, validators = '0-3', builders = '0' }}]"
+            );
+            let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
+            let rows = run_in_memory(&scenario, RunOptions::default()).unwrap().rows;
+            let outcomes: Vec<_> = rows.iter().filter(|row| row.slot > 15).map(|row| row.outcome).collect();
+            assert_eq!(outcomes, [RowOutcome::Proven; 15], "seed {seed}, {fault}");
+        }
     }
 }

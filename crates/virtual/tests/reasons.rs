@@ -108,11 +108,11 @@ fn view_that_precedes_a_timely_payload_is_no_eviction() {
             "5",
             "validators = 'all'\noffset = '550ms'\nduration = '50ms'\namount = '400ms'",
         );
-    let text = include_str!("../../verify/fuzz/regressions/evicted-payload-reason.toml");
+    let text = include_str!("../../verify/fuzz/regressions/evicted-payload-of-future-block.toml");
     let rules = slotsim_core::voting::list_rule_names();
     let eviction_scenario = slotsim_scenario::Scenario::parse("test", text, &Default::default(), &rules).unwrap();
     for (scenario, slot, expected) in
-        [(create_scenario(1, 10, &faults), 5, "views-early"), (eviction_scenario, 17, "payload-evicted")]
+        [(create_scenario(1, 10, &faults), 5, "views-early"), (eviction_scenario, 10, "payload-evicted")]
     {
         let rows = run_in_memory(&scenario, RunOptions::default()).unwrap().rows;
         assert_eq!(rows[slot - 1].reason.to_string(), expected);

@@ -136,6 +136,11 @@ impl BlockTree {
         self.entries.iter().rfind(|entry| entry.certificate.is_some()).expect("the tip is certified")
     }
 
+    /// Returns the highest slot of any block, certified or not.
+    pub fn get_highest_slot(&self) -> Slot {
+        self.entries.last().expect("the tree has its tip").reference.slot
+    }
+
     pub fn get_head_certificate(&self) -> &Arc<Aggregate> {
         self.get_head().certificate.as_ref().expect("the head is certified")
     }

@@ -212,6 +212,7 @@ impl Validator {
     /// Sets every timer again that stands for a reading of the clock. A redundant `SlotStart` has no effect.
     fn handle_clock_step(&mut self, context: &mut Context, step: Nanos) {
         self.follower.handle_clock_step(context, step);
+        self.proposer.handle_clock_step(&self.follower, step);
         let next_slot = context.get_slot() + 1;
         for slot in self.proposer.iter_duty_slots().filter(|&slot| slot > next_slot).chain([next_slot]) {
             context.set_timer(context.config.get_slot_start(slot), Timer::SlotStart(slot));

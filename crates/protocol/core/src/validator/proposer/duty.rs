@@ -13,12 +13,12 @@ use crate::chain::Entry;
 use crate::follower::Follower;
 use crate::round::{Phase, Round};
 use crate::validator::head_certificate;
-use slotsim_spec::auction::{list_timeouts, may_propose};
+use slotsim_spec::auction::{list_timeouts, may_clock_be_ahead, may_propose};
 use slotsim_state::Saveable;
 use slotsim_strategy::ParentStatus;
 use slotsim_types::{
-    Aggregate, Announcement, Attestation, Availability, Bitmap, Block, BroadcastId, Context, Event, Message, NodeId,
-    NodeTime, SigningDomain, Slot, Statement, StatementKind, Timer, View,
+    Aggregate, Announcement, Attestation, Availability, Bitmap, Block, BroadcastId, Context, Event, Message, Nanos,
+    NodeId, NodeTime, SigningDomain, Slot, Statement, StatementKind, Timer, View,
 };
 use std::sync::Arc;
 
@@ -140,10 +140,14 @@ impl Duty {
 
     /// Signs and broadcasts the best bid, if the slot has begun and there is still time to prevote. Returns whether it
     /// did. R1 keeps a restart from causing a second block, so nothing is written first.
-    pub fn try_propose(&mut self, context: &mut Context, follower: &Follower) -> bool {
-        let (config, head_slot) = (context.config, follower.chain.tree.get_head().reference.slot);
-        if !may_propose(config, context.now, self.slot, head_slot, || self.observations.has_quorum(context, head_slot))
-        {
+    ///
+    /// `step_sum` is the sum of the clock's steps since the head's block arrived.
+    pub fn try_propose(&mut self, context: &mut Context, follower: &Follower, step_sum: Nanos) -> bool {
+        let (config, head) = (context.config, follower.chain.tree.get_head());
+        let head_slot = head.reference.slot;
+        let may_be_ahead = may_clock_be_ahead(config, head_slot, head.received_at, step_sum);
+        let has_quorum = || self.observations.has_quorum(context, head_slot);
+        if !may_propose(config, context.now, self.slot, head_slot, may_be_ahead, has_quorum) {
             return false;
         }
         if follower.chain.tree.has_pending_block(head_slot, self.slot) {

@@ -16,7 +16,7 @@ use crate::round::Round;
 use duty::Duty;
 use slotsim_spec::ProposerRules;
 use slotsim_state::Saveable;
-use slotsim_types::{Aggregate, Attestation, Bid, BlockRef, BroadcastId, Context, Expiry, NodeId, Slot, Timer};
+use slotsim_types::{Aggregate, Attestation, Bid, BlockRef, BroadcastId, Context, Expiry, Nanos, NodeId, Slot, Timer};
 use std::sync::Arc;
 
 #[derive(Default, Saveable)]
@@ -26,6 +26,10 @@ pub struct Proposer {
     pub takeover: takeover::Takeover,
     /// Keeps a clock that steps back from causing a second block for a slot.
     proposed_slot: Slot,
+    /// A3: one above the highest block that this validator had when its clock last stepped.
+    first_slot_after_step: Slot,
+    /// The sum of the clock's steps. It counts only while the head is below `first_slot_after_step`.
+    step_sum: Nanos,
 }
 
 impl Proposer {
@@ -35,6 +39,15 @@ impl Proposer {
 
     pub fn iter_duty_slots(&self) -> impl Iterator<Item = Slot> {
         self.duties.iter().map(|duty| duty.slot)
+    }
+
+    pub fn handle_clock_step(&mut self, follower: &Follower, step: Nanos) {
+        self.step_sum = self.sum_steps_since_head(follower).saturating_add(step);
+        self.first_slot_after_step = follower.chain.tree.get_highest_slot() + 1;
+    }
+
+    fn sum_steps_since_head(&self, follower: &Follower) -> Nanos {
+        if follower.chain.tree.get_head().reference.slot < self.first_slot_after_step { self.step_sum } else { 0 }
     }
 
     /// Returns the duty of `slot`, provided that this validator is a candidate and it is the current or the next slot.
@@ -159,6 +172,7 @@ impl Proposer {
 
     /// `first_slot` is the first slot in which the validator may sign a block (R3).
     pub fn advance(&mut self, context: &mut Context, follower: &mut Follower, first_slot: Slot) {
+        let step_sum = self.sum_steps_since_head(follower);
         for duty in &mut self.duties {
             self.takeover.expire_demotion(context, follower, duty.slot);
             // A candidate that has yielded would repeat the proposer's publications.
@@ -174,7 +188,7 @@ impl Proposer {
                 && self.takeover.is_proposer(context, follower, duty.slot)
                 && !(self.takeover.has_heartbeat(duty.slot) && duty.defers_to_earlier_candidate(context, follower))
                 && !(self.takeover.may_lack_heartbeat(context, follower, duty.slot) && duty.defer_proposal(context))
-                && duty.try_propose(context, follower)
+                && duty.try_propose(context, follower, step_sum)
             {
                 self.proposed_slot = duty.slot;
             }
@@ -188,6 +202,9 @@ impl Proposer {
 
     pub fn expire_history(&mut self, expiry: Expiry) {
         expiry.reset_slot(&mut self.proposed_slot);
+        if expiry.covers_slot(self.first_slot_after_step) {
+            (self.first_slot_after_step, self.step_sum) = (Slot::GENESIS, 0);
+        }
         self.takeover.expire_history(expiry);
     }
 }
