@@ -53,26 +53,19 @@ fn mesh_connects_the_large_validators_if_the_small_ones_crash() {
 }
 
 /// Returns how many of 40 slots are no-ops if the small validators of a mesh forward neither payloads nor large proofs.
-fn count_mesh_noops(seed: u64) -> usize {
-    let settings = format!(
-        "seed = {seed}\n{THREE_LARGE_VALIDATORS}\nnetwork.gossip = 'announced'\nprover.proof_wire_size = '300kB'"
-    );
+fn count_mesh_noops(mode: &str, seed: u64) -> usize {
+    let settings =
+        format!("seed = {seed}\n{THREE_LARGE_VALIDATORS}\nnetwork.gossip = '{mode}'\nprover.proof_wire_size = '300kB'");
     let rows =
         run_in_memory(&create_scenario(40, &settings, "no-forward", "3-99"), RunOptions::default()).unwrap().rows;
     rows.iter().filter(|row| row.outcome == RowOutcome::Noop).count()
 }
 
-#[test]
-fn mesh_delivers_most_blocks_if_the_small_validators_do_not_forward() {
-    let noop_count: usize = (1..=4).map(count_mesh_noops).sum();
-    assert!(noop_count <= 16, "{noop_count} of 160 slots are no-ops");
-}
-
 /// See journal/bugs/gossip-and-links/mesh-keeps-peers-that-do-not-forward.md.
 #[test]
-#[should_panic(expected = "has no-ops")]
 fn mesh_delivers_every_block_if_the_small_validators_do_not_forward() {
-    (1..=20).for_each(|seed| assert_eq!(count_mesh_noops(seed), 0, "seed {seed} has no-ops"));
+    (1..=20).for_each(|seed| assert_eq!(count_mesh_noops("announced", seed), 0, "seed {seed} has no-ops"));
+    assert_eq!(count_mesh_noops("whole", 18), 0);
 }
 
 #[test]

@@ -1,12 +1,29 @@
-# A mesh loses some honest blocks if nine validators in ten do not forward (open)
+# A mesh lost some honest blocks if nine validators in ten did not forward
 
 **Found by.** A model, while it tested the fix of [model-mesh-isolates-builder](model-mesh-isolates-builder.md). The stakes are unequal, and `no-forward` covers
 90% or 97% of the validators, with under a third of the stake.
 
-**Cause.** Such a peer still sends its control messages, so the mesh keeps it. A large validator then gets a payload only if the builder or another large
-validator happens to publish or announce to it. That was seen for one slot; the no-ops with large proofs were not traced.
+**Cause.** Such a peer still sends its control messages, so the mesh keeps it. A large validator then got a payload or a proof only if the builder or another large
+validator happened to publish or announce to it. In each of three traced no-ops, one large validator lacked chunks at the deadline. With the small ones, it completed the `late` evidence.
 
-**Tried.** Peers that are drawn by stake took the no-ops of one such run from 21 of 30 slots to 1. With retries of blocks through the largest validators too,
-6 of 720 slots in 24 such runs are no-ops. `segmented` had none in 480. Peer scores, with which gossipsub prunes such peers, were not tried.
+**Earlier attempts.** Peers that are drawn by stake took the no-ops of one such run from 21 of 30 slots to 1. With retries of blocks through the largest validators too,
+6 of 720 slots in 24 such runs were no-ops. Peer scores, with which gossipsub prunes such peers, were not tried: they need several slots, and answer only this one fault.
 
-**Test.** `mesh_delivers_every_block_if_the_small_validators_do_not_forward` in `crates/virtual/tests/faulty_minorities.rs` is expected to fail.
+**Fix.** The mesh modes have the fallback that F8 gives relayed proofs, for both topics. Backup relays are drawn by stake. One that lacks a chunk two hops before the deadline
+requests the whole message from the publisher, and forwards it. The rule does not depend on why the mesh failed. It applies only with unequal stakes, and not to unpaced `whole`.
+
+Each cell has the no-ops in 20 runs of 40 slots, and the mean megabytes of a run. Three of 100 validators forward.
+
+| Gossip | Proofs | Before | After |
+|---|---|---|---|
+| `announced` | 300 kB | 8; 1,129 | 0; 1,217 |
+| `announced` | 1 kB | 3; 105 | 0; 109 |
+| `whole` | 300 kB | 1; 1,702 | 0; 1,723 |
+| `whole` | 1 kB | 3; 129 | 0; 134 |
+
+With ten validators that forward, there were no no-ops before or after, and the traffic rose by 2% to 4%. Without the fault it is unchanged.
+
+**Cost.** There is one new message. The copies take the builder's uplink at most an eighth of the delay bound on average, for each payload and proof. A slow builder therefore has fewer
+backup relays, and may miss a large validator. The rows of mesh runs with unequal stakes change if a payload or a large proof is incomplete two thirds of the delay bound before its deadline.
+
+**Test.** `mesh_delivers_every_block_if_the_small_validators_do_not_forward` was an expected failure, and now covers both modes.

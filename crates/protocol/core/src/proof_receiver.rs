@@ -131,6 +131,7 @@ impl ProofReceiver {
             (ProofTimer::GossipRepair { commitment_prefix }, Some(gossip)) => {
                 gossip.handle_repair_timer(context, slot, commitment_prefix)
             }
+            (ProofTimer::GossipOverdue, Some(gossip)) => gossip.handle_overdue_timer(context, slot),
             _ => proofs::handle_timer(context, groups, chain, timer, slot),
         }
     }

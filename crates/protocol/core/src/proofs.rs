@@ -346,7 +346,13 @@ pub fn handle_timer(context: &mut Context, groups: &Groups, chain: &mut Chain, t
             (ProofTimer::Forward, block) => forward_proof(context, groups, chain, &block),
             (ProofTimer::Query, _) => query_proof(context, entry),
             (ProofTimer::Request, _) => request_offered_proof(context, entry),
-            (ProofTimer::Verification | ProofTimer::GossipHeartbeat | ProofTimer::GossipRepair { .. }, _) => {}
+            (
+                ProofTimer::Verification
+                | ProofTimer::GossipHeartbeat
+                | ProofTimer::GossipRepair { .. }
+                | ProofTimer::GossipOverdue,
+                _,
+            ) => {}
         }
     }
 }

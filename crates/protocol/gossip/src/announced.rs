@@ -5,7 +5,7 @@ use crate::{
     Topic,
     congestion::get_min_timeout,
     members::{get_transmission_time, get_uplink},
-    mesh::{Graph, Mesh},
+    mesh::{BackupRelays, Graph, Mesh},
     router::{Entry, Strategy, get_repair_timer},
 };
 use slotsim_state::Saveable;
@@ -23,6 +23,7 @@ const MAX_EARLY_ANNOUNCEMENT_COUNT: usize = 256;
 #[derive(Saveable)]
 pub(crate) struct Announced {
     mesh: Mesh,
+    backup_relays: BackupRelays,
     topic: Topic,
     /// Each is sent once, so dropping those that overtake their block could lose the payload.
     early_announcements: VecDeque<(NodeId, GossipMessage)>,
@@ -103,6 +104,7 @@ impl Announced {
     pub fn new(graph: &Graph, node: NodeId, topic: Topic) -> Announced {
         Announced {
             mesh: Mesh::new(graph, node),
+            backup_relays: BackupRelays::new(topic),
             topic,
             early_announcements: VecDeque::new(),
             unsubscribed_peers: Vec::new(),
@@ -173,6 +175,7 @@ impl Strategy for Announced {
     }
 
     fn handle_expected(&mut self, context: &mut Context, entry: &mut Entry<State>) {
+        self.backup_relays.schedule_request(context, entry);
         for (from, message) in std::mem::take(&mut self.early_announcements) {
             if message.get_payload_id() == Some(&entry.assembly.id) {
                 self.handle_control(context, Some(entry), from, message);
@@ -229,6 +232,9 @@ impl Strategy for Announced {
         from: NodeId,
         message: GossipMessage,
     ) {
+        if let (GossipMessage::BackupRequest(_), Some(entry)) = (&message, &entry) {
+            return self.backup_relays.handle_request(context, entry, from);
+        }
         if !self.mesh.handle_control(context, from, &message) {
             return;
         }
@@ -278,6 +284,9 @@ impl Strategy for Announced {
     }
 
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
+        if let GossipTimer::Overdue(slot) = timer {
+            return BackupRelays::send_requests(context, entries, slot);
+        }
         if timer == GossipTimer::Heartbeat {
             return entries.iter_mut().for_each(|entry| self.query_other_peers(context, entry));
         }
@@ -303,6 +312,7 @@ impl Strategy for Announced {
 
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<State>], slot: Slot) {
         self.mesh.handle_deadline(context, entries, slot);
+        self.backup_relays.handle_deadline();
         self.unsubscribed_peers.retain(|&(_, unsubscribed_in)| unsubscribed_in == slot);
         // Peers do not push to a chunk's announcers, so the pushes concentrate on the slowest nodes, and can alone sustain a backlog.
         if entries.last().is_some_and(|entry| entry.is_congested) {

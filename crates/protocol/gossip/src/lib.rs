@@ -73,6 +73,13 @@ impl Topic {
         self == Topic::Proofs || context.verify_chunk(chunk)
     }
 
+    fn get_deadline(self, config: &Config, slot: Slot) -> NodeTime {
+        match self {
+            Topic::Payloads => config.get_payload_deadline(slot),
+            Topic::Proofs => config.get_observation_deadline(slot),
+        }
+    }
+
     fn get_max_length(self, config: &Config) -> u32 {
         match self {
             Topic::Payloads => config.max_payload_bytes,
@@ -121,7 +128,7 @@ impl PayloadGossip {
     fn new_member(overlay: &Overlay, node: NodeId, topic: Topic) -> PayloadGossip {
         PayloadGossip(match &overlay.0 {
             Tables::Segmented(forest) => Mode::Segmented(Router::new(Segmented::new(forest.clone(), node), topic)),
-            Tables::Whole(graph) => Mode::Whole(Box::new(Router::new(Whole::new(graph, node), topic))),
+            Tables::Whole(graph) => Mode::Whole(Box::new(Router::new(Whole::new(graph, node, topic), topic))),
             Tables::Announced(graph) => {
                 Mode::Announced(Box::new(Router::new(Announced::new(graph, node, topic), topic)))
             }

@@ -125,6 +125,10 @@ impl ProofGossip {
         self.call_router(context, |router, context| router.handle_timer(context, timer));
     }
 
+    pub fn handle_overdue_timer(&mut self, context: &mut Context, slot: Slot) {
+        self.call_router(context, |router, context| router.handle_timer(context, GossipTimer::Overdue(slot)));
+    }
+
     /// See [`PayloadGossip::prune`].
     pub fn prune(&mut self, context: &mut Context, below: Slot) {
         self.call_router(context, |router, context| router.prune(context, below));
@@ -151,6 +155,9 @@ impl ProofGossip {
                 }
                 Output::SetTimer { at, timer: Timer::Gossip(GossipTimer::Repair { slot, commitment_prefix }) } => {
                     context.set_timer(at, Timer::Proof(ProofTimer::GossipRepair { commitment_prefix }, slot))
+                }
+                Output::SetTimer { at, timer: Timer::Gossip(GossipTimer::Overdue(slot)) } => {
+                    context.set_timer(at, Timer::Proof(ProofTimer::GossipOverdue, slot))
                 }
                 Output::Report(_) => {}
                 output => context.outputs.push(output),

@@ -44,6 +44,8 @@ pub enum GossipMessage {
         payload: PayloadId,
         index: u32,
     },
+    /// Mesh modes: from a backup relay to the publisher, which responds with every chunk.
+    BackupRequest(PayloadId),
 }
 
 impl GossipMessage {
@@ -57,6 +59,7 @@ impl GossipMessage {
             | GossipMessage::ChunkAnnouncement { payload, .. }
             | GossipMessage::IHave(payload)
             | GossipMessage::IWant(payload)
+            | GossipMessage::BackupRequest(payload)
             | GossipMessage::IDontWant(payload) => Some(payload),
             GossipMessage::Subscribe(_)
             | GossipMessage::Unsubscribe(_)
@@ -76,7 +79,10 @@ impl GossipMessage {
             GossipMessage::Query { .. } | GossipMessage::Offer { .. } => PayloadId::WIRE_SIZE + size_of::<StripeMask>(),
             GossipMessage::Request { .. } => PayloadId::WIRE_SIZE + size_of::<u32>() + size_of::<u64>(),
             GossipMessage::ChunkAnnouncement { .. } => PayloadId::WIRE_SIZE + size_of::<u32>(),
-            GossipMessage::IHave(_) | GossipMessage::IWant(_) | GossipMessage::IDontWant(_) => PayloadId::WIRE_SIZE,
+            GossipMessage::IHave(_)
+            | GossipMessage::IWant(_)
+            | GossipMessage::IDontWant(_)
+            | GossipMessage::BackupRequest(_) => PayloadId::WIRE_SIZE,
             GossipMessage::Subscribe(_)
             | GossipMessage::Unsubscribe(_)
             | GossipMessage::Graft
@@ -99,6 +105,8 @@ pub enum GossipTimer {
     Repair { slot: Slot, commitment_prefix: u32 },
     /// `whole`: the gossipsub heartbeat. `announced`: the timeout for the first chunk or announcement of a payload.
     Heartbeat,
+    /// A request for what is missing of this slot's payloads must leave now to be answered by the deadline.
+    Overdue(Slot),
 }
 
 const _: () = assert!(size_of::<GossipMessage>() <= size_of::<Fragment>() + 8 && size_of::<GossipTimer>() <= 16);

@@ -50,4 +50,6 @@ pub enum ProofTimer {
     GossipRepair {
         commitment_prefix: u32,
     },
+    /// [`GossipTimer::Overdue`] of the proof topic.
+    GossipOverdue,
 }

@@ -51,6 +51,7 @@ fn estimate_gossip_response(config: &Config, message: &GossipMessage) -> Option<
         GossipMessage::Request { payload, first_index, chunks } => {
             Some(u64::from(chunks.count_ones()) * u64::from(config.get_chunk_length(payload.length, *first_index)))
         }
+        GossipMessage::BackupRequest(payload) => Some(payload.length.into()),
         GossipMessage::IWant(payload) if config.gossip.mode == GossipMode::Whole => Some(payload.length.into()),
         _ => None,
     }

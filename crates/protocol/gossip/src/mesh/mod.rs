@@ -1,7 +1,9 @@
 //! One node's gossipsub mesh: GRAFT, PRUNE and the detection of failed peers.
 
+mod backup;
 mod graph;
 
+pub(crate) use backup::BackupRelays;
 pub(crate) use graph::Graph;
 
 use crate::{members::Members, router::Entry};

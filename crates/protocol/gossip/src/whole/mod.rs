@@ -6,8 +6,9 @@
 mod uploads;
 
 use crate::{
+    Topic,
     members::{get_transmission_time, get_uplink},
-    mesh::{Graph, Mesh},
+    mesh::{BackupRelays, Graph, Mesh},
     router::{Entry, Strategy},
 };
 use slotsim_state::Saveable;
@@ -29,6 +30,7 @@ const IWANT_HEARTBEAT_COUNT: Nanos = 4;
 #[derive(Saveable)]
 pub(crate) struct Whole {
     mesh: Mesh,
+    backup_relays: BackupRelays,
     uploads: Uploads,
     is_heartbeat_set: bool,
 }
@@ -84,8 +86,13 @@ fn get_publishing_degree(context: &Context, length: u32) -> usize {
 }
 
 impl Whole {
-    pub fn new(graph: &Graph, node: NodeId) -> Whole {
-        Whole { mesh: Mesh::new(graph, node), uploads: Uploads::default(), is_heartbeat_set: false }
+    pub fn new(graph: &Graph, node: NodeId, topic: Topic) -> Whole {
+        Whole {
+            mesh: Mesh::new(graph, node),
+            backup_relays: BackupRelays::new(topic),
+            uploads: Uploads::default(),
+            is_heartbeat_set: false,
+        }
     }
 
     /// Forwards a payload that has become both complete and expected. `source` sent its last chunk.
@@ -145,6 +152,7 @@ impl Strategy for Whole {
     }
 
     fn handle_expected(&mut self, context: &mut Context, entry: &mut Entry<State>) {
+        self.backup_relays.schedule_request(context, entry);
         if entry.assembly.is_complete() {
             self.forward_payload(context, entry, context.node);
         }
@@ -168,6 +176,9 @@ impl Strategy for Whole {
         from: NodeId,
         message: GossipMessage,
     ) {
+        if let (GossipMessage::BackupRequest(_), Some(entry)) = (&message, &entry) {
+            return self.backup_relays.handle_request(context, entry, from);
+        }
         if !self.mesh.handle_control(context, from, &message) {
             return;
         }
@@ -195,12 +206,15 @@ impl Strategy for Whole {
     }
 
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
-        if timer == GossipTimer::Heartbeat {
-            self.handle_heartbeat(context, entries);
+        match timer {
+            GossipTimer::Heartbeat => self.handle_heartbeat(context, entries),
+            GossipTimer::Overdue(slot) => BackupRelays::send_requests(context, entries, slot),
+            GossipTimer::Repair { .. } => {}
         }
     }
 
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<State>], slot: Slot) {
         self.mesh.handle_deadline(context, entries, slot);
+        self.backup_relays.handle_deadline();
     }
 }
