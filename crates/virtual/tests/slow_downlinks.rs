@@ -215,3 +215,28 @@ fn violation_says_whether_the_downlink_could_not_carry_the_payload_alone() {
         assert_eq!(capacity.is_some_and(|it| (1_200_000..=1_350_000).contains(&it)), is_impossible, "{capacity:?}");
     }
 }
+
+/// Every retrieval needs the shards of validator 0, which also proposes most blocks.
+#[test]
+fn parts_of_retrievals_cost_no_slot_on_a_slow_uplink() {
+    for seed in 1..=4 {
+        let run = run_scenario(&format!(
+            "seed = {seed}\nslots = 40\nvalidators = {{ count = 16, stakes = [80] }}\nbuilders.count = 4
+            payload.size = {{ uniform = ['1kB', '100kB'] }}
+            faults = [{{ kind = 'bandwidth', validators = '0', uplink = '100kbit/s', slots = '11-40' }}]"
+        ));
+        assert!(run.rows.iter().all(|row| row.outcome == RowOutcome::Proven), "seed {seed}: {}", run.summary);
+    }
+}
+
+#[test]
+fn large_payloads_stay_available_over_long_round_trips() {
+    for seed in 1..=12 {
+        let run = run_scenario(&format!(
+            "seed = {seed}\nslots = 60\nextra_slots = 12\nvalidators.count = 7\nbuilders.count = 4\nprover.cost = '200ms'
+            timing = {{ slot = '3s', speedup = 1 }}\npayload = {{ max_size = '8MB', size = '8MB' }}
+            faults = [{{ kind = 'crash', validators = '0-1', slots = '10-60' }}]"
+        ));
+        assert_eq!(run.summary.get_exit_status(), 0, "seed {seed}: {}", run.summary);
+    }
+}

@@ -44,7 +44,7 @@ If the link could not carry the payload even alone, the violation says so with b
 newly grafted peers did not suffice. Peers write many slots of chunks to their connections before a pause reaches them. Parts shared those connections,
 so they timed out behind chunks and whole shards, and their repetitions and the duplicate shards filled the link. Bounding each connection's backlog to a slot helped little.
 
-Parts, their requests and the pauses are no gossipsub messages, so they now have their own connection and the highest priority under `whole` too (`Priority::Retrieval`). They still use the bandwidth of both links.
+Parts, their requests and the pauses are no gossipsub messages, so they now have their own connection and overtake chunks under `whole` too (`Priority::Retrieval`). They still use the bandwidth of both links.
 All three modes now have the same rules for retrievals, and [the exemptions for `whole`](protocol-whole-retrieval-regresses.md) are gone. Unpaced `whole` sends none of these messages.
 
 Each cell has the runs under `whole` that violate availability. The first five rows have the three downlinks of the table above.
@@ -65,7 +65,7 @@ With 1 MB, the failed retrievals fell from 116 to 2, against 9 under `segmented`
 The rows of `whole` runs with an overdue retrieval change. `payloads_stay_available_on_a_downlink_below_the_payload_rate_under_whole_gossip` was an expected failure, and now also covers `cubic` and `sampling`.
 
 **Cost.** There are three new messages, and the recording has a new entry for the capacity of a downlink. The rows of runs with a saturated downlink or an overdue retrieval change. A node that reserves its downlink misses votes or bids.
-Up to 32 KiB of parts can precede a vote on a slow link. `standard` keeps its digest over 300 virtual slots, and `quickstart` keeps its own.
+`standard` keeps its digest over 300 virtual slots, and `quickstart` keeps its own.
 Every message passes the flow control. Those 300 slots took a median of 10.3 CPU seconds instead of 9.4, in five pairs of runs of a development build on a loaded machine. No release build was measured.
 
 **Tests.** The five cases failed before: `retrieval_succeeds_under_the_lowest_drawn_bandwidth`, and the regression cases `shard-exceeds-link-queue`, `retrieval-needs-most-of-downlink`, `whole-pushes-starve-retrieval`

@@ -76,10 +76,10 @@ impl Backlog {
 #[inline]
 fn get_level(topology: &Topology, priority: Priority) -> usize {
     match priority {
-        Priority::Retrieval => 0,
         Priority::Control if topology.has_priority_queues => 0,
-        Priority::Control | Priority::Bulk => 1,
-        Priority::Background => 2,
+        Priority::Retrieval => 1,
+        Priority::Control | Priority::Bulk => 2,
+        Priority::Background => 3,
     }
 }
 
@@ -103,7 +103,7 @@ impl Topology {
 
 #[inline]
 fn is_sparse(wire_size: usize, priority: Priority) -> bool {
-    matches!(priority, Priority::Retrieval | Priority::Control) && wire_size <= INITIAL_WINDOW_BYTES as usize
+    priority == Priority::Control && wire_size <= INITIAL_WINDOW_BYTES as usize
 }
 
 impl Uplink {

@@ -4,7 +4,7 @@ use slotsim_state::Saveable;
 use slotsim_types::{Nanos, NodeId};
 
 /// The number of priority levels. Level 0 is the highest.
-pub(crate) const LEVEL_COUNT: usize = 3;
+pub(crate) const LEVEL_COUNT: usize = 4;
 
 /// One message on its way from the application to a connection.
 #[derive(Clone, Copy, Saveable)]

@@ -165,6 +165,16 @@ fn retrieval_overtakes_bulk_data_without_priority_queues() {
 }
 
 #[test]
+fn votes_overtake_retrievals_with_priority_queues() {
+    let measure_after = |part_count| {
+        let mut sender = Sender::new(1, TCP_OPTIONS);
+        (1..=part_count).for_each(|to| _ = sender.measure_delay(0, to, 8192, Priority::Retrieval));
+        sender.measure_delay(MILLISECOND, 1, 200, Priority::Control)
+    };
+    assert_eq!(measure_after(50), measure_after(0));
+}
+
+#[test]
 fn higher_priorities_delay_later_messages_of_lower_ones() {
     let mut sender = Sender::new(50, TCP_OPTIONS);
     let priorities = [Priority::Control, Priority::Bulk, Priority::Control, Priority::Background, Priority::Bulk];

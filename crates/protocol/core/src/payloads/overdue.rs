@@ -1,7 +1,7 @@
 //! The clients' retrievals that whole shards have not completed in time.
 //!
 //! A slow link drops a large shard, or queues it behind pushed chunks. These retrievals therefore request small parts, which
-//! have the highest priority. All of them share one window, which follows the round-trip time, so that a vote waits for few parts.
+//! overtake chunks. All of them share one window, which follows the round-trip time, so that few parts wait in queues.
 
 use super::scheduler::ShardScheduler;
 use slotsim_state::Saveable;
@@ -12,11 +12,14 @@ use slotsim_types::{
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const MIN_WINDOW_BYTES: usize = 4 * RETRIEVAL_PART_BYTES;
+/// The window can grow to this, or to the largest payload divided by `PAYLOAD_WINDOW_DIVISOR` if that is more.
 const MAX_WINDOW_BYTES: usize = 32 * RETRIEVAL_PART_BYTES;
+const PAYLOAD_WINDOW_DIVISOR: usize = 4;
 /// The window grows while a response waits in queues for at most the delay bound divided by this.
 const QUEUE_DELAY_DIVISOR: Nanos = 6;
 /// A holder that has sent parts is replaced after this many timeouts without another. One that has sent none, after one.
 const MAX_TIMEOUT_COUNT: Nanos = 4;
+const MAX_TIMEOUT_SLOTS: Nanos = 2;
 
 #[derive(Clone, Copy, Saveable)]
 struct PartRequest {
@@ -40,6 +43,10 @@ struct Transfer {
     parts: BTreeMap<u32, Blob>,
     /// The time of the latest part, or of the first request since this holder's turn came.
     last_active_at: NodeTime,
+    /// The time and the index of the latest request that was answered at its first attempt. An earlier one has probably been lost.
+    last_answered: Option<(NodeTime, u32)>,
+    /// Nothing has arrived for a timeout. The parts may only be queued at the holder, so one at a time is requested again.
+    is_probing: bool,
 }
 
 impl Transfer {
@@ -54,6 +61,8 @@ impl Transfer {
             expired_requests: BTreeMap::new(),
             parts: BTreeMap::new(),
             last_active_at: context.now,
+            last_answered: None,
+            is_probing: false,
         }
     }
 
@@ -61,8 +70,25 @@ impl Transfer {
         !self.expired_requests.is_empty() || self.requests.values().any(|request| request.is_repeated)
     }
 
-    /// Adds a request to the window and returns its part, unless every missing part has one.
+    /// Returns whether any request has timed out. One that waits behind arriving parts has not.
+    fn expire_requests(&mut self, context: &Context, timeout: Nanos) -> bool {
+        let is_silent = context.has_timed_out(self.last_active_at, timeout);
+        let is_expired = |&index: &u32, request: &mut PartRequest| {
+            context.has_timed_out(request.sent_at, timeout)
+                && (is_silent || Some((request.sent_at, index)) < self.last_answered)
+        };
+        let expired_count = self.expired_requests.len();
+        self.expired_requests.extend(self.requests.extract_if(.., is_expired));
+        let has_timeout = self.expired_requests.len() > expired_count;
+        self.is_probing |= has_timeout && is_silent;
+        has_timeout
+    }
+
+    /// Adds a request to the window and returns its part, unless every missing part has one or a probe is outstanding.
     fn start_request(&mut self, now: NodeTime) -> Option<u32> {
+        if self.is_probing && !self.requests.is_empty() {
+            return None;
+        }
         let expired_index = self.expired_requests.pop_first().map(|(index, _)| index);
         let index = expired_index.or((self.next_index < self.part_count).then_some(self.next_index))?;
         self.next_index = self.next_index.max(index + 1);
@@ -89,10 +115,7 @@ impl OverdueRetrieval {
     fn expire_requests(&mut self, context: &Context, timeout: Nanos) -> bool {
         let (mut has_timeout, mut silent_holders) = (false, BTreeSet::new());
         for (&holder, transfer) in &mut self.transfers {
-            let request_count = transfer.requests.len();
-            let expired = transfer.requests.extract_if(.., |_, it| context.has_timed_out(it.sent_at, timeout));
-            transfer.expired_requests.extend(expired);
-            if transfer.requests.len() < request_count {
+            if transfer.expire_requests(context, timeout) {
                 has_timeout = true;
                 let timeout_count = if transfer.parts.is_empty() { 1 } else { MAX_TIMEOUT_COUNT };
                 if context.has_timed_out(transfer.last_active_at, timeout_count * timeout) {
@@ -137,7 +160,10 @@ pub struct OverdueRetrievals {
     /// The first gets the window first. They are in the order of their deadlines, except that one without responses goes last.
     retrievals: Vec<OverdueRetrieval>,
     window_bytes: usize,
+    /// Of all holders.
     min_round_trip_time: Nanos,
+    /// Of each holder that has sent a part.
+    min_round_trip_times: BTreeMap<NodeId, Nanos>,
     timeout: Nanos,
     /// The id of the only timer that counts.
     pub timer_id: u64,
@@ -150,6 +176,7 @@ impl OverdueRetrievals {
             retrievals: Vec::new(),
             window_bytes: MIN_WINDOW_BYTES,
             min_round_trip_time: Nanos::MAX,
+            min_round_trip_times: BTreeMap::new(),
             timeout: timing.round_to_tick(timing.slot_duration / 6),
             timer_id: 0,
         })
@@ -213,9 +240,20 @@ impl OverdueRetrievals {
         let ShardPart { part_index, fragment: Fragment { payload, data, .. }, .. } = part;
         let retrieval = self.retrievals.iter_mut().find(|retrieval| retrieval.payload == payload)?;
         let transfer = retrieval.transfers.get_mut(&from).filter(|_| data.0.len() <= MAX_CHUNK_BYTES as usize)?;
+        if transfer.parts.contains_key(&part_index) {
+            // Both a request and its repetition were answered, so the first response was only queued.
+            self.timeout = (2 * self.timeout).min(MAX_TIMEOUT_SLOTS * context.config.timing.slot_duration);
+            return None;
+        }
         let request =
             transfer.requests.remove(&part_index).or_else(|| transfer.expired_requests.remove(&part_index))?;
         transfer.parts.insert(part_index, data);
+        if std::mem::take(&mut transfer.is_probing) {
+            transfer.requests.append(&mut transfer.expired_requests);
+        }
+        if !request.is_repeated {
+            transfer.last_answered = transfer.last_answered.max(Some((request.sent_at, part_index)));
+        }
         (transfer.last_active_at, retrieval.last_part_at) = (context.now, Some(context.now));
         let (part_bytes, mut shard) = (transfer.part_bytes, None);
         if transfer.parts.len() == transfer.part_count as usize {
@@ -225,19 +263,23 @@ impl OverdueRetrievals {
             retrieval.holders.retain(|&holder| holder != from);
         }
         if !request.is_repeated && context.now >= request.sent_at {
-            self.record_round_trip(context, context.now - request.sent_at, part_bytes);
+            self.record_round_trip(context, from, context.now - request.sent_at, part_bytes);
         }
         shard
     }
 
-    fn record_round_trip(&mut self, context: &Context, round_trip_time: Nanos, part_bytes: usize) {
+    fn record_round_trip(&mut self, context: &Context, holder: NodeId, round_trip_time: Nanos, part_bytes: usize) {
         let (config, timing) = (context.config, &context.config.timing);
         self.min_round_trip_time = self.min_round_trip_time.min(round_trip_time);
-        let has_queue = round_trip_time - self.min_round_trip_time > config.get_delay_bound() / QUEUE_DELAY_DIVISOR;
+        // The first round trip to a holder may include a queue, and no distance adds more than `relay_timeout`.
+        let base_time = self.min_round_trip_times.entry(holder).or_insert(Nanos::MAX);
+        *base_time = round_trip_time.min(*base_time).min(self.min_round_trip_time + timing.relay_timeout);
+        let has_queue = round_trip_time - *base_time > config.get_delay_bound() / QUEUE_DELAY_DIVISOR;
         let window_bytes = if has_queue { self.window_bytes - part_bytes } else { self.window_bytes + part_bytes };
-        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        let max_window_bytes = MAX_WINDOW_BYTES.max(config.max_payload_bytes as usize / PAYLOAD_WINDOW_DIVISOR);
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, max_window_bytes);
         // Holders differ in their round trips, so the timeout falls slowly.
         let timeout = (2 * round_trip_time + timing.relay_timeout).max(timing.round_to_tick(self.timeout * 7 / 8));
-        self.timeout = timeout.min(2 * timing.slot_duration);
+        self.timeout = timeout.min(MAX_TIMEOUT_SLOTS * timing.slot_duration);
     }
 }
