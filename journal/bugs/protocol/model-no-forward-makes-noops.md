@@ -18,7 +18,7 @@ because whole groups were slow. The builder now also counts the time from the gr
 4.1 s after, on a loaded host with a development build. A late proof adds about 6 sqrt(N) queries, or 61 to 1,758 messages a slot at 100 validators.
 
 **Limits.** A large proof gets this fallback only if its relays had the time to forward it by a delay bound before the deadline. Proofs that travel through a mesh
-do not get it; see [the open bug](../gossip-and-links/mesh-keeps-peers-that-do-not-forward.md).
+have [their own backup relays](../gossip-and-links/mesh-keeps-peers-that-do-not-forward.md).
 
 **Tests.** The three tests of proofs in `crates/virtual/tests/faulty_minorities.rs` failed without the fix.
 `validators_that_forward_nothing_cost_no_slot_as_a_third_and_make_origins_retry_together` required a late validator if nobody forwards, which was this bug.

@@ -36,6 +36,8 @@ pub enum Timer {
     Uploads,
     /// A node for which this slot is not complete demands its observations (O5).
     ObservationDemand(Slot),
+    /// A validator requests this slot's block, of which it has only seen data.
+    BlockRequest(Slot),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Saveable)]

@@ -144,7 +144,18 @@ impl Chain {
         received_at: NodeTime,
     ) {
         self.synchronizer.window.handle_response(context, from);
-        let Some(target) = self.synchronizer.targets.first() else { return };
+        let Some(target) = self.synchronizer.targets.first() else {
+            // A11 requests the current slot's block without a certificate, and so without a target.
+            let slot = segment.prevote_certificate.statement.slot;
+            if slot == context.get_slot()
+                && slot > self.tree.get_highest_slot()
+                && segment.blocks.len() <= serve::MAX_SEGMENT_BLOCKS
+            {
+                self.import_segment(context, segment, received_at);
+                self.apply_pending(context);
+            }
+            return;
+        };
         let (is_expected, after_slot) = (target.peer == from, self.get_sync_cursor());
         if self.synchronizer.read_ahead.store_response(from, segment) {
             return;

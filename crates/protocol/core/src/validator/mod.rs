@@ -2,6 +2,7 @@
 
 mod custody;
 pub mod head_certificate;
+mod missing_block;
 mod outcome;
 mod proposer;
 mod recovery;
@@ -36,6 +37,7 @@ pub struct Validator {
     proposer: proposer::Proposer,
     snapshots: snapshots::SnapshotCustodian,
     uploads: UploadQueue,
+    missing_block: missing_block::MissingBlock,
 }
 
 impl Validator {
@@ -50,6 +52,7 @@ impl Validator {
             proposer: proposer::Proposer::default(),
             snapshots: snapshots::SnapshotCustodian::default(),
             uploads: UploadQueue::default(),
+            missing_block: missing_block::MissingBlock::default(),
         }
     }
 
@@ -174,6 +177,9 @@ impl Validator {
                 }
                 return;
             }
+            Timer::BlockRequest(slot) => {
+                return self.missing_block.handle_timer(context, &self.follower.chain, slot);
+            }
             Timer::Sampling(slot) => return self.sampler.handle_timer(context, slot),
             Timer::Repair => self.custody.repair.handle_request_timer(context),
             Timer::RepairCollection(id) => return self.custody.repair.handle_collection_timer(context, id),
@@ -198,6 +204,7 @@ impl Validator {
         self.voter.correct_first_slot(context);
         self.relay.prune(context.get_slot());
         self.sampler.prune(context.get_slot());
+        self.missing_block.prune(context.get_slot());
         self.custody.handle_deadline(context, &mut self.follower);
         self.proposer.prune(context.get_slot());
         self.snapshots.handle_deadline(context, &mut self.follower);
@@ -264,6 +271,7 @@ impl Node for Validator {
         match input {
             Input::Message { from, received_at, message } => {
                 self.follower.payloads.flow_control.record_message(context, from, received_at, &message);
+                self.missing_block.record_message(context, &self.follower.chain.tree, from, &message);
                 self.handle_message(context, from, received_at, message)
             }
             Input::Timer(Timer::Uploads) => return self.uploads.handle_timer(context),
@@ -338,6 +346,7 @@ impl Node for Validator {
         match timer {
             Timer::Batch(timer_id) => self.relay.is_batch_timer_obsolete(&self.follower.chain, timer_id),
             Timer::Broadcast(id) => self.proposer.is_broadcast_finished(id),
+            Timer::BlockRequest(slot) => slot <= self.follower.chain.tree.get_highest_slot(),
             timer => self.follower.is_timer_obsolete(timer),
         }
     }
