@@ -3,7 +3,7 @@
 //! The socket is in a directory that only its owner can enter. One connection carries four lines of JSON:
 //!
 //! 1. The client's request.
-//! 2. The server's offer, with which the client can later find out whether the request was applied.
+//! 2. The server's offer to handle it now.
 //! 3. The client's confirmation. A request without one has no effect, so until then the client may give up.
 //! 4. The server's response, for which the client waits without a timeout.
 
@@ -51,7 +51,7 @@ fn read_message<T: DeserializeOwned>(stream: &UnixStream, timeout: Option<Durati
     Ok(serde_json::from_str(&line)?)
 }
 
-/// The context of an error after which a request may still take effect. Its client gets [`Response::Lost`].
+/// The context of an error after which a request may still take effect. Its client gets no response.
 #[derive(Debug)]
 pub struct UnknownOutcome;
 
@@ -74,14 +74,13 @@ impl Drop for RequestServer {
 /// Listens in `directory`, and passes each confirmed request to `handle_request` on a new thread, one at a time.
 pub fn serve_requests<T: DeserializeOwned>(
     directory: &Path,
-    create_offer: impl Fn() -> usize + Send + 'static,
     handle_request: impl Fn(T) -> Result<String> + Send + 'static,
 ) -> Result<RequestServer> {
     let listener = UnixListener::bind(SocketDirectory::create(directory)?.get_socket_path(SOCKET_NAME))
         .with_context(|| format!("cannot create a socket in {}", directory.display()))?;
     let answer_request = move |stream: UnixStream| {
         let request: serde_json::Value = read_message(&stream, Some(TIMEOUT))?;
-        write_message(&stream, &create_offer())?;
+        write_message(&stream, &())?;
         read_message::<()>(&stream, Some(TIMEOUT))?;
         let response = serde_json::from_value(request).map_err(Into::into).and_then(&handle_request);
         if response.as_ref().is_err_and(|error| error.is::<UnknownOutcome>()) {
@@ -104,25 +103,18 @@ pub fn serve_requests<T: DeserializeOwned>(
     Ok(server)
 }
 
-#[derive(Debug, PartialEq)]
-pub enum Response {
-    Applied(String),
-    /// The connection ended after the confirmation, so the request may have been applied.
-    Lost {
-        offer: usize,
-    },
-}
-
 /// Sends `request` to the process that listens in `directory`. After an error the request has no effect.
-pub fn send_request(directory: &Path, request: &impl Serialize) -> Result<Response> {
+///
+/// Returns `None` if the connection has ended after the confirmation, so that the request may have been applied.
+pub fn send_request(directory: &Path, request: &impl Serialize) -> Result<Option<String>> {
     let stream = connect_socket(directory)
         .with_context(|| format!("no live cluster is listening in {}", directory.display()))?;
-    let offer = write_message(&stream, request)
-        .and_then(|()| read_message(&stream, Some(TIMEOUT)))
+    write_message(&stream, request)
+        .and_then(|()| read_message::<()>(&stream, Some(TIMEOUT)))
         .context("the coordinator has not taken the command, which has no effect")?;
     match write_message(&stream, &()).and_then(|()| read_message::<Result<String, String>>(&stream, None)) {
-        Ok(response) => response.map(Response::Applied).map_err(anyhow::Error::msg),
-        Err(_) => Ok(Response::Lost { offer }),
+        Ok(response) => response.map(Some).map_err(anyhow::Error::msg),
+        Err(_) => Ok(None),
     }
 }
 
@@ -137,7 +129,7 @@ mod tests {
     fn start_server(directory: &Path) -> (RequestServer, Receiver<u32>) {
         let (sender, requests) = mpsc::channel();
         let handle_request = move |value| Ok(sender.send(value).map(|()| format!("{}", value + 1))?);
-        (serve_requests(directory, || 0, handle_request).unwrap(), requests)
+        (serve_requests(directory, handle_request).unwrap(), requests)
     }
 
     #[test]
@@ -147,7 +139,7 @@ mod tests {
         let _server = start_server(&directory);
         assert_eq!(std::fs::metadata(&directory).unwrap().permissions().mode() & 0o777, 0o700);
         assert!(send_request(&directory, &"text").unwrap_err().to_string().contains("expected u32"));
-        assert_eq!(send_request(&directory, &41).unwrap(), Response::Applied("42".into()));
+        assert_eq!(send_request(&directory, &41).unwrap(), Some("42".into()));
     }
 
     #[test]
@@ -165,8 +157,8 @@ mod tests {
     fn request_with_an_unknown_outcome_is_not_reported_as_refused() {
         let directory = tempfile::tempdir().unwrap();
         let handle_request = |_: u32| Err(anyhow::anyhow!("no majority")).context(UnknownOutcome);
-        let _server = serve_requests(directory.path(), || 4, handle_request).unwrap();
-        assert_eq!(send_request(directory.path(), &1).unwrap(), Response::Lost { offer: 4 });
+        let _server = serve_requests(directory.path(), handle_request).unwrap();
+        assert_eq!(send_request(directory.path(), &1).unwrap(), None);
     }
 
     #[test]

@@ -1,7 +1,5 @@
 //! `slotsim fault`: changes the fault schedule of a running cluster.
 
-use std::fs::File;
-use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::sleep;
@@ -16,7 +14,7 @@ use slotsim_scenario::{FaultChange, FaultCommand, FaultSchedule, SharedFaultSche
 use slotsim_types::{Bitmap, Config, MILLISECOND, Nanos, ProtocolTime, Slot};
 
 use crate::fault_model::{check_faulty_count, list_scheduled_faulty_validators};
-use crate::fault_socket::{RequestServer, Response, send_request, serve_requests};
+use crate::fault_socket::{RequestServer, send_request, serve_requests};
 use crate::remote::ClusterClient;
 use crate::shared_plan::SharedPlan;
 
@@ -67,9 +65,7 @@ pub fn serve_fault_changes(
     cluster_client: Option<Arc<ClusterClient>>,
     commit_input: impl Fn(ProtocolTime, LoggedInput) -> Result<ProtocolTime> + Send + 'static,
 ) -> Result<RequestServer> {
-    let offered_plan = shared_plan.clone();
-    let get_command_index = move || offered_plan.get_copy().fault_commands.len();
-    serve_requests(&shared_plan.layout.get_control_directory(), get_command_index, move |change: FaultChange| {
+    serve_requests(&shared_plan.layout.get_control_directory(), move |change: FaultChange| {
         let (plan, schedule) = (shared_plan.get_copy(), faults.load().clone());
         let now = plan.get_time().filter(|_| !plan.is_stop_requested).context("the cluster is starting or stopping")?;
         let delivery_time = if plan.hosts.is_empty() { DELIVERY_TIME } else { REMOTE_DELIVERY_TIME };
@@ -114,20 +110,11 @@ pub fn serve_fault_changes(
 
 /// Sends `change` to the run in `directory`, and returns the confirmation. After an error it never takes effect.
 ///
-/// Returns `None` if the coordinator has ended during the commit. Only the next one can learn whether that succeeded.
+/// Returns `None` if the coordinator has ended before it answered. `plan.json` may list such a command although some hosts
+/// lack it, so that a restore of the others would lose it.
 pub fn send_fault_change(directory: &Path, change: &FaultChange) -> Result<Option<String>> {
-    let (layout, handle) = (Layout::new(directory)?, File::open(directory));
-    let handle = handle.with_context(|| format!("no live cluster is listening in {}", directory.display()))?;
-    let command_index = match send_request(&layout.get_control_directory(), change)? {
-        Response::Applied(confirmation) => return Ok(Some(confirmation)),
-        Response::Lost { offer } => offer,
-    };
-    // The directory may have been renamed meanwhile.
-    let plan =
-        Layout::new(Path::new(&format!("/proc/self/fd/{}", handle.as_raw_fd()))).and_then(|layout| Plan::read(&layout));
-    let is_recorded =
-        plan.is_ok_and(|plan| plan.fault_commands.get(command_index).is_some_and(|command| command.change == *change));
-    Ok(is_recorded.then(|| "accepted; the coordinator has ended since".into()))
+    ensure!(directory.is_dir(), "no live cluster is listening in {}", directory.display());
+    send_request(&Layout::new(directory)?.get_control_directory(), change)
 }
 
 #[cfg(test)]

@@ -149,7 +149,7 @@ fn wipe_counts_moved_and_otherwise_unrepaired_validators_together() {
 }
 
 #[test]
-fn command_whose_coordinator_ends_before_it_answers_reports_what_the_plan_holds() {
+fn command_whose_coordinator_ends_before_it_answers_has_an_unknown_outcome() {
     for is_recorded in [false, true] {
         let directory = tempfile::tempdir().unwrap();
         let layout = Layout::new(directory.path()).unwrap();
@@ -160,10 +160,11 @@ fn command_whose_coordinator_ends_before_it_answers_reports_what_the_plan_holds(
             Plan { fault_commands, ..Plan::default() }.write(&layout)?;
             panic!("the coordinator is killed")
         };
-        let _server = serve_requests(&control_directory, || 0, record_and_panic).unwrap();
+        let _server = serve_requests(&control_directory, record_and_panic).unwrap();
+        let confirmation = send_fault_change(directory.path(), &FaultChange::parse_end("crash").unwrap()).unwrap();
         assert_eq!(
-            send_fault_change(directory.path(), &FaultChange::parse_end("crash").unwrap()).unwrap().is_some(),
-            is_recorded
+            confirmation, None,
+            "plan.json has a command once a majority has it, and before its acknowledgement"
         );
     }
 }
