@@ -77,7 +77,8 @@ pub fn has_admitted_host(cluster: &ClusterSettings) -> bool {
     call_hosts(cluster, |mut client| request_status(&mut client)).into_iter().flatten().any(|status| status.is_admitted)
 }
 
-/// Returns a host that has joined from `machine`, has its data in `parent_directory` and does not run.
+/// Returns the latest host that has joined from `machine`, has its data in `parent_directory` and does not run. An earlier
+/// one may have left without being in `lost_hosts`, which is only as recent as its source.
 fn find_stopped_host(
     cluster: &ClusterSettings,
     machine: &JoinAddress,
@@ -90,8 +91,10 @@ fn find_stopped_host(
             && !lost_hosts.contains(&index)
             && get_host_root(parent_directory, index).exists()
     };
-    let hosts = (cluster.host_addresses.len()..).zip(cluster.list_joined_hosts());
+    let hosts = Vec::from_iter((cluster.host_addresses.len()..).zip(cluster.list_joined_hosts()));
     hosts
+        .into_iter()
+        .rev()
         .filter(|(index, host)| is_here(*index, host))
         .find_map(|(index, host)| Some((index, TcpListener::bind(host.address).ok()?)))
 }
@@ -115,7 +118,8 @@ fn bind_service(cluster: &ClusterSettings, &JoinAddress { ip, port, .. }: &JoinA
 
 /// Returns the index of the host with `id`, and the listener of its service if this process has chosen the address. The
 /// default `machine` is the address from which it reaches the run. With a `parent_directory`, a stopped host that has its
-/// data there continues instead, also if no other host answers. Without one the caller is a launcher, which repeats a join.
+/// data there continues instead, also if no other host answers, unless it is among the `bundle_lost_hosts` then. Without one
+/// the caller is a launcher, which repeats a join.
 ///
 /// A new host waits until it reaches every member, because the run would otherwise stall and lose one of the two.
 pub fn join_run(
@@ -123,6 +127,7 @@ pub fn join_run(
     id: u64,
     machine: Option<JoinAddress>,
     parent_directory: Option<&Path>,
+    bundle_lost_hosts: &[HostIndex],
     timeout: Duration,
 ) -> Result<(HostIndex, Option<TcpListener>)> {
     let (mut stopwatch, mut has_printed_notice) = (Stopwatch::start(), false);
@@ -131,6 +136,8 @@ pub fn join_run(
     loop {
         let (peer_address, lost_hosts, silent_members) =
             send_join_requests(cluster, candidate.as_ref().map(|(host, _)| host))?;
+        // After a restore, the answers may have a host as a member that the bundle has as lost.
+        let lost_hosts = if peer_address.is_some() { lost_hosts } else { bundle_lost_hosts.to_vec() };
         if let Some(index) = cluster.find_joined_host(id) {
             let candidate = candidate.filter(|(host, _)| Some(host.address) == cluster.get_host_address(index));
             return Ok((index, candidate.map(|(_, listener)| listener)));
@@ -204,7 +211,7 @@ mod tests {
     #[test]
     fn host_listens_at_the_given_address_without_resolving_its_name() {
         let cluster = start_cluster(|host| Ok((host.into_iter().collect(), Vec::new(), vec![0])));
-        let (index, _listener) = join_run(&cluster, 7, create_machine(), None, TIMEOUT).unwrap();
+        let (index, _listener) = join_run(&cluster, 7, create_machine(), None, &[], TIMEOUT).unwrap();
         assert_eq!(cluster.get_host_address(index).unwrap().ip(), IpAddr::from([127, 0, 0, 77]));
         assert_eq!(cluster.list_joined_hosts()[0].name, "machine");
     }
@@ -212,11 +219,11 @@ mod tests {
     #[test]
     fn machine_joins_only_if_it_reaches_every_member() {
         let cluster = start_cluster(|host| Ok((host.into_iter().collect(), Vec::new(), vec![0, 1])));
-        let error = join_run(&cluster, 7, create_machine(), None, Duration::ZERO).unwrap_err();
+        let error = join_run(&cluster, 7, create_machine(), None, &[], Duration::ZERO).unwrap_err();
         assert!(error.to_string().contains("the hosts {1} of the run do not answer"), "{error}");
         // A host that has missed the failover still lists the lost one as a member.
         let cluster = start_cluster(|host| Ok((host.into_iter().collect(), vec![1], vec![0, 1])));
-        join_run(&cluster, 7, create_machine(), None, TIMEOUT).unwrap();
+        join_run(&cluster, 7, create_machine(), None, &[], TIMEOUT).unwrap();
     }
 
     #[test]
@@ -224,7 +231,26 @@ mod tests {
         let cluster = start_cluster(|host| {
             Ok((host.map(|it| JoinedHost { id: 1, ..it }).into_iter().collect(), vec![], vec![0]))
         });
-        let (index, listener) = join_run(&cluster, 2, create_machine(), None, TIMEOUT).unwrap();
+        let (index, listener) = join_run(&cluster, 2, create_machine(), None, &[], TIMEOUT).unwrap();
         assert_eq!((index, listener.unwrap().local_addr().ok()), (1, cluster.get_host_address(1)));
+    }
+
+    #[test]
+    fn machine_that_has_joined_twice_restarts_its_current_host_while_no_host_answers() {
+        let (directory, machine) = (tempfile::tempdir().unwrap(), create_machine().unwrap());
+        // The peer accepts connections, and fails every request.
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let address = listener.local_addr().unwrap();
+        serve_requests(listener, key, None, |_: Request| bail!("the host is down"));
+        let cluster = ClusterSettings::new(key, address, vec![address]);
+        cluster.learn_hosts(&[1, 2].map(|index: u8| {
+            std::fs::create_dir(get_host_root(directory.path(), index.into())).unwrap();
+            JoinedHost { id: index.into(), name: machine.name.clone(), address: ([127, 0, 0, index], 0).into() }
+        }));
+        let restart_host = |lost_hosts: &[HostIndex]| {
+            let result = join_run(&cluster, 7, create_machine(), Some(directory.path()), lost_hosts, Duration::ZERO);
+            result.ok().map(|(index, _)| index)
+        };
+        assert_eq!([&[][..], &[1], &[2], &[1, 2]].map(restart_host), [Some(2), Some(2), Some(1), None]);
     }
 }

@@ -75,6 +75,7 @@ pub fn run_cluster_host(
                 u64::from_le_bytes(generate_random_bytes()?),
                 machine,
                 Some(parent_directory),
+                &Vec::from_iter(bundle.plan.membership.lost_hosts.keys().copied()),
                 linger_time,
             )?
         }
@@ -82,7 +83,7 @@ pub fn run_cluster_host(
         HostRole::Index(position) => match tasks.get(position) {
             None => bail!("host index {position} is out of range: the run has {} hosts", tasks.len()),
             Some(&MachineTask::Join { id, ref name, ip }) => {
-                join_run(cluster, id, Some(JoinAddress { name: name.clone(), ip, port: None }), None, linger_time)?
+                join_run(cluster, id, Some(JoinAddress { name: name.clone(), ip, port: None }), None, &[], linger_time)?
             }
             Some(MachineTask::Run(hosts)) => {
                 let Some((&first, others)) = hosts.split_first() else { return Ok(()) };
@@ -117,10 +118,12 @@ fn spawn_host(bundle: &Bundle, host_index: usize, parent_directory: &Path) -> Re
     spawn_with_input(&mut command, bundle.serialize_input()?).with_context(|| format!("cannot start host {host_index}"))
 }
 
+/// Returns the plan once a coordinator has sent one, or has released the host.
 fn wait_for_coordinator(plan: &Mutex<Plan>, address: SocketAddr, host_index: usize, timeout: Duration) -> Result<Plan> {
     let (mut stopwatch, mut has_printed_notice) = (Stopwatch::start(), false);
     let remedy = "if `slotsim resume` has changed the addresses, copy bundle.json from the run directory again";
-    while plan.lock().coordinator_id == 0 {
+    let is_waiting = |plan: &Plan| plan.coordinator_id == 0 && !plan.is_released;
+    while is_waiting(&plan.lock()) {
         let duration = stopwatch.read_time();
         ensure!(duration < timeout, "no coordinator has connected within --linger ({timeout:?}); {remedy}");
         if duration > WAITING_NOTICE_DELAY && !std::mem::replace(&mut has_printed_notice, true) {
@@ -161,7 +164,7 @@ fn run_host(
         lock_directory(&layout, host_index)?;
     }
     wait_for_ports(listener.is_none().then_some(address));
-    let initial_plan = Plan { coordinator_id: 0, ..bundle.plan.clone() };
+    let initial_plan = Plan { coordinator_id: 0, is_released: false, ..bundle.plan.clone() };
     let mut host = HostProcess::new(layout.clone(), host_index, genesis.clone(), Some(bundle.clone()), initial_plan)?;
     let report = Arc::new(Mutex::new(HostReport::default()));
     let run = (&layout, config, &host.scenario);
@@ -256,4 +259,18 @@ fn run_host(
         remove_checkpoints(&host_layout, config, host_index, &plan.list_host_nodes(config, host_index));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn release_ends_the_wait_for_a_coordinator() {
+        let plan = Mutex::new(Plan::default());
+        let wait_for_plan = || wait_for_coordinator(&plan, ([127, 0, 0, 1], 1).into(), 0, Duration::ZERO);
+        assert!(wait_for_plan().is_err());
+        plan.lock().release_hosts();
+        assert!(wait_for_plan().unwrap().is_released);
+    }
 }
