@@ -17,7 +17,7 @@ use std::{
     net::{SocketAddr, TcpListener, TcpStream},
     sync::{
         Arc,
-        atomic::{AtomicI64, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering},
         mpsc,
     },
     time::{Duration, Instant},
@@ -1024,6 +1024,32 @@ fn transfer_is_neither_acknowledged_nor_pending_until_it_is_committed() {
         node.assert_error(&path, 404, "not_found");
         results.send(is_committed).unwrap();
         assert_eq!([read_json(client).0, node.get_json(&path).0], expected_statuses);
+    }
+}
+
+#[test]
+fn builder_adds_nothing_to_the_input_log_while_an_earlier_batch_is_unacknowledged() {
+    let (log, log_reader) = mpsc::channel();
+    let (log_reader, is_log_available) = (parking_lot::Mutex::new(log_reader), Arc::new(AtomicBool::new(false)));
+    let node = TestNode::start_with(BUILDER, |options| {
+        let record_commit = std::mem::replace(&mut options.commit_transfers, Box::new(|_| false));
+        let [commit_flag, read_flag, barrier_flag] = [(); 3].map(|()| is_log_available.clone());
+        options.commit_transfers = Box::new(move |batch| {
+            record_commit(batch) && log.send(Arc::from(batch)).is_ok() && commit_flag.load(Ordering::SeqCst)
+        });
+        options.read_logged_transfers =
+            Box::new(move || read_flag.load(Ordering::SeqCst).then(|| log_reader.lock().try_recv().ok())?);
+        options.synchronize_log = Box::new(move || barrier_flag.load(Ordering::SeqCst));
+    });
+    node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+    node.publish_status(true, 0);
+    let [first, second] = [0, 1].map(|nonce| Transfer { from: 1, to: 2, amount: 5, nonce });
+    for (is_available, expected_status, expected_batch) in [(false, 503, [first]), (true, 202, [second])] {
+        is_log_available.store(is_available, Ordering::SeqCst);
+        for transfer in [first, first, second] {
+            assert_eq!(node.post_transfer(&json!(transfer)).0, expected_status);
+        }
+        assert_eq!(Vec::from_iter(node.commits.try_iter()), [expected_batch]);
     }
 }
 

@@ -1,0 +1,18 @@
+# While the coordinator was silent, builders admitted transfers beyond every limit
+
+**Found by.** An independent test of the clients, by a model.
+
+**Symptom.** During a pause of the coordinator, clients submitted 36,000 transfers and gave up on each. All were pending afterwards,
+although the limit for them is 10,000. Each retry also added a copy to the input log. 0.6.0 did not have the bug.
+
+**Cause.** Since 77e34212 the pool reads only acknowledged batches, while a majority still commits the others. No limit counted those.
+
+**Fix.** After a commit has failed, a builder commits nothing until a read barrier has succeeded, and answers 503. The pool then has
+the earlier batch. A batch omits the transfers that are pending already, and those whose clients have left while they were queued.
+This also holds while the log has no majority, which counting the committed batches would not have covered.
+
+**Cost.** The first submission after a failed commit waits for one barrier. The transfers whose clients still wait when an outage ends
+were admitted before it, so they can exceed a limit by at most the number of open connections.
+
+**Test.** `builder_adds_nothing_to_the_input_log_while_an_earlier_batch_is_unacknowledged` failed without the fix. The omission of
+abandoned submissions has no test of its own.
