@@ -153,16 +153,23 @@ def iter_urls(endpoints_path: Path) -> Iterator[str]:
 def follow_records(urls: Iterator[str], chain_id: str | None) -> Iterator[Json]:
     """Yield every saved record once and in order, from whichever of `urls` answers correctly."""
     verifier, last_slot, stalled_seconds = None, 0, 0.0
+
+    def check_chain_id(response: httpx.Response) -> None:
+        # The keep-alive comments of another run would otherwise prevent the timeout.
+        found_id = response.headers.get("Slotsim-Chain-Id", chain_id)
+        require(chain_id in (None, found_id), "another run has taken this address")
+
+    hooks = {"response": [check_chain_id]}
     for url in urls:
         if stalled_seconds > RUN_TIMEOUT_SECONDS:
             sys.exit(f"no node has served slot {last_slot + 1} for {RUN_TIMEOUT_SECONDS} s")
         stall_start = time.monotonic()
         try:
-            with httpx.Client(base_url=url, timeout=STALL_TIMEOUT_SECONDS, trust_env=False) as client:
+            with httpx.Client(base_url=url, timeout=STALL_TIMEOUT_SECONDS, trust_env=False, event_hooks=hooks) as client:
                 if verifier is None:
                     genesis = client.get("/v1/genesis").raise_for_status().json()
                     require(chain_id in (None, genesis["chain_id"]), "another run has taken this address")
-                    verifier = Verifier(genesis)
+                    verifier, chain_id = Verifier(genesis), genesis["chain_id"]
                 with client.stream("GET", "/v1/events", headers={"Last-Event-ID": str(last_slot)}) as response:
                     response.raise_for_status()
                     print(f"following {url} from slot {last_slot + 1}", file=sys.stderr)

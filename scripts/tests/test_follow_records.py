@@ -43,6 +43,35 @@ class VerificationTest(unittest.TestCase):
                 verify_signers(*arguments)
 
 
+class ChainTest(unittest.TestCase):
+    def test_exits_if_another_run_has_taken_the_address_after_the_genesis(self):
+        clock = mock.Mock(monotonic=lambda: 0.0)
+
+        @contextlib.contextmanager
+        def create_client(base_url, event_hooks=None, **_):
+            """The node at `base_url` serves the chain of that name, and its stream has no record."""
+
+            def send_request(*_, **__):
+                response = mock.MagicMock(headers={"Slotsim-Chain-Id": base_url})
+                response.raise_for_status().json.return_value = {"chain_id": base_url}
+                response.iter_lines.return_value = [":"]
+                response.__enter__.return_value = response
+                clock.monotonic = lambda seconds=clock.monotonic() + 1: seconds
+                for hook in (event_hooks or {}).get("response", []):
+                    hook(response)
+                return response
+
+            yield mock.Mock(get=send_request, stream=send_request)
+
+        follow_records = load_example(mock.Mock(HTTPError=TimeoutError, Client=create_client))["follow_records"]
+        verifier = mock.Mock(return_value=mock.Mock(slot_seconds=1))
+        self.enterContext(mock.patch.dict(follow_records.__globals__, time=clock, Verifier=verifier))
+        self.enterContext(contextlib.redirect_stderr(io.StringIO()))
+        for chain_id in ["aa", None]:
+            with self.assertRaisesRegex(SystemExit, "no node has served slot 1"):
+                next(follow_records(iter(["aa"] + ["bb"] * 1000), chain_id), None)
+
+
 class TimeoutTest(unittest.TestCase):
     def setUp(self):
         self.time_seconds = 0.0
