@@ -55,6 +55,19 @@ fn directory_is_rebuilt_after_one_host_was_lost_earlier_and_another_with_the_coo
 }
 
 #[test]
+fn rebuilt_directory_has_the_copies_of_the_data_files() {
+    let workload = "note,proving_ms,payload_bytes\r\nfirst,1,1000\r\n";
+    let (workspace, (options, _ports)) = (Workspace::new(4, "workload.file = 'blocks.csv'"), create_host_options());
+    fs::write(workspace.get_path("blocks.csv"), workload).unwrap();
+    let run = workspace.spawn(&format!("run small.toml --output first {options}"));
+    wait_until("the bundle exists", || workspace.get_path("first/bundle.json").exists());
+    kill_process(run);
+    let _run = workspace.spawn("resume out --bundle first/bundle.json");
+    wait_until("the directory is rebuilt", || workspace.get_path("out/genesis.json").exists());
+    assert_eq!(fs::read_to_string(workspace.get_path("out/workload.csv")).unwrap(), workload);
+}
+
+#[test]
 fn directory_is_rebuilt_from_hosts_that_have_all_restarted() {
     let (workspace, (options, _ports)) = (Workspace::new(30, ""), create_host_options());
     let (run, hosts) = spawn_cluster(&workspace, &format!("{options} {SHORT_SLOTS} --checkpoint-interval 500ms"));

@@ -117,6 +117,9 @@ pub struct Bundle {
     /// For `resume --bundle`. `None` in a file before format version 3.
     #[serde(default)]
     pub manifest: Option<Manifest>,
+    /// For `resume --bundle`: the bytes of the run directory's copy of each data file, in hexadecimal, by its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub data_files: BTreeMap<String, String>,
     /// Only in the copy that a launcher gets: the task of each of its machines.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tasks: Vec<MachineTask>,

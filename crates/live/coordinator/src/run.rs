@@ -127,8 +127,10 @@ impl PreparedRun {
         write_node_files(&layout, &genesis, own_nodes)?;
         if let Some(cluster) = cluster.clone() {
             let manifest = Some(directory.read_manifest()?);
-            Bundle { cluster, plan: plan.clone(), genesis: genesis.clone(), secrets, manifest, tasks: Vec::new() }
-                .write_file(&layout)?;
+            let data_files = scenario.get_settings().data_files.iter();
+            let data_files = data_files.map(|file| (file.name.into(), hex::encode(&file.bytes))).collect();
+            let (plan, genesis) = (plan.clone(), genesis.clone());
+            Bundle { cluster, plan, genesis, secrets, manifest, data_files, tasks: Vec::new() }.write_file(&layout)?;
             let launcher = launcher.as_ref().map(|launcher| launcher.method.get_command().into());
             (options.on_notification)(Notification::StartingHosts { launcher });
         }

@@ -14,10 +14,12 @@ use slotsim_control::bundle::Bundle;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::{Plan, merge_joined_hosts};
 use slotsim_control::setup::parse_scenario;
+use slotsim_files::{Durability, replace_file};
 use slotsim_node::Genesis;
 use slotsim_preflight::{check_coordinator_disk, estimate_coordinator_disk, wait_for_disk_space};
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{MANIFEST_FILE, Recorder, RunDirectory};
+use slotsim_scenario::{LATENCY_FILE, WORKLOAD_FILE};
 use slotsim_supervisor::{Cause, CoordinatorSettings, JoinedHost, Output};
 use slotsim_types::Slot;
 
@@ -69,7 +71,7 @@ impl BundledRun {
     /// Makes `path` the run's directory as of its start, unless it is one already. [`crate::resume`] gets the rest from the hosts.
     pub fn create_directory(&mut self, path: &Path) -> Result<()> {
         self.0.plan.joined_hosts = self.0.cluster.list_joined_hosts();
-        let Bundle { genesis, plan, manifest, .. } = &self.0;
+        let Bundle { genesis, plan, manifest, data_files, .. } = &self.0;
         let Some(manifest) = manifest.as_ref().filter(|_| !path.join(MANIFEST_FILE).exists()) else {
             return add_joined_hosts(&Layout::new(path)?, &plan.joined_hosts);
         };
@@ -82,6 +84,11 @@ impl BundledRun {
         let options = create_recorder_options(&scenario, genesis, scenario.create_shared_fault_schedule())?;
         let directory = RunDirectory::create_with_manifest(Some(path), manifest, &genesis.scenario)?;
         let layout = Layout::new(path)?;
+        for name in [WORKLOAD_FILE, LATENCY_FILE].into_iter().filter(|&name| data_files.contains_key(name)) {
+            let bytes = hex::decode(&data_files[name]).with_context(|| format!("the bundle has an invalid {name}"))?;
+            replace_file(&path.join(name), &bytes, Durability::Synced)
+                .with_context(|| format!("cannot write {name}"))?;
+        }
         Recorder::create(&directory, options)?;
         self.0.write_file(&layout)?;
         Plan { is_from_bundle: true, ..plan.clone() }.write(&layout)?;
