@@ -12,7 +12,7 @@ const MARGIN: Duration = Duration::from_secs(10);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the response to record for a download that has not ended: `TimedOut`, no sooner than `min_timeout`, once a call of
-/// `fetch_status` has failed, and `Invalid` if the node has kept running beyond its own timeout.
+/// `fetch_status` has got no answer, and `Invalid` if the node has kept running beyond its own timeout.
 pub async fn wait_for_download_timeout(
     slot_duration: Duration,
     min_timeout: Duration,
@@ -23,10 +23,15 @@ pub async fn wait_for_download_timeout(
     let (min_deadline, mut elapsed, mut previous_time_ms) = (Instant::now() + min_timeout, Duration::ZERO, None);
     while elapsed < timeout {
         sleep(STATUS_INTERVAL).await;
-        let Response::Status { run_time_ms, .. } = fetch_status().await else {
-            // The node may return on another host, while the download's connection stays silent.
-            sleep_until(min_deadline).await;
-            return Response::TimedOut;
+        let run_time_ms = match fetch_status().await {
+            Response::Status { run_time_ms, .. } => run_time_ms,
+            // The node has refused the request, so it runs and is reachable.
+            Response::Error { .. } => None,
+            _ => {
+                // The node may return on another host, while the download's connection stays silent.
+                sleep_until(min_deadline).await;
+                return Response::TimedOut;
+            }
         };
         // Only time that has passed on both clocks counts, and a pause of either process counts as one interval.
         if let (Some(start_ms), Some(end_ms)) = (std::mem::replace(&mut previous_time_ms, run_time_ms), run_time_ms) {
@@ -71,5 +76,19 @@ mod tests {
         assert_eq!(measure_timeout(12, |_| None).await, (15, false));
         assert_eq!(measure_timeout(12, |seconds| (seconds != 3).then_some(seconds)).await, (15, false));
         assert_eq!(measure_timeout(12, |seconds| (seconds < 40).then_some(seconds)).await, (40, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_status_request_excuses_no_download() {
+        let start = Instant::now();
+        let fetch_status = async || match start.elapsed().as_secs() {
+            3 => Response::Error { status: 503, code: "overloaded".into(), message: String::new() },
+            seconds => {
+                let run_time_ms = Some(seconds * 1000);
+                Response::Status { is_caught_up: true, ready: true, slot: 0, run_time_ms, saved_slot: 0 }
+            }
+        };
+        let response = wait_for_download_timeout(Duration::from_secs(1), Duration::ZERO, fetch_status).await;
+        assert!(matches!(response, Response::Invalid(_)), "{response:?}");
     }
 }
