@@ -165,7 +165,9 @@ def follow_records(urls: Iterator[str], chain_id: str | None) -> Iterator[Json]:
             sys.exit(f"no node has served slot {last_slot + 1} for {RUN_TIMEOUT_SECONDS} s")
         stall_start = time.monotonic()
         try:
-            with httpx.Client(base_url=url, timeout=STALL_TIMEOUT_SECONDS, trust_env=False, event_hooks=hooks) as client:
+            with httpx.Client(
+                base_url=url, timeout=STALL_TIMEOUT_SECONDS, trust_env=False, event_hooks=hooks
+            ) as client:
                 if verifier is None:
                     genesis = client.get("/v1/genesis").raise_for_status().json()
                     require(chain_id in (None, genesis["chain_id"]), "another run has taken this address")

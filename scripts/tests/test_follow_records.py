@@ -7,7 +7,7 @@ import runpy
 import struct
 import sys
 import unittest
-from itertools import repeat
+from itertools import count, repeat
 from pathlib import Path
 from unittest import mock
 
@@ -45,7 +45,7 @@ class VerificationTest(unittest.TestCase):
 
 class ChainTest(unittest.TestCase):
     def test_exits_if_another_run_has_taken_the_address_after_the_genesis(self):
-        clock = mock.Mock(monotonic=lambda: 0.0)
+        clock = mock.Mock(monotonic=count().__next__)
 
         @contextlib.contextmanager
         def create_client(base_url, event_hooks=None, **_):
@@ -56,7 +56,6 @@ class ChainTest(unittest.TestCase):
                 response.raise_for_status().json.return_value = {"chain_id": base_url}
                 response.iter_lines.return_value = [":"]
                 response.__enter__.return_value = response
-                clock.monotonic = lambda seconds=clock.monotonic() + 1: seconds
                 for hook in (event_hooks or {}).get("response", []):
                     hook(response)
                 return response
