@@ -32,6 +32,7 @@ mod inspect;
 mod interruption;
 mod io_errors;
 mod lagging_checker;
+mod late_audits;
 mod launcher_options;
 mod locking;
 mod loss_after_move;

@@ -9,8 +9,7 @@ later payloads again.
 
 **Fix.** From five slots before a fault damages a disk, a live run saves that state after each audited payload.
 
-**Limit.** `resume --bundle` starts from the hosts' checkpoint. If a fault has destroyed payloads since then, their audits remain
-missing data.
+**Later.** `resume --bundle` has no such state, and [reads the undo data](bundle-audit-follows-disk-fault.md) instead.
 
 **Test.** `resumed_audits::payloads_that_a_fault_erases_after_a_kill_need_no_second_execution` of `slotsim-results`, which failed
 without the fix.

@@ -12,7 +12,7 @@ so the checker reports the lost payload. A host of a complete run also finishes 
 
 **Cost.** If a host is lost during the final audit, the audit decodes the payloads that the background rebuild has not reached.
 
-**What remains.** Damage that only the final audit finds is rebuilt, but `unplanned_failures` does not list it, as on one machine.
+**Later.** Such damage is [listed in `unplanned_failures`](final-audit-damage-is-unlisted.md).
 
 **Tests.** `io_errors::final_audit_on_several_hosts_finds_a_payload_whose_shards_are_all_damaged`, which failed with the program of 0.6.0,
 and `final_audit_counts_an_absent_shard_only_once_it_is_rebuilt`.

@@ -77,6 +77,15 @@ pub trait Audit {
         None
     }
 
+    /// Lets the chain and shard reads see what the disk faults from `time` on have destroyed, as far as the disks still keep
+    /// it. Only disks that are ahead can have had such a fault. `None` restores the normal reads.
+    fn set_audited_time(&mut self, _time: Option<ProtocolTime>) {}
+
+    /// Returns, by the index of their host, the nodes whose stores have had real damage that their host rebuilds.
+    fn list_damaged_nodes(&mut self) -> Vec<(u32, Bitmap)> {
+        Vec::new()
+    }
+
     /// Fails once a read was abandoned, so that its result says nothing about the disks.
     fn check_access(&self) -> std::io::Result<()> {
         Ok(())

@@ -45,12 +45,25 @@ pub enum ShardSearch {
     ArchiveAndLog,
     /// Like `Archive`, and the store must be readable even if its node has failed.
     RequiredArchive,
+    /// The archive from before the first disk fault at or after this time.
+    UndoArchive(ProtocolTime),
 }
 
 /// Reads the stores of a run, whether their nodes are up or down. Corrupt data counts as absent. So does data that
 /// cannot be read, after which [`Stores::check_access`] fails unless that node has failed and is down.
 pub trait Stores: Send + Sync {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment>;
+
+    /// Like [`Stores::read_chain`], before the disk faults from `time` on.
+    fn read_earlier_chain(
+        &self,
+        node: NodeId,
+        after_slot: Slot,
+        limit: u32,
+        _time: ProtocolTime,
+    ) -> Option<ChainSegment> {
+        self.read_chain(node, after_slot, limit)
+    }
 
     /// Returns for each of `payloads` those of `validators` that hold their shard. Each store is read once.
     fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap>;
@@ -73,6 +86,11 @@ pub trait Stores: Send + Sync {
     /// Returns the nodes of the hosts that a request did not reach since the previous call.
     fn take_unread_nodes(&self) -> Bitmap {
         Bitmap::default()
+    }
+
+    /// See [`Audit::list_damaged_nodes`].
+    fn list_damaged_nodes(&self) -> Vec<(u32, Bitmap)> {
+        Vec::new()
     }
 
     /// Undoes the effect of earlier reads on `check_access` and `take_unread_nodes`, because the caller repeats them.
@@ -212,6 +230,9 @@ impl LocalStores {
         };
         match search {
             ShardSearch::RequiredArchive => self.read_required_store(validator, read),
+            ShardSearch::UndoArchive(time) => {
+                self.read_store(validator, |reader| reader.open_undo_readers(time)?.first().map_or(Ok(None), read))
+            }
             _ => self.read_store(validator, read),
         }
     }
@@ -245,6 +266,19 @@ impl Stores for LocalStores {
         self.read_store(node, |reader| anyhow::Ok(self.attach_backup(node, reader)?.read_chain(after_slot, limit)?))
     }
 
+    fn read_earlier_chain(
+        &self,
+        node: NodeId,
+        after_slot: Slot,
+        limit: u32,
+        time: ProtocolTime,
+    ) -> Option<ChainSegment> {
+        match self.read_store(node, |reader| reader.open_undo_readers(time).map(|readers| readers.into_iter().next())) {
+            Some(reader) => self.read_store(node, |_| reader.read_chain(after_slot, limit)),
+            None => self.read_chain(node, after_slot, limit),
+        }
+    }
+
     fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap> {
         let flags = self.map_validators(validators, |node| Some((node, self.verify_shards(node, payloads, search)?)));
         let collect_holders = |(index, &payload): (usize, &PayloadId)| {
@@ -263,7 +297,13 @@ impl Stores for LocalStores {
                 None => reader.read_logged_shard(payload),
                 shard => Ok(shard),
             });
-            Some((node, shard.or_else(|| self.read_required_store(node, rebuild_shard))?))
+            let shard = shard.or_else(|| self.read_required_store(node, rebuild_shard));
+            // Only `ShardSearch::UndoArchive` names such a holder.
+            let read_undo_shard = |reader: &Reader| {
+                let readers = reader.open_undo_readers(ProtocolTime::MIN)?;
+                readers.iter().find_map(|reader| reader.read_shard(payload).transpose()).transpose()
+            };
+            Some((node, shard.or_else(|| self.read_required_store(node, read_undo_shard))?))
         };
         self.map_validators(validators, read_shard)
     }
@@ -322,6 +362,8 @@ pub struct StoreAudit {
     pub clock_time: Option<ProtocolTime>,
     /// Increases with each read and each checked slot, which tells a slow check from one that hangs.
     pub step_count: Arc<AtomicU64>,
+    /// See [`Audit::set_audited_time`].
+    audited_time: Option<ProtocolTime>,
     /// The payload of the latest call of `get_shard_holders`, its holders, and the shards that were read ahead.
     payload: Option<PayloadId>,
     holders: Bitmap,
@@ -337,6 +379,7 @@ impl StoreAudit {
             stores,
             clock_time: None,
             step_count: Arc::default(),
+            audited_time: None,
             payload: None,
             holders: Bitmap::default(),
             shards: HashMap::new(),
@@ -352,7 +395,18 @@ impl StoreAudit {
 impl Audit for StoreAudit {
     fn read_chain(&mut self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
         self.count_step();
-        self.stores.read_chain(node, after_slot, limit)
+        match self.audited_time {
+            Some(time) => self.stores.read_earlier_chain(node, after_slot, limit, time),
+            None => self.stores.read_chain(node, after_slot, limit),
+        }
+    }
+
+    fn set_audited_time(&mut self, time: Option<ProtocolTime>) {
+        self.audited_time = time;
+    }
+
+    fn list_damaged_nodes(&mut self) -> Vec<(u32, Bitmap)> {
+        self.stores.list_damaged_nodes()
     }
 
     /// A validator that has not saved the slot has its shard only in its log. Logs are slow to search, so they are left
@@ -363,7 +417,8 @@ impl Audit for StoreAudit {
             Some((_, holders)) => holders,
             None => self.stores.filter_holders(&self.config.iter_validators().collect(), payload, ShardSearch::Archive),
         };
-        for search in [ShardSearch::ArchiveAndLog, ShardSearch::RequiredArchive] {
+        let undo_search = self.audited_time.map(ShardSearch::UndoArchive);
+        for search in [ShardSearch::ArchiveAndLog, ShardSearch::RequiredArchive].into_iter().chain(undo_search) {
             if self.config.sum_stake(&holders) < self.config.get_holder_threshold() + self.config.get_total_stake() / 3
             {
                 let others = self.config.iter_validators().filter(|&validator| !holders.contains(validator)).collect();

@@ -14,6 +14,7 @@ use slotsim_control::bundle::ClusterSettings;
 use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::Layout;
 use slotsim_control::plan::{Plan, PlanUpdate};
+use slotsim_rebuild::RebuildClient;
 use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
 use slotsim_supervisor::{GenerationId, Input, ProcessId};
@@ -258,8 +259,16 @@ impl DataService {
             stores.start_final_audit();
         }
         let response = match request {
-            Request::Chain { node, after_slot, limit } => {
+            Request::Chain { node, after_slot, limit, time: None } => {
                 borsh::to_vec(&stores.read_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT)))?
+            }
+            Request::Chain { node, after_slot, limit, time: Some(time) } => {
+                borsh::to_vec(&stores.read_earlier_chain(node, after_slot, limit.min(MAX_CHAIN_LIMIT), time))?
+            }
+            Request::DamagedNodes => {
+                // The wall clock has no rebuilder.
+                let client = RebuildClient::connect(self.layout.get_root()).ok();
+                borsh::to_vec(&client.map(|client| client.list_damaged_nodes()).transpose()?.unwrap_or_default())?
             }
             Request::Holders { validators, payloads, search } => {
                 borsh::to_vec(&stores.list_holders(&validators, &payloads, search))?
@@ -400,7 +409,7 @@ mod tests {
         for generation in [None, Some(Default::default())] {
             service.report.lock().state.generation = generation;
             let requests = [
-                Request::Chain { node, after_slot, limit: 1 },
+                Request::Chain { node, after_slot, limit: 1, time: None },
                 Request::Snapshots { validators: Bitmap::default() },
                 Request::Rebuild { nodes: Bitmap::default(), request: HostRequest::ListBlocks { after_slot } },
             ];

@@ -34,11 +34,12 @@ pub enum Request {
         from: EventCursor,
         checker_limit: ProtocolTime,
     },
-    /// Returns an `Option<ChainSegment>`.
+    /// Returns an `Option<ChainSegment>`, as it was before the disk faults from `time` on.
     Chain {
         node: NodeId,
         after_slot: Slot,
         limit: u32,
+        time: Option<ProtocolTime>,
     },
     /// Returns a `Bitmap` of those of `validators` that hold their shard.
     Holders {
@@ -81,6 +82,8 @@ pub enum Request {
     Part(PartRequest),
     /// Returns a `Json<JoinResponse>`.
     Join(Json<JoinRequest>),
+    /// Returns a `Bitmap` of the nodes in whose stores the host has found real damage.
+    DamagedNodes,
 }
 
 #[derive(Serialize, Deserialize)]

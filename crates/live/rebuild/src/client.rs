@@ -59,6 +59,11 @@ impl RebuildClient {
         self.send_query(&Query::IsReplaying)
     }
 
+    /// Returns the host's nodes whose files were ever found damaged. It fails while a suspect is unverified.
+    pub fn list_damaged_nodes(&self) -> io::Result<Bitmap> {
+        self.send_query(&Query::DamagedNodes)
+    }
+
     pub(crate) fn send_query<T: BorshDeserialize>(&self, query: &Query) -> io::Result<T> {
         let stream = self.directory.read_unlinked_path(QUERY_SOCKET_NAME).and_then(UnixStream::connect);
         let (mut stream, mut response) = (stream.map_err(add_file_name(QUERY_SOCKET_NAME))?, Vec::new());

@@ -34,6 +34,8 @@ pub enum Query {
     RestoreShards(Bitmap, PayloadId),
     /// Returns a `bool`.
     IsReplaying,
+    /// Returns a `Bitmap`.
+    DamagedNodes,
     /// Returns the host's `CustodyWindows`.
     CustodyWindows,
     /// Returns a `bool` for the slots from the first to the second.

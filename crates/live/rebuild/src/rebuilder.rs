@@ -260,7 +260,8 @@ impl Rebuilder {
 
     /// Returns the nodes whose files were found damaged since the previous call.
     pub fn take_damaged_nodes(&self) -> Vec<NodeId> {
-        std::mem::take(&mut self.shared.lock_state().damaged_nodes)
+        let State { damaged_nodes, taken_damage_count, .. } = &mut *self.shared.lock_state();
+        damaged_nodes[std::mem::replace(taken_damage_count, damaged_nodes.len())..].to_vec()
     }
 }
 

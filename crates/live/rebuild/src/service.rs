@@ -111,6 +111,12 @@ fn answer_query(shared: &Shared, query: Query) -> Result<Vec<u8>> {
             let decoder = shared.lock_state().decoder.clone().filter(has_nodes);
             borsh::to_vec(&decoder.context("the host is recovering")?.spare_files.read_shards(payload)?)
         }
+        Query::DamagedNodes => {
+            let state = shared.lock_state();
+            ensure!(state.backlog.suspects.is_empty() || state.wait_cause.is_some(), "the host is verifying a store");
+            let nodes = state.damaged_nodes.iter().filter(|node| state.catalog.index.nodes.contains_key(node));
+            borsh::to_vec(&Bitmap::from_iter(nodes.copied()))
+        }
         Query::IsReplaying => borsh::to_vec(&shared.lock_state().is_replaying),
     }?)
 }

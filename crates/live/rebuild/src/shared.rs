@@ -71,6 +71,8 @@ pub struct State {
     pub detached_nodes: BTreeSet<NodeId>,
     /// The nodes whose files were found damaged, once for each finding.
     pub damaged_nodes: Vec<NodeId>,
+    /// The number of those that the agent has taken.
+    pub taken_damage_count: usize,
     /// Set from a node's first suspect until its files are verified, rebuilt and synced.
     pub damage_flags: DamageFlags,
     pub shortage: Option<ShardShortage>,
@@ -92,6 +94,7 @@ impl State {
             checkpoint_tips: BTreeMap::new(),
             detached_nodes: BTreeSet::new(),
             damaged_nodes: Vec::new(),
+            taken_damage_count: 0,
             damage_flags,
             shortage: None,
             wait_cause: None,

@@ -8,10 +8,11 @@ use crate::{
     error::Result,
     layout::{ExternalPaths, Layout},
     log::{Rotation, read_log_file},
+    undo::list_undo_directories,
 };
 use parking_lot::Mutex;
 use slotsim_types::{
-    Aggregate, Block, ChainSegment, Config, Fragment, NodeId, PayloadId, Read, ReadResult, Record, Slot,
+    Aggregate, Block, ChainSegment, Config, Fragment, NodeId, PayloadId, ProtocolTime, Read, ReadResult, Record, Slot,
     SnapshotCustody, Write,
 };
 use std::{
@@ -74,6 +75,12 @@ impl Reader {
         let layout =
             Layout::new_audited(directory, config.clone(), *node, ExternalPaths { backup, ..Default::default() });
         Reader { layout, monitor: None }
+    }
+
+    /// Returns readers of the archives from before the recent disk faults at or after `time`, the earliest first.
+    pub fn open_undo_readers(&self, time: ProtocolTime) -> Result<Vec<Reader>> {
+        let open_reader = |path| Reader { layout: self.layout.with_undo_directory(path), monitor: None };
+        Ok(list_undo_directories(&self.layout.directory, time)?.into_iter().map(open_reader).collect())
     }
 
     pub fn get_backup(&self) -> Option<Arc<BackupLink>> {

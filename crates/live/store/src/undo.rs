@@ -67,10 +67,17 @@ pub(crate) fn iter_undo_directories(directory: &Path) -> Result<impl Iterator<It
     Ok(paths.filter(|path| path.extension().is_none() && parse_undo_time(path).is_some()))
 }
 
+/// Returns the undo directories of the disk faults at or after `time`, the earliest first.
+pub(crate) fn list_undo_directories(directory: &Path, time: ProtocolTime) -> Result<Vec<PathBuf>> {
+    let mut paths =
+        Vec::from_iter(iter_undo_directories(directory)?.filter(|path| parse_undo_time(path) >= Some(time)));
+    paths.sort_by_key(|path| parse_undo_time(path));
+    Ok(paths)
+}
+
 /// Returns the undo directory of the first disk fault at or after `time`.
 pub(crate) fn find_undo_directory(directory: &Path, time: ProtocolTime) -> Result<Option<PathBuf>> {
-    let paths = iter_undo_directories(directory)?;
-    Ok(paths.filter(|path| parse_undo_time(path) >= Some(time)).min_by_key(|path| parse_undo_time(path)))
+    Ok(list_undo_directories(directory, time)?.into_iter().next())
 }
 
 /// Returns where an undo directory has the index of its table file at `path`.
@@ -78,10 +85,12 @@ pub(crate) fn get_index_path(path: &Path) -> PathBuf {
     path.with_extension("index")
 }
 
-/// Preserves the synced archive before the disk fault at `fault_time`, unless that is done or no checkpoint needs it.
+/// Preserves the synced archive before the disk fault at `fault_time`, unless that is done or no replay can follow.
 pub(crate) fn preserve_archive(layout: &Layout, fault_time: ProtocolTime) -> Result<()> {
     let path = layout.directory.join(format!("{UNDO_DIRECTORY_PREFIX}{fault_time}"));
-    if path.exists() || iter_markers(&layout.directory)?.next().is_none() {
+    // A store with a backup can also replay from genesis, which has no marker. A new coordinator then audits every slot.
+    let can_replay = layout.external_paths.backup.is_some() || iter_markers(&layout.directory)?.next().is_some();
+    if path.exists() || !can_replay {
         return Ok(());
     }
     let (temporary_path, sources) = (path.with_extension("tmp"), layout.list_files()?);

@@ -6,7 +6,7 @@ use crate::{
     error::{Result, WithPath},
 };
 use slotsim_checker::{Audit, Auditor, list_decidable_losses, map_payloads, read_certified_blocks};
-use slotsim_recording::{Entry, FailedRetrieval, RetrievalAudit};
+use slotsim_recording::{Entry, FailedRetrieval, FailureKind, ReplayedFailure, RetrievalAudit};
 use slotsim_types::{Bitmap, NodeId, ProtocolTime, Slot};
 use std::{collections::BTreeMap, ops::Range};
 
@@ -20,9 +20,13 @@ impl Recorder {
     /// Audits what the batches so far have saved and lost.
     pub(super) fn audit_disks(&mut self, audit: &mut dyn Audit) -> Result<()> {
         self.may_lack_audits = false;
-        self.audit_chain(audit)?;
-        self.audit_payloads(audit)?;
-        self.audit_custody(audit)
+        // A coordinator that continues from the hosts' checkpoint finds the disks after later faults.
+        let next_slot = self.analysis.checker.run.timeline.next_batch_slot;
+        audit.set_audited_time(Some(self.options.config.get_slot_start(next_slot)));
+        let result =
+            self.audit_chain(audit).and_then(|()| self.audit_payloads(audit)).and_then(|()| self.audit_custody(audit));
+        audit.set_audited_time(None);
+        result
     }
 
     fn audit_payloads(&mut self, audit: &mut dyn Audit) -> Result<()> {
@@ -129,7 +133,24 @@ impl Recorder {
             let entry = if is_undecided { Entry::UnreadState(unread) } else { Entry::State(state) };
             self.add_audit_entry(entry, audit)?;
         }
-        Ok(())
+        self.record_final_damage(audit)
+    }
+
+    /// Lists the damaged stores that no batch has listed, because they were found after the last one or by the final audit.
+    fn record_final_damage(&mut self, audit: &mut dyn Audit) -> Result<()> {
+        let (kind, listed_failures) = (FailureKind::StoreDamage, self.get_findings().unplanned_failures);
+        let listed_nodes = listed_failures.iter().filter(|it| it.kind == kind).flat_map(|it| &it.nodes);
+        let listed_nodes = Bitmap::from_iter(listed_nodes.copied().map(NodeId));
+        let time = self.options.config.get_slot_start(self.analysis.checker.run.timeline.current_slot);
+        let describe_damage = |(host, nodes): (u32, Bitmap)| {
+            let nodes = Some(nodes.subtract(&listed_nodes)).filter(|nodes| !nodes.is_empty())?;
+            Some(ReplayedFailure { time, kind, host: Some(host), nodes, wall_time_lost: 0 })
+        };
+        let failures = Vec::from_iter(audit.list_damaged_nodes().into_iter().filter_map(describe_damage));
+        if failures.is_empty() {
+            return Ok(());
+        }
+        self.add_audit_entry(Entry::Replays { generation_number: self.generation_number, failures }, audit)
     }
 
     /// Finds the `holders` that `node` could reach during the `times` in which it failed to retrieve the payload of

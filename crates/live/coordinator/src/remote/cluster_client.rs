@@ -342,7 +342,26 @@ impl ClusterClient {
 
 impl Stores for ClusterClient {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
-        self.request_from_store(self.get_node_host(node), &Request::Chain { node, after_slot, limit })?
+        self.request_from_store(self.get_node_host(node), &Request::Chain { node, after_slot, limit, time: None })?
+    }
+
+    fn read_earlier_chain(
+        &self,
+        node: NodeId,
+        after_slot: Slot,
+        limit: u32,
+        time: ProtocolTime,
+    ) -> Option<ChainSegment> {
+        self.request_from_store(
+            self.get_node_host(node),
+            &Request::Chain { node, after_slot, limit, time: Some(time) },
+        )?
+    }
+
+    fn list_damaged_nodes(&self) -> Vec<(u32, Bitmap)> {
+        let nodes = (0..self.config.get_node_count() as u32).map(NodeId).collect();
+        let lists = self.request_from_owners::<Bitmap>(&nodes, |_| Request::DamagedNodes);
+        lists.into_iter().filter_map(|nodes| Some((self.get_node_host(nodes.iter().min()?) as u32, nodes))).collect()
     }
 
     fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap> {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use slotsim_agent::audit::{ShardSearch, Stores};
-use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, Slot};
+use slotsim_types::{Bitmap, ChainSegment, Fragment, NodeId, PayloadId, ProtocolTime, Slot};
 
 use super::checkpoints::CheckpointKeeper;
 use super::gate::ReplayGate;
@@ -40,6 +40,20 @@ impl GatedStores {
 impl Stores for GatedStores {
     fn read_chain(&self, node: NodeId, after_slot: Slot, limit: u32) -> Option<ChainSegment> {
         self.read_stores(|stores| stores.read_chain(node, after_slot, limit))
+    }
+
+    fn read_earlier_chain(
+        &self,
+        node: NodeId,
+        after_slot: Slot,
+        limit: u32,
+        time: ProtocolTime,
+    ) -> Option<ChainSegment> {
+        self.read_stores(|stores| stores.read_earlier_chain(node, after_slot, limit, time))
+    }
+
+    fn list_damaged_nodes(&self) -> Vec<(u32, Bitmap)> {
+        self.read_stores(|stores| stores.list_damaged_nodes())
     }
 
     fn list_holders(&self, validators: &Bitmap, payloads: &[PayloadId], search: ShardSearch) -> Vec<Bitmap> {
