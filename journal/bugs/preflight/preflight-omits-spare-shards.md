@@ -13,4 +13,4 @@ them twice. Every other host counts them once, because a failover can give it th
 **Test.** `disk_estimate_includes_the_spare_shards_of_a_host_with_most_of_the_stake` came with the new argument. The estimate was not
 compared with a run.
 
-**Cost.** Hosts that never get the copy count it too. Spare shards that faults cause are not counted.
+**Cost.** Hosts that never get the copy count it too. Those that faults cause were [added later](preflight-omits-faults-links-and-clients.md).

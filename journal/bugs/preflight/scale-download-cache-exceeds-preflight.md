@@ -18,8 +18,6 @@ outside the estimate. The growth of builders from 22 to 60 MB in 50,000 slots wa
 **Test.** `cached_payload_is_evicted_after_a_period_without_a_request` tests the cache.
 `node_drops_a_downloaded_payload_from_its_cache` failed without the fix. The finder's script measured 1,552 MB.
 
-**Open.** The agent's release has no test, and is only a partial fix. After 12 replays with 1 MB payloads the agent had 115 MB without it
-and 31 MB with it, in one run each. A test with a limit of 80 MB then failed in 6 of 16 runs under load, half of which had pools of 32
-threads, and was removed. `malloc_trim` leaves the free end of every arena but the first, which may be the cause.
+**Later.** That release was [only a partial fix](agent-retains-memory-in-arenas.md), and the estimate [allows for clients](preflight-omits-faults-links-and-clients.md).
 
 **Cost.** A payload that is requested again after more than a slot or two is rebuilt again.

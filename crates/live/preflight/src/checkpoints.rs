@@ -4,7 +4,9 @@ use slotsim_clock::ClockMode;
 use slotsim_results::estimate_result_bytes;
 use slotsim_scenario::{FaultKind, Scenario};
 use slotsim_supervisor::CheckpointSpacing;
-use slotsim_types::{Bitmap, Config, NodeId, SECOND, SNAPSHOT_BYTES};
+use slotsim_types::{Config, SECOND, SNAPSHOT_BYTES};
+
+use crate::spare_shards::SpareEstimate;
 
 /// The payloads in the nodes' buffers and working sets. A part holds each distinct one once.
 const SHARED_PAYLOAD_COUNT: f64 = 30.0;
@@ -23,36 +25,6 @@ const CATALOG_BYTES_PER_SLOT: f64 = 1500.0;
 /// A store keeps what it deletes or loses for up to two checkpoint intervals.
 const UNDO_SECONDS: f64 = 40.0;
 
-/// A run on fewer hosts has no spare shards without faults.
-const MIN_REDUNDANT_HOST_COUNT: usize = 3;
-
-/// Returns the spare shards that the host of `nodes` stores in a run without faults, as a multiple of the payloads.
-///
-/// A host with most of the stake stores its own twice. Any other host may get the copy of its checkpoint.
-pub fn compute_spare_share(config: &Config, nodes: &[NodeId], other_hosts: &[Vec<NodeId>]) -> f64 {
-    if other_hosts.len() + 1 < MIN_REDUNDANT_HOST_COUNT {
-        return 0.0;
-    }
-    let list_validators = |nodes: &[NodeId]| nodes.iter().copied().filter(|&node| config.is_validator(node)).collect();
-    let hosts: Vec<Bitmap> =
-        [nodes].into_iter().chain(other_hosts.iter().map(Vec::as_slice)).map(list_validators).collect();
-    let stakes = Vec::from_iter(hosts.iter().map(|validators| config.sum_stake(validators)));
-    let compute_own_share = |index: usize| {
-        let other_stakes = [&stakes[..index], &stakes[index + 1..]].concat();
-        // On four or more hosts, the largest other one may be lost too.
-        let lost_stake = other_stakes.iter().max().filter(|_| hosts.len() > MIN_REDUNDANT_HOST_COUNT).unwrap_or(&0);
-        let (mut stake, mut spare_bytes) = (other_stakes.iter().sum::<usize>() - lost_stake, 0.0);
-        for validator in hosts[index].iter() {
-            if stake < config.get_holder_threshold() {
-                stake += config.get_stake(validator);
-                spare_bytes += f64::from(config.get_validator_shard_length(config.max_payload_bytes, validator));
-            }
-        }
-        spare_bytes / f64::from(config.max_payload_bytes.max(1))
-    };
-    compute_own_share(0) + (0..hosts.len()).map(compute_own_share).sum::<f64>()
-}
-
 #[derive(Default)]
 pub struct CheckpointEstimate {
     pub disk_bytes: f64,
@@ -62,13 +34,13 @@ pub struct CheckpointEstimate {
 }
 
 impl CheckpointEstimate {
-    /// The counts are those of the host, `payload_bytes` is the mean, and `spare_share` is from [`compute_spare_share`].
+    /// The counts are those of the host, and `payload_bytes` is the mean.
     pub fn new(
         scenario: &Scenario,
         (config, clock): (&Config, ClockMode),
         [validator_count, builder_count]: [f64; 2],
         payload_bytes: f64,
-        spare_share: f64,
+        spare_shards: SpareEstimate,
     ) -> Self {
         let (node_count, slot_count) = (validator_count + builder_count, scenario.get_final_slot().0 as f64);
         let part_bytes = (SHARED_PAYLOAD_COUNT + BUILDER_PAYLOAD_COUNT * builder_count) * payload_bytes
@@ -86,7 +58,8 @@ impl CheckpointEstimate {
         let undo_bytes = validator_count * undo_slot_count * f64::from(config.get_shard_length(payload_bytes as u32));
         let undo_bytes = if deletes_shards { undo_bytes } else { 0.0 };
         let retention_slot_count = config.custody_retention_slots.map_or(slot_count, |count| count as f64);
-        let spare_bytes = spare_share * payload_bytes * slot_count.min(retention_slot_count + 2.0 * undo_slot_count);
+        let spare_bytes =
+            payload_bytes * spare_shards.count_payloads(slot_count.min(retention_slot_count + 2.0 * undo_slot_count));
         CheckpointEstimate {
             disk_bytes: part_count * STORED_CHECKPOINT_COUNT * part_bytes
                 + (part_count + 1.0) * slot_count * CATALOG_BYTES_PER_SLOT
@@ -109,8 +82,9 @@ mod tests {
     fn disk_estimate_of_the_fast_clock_counts_the_shards_of_two_checkpoint_spacings() {
         let scenario = parse_scenario("slots = 900\nprotocol.custody_retention_slots = 191").unwrap();
         let config = create_unkeyed_config(&scenario);
-        let [paced_bytes, fast_bytes] = [ClockMode::Paced, ClockMode::Fast]
-            .map(|clock| CheckpointEstimate::new(&scenario, (&config, clock), [1.0, 0.0], 2e6, 0.0).disk_bytes);
+        let [paced_bytes, fast_bytes] = [ClockMode::Paced, ClockMode::Fast].map(|clock| {
+            CheckpointEstimate::new(&scenario, (&config, clock), [1.0, 0.0], 2e6, Default::default()).disk_bytes
+        });
         let slot_count = (fast_bytes - paced_bytes) / f64::from(config.get_shard_length(2_000_000));
         assert_eq!(slot_count.round(), 160.0 - 33.0);
     }
@@ -121,8 +95,13 @@ mod tests {
             let text = format!("slots = 40\nvalidators.count = {validator_count}\nbuilders.count = {builder_count}");
             let scenario = parse_scenario(&text).unwrap();
             let config = create_unkeyed_config(&scenario);
-            let estimate =
-                CheckpointEstimate::new(&scenario, (&config, ClockMode::Fast), counts.map(f64::from), 2e6, 0.0);
+            let estimate = CheckpointEstimate::new(
+                &scenario,
+                (&config, ClockMode::Fast),
+                counts.map(f64::from),
+                2e6,
+                Default::default(),
+            );
             assert!((measured_bytes..1.5 * measured_bytes).contains(&estimate.disk_bytes), "{}", estimate.disk_bytes);
         }
     }

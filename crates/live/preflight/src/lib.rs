@@ -4,8 +4,10 @@ mod advice;
 mod cgroup;
 mod checkpoints;
 pub mod duration;
+mod hard_links;
 mod memory;
 mod shared_disk;
+mod spare_shards;
 mod threads;
 mod usage;
 
@@ -31,8 +33,9 @@ use slotsim_types::{NodeId, Slot};
 use sysinfo::System;
 
 use self::advice::list_fitting_options;
+use self::hard_links::has_hard_links;
 use self::memory::get_address_space_limit;
-pub use self::memory::limit_allocator_arenas;
+pub use self::memory::{limit_allocator_arenas, limit_retained_memory};
 pub use self::shared_disk::{DiskRequirement, HostDisk, check_shared_disks};
 use self::usage::HostWorkload;
 use crate::cgroup::{CgroupQuotas, RemainingQuota};
@@ -156,6 +159,9 @@ impl Preflight {
             workload.recovery_bytes = measure_disk_bytes(layout.get_hosts_directory()) as f64;
         }
         workload.directory = directory.into();
+        // The probe creates a file, so it runs only if its result matters.
+        workload.has_hard_links = workload.estimate_copied_bytes(scenario) == 0.0
+            || read_file_system(directory, |path| Ok(has_hard_links(path)))?;
         workload.are_files_in_memory =
             [TMPFS_MAGIC, RAMFS_MAGIC].contains(&read_file_system(directory, statfs)?.filesystem_type());
         let limits = [

@@ -7,6 +7,8 @@ use slotsim_node::BUFFERED_PAYLOAD_COUNT;
 use slotsim_scenario::{FaultKind, Scenario, remove_workload_tables};
 use slotsim_types::{Availability, Config, GossipMode, GossipsubLibrary};
 
+use crate::threads::MAX_SERVING_NODE_COUNT;
+
 const VALIDATOR_BASE_BYTES: f64 = 4e6;
 const BUILDER_BASE_BYTES: f64 = 30e6;
 /// Of the coordinator and the host agent together.
@@ -43,6 +45,9 @@ const OVERLOAD_PAYLOAD_COUNT: f64 = 0.5;
 const CODING_VALIDATOR_COUNT: f64 = 64.0;
 /// What each host's guiding run holds for each node of the whole run.
 const GUIDE_BYTES_PER_NODE: f64 = 40e3;
+/// What one download adds to its node until the next deadlines: a fixed part, and a multiple of the payload.
+const DOWNLOAD_BASE_BYTES: f64 = 1.5e6;
+const DOWNLOAD_PAYLOAD_COUNT: f64 = 5.0;
 /// The memory of the largest node divided by the mean of its role.
 const MAX_TO_MEAN_RATIO: f64 = 2.5;
 /// The mappings of the executable and its libraries.
@@ -146,6 +151,11 @@ impl MemoryEstimate {
             + (resume_bytes - builder_count * self.replay_bytes).max(0.0)
     }
 
+    /// Returns what clients add with one download from each of [`MAX_SERVING_NODE_COUNT`] of the host's nodes.
+    pub fn get_client_bytes(&self, node_count: f64) -> f64 {
+        node_count.min(MAX_SERVING_NODE_COUNT) * (DOWNLOAD_BASE_BYTES + DOWNLOAD_PAYLOAD_COUNT * self.payload_bytes)
+    }
+
     /// Returns the address space of the largest process, which has up to `thread_count` threads.
     pub fn get_address_space_bytes(&self, node_count: f64, thread_count: f64) -> f64 {
         let agent_bytes = self.supervisor_bytes + node_count * self.switch_bytes_per_node;
@@ -187,6 +197,16 @@ pub fn limit_allocator_arenas() {
         let arena_count = 1.0 + limit as f64 * MAX_ARENA_SHARE / ARENA_BYTES;
         // SAFETY: `mallopt` takes no pointer and is thread-safe.
         unsafe { nix::libc::mallopt(nix::libc::M_ARENA_MAX, arena_count as i32) };
+    }
+}
+
+/// Bounds the free memory at the end of each arena, which `release_freed_memory` cannot return. By default glibc raises that
+/// bound to twice the largest block that was freed, up to 64 MiB, and each replay's threads get further arenas.
+pub fn limit_retained_memory() {
+    #[cfg(target_env = "gnu")]
+    for (parameter, value) in [(nix::libc::M_TRIM_THRESHOLD, 1 << 20), (nix::libc::M_MMAP_THRESHOLD, 8 << 20)] {
+        // SAFETY: `mallopt` takes no pointer and is thread-safe.
+        unsafe { nix::libc::mallopt(parameter, value) };
     }
 }
 

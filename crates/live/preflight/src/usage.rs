@@ -11,8 +11,10 @@ use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Work
 
 use super::Limit;
 use super::memory::MemoryEstimate;
-use crate::checkpoints::{CheckpointEstimate, compute_spare_share};
+use crate::checkpoints::CheckpointEstimate;
 use crate::duration::SlotWork;
+use crate::hard_links::count_copied_archives;
+use crate::spare_shards::SpareEstimate;
 use crate::threads::ThreadEstimate;
 
 // Unit costs, measured as described in journal/decisions/supervisor.md.
@@ -47,7 +49,10 @@ pub struct HostWorkload {
     pub are_files_in_memory: bool,
     pool_thread_count: f64,
     other_host_count: usize,
-    spare_share: f64,
+    spare_shards: SpareEstimate,
+    pub has_hard_links: bool,
+    /// See [`count_copied_archives`].
+    copied_archive_count: f64,
 }
 
 pub struct UsageEstimate {
@@ -92,14 +97,32 @@ impl HostWorkload {
             are_files_in_memory: false,
             pool_thread_count,
             other_host_count: 0,
-            spare_share: 0.0,
+            spare_shards: SpareEstimate::default(),
+            has_hard_links: true,
+            // The wall clock has no replays, for which a disk fault would keep the archive.
+            copied_archive_count: if clock == ClockMode::Wall {
+                0.0
+            } else {
+                count_copied_archives(scenario, &config, nodes)
+            },
         })
     }
 
     /// `nodes` are this host's, and `other_hosts` has those of each other host.
     pub fn set_other_hosts(&mut self, scenario: &Scenario, nodes: &[NodeId], other_hosts: &[Vec<NodeId>]) {
         self.other_host_count = other_hosts.len();
-        self.spare_share = compute_spare_share(&create_unkeyed_config(scenario), nodes, other_hosts);
+        self.spare_shards = SpareEstimate::new(scenario, &create_unkeyed_config(scenario), nodes, other_hosts);
+    }
+
+    /// Returns what the stores take in addition without hard links: their own chains, and the archives before a disk fault.
+    pub fn estimate_copied_bytes(&self, scenario: &Scenario) -> f64 {
+        let (config, Slot(slot_count)) = (create_unkeyed_config(scenario), scenario.get_final_slot());
+        let node_count = (self.validator_share * f64::from(config.validator_count) + self.builder_count).round();
+        let [chain_bytes, shared_bytes] =
+            [1, node_count as u64].map(|count| slotsim_store::estimate_shared_bytes(&config, count, slot_count) as f64);
+        let payload_bytes = sample_workload(scenario, &config).0 as u32;
+        let archive_bytes = slotsim_store::estimate_disk_bytes(&config, NodeId(0), slot_count, payload_bytes) as f64;
+        node_count * chain_bytes - shared_bytes + self.copied_archive_count * (archive_bytes + chain_bytes)
     }
 
     pub fn estimate_usage(&self, scenario: &Scenario) -> UsageEstimate {
@@ -159,18 +182,20 @@ impl HostWorkload {
         };
         let checkpoints = match clock {
             ClockMode::Wall => CheckpointEstimate::default(),
-            _ => CheckpointEstimate::new(scenario, (&config, clock), counts, payload_bytes, self.spare_share),
+            _ => CheckpointEstimate::new(scenario, (&config, clock), counts, payload_bytes, self.spare_shards),
         };
         // What the stores have beyond their estimate may be undo data.
         let existing_recovery_bytes = self.recovery_bytes + (stored_bytes - existing_bytes).min(checkpoints.undo_bytes);
         let disk_bytes = estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
             + (journal_bytes + checkpoints.disk_bytes - existing_recovery_bytes).max(0.0)
+            + if self.has_hard_links { 0.0 } else { self.estimate_copied_bytes(scenario) }
             + result_bytes
             + traced_entry_bytes;
         let file_memory_bytes = if self.are_files_in_memory { disk_bytes } else { 0.0 };
         UsageEstimate {
             cores,
             memory_bytes: memory.get_total_bytes(validator_count, builder_count)
+                + memory.get_client_bytes(node_count)
                 + checkpoints.memory_bytes
                 + file_memory_bytes,
             address_space_bytes: memory.get_address_space_bytes(node_count, threads.agent_count),
@@ -202,6 +227,43 @@ fn sample_workload(scenario: &Scenario, config: &Config) -> (f64, f64) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn disk_estimate_without_hard_links_includes_each_chain_and_the_archives_before_a_disk_fault() {
+        let estimate_added_bytes = |text: &str| {
+            let scenario = slotsim_control::setup::parse_scenario(&format!("builders.count = 1\n{text}")).unwrap();
+            let nodes = Vec::from_iter(slotsim_control::layout::iter_nodes(&create_unkeyed_config(&scenario)));
+            let mut workload = HostWorkload::new(&scenario, &nodes, ClockMode::Fast, Slot::GENESIS).unwrap();
+            let linked_bytes = workload.estimate_usage(&scenario).disk_bytes;
+            workload.has_hard_links = false;
+            workload.estimate_usage(&scenario).disk_bytes - linked_bytes
+        };
+        assert_eq!(estimate_added_bytes("slots = 50000\nvalidators.count = 12"), 0.0);
+        // A chain entry has about 530 bytes.
+        let bytes = estimate_added_bytes("slots = 50000\nvalidators.count = 999");
+        assert!((20e9..30e9).contains(&bytes), "{bytes}");
+        // Three shards of 0.25 MB in each of 500 slots.
+        let fault = "{ kind = 'crash', validators = '0-2', slots = 499, disk = 'empty' }";
+        let bytes = estimate_added_bytes(&format!(
+            "slots = 1000\nvalidators.count = 12\npayload.size = '1MB'\nfaults = [{fault}]"
+        ));
+        assert!((375e6..450e6).contains(&bytes), "{bytes}");
+    }
+
+    #[test]
+    fn memory_estimate_covers_the_measured_downloads_of_clients() {
+        for (size, measured_bytes) in [("20kB", 1.3e6), ("2MB", 10.5e6)] {
+            let text = format!(
+                "validators.count = 24\nbuilders.count = 2\npayload = {{ size = '{size}', max_size = '{size}' }}"
+            );
+            let scenario = slotsim_control::setup::parse_scenario(&text).unwrap();
+            let (config, nodes) = (create_unkeyed_config(&scenario), Vec::from_iter((0..26).map(NodeId)));
+            let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Wall, Slot::GENESIS).unwrap();
+            let node_bytes = MemoryEstimate::new(&scenario, &config, ClockMode::Wall).get_total_bytes(24.0, 2.0);
+            let client_bytes = (workload.estimate_usage(&scenario).memory_bytes - node_bytes) / 26.0;
+            assert!((measured_bytes..1.5 * measured_bytes).contains(&client_bytes), "{size}: {client_bytes}");
+        }
+    }
 
     #[test]
     fn disk_estimate_of_one_of_several_hosts_covers_its_measured_traced_entries() {

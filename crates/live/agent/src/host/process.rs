@@ -180,6 +180,7 @@ impl HostProcess {
             event_sender,
             events,
         } = self;
+        slotsim_preflight::limit_retained_memory();
         forward_signals(event_sender.clone())?;
         let context = JobContext {
             template: Default::default(),

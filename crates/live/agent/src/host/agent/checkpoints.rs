@@ -69,6 +69,7 @@ impl Agent {
             if part.and_then(|part| context.store_part(&plan, part, &token)).is_err() {
                 context.supervisor.send_input(Input::AbandonCheckpoint(plan.id));
             }
+            slotsim_node::release_freed_memory();
         });
     }
 

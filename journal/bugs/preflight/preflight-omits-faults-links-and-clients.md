@@ -1,0 +1,23 @@
+# The preflight omitted the spare shards of faults, the copies without hard links, and clients
+
+**Found by.** Models, from the code, while they fixed [the spare shards](preflight-omits-spare-shards.md), [disk faults without hard links](../storage/field-no-hard-links-stops-run.md)
+and [the download cache](scale-download-cache-exceeds-preflight.md). A large run had also shown 11 MB a node under clients.
+
+**How it showed.** A run could pass the preflight and then exhaust its disk or its memory. No such run was made.
+
+**Cause.** The estimate had no term for these.
+
+**Fix.**
+
+- It follows the scenario's `crash`, `pause` and `disk-full` faults, selects the spare shards without the validators that are down or have lost their disks, and counts the peak.
+- If hard links would save space, it tries to create one. Without them it counts a chain for each node, and the archives that the largest disk fault copies.
+- It allows for one download on each of 32 nodes, as the estimate of threads does. A download added 9.4 to 10.5 MB to a validator with 2 MB payloads, and up to 1.3 MB with 20 kB
+  (`RssAnon` of four validators of 24, development build). That explains the 11 MB. Two downloads at once added up to 22 MB, and eight up to 52 MB.
+
+**Cost.** The memory estimate of a host with 32 or more nodes grows by 368 MB with 2 MB payloads, also in a run without clients.
+
+**Not covered.** Counting a download on every node would add 11 GB to `standard`, and refuse it on machines on which it runs. Clients that download from more than 32 nodes
+of a host within two slots therefore still exceed the estimate. Spare shards that Byzantine or cut-off validators cause are not counted. Neither disk term was compared with a run.
+
+**Tests.** `estimate_includes_the_spare_shards_of_a_crash_and_of_lost_disks`, `disk_estimate_without_hard_links_includes_each_chain_and_the_archives_before_a_disk_fault` and
+`memory_estimate_covers_the_measured_downloads_of_clients` came with the new terms, and were not run without them. No test has a file system without hard links.
