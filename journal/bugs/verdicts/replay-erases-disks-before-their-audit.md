@@ -14,10 +14,17 @@ slot before such a fault ends there, before the actions at that time, and the ch
 action only once the bound covers it, so no such replay can find one applied. A node whose crash is due at that time handles it when
 the replay ends.
 
+**Second fix.** A node whose modelled work extends into the fault's slot needs the bound there before the earlier slot can end, so the
+replay still passed the fault. During a hold such a node now gets a *held bound*, 1 ns before the end of that slot. Under it every agent
+keeps its nodes before the slot, and a replay ends at the start of the slot.
+
 **Cost.** The slot of such a fault and the next one each begin one commit of the replicated log later.
 
-**Limit.** A node whose modelled work extends into the fault's slot needs the bound there before the earlier slot can end. A failure between
-that and the check of the earlier slot still makes the replay pass the fault.
+**Limit.** Work on one input that begins before the fault's slot and outlasts it still raises the bound past the fault. A held bound in a later
+slot would be unsafe: a host that has not yet seen the end of the hold could commit it after another host has passed the hold under a
+lower, ordinary bound. A replay would then end before events that the nodes have logged. That needs the end of a hold as an entry of the log.
+This case is known only from the code: four variants of the second test with a payload of 16 MB did not show it.
 
-**Test.** `lagging_checker::resume_just_before_the_loss_of_all_disks_has_the_results_of_the_virtual_run`, which failed without the fix.
+**Test.** In `lagging_checker`, `resume_just_before_the_loss_of_all_disks_has_the_results_of_the_virtual_run` failed without the first fix, and
+`resume_during_work_that_extends_past_the_loss_of_all_disks_has_the_results_of_the_virtual_run` without the second.
 `replay_that_ends_at_a_crash_and_a_loss_of_disks_has_the_results_of_the_virtual_run` guards the new end of a replay, and also passes without it.

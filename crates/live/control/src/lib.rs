@@ -1,6 +1,7 @@
 //! The files and types that the coordinator and the host agents of a live run share.
 
 pub mod bundle;
+pub mod held_bound;
 pub mod host_state;
 pub mod input_copies;
 pub mod job_control;

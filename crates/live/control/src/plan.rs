@@ -14,6 +14,7 @@ use slotsim_scenario::{FaultCommand, FaultKind, FaultSchedule, NodeActionCursor,
 use slotsim_supervisor::{GenerationId, HostIndex, JoinedHost, Lineage, ProcessId, Replay, Settings};
 use slotsim_types::{Config, Digest, MonotonicTime, NodeId, ProtocolTime, Slot};
 
+use crate::held_bound::find_held_time;
 use crate::layout::{Durability, Layout, iter_nodes, read_json, write_checked_json};
 use crate::membership::{Membership, list_initial_hosts};
 
@@ -400,18 +401,24 @@ impl Plan {
         apply_fault_commands(scenario, &self.fault_commands)
     }
 
-    /// Returns whether the replay of a generation that starts at `start_time` ends before the actions at that time. It does
-    /// if a slot begins then in which a fault damages a disk, because the checker must first audit the earlier slots.
+    /// Returns the end of the replay of a generation that starts at `start_time`, if the actions at that end must wait for the
+    /// checker: after a [held bound](crate::held_bound), or at the start of a slot in which a fault damages a disk.
     ///
     /// All hosts must agree, so it ignores the commands that can have been committed after that start.
-    pub fn is_replay_end_held(&self, config: &Config, scenario: &Scenario, start_time: ProtocolTime) -> Result<bool> {
+    pub fn find_held_replay_end(
+        &self,
+        config: &Config,
+        scenario: &Scenario,
+        start_time: ProtocolTime,
+    ) -> Result<Option<ProtocolTime>> {
         let commands = self.fault_commands.iter().take_while(|command| command.time < start_time);
         let (schedule, slot) = (apply_fault_commands(scenario, commands)?, config.get_slot_at(start_time));
-        Ok(start_time == config.get_slot_start(slot)
+        let has_damage = start_time == config.get_slot_start(slot)
             && schedule.has_fault(FaultKind::Crash)
             && NodeActionCursor::new(schedule)
                 .take_actions(config.get_slot_start(slot + 1) - 1)
-                .any(|timed| timed.time >= start_time && timed.action.is_disk_damage()))
+                .any(|timed| timed.time >= start_time && timed.action.is_disk_damage());
+        Ok(find_held_time(config, start_time - 1).or(has_damage.then_some(start_time)))
     }
 
     /// Returns the last slot of the run if the nodes have settled by then.

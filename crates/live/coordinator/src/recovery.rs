@@ -330,7 +330,7 @@ impl Recovery {
         status.bound = status.bound.max(restart.time - 1);
         if restart.get_replay().is_some() {
             self.gate
-                .set_replay_end(restart.time, plan.is_replay_end_held(&self.config, &self.scenario, restart.time)?);
+                .set_replay_end(restart.time, plan.find_held_replay_end(&self.config, &self.scenario, restart.time)?);
         }
         status.notifications.extend(describe_start(&plan, lineage));
         Ok(())

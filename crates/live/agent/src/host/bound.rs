@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use slotsim_clock::ClockTable;
+use slotsim_control::held_bound::select_bound;
 use slotsim_supervisor::Input;
 use slotsim_types::{ProtocolTime, Slot};
 
@@ -24,7 +25,7 @@ const SLOT_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// which has no journal to sync first, they also report the saved slots.
 pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, final_time: ProtocolTime) -> Result<()> {
     let (supervisor, slot_duration) = (context.supervisor.clone(), context.config.timing.slot_duration);
-    let clock = context.clock.clone();
+    let (clock, config) = (context.clock.clone(), context.config.clone());
     let (request_sender, requests) = mpsc::sync_channel(1);
     thread::Builder::new().name("bound".into()).spawn(move || {
         let (mut requested_bound, mut reported_slot, mut reported_at) = (None, Slot::GENESIS, Instant::now());
@@ -45,10 +46,7 @@ pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, fi
                 Some(clock) => {
                     let bound =
                         compute_bound(clock.switch.read_scheduler(|scheduler| scheduler.get_permitted_time() + 1));
-                    // A limit at the end of a slot precedes or follows a fault that damages a disk, and no replay may pass it.
-                    let hold = Some(table.get_checker_limit()).filter(|&limit| limit == get_slot_end(limit));
-                    hold.map_or(bound, |limit| bound.min(limit))
-                        .max(get_slot_end(table.get_awaited_bound()))
+                    select_bound(&config, bound, table.get_awaited_bound(), table.get_checker_limit())
                         .min(final_time.max(table.get_checker_limit()).max(table.get_time()))
                 }
                 None => compute_bound(table.get_time()),

@@ -102,9 +102,10 @@ impl ReplayGate {
         self.update_clock_limits(|limits| limits.0 = limit);
     }
 
-    /// Lets a replay reach `time`, although the check waits for it. If its end `is_held`, the actions at `time` wait for the check.
-    pub fn set_replay_end(&self, time: ProtocolTime, is_held: bool) {
-        self.update_clock_limits(|limits| limits.1 = if is_held { time - 1 } else { time + MAX_REPLAY_OVERRUN });
+    /// Lets a replay reach `time`, although the check waits for it. With a `held_end` it ends there instead, and the actions at
+    /// that time wait for the check.
+    pub fn set_replay_end(&self, time: ProtocolTime, held_end: Option<ProtocolTime>) {
+        self.update_clock_limits(|limits| limits.1 = held_end.map_or(time + MAX_REPLAY_OVERRUN, |end| end - 1));
     }
 
     fn update_clock_limits(&self, change: impl FnOnce(&mut (ProtocolTime, ProtocolTime))) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use slotsim_control::held_bound::find_held_time;
 use slotsim_control::resources::read_thread_activity;
 use slotsim_rebuild::Rebuilder;
 use slotsim_supervisor::{Failure, HostLoad, Input};
@@ -76,7 +77,10 @@ impl Agent {
                 let config = &self.context.config;
                 let search_end = config.get_slot_start(config.get_slot_at(table.get_watermark()) + BARRIER_LEAD_SLOTS);
                 let action_time = self.timeline.find_action_time(search_end.min(end_time));
-                action_time.min(self.get_checkpoint_time().unwrap_or(ProtocolTime::MAX))
+                // A restart from the disks begins after a held bound.
+                let held_time = find_held_time(config, self.committed_bound.unwrap_or(table.get_durable_bound()));
+                let held_time = held_time.filter(|&time| time >= self.start_time);
+                self.get_checkpoint_time().into_iter().chain(held_time).fold(action_time, Ord::min)
             }
         };
         let barrier = table.get_barrier();

@@ -22,11 +22,12 @@ impl Agent {
     pub(super) fn begin_replay(&mut self, lineage: &Lineage, replay: &Replay) -> Result<()> {
         let (generation, start) = lineage.generations.last().context("the lineage is empty")?;
         let clock = self.context.clock.clone().context("the wall clock allows no replay")?;
-        let end_time = match self.plan.is_replay_end_held(&self.context.config, &self.scenario, start.time)? {
-            true => start.time,
+        let end_time = match self.plan.find_held_replay_end(&self.context.config, &self.scenario, start.time)? {
+            Some(time) => time,
             // Inputs that are committed from now on get `start.time`.
-            false => self.timeline.find_time_without_action(start.time + 1),
+            None => self.timeline.find_time_without_action(start.time + 1),
         };
+        self.start_time = start.time.min(end_time);
         // The final check may need the stores of a host that it has lost.
         if !self.plan.is_interrupted && self.stop_requested_at.take().is_some() {
             self.state.phase = HostPhase::Running;
