@@ -9,6 +9,8 @@ use slotsim_node::NodeError;
 #[derive(clap::Args)]
 pub struct TemplateArguments {
     genesis_cache: PathBuf,
+    /// The absolute path of the host's files. It only tells the nodes of different runs apart in a list of processes.
+    root: PathBuf,
 }
 
 pub fn execute(arguments: Arguments) -> anyhow::Result<ExitCode> {

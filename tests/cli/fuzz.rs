@@ -1,6 +1,7 @@
 //! `slotsim fuzz`.
 
-use crate::cluster::{Workspace, assert_output};
+use crate::cluster::{Workspace, assert_output, wait_until};
+use slotsim_fuzz::is_process_of_run;
 use std::process::Command;
 
 /// The kernel sends SIGKILL at the limit of CPU time, as it does for lack of memory.
@@ -19,6 +20,17 @@ fn seeds_that_a_killed_fuzzer_ran_together_run_again() {
     let output = Command::new("sh").args(["-c", script, env!("CARGO_BIN_EXE_slotsim")]).output().unwrap();
     assert_output(&output, 1, "run again, one at a time");
     assert_output(&output, 1, "of 20 seeds failed");
+}
+
+/// Otherwise a live case would pass without a kill or a transfer.
+#[test]
+fn fuzzer_recognizes_the_nodes_of_its_run() {
+    let workspace = Workspace::new(5000, "");
+    let _run = workspace.spawn_run();
+    wait_until("a node runs", || workspace.read_pid(0).is_some());
+    let (pid, parent) = (workspace.read_pid(0).unwrap(), workspace.get_path("").canonicalize().unwrap());
+    assert!(is_process_of_run(&parent.join("out"), pid));
+    assert!(!is_process_of_run(&parent.join("other"), pid));
 }
 
 #[test]

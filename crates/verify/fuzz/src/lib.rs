@@ -25,4 +25,5 @@ pub use check::{Failure, check_completeness};
 pub use consistency::find_contradiction;
 pub use engines::{compare_engines, find_row_difference};
 pub use generator::generate_case;
+pub use process_kills::is_process_of_run;
 pub use shrink::shrink_case;

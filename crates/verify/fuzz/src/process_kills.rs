@@ -92,6 +92,7 @@ fn read_pids(run_directory: &Path) -> Vec<Pid> {
     read_endpoints(run_directory).into_iter().filter_map(|endpoint| Pid::from_raw(endpoint.pid?)).collect()
 }
 
+/// Returns whether the command line of process `pid` names `run_directory`, which must be canonical.
 pub fn is_process_of_run(run_directory: &Path, pid: i32) -> bool {
     let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
     let directory = run_directory.as_os_str().as_encoded_bytes();

@@ -273,7 +273,8 @@ impl JobContext {
             Some(template) => template,
             None => {
                 let mut command = create_child_command("node-template");
-                command.args(&arguments.genesis_cache).stdout(self.ready_pipe.try_clone()?).stderr(Stdio::null());
+                command.args(&arguments.genesis_cache).arg(std::path::absolute(self.layout.get_root())?);
+                command.stdout(self.ready_pipe.try_clone()?).stderr(Stdio::null());
                 NodeTemplate::start(command)?
             }
         };
