@@ -17,7 +17,7 @@ use slotsim_control::plan::{Plan, PlanUpdate};
 use slotsim_rebuild::RebuildClient;
 use slotsim_replication::SupervisorHandle;
 use slotsim_scenario::Scenario;
-use slotsim_supervisor::{GenerationId, Input, ProcessId};
+use slotsim_supervisor::{GenerationId, Input, ProcessId, StoreVersions};
 use slotsim_types::{Config, MILLISECOND, Nanos, ProtocolTime, SECOND};
 
 use crate::audit::{LocalStores, Stores};
@@ -54,6 +54,8 @@ pub struct DataService {
     parts: Arc<PartStore>,
     /// Set once the host has passed its preflight.
     supervisor: OnceLock<SupervisorHandle>,
+    /// Set on the wall clock, where no replay repairs a store that is older than its node's events.
+    read_store_versions: OnceLock<Box<dyn Fn() -> StoreVersions + Send + Sync>>,
     plan: Arc<Mutex<Plan>>,
     report: Arc<Mutex<HostReport>>,
     reader: Mutex<Option<EventReader>>,
@@ -93,6 +95,7 @@ impl DataService {
             failed_cursor: Mutex::new(None),
             events_requested_at: Mutex::new(Instant::now()),
             supervisor: OnceLock::new(),
+            read_store_versions: OnceLock::new(),
             host_index,
             process_id,
             plan,
@@ -122,6 +125,10 @@ impl DataService {
 
     pub fn set_supervisor(&self, supervisor: SupervisorHandle) {
         self.supervisor.get_or_init(|| supervisor);
+    }
+
+    pub fn set_version_reader(&self, read_store_versions: impl Fn() -> StoreVersions + Send + Sync + 'static) {
+        self.read_store_versions.get_or_init(|| Box::new(read_store_versions));
     }
 
     /// Returns whether the agent has taken over its stores, and has recorded the ends of its event logs.
@@ -228,8 +235,15 @@ impl DataService {
                 }
             }
         }
-        let report = Json(self.report.lock().clone());
-        Ok(EventBatch { report, entries: Vec::new(), end_time: from.time, has_later_entries: false, time: None })
+        let (report, store_versions) = (Json(self.report.lock().clone()), Json(StoreVersions::new()));
+        Ok(EventBatch {
+            report,
+            entries: Vec::new(),
+            end_time: from.time,
+            has_later_entries: false,
+            time: None,
+            store_versions,
+        })
     }
 
     /// Asks for a replay, which writes the damaged log at `cursor` again. Returns false if none can help.
@@ -339,7 +353,9 @@ impl DataService {
         })?;
         reader.take().into_iter().for_each(|reader| tail.add_logs(reader.tail));
         let has_later_entries = tail.take_entries(end_time, |node, entry| entries.push((node, entry)));
-        let batch = EventBatch { report, entries, end_time, has_later_entries, time };
+        // They are read after the entries, so that they include every flush which those show.
+        let store_versions = Json(self.read_store_versions.get().map(|read| read()).unwrap_or_default());
+        let batch = EventBatch { report, entries, end_time, has_later_entries, time, store_versions };
         *reader = Some(EventReader { tail, generation, cursor, batch: batch.clone() });
         Ok(batch)
     }
@@ -372,6 +388,7 @@ mod tests {
             host_index: 0,
             process_id: 7,
             supervisor: OnceLock::new(),
+            read_store_versions: OnceLock::new(),
             plan: Arc::default(),
             report: Arc::default(),
             reader: Mutex::new(None),
@@ -400,6 +417,16 @@ mod tests {
             service.handle_request(Request::Status { update: Some((service.process_id, update)) }).unwrap();
             assert_eq!(service.plan.lock().is_released, expected, "{peer_generation:?}, {has_clock}");
         }
+    }
+
+    #[test]
+    fn batch_of_events_has_the_versions_of_the_stores() {
+        let root = tempfile::tempdir().unwrap();
+        let (service, expected) = (create_service(&root), StoreVersions::from([(NodeId(0), Default::default())]));
+        let versions = expected.clone();
+        service.set_version_reader(move || versions.clone());
+        let cursor = EventCursor { reader_id: [0; 8], batch_index: 0, time: ProtocolTime::ZERO };
+        assert_eq!(service.read_events(cursor).unwrap().store_versions.0, expected);
     }
 
     #[test]

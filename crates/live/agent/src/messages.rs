@@ -14,7 +14,7 @@ use slotsim_control::resources::ResourceSample;
 use slotsim_node::LogEntry;
 use slotsim_preflight::DiskRequirement;
 use slotsim_rebuild::HostRequest;
-use slotsim_supervisor::{JoinedHost, ProcessId};
+use slotsim_supervisor::{JoinedHost, ProcessId, StoreVersions};
 use slotsim_types::{Bitmap, Digest, MonotonicTime, NodeId, PayloadId, ProtocolTime, Slot};
 
 use crate::audit::ShardSearch;
@@ -152,6 +152,8 @@ pub struct EventBatch {
     pub has_later_entries: bool,
     /// The reading of the host's clock.
     pub time: Option<ProtocolTime>,
+    /// On the wall clock: versions that include every flush which precedes one of `entries`.
+    pub store_versions: Json<StoreVersions>,
 }
 
 /// What a host last reported.

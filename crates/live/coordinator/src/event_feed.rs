@@ -73,7 +73,11 @@ impl EventFeed {
     ) -> Result<EventFeed> {
         let (config, start_time) = (recorder.get_options().config.clone(), recorder.get_watermark());
         let source: Box<dyn EventSource + Send> = match cluster_client {
-            Some(client) => Box::new(RemoteEvents::start(client.clone(), &plan.layout, &config, start_time)?),
+            Some(client) => {
+                let gate = gate.clone();
+                let notify_supervisor = move |input| _ = gate.supervisor.get().map(|it| it.send_input(input));
+                Box::new(RemoteEvents::start(client.clone(), &plan.layout, &config, start_time, notify_supervisor)?)
+            }
             None => Box::new(LocalEvents { plan: plan.clone(), config, start_time, tail: None }),
         };
         let host_index = plan.get_copy().iter_remaining_hosts().next().unwrap_or(0);

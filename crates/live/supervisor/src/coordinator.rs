@@ -82,6 +82,7 @@ impl Coordinator {
             Input::Message(Message { from: Address::Host(host), body: Body::Status(status), .. }) => {
                 self.handle_status(replica, host, *status)
             }
+            Input::StoreVersions(versions) => return replica.record_versions(&versions),
             input => self.advance_attempt(replica, input),
         };
         replica.outputs.extend(result.err().map(Output::Stop));

@@ -62,6 +62,7 @@ pub enum Input {
         inventory: Inventory,
     },
     /// Host: the durable versions of its stores, which the coordinator and the voters record.
+    /// Coordinator: the versions that a host has sent with its events.
     StoreVersions(StoreVersions),
     /// Host: a node has saved this slot, and the flushes on which that depends are durable. The next
     /// generation forgets the report unless it is in the log.

@@ -108,7 +108,7 @@ pub struct JobContext {
     pub read_barrier: Arc<ReadBarrier>,
     /// That of the protocol clock, if the run has one. It also tells the nodes what clients may see.
     pub table: Arc<ClockTable>,
-    pub stores: HostedStores,
+    pub stores: Arc<HostedStores>,
     pub parts: Arc<PartStore>,
     /// It has the verified hashes of the catalog's file up to the latest checkpoint.
     pub part_encoder: parking_lot::Mutex<Option<PartEncoder>>,

@@ -225,6 +225,10 @@ fn run_host(
     let unstamped_data = UnstampedData::read(&layout, config, &plan, host_index)?;
     let supervisor = host.start_supervisor()?;
     service.set_supervisor(supervisor.clone());
+    if plan.clock == ClockMode::Wall {
+        let stores = host.stores.clone();
+        service.set_version_reader(move || stores.read_versions());
+    }
     *report.lock() = HostReport {
         layout: layout.clone(),
         state: host.state.clone(),

@@ -50,6 +50,7 @@ pub struct HostProcess {
     pub plan: Arc<Mutex<Plan>>,
     pub state: HostState,
     pub parts: Arc<PartStore>,
+    pub stores: Arc<HostedStores>,
     clock: Option<ProtocolClock>,
     table: Arc<ClockTable>,
     /// On one machine the host stops once another directory has the path of this one.
@@ -92,6 +93,12 @@ impl HostProcess {
         let (genesis, plan) = (Arc::new(genesis), Arc::new(Mutex::new(plan)));
         Ok(HostProcess {
             parts: PartStore::new(&layout.get_host_directory(index), compute_identity(&genesis.config)?).into(),
+            stores: HostedStores::new(
+                layout.clone(),
+                genesis.config.clone(),
+                clock.as_ref().map(|it| it.journal.clone()),
+            )
+            .into(),
             input_log: MemoryCopy::create()?,
             read_barrier: Arc::new(ReadBarrier::new(state.process_id, table.clone())),
             table,
@@ -164,6 +171,7 @@ impl HostProcess {
     ) -> Result<()> {
         let HostProcess {
             parts,
+            stores,
             input_log,
             read_barrier,
             layout,
@@ -185,11 +193,7 @@ impl HostProcess {
         let context = JobContext {
             template: Default::default(),
             config: genesis.config.clone(),
-            stores: HostedStores::new(
-                layout.clone(),
-                genesis.config.clone(),
-                clock.as_ref().map(|it| it.journal.clone()),
-            ),
+            stores,
             ready_pipe: forward_ready_lines(event_sender.clone())?,
             layout: layout.clone(),
             genesis: genesis.clone(),

@@ -17,7 +17,7 @@ use slotsim_control::layout::Layout;
 use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_node::{LogEntry, LogItem};
 use slotsim_results::Measurement;
-use slotsim_supervisor::ProcessId;
+use slotsim_supervisor::{Input, ProcessId};
 use slotsim_types::{Config, Nanos, NodeId, ProtocolTime, SECOND};
 
 use super::cluster_client::ClusterClient;
@@ -163,18 +163,25 @@ pub struct RemoteEvents {
 }
 
 impl RemoteEvents {
-    /// Starts one thread for each host, which gathers its reports and its entries from `watermark` on.
+    /// Starts one thread for each host, which gathers its reports and its entries from `watermark` on. `notify_supervisor`
+    /// gets the versions of the host's stores before the checker can get the entries that depend on them.
     pub fn start(
         cluster_client: Arc<ClusterClient>,
         layout: &Layout,
         config: &Config,
         watermark: ProtocolTime,
+        notify_supervisor: impl Fn(Input) + Clone + Send + 'static,
     ) -> Result<RemoteEvents> {
         let buffers = create_buffers(&cluster_client.get_plan(), layout, config, watermark)?;
         let buffers = Arc::new(RwLock::new(Vec::from_iter(buffers.into_iter().map(|it| Arc::new(Mutex::new(it))))));
         let shared_buffers = buffers.clone();
         cluster_client.spawn_for_each_host(move |client, host_index| {
-            gather_events(client, host_index, &get_or_add_buffer(&shared_buffers, host_index, watermark))
+            gather_events(
+                client,
+                host_index,
+                &get_or_add_buffer(&shared_buffers, host_index, watermark),
+                &notify_supervisor,
+            )
         });
         Ok(RemoteEvents { layout: layout.clone(), cluster_client, buffers, config: config.clone() })
     }
@@ -196,7 +203,12 @@ fn create_buffers(plan: &Plan, layout: &Layout, config: &Config, watermark: Prot
     Ok((0..plan.get_host_count()).map(create_buffer).collect())
 }
 
-fn gather_events(cluster_client: &ClusterClient, host_index: usize, buffer: &Mutex<HostBuffer>) {
+fn gather_events(
+    cluster_client: &ClusterClient,
+    host_index: usize,
+    buffer: &Mutex<HostBuffer>,
+    notify_supervisor: &impl Fn(Input),
+) {
     let mut client = cluster_client.cluster.create_client(host_index);
     let max_entry_count = MAX_BUFFERED_ENTRY_COUNT / cluster_client.get_host_count();
 
@@ -223,6 +235,10 @@ fn gather_events(cluster_client: &ClusterClient, host_index: usize, buffer: &Mut
             Ok(Some(_)) if cluster_client.is_excluded(host_index) => {}
             Ok(Some(batch)) => {
                 plan.clock_table.iter().zip(batch.time).for_each(|(table, time)| table.raise_time(time));
+                // A store that lacks what the checker has seen must count as lost, or its start would be a rollback.
+                if !batch.store_versions.0.is_empty() {
+                    notify_supervisor(Input::StoreVersions(batch.store_versions.0));
+                }
                 let batch_process_id = batch.report.0.state.process_id;
                 let mut buffer = buffer.lock();
                 if buffer.cursor != cursor {
@@ -320,10 +336,59 @@ impl EventSource for RemoteEvents {
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+    use std::sync::mpsc;
+
+    use slotsim_channel::{ServiceKey, serve_requests};
     use slotsim_clock::ClockTable;
+    use slotsim_control::bundle::ClusterSettings;
+    use slotsim_supervisor::{LossCause, StoreReport, StoreVersion, Supervisor};
     use slotsim_types::{MonotonicTime, Slot};
 
     use super::*;
+    use crate::recovery::create_coordinator_settings;
+    use crate::shared_plan::SharedPlan;
+
+    #[test]
+    fn store_that_is_older_than_the_gathered_events_counts_as_lost() {
+        let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
+        let (address, node) = (listener.local_addr().unwrap(), NodeId(0));
+        let get_version = |offset| StoreVersion { position: (0, offset), ..StoreVersion::default() };
+        let batch = EventBatch {
+            report: Json(Default::default()),
+            entries: Vec::new(),
+            end_time: ProtocolTime::from_nanos(SECOND),
+            has_later_entries: false,
+            time: None,
+            store_versions: Json([(node, get_version(2))].into()),
+        };
+        serve_requests(listener, key, None, move |_: Request| Ok(borsh::to_vec(&batch)?));
+        let (directory, config) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)));
+        let layout = Layout::new(directory.path()).unwrap();
+        let plan = Plan { hosts: vec![String::new()], clock: ClockMode::Wall, ..Plan::default() };
+        let mut supervisor = Supervisor::create_coordinator(
+            plan.create_supervisor_settings(&config),
+            create_coordinator_settings(&plan, &config).unwrap(),
+            1,
+            Default::default(),
+        );
+        let (cluster, plan) =
+            (ClusterSettings::new(key, address, vec![address]), SharedPlan::new(layout.clone(), plan));
+        let client = ClusterClient::new(cluster, plan, &config, Arc::default()).unwrap();
+        let (sender, inputs) = mpsc::channel();
+        let notify_supervisor = move |input| _ = sender.send(input);
+        let events =
+            RemoteEvents::start(client.clone(), &layout, &config, ProtocolTime::ZERO, notify_supervisor).unwrap();
+        while events.buffers.read()[0].lock().cursor.batch_index == 0 {
+            sleep(POLL_INTERVAL);
+        }
+        client.close_connections();
+        inputs.try_iter().for_each(|input| supervisor.handle_input(input, &mut Vec::new()));
+        let find_loss = |offset| {
+            supervisor.validate_store(node, Some(&StoreReport { version: get_version(offset), ..Default::default() }))
+        };
+        assert_eq!([1, 2].map(find_loss), [Some(LossCause::Outdated), None]);
+    }
 
     fn create_buffer() -> HostBuffer {
         HostBuffer {
