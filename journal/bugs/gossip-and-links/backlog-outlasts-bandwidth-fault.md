@@ -11,6 +11,9 @@ so it kept the fault's rate for many slots, and later chunks waited behind it. T
 **Fix.** While a fault limits a downlink, the sender keeps the messages for it until shortly before they arrive (`DownlinkBacklog`). It reads the rate ten times a real-world second,
 and computes the arrivals again if the rate has risen. At a constant rate each arrival is what it was. Both engines use it, under Reno, CUBIC and BBR.
 
+**Elsewhere.** Fuzz seed 2088 then showed the same in the fair downlink of `whole` gossip, which accepts one message of any size from each connection. Several shards of 1 MB blocked it for 8 slots
+after the fault. It now uses the present rate for each message (`fair_queue_drains_at_the_new_rate_when_a_limit_ends`). The case `fair-queue-outlasts-bandwidth-fault` failed before.
+
 **Failed attempt.** Dropping what would wait longer than `max_queue_delay` for the downlink took three lines, and the seed passed. But it changed the results during a fault and on links that are always slow:
 under unpaced `whole` at 1,200 kbit/s, 30 runs had 232 no-ops instead of 76, and an existing test failed. With the chosen fix they have 73.
 Reading the end of the fault from the schedule was no option, because a fork or a fault command can change that end later.

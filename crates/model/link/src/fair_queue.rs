@@ -13,6 +13,8 @@ use std::collections::VecDeque;
 pub struct FairQueue<T> {
     /// When the message that was popped last is delivered.
     busy_until: ProtocolTime,
+    /// The wire size of that message, and its download time.
+    last_download: (usize, Nanos),
     /// The download time of the messages that have overtaken this queue since then.
     reserved_time: Nanos,
     /// The highest `now` so far. On the wall clock, a host may hand over an arrival after a later one.
@@ -24,8 +26,8 @@ pub struct FairQueue<T> {
 #[derive(Saveable)]
 struct ConnectionQueue<T> {
     from: NodeId,
-    /// Each message with its download time.
-    messages: VecDeque<(Nanos, T)>,
+    /// Each message with its wire size, and its download time at its arrival.
+    messages: VecDeque<(usize, Nanos, T)>,
     /// The sum of those times.
     backlog: Nanos,
 }
@@ -34,6 +36,7 @@ impl<T> Default for FairQueue<T> {
     fn default() -> FairQueue<T> {
         FairQueue {
             busy_until: ProtocolTime::from_nanos(Nanos::MIN / 2),
+            last_download: (0, 0),
             reserved_time: 0,
             latest_time: ProtocolTime::MIN,
             connections: VecDeque::new(),
@@ -61,7 +64,7 @@ impl<T> FairQueue<T> {
             return Err(message);
         }
         let (connection, download_time) = (&mut self.connections[index], topology.get_download_time(to, wire_size));
-        connection.messages.push_back((download_time, message));
+        connection.messages.push_back((wire_size, download_time, message));
         connection.backlog += download_time;
         Ok(())
     }
@@ -76,14 +79,21 @@ impl<T> FairQueue<T> {
 
     /// Returns the next message and its delivery time, at least `now`, unless the downlink is busy. Call it after each
     /// push, and at each delivery time that it has returned.
-    pub fn pop_message(&mut self, now: ProtocolTime) -> Option<(ProtocolTime, T)> {
+    pub fn pop_message(&mut self, topology: &Topology, to: NodeId, now: ProtocolTime) -> Option<(ProtocolTime, T)> {
         self.latest_time = self.latest_time.max(now);
+        let (last_size, last_download_time) = self.last_download;
+        // The rate has risen, so the delivery that is already scheduled no longer blocks the link.
+        if topology.get_download_time(to, last_size) < last_download_time {
+            self.busy_until = self.busy_until.min(now);
+        }
         let mut connection = self.connections.pop_front_if(|_| self.busy_until <= self.latest_time)?;
-        let (download_time, message) = connection.messages.pop_front()?;
+        let (wire_size, download_time, message) = connection.messages.pop_front()?;
         connection.backlog -= download_time;
         if !connection.messages.is_empty() {
             self.connections.push_back(connection);
         }
+        let download_time = download_time.min(topology.get_download_time(to, wire_size));
+        self.last_download = (wire_size, download_time);
         self.busy_until = now.max(self.busy_until + std::mem::take(&mut self.reserved_time) + download_time);
         Some((self.busy_until, message))
     }

@@ -296,8 +296,8 @@ fn connections_take_turns_on_a_fair_downlink_and_overflow_alone() {
     let results = [1, 1, 1, 1, 2, 2].map(|from| queue.push_message(&topology, (NodeId(from), NodeId(0)), WINDOW, from));
     assert_eq!(results, [Ok(()), Ok(()), Ok(()), Err(1), Ok(()), Ok(())]);
     let (mut now, mut deliveries) = (0, Vec::new());
-    while let Some((time, from)) = queue.pop_message(ProtocolTime::from_nanos(now)) {
-        assert!(time == ProtocolTime::from_nanos(now) || queue.pop_message(time - 1).is_none());
+    while let Some((time, from)) = queue.pop_message(&topology, NodeId(0), ProtocolTime::from_nanos(now)) {
+        assert!(time == ProtocolTime::from_nanos(now) || queue.pop_message(&topology, NodeId(0), time - 1).is_none());
         deliveries.push((from, (time.as_nanos() + 1000) / 100_000));
         now = time.as_nanos();
     }
@@ -310,10 +310,24 @@ fn retrieval_bypasses_the_fair_queue_and_still_consumes_its_bandwidth() {
     assert_eq!([Priority::Retrieval, Priority::Control].map(|it| topology.uses_fair_queue(it)), [false, true]);
     let mut queue = FairQueue::default();
     (0..3).for_each(|index| queue.push_message(&topology, (NodeId(1), NodeId(0)), WINDOW, index).unwrap());
-    let (first_time, _) = queue.pop_message(ProtocolTime::ZERO).unwrap();
+    let (first_time, _) = queue.pop_message(&topology, NodeId(0), ProtocolTime::ZERO).unwrap();
     queue.reserve_time(&topology, NodeId(0), WINDOW);
-    let (second_time, _) = queue.pop_message(first_time).unwrap();
-    let (third_time, _) = queue.pop_message(second_time).unwrap();
+    let (second_time, _) = queue.pop_message(&topology, NodeId(0), first_time).unwrap();
+    let (third_time, _) = queue.pop_message(&topology, NodeId(0), second_time).unwrap();
     let download_time = topology.get_download_time(NodeId(0), WINDOW);
     assert_eq!([second_time - first_time, third_time - second_time], [2 * download_time, download_time]);
+}
+
+#[test]
+fn fair_queue_drains_at_the_new_rate_when_a_limit_ends() {
+    let topology = Sender::new(1000, TopologyOptions { has_priority_queues: false, ..TCP_OPTIONS }).topology;
+    let (mut limited_topology, mut queue) = (topology.clone(), FairQueue::default());
+    limited_topology.limit_rates(NodeId(0), RateLimit { uplink: None, downlink: Some(800_000) });
+    (1..=4).for_each(|from| queue.push_message(&limited_topology, (NodeId(from), NodeId(0)), 1_000_000, ()).unwrap());
+    let [_, (second_time, ())] =
+        [(); 2].map(|()| queue.pop_message(&limited_topology, NodeId(0), ProtocolTime::ZERO).unwrap());
+    assert!(second_time.as_nanos() > 10 * SECOND);
+    let (third_time, ()) = queue.pop_message(&topology, NodeId(0), ProtocolTime::from_nanos(SECOND)).unwrap();
+    let (fourth_time, ()) = queue.pop_message(&topology, NodeId(0), third_time).unwrap();
+    assert!(fourth_time.as_nanos() < SECOND + 20 * MILLISECOND, "{fourth_time:?}");
 }

@@ -201,8 +201,13 @@ impl Network {
     }
 
     /// Returns the message whose turn on a fair downlink starts at `now`, and when to call this again.
-    pub fn pop_fair_queue(&mut self, now: ProtocolTime) -> Option<(Delivery, ProtocolTime)> {
-        let (modelled_time, in_flight) = self.fair_queue.pop_message(now)?;
+    pub fn pop_fair_queue(
+        &mut self,
+        conditions: &NetworkConditions,
+        now: ProtocolTime,
+    ) -> Option<(Delivery, ProtocolTime)> {
+        let (modelled_time, in_flight) =
+            self.fair_queue.pop_message(conditions.select_topology(&self.topology), self.node, now)?;
         Some((self.deliver_message(modelled_time, in_flight), modelled_time))
     }
 

@@ -96,7 +96,9 @@ impl<E: Engine> Step<'_, E> {
     /// Schedules the delivery of the next message, if the fair downlink is free.
     #[inline(never)]
     pub(super) fn pop_fair_queue(&mut self) {
-        if let Some((time, (order, input))) = self.machine.cold.fair_queue.pop_message(self.now) {
+        let limited_topology = self.engine.get_calendar().find_limited_topology(self.now);
+        let (topology, node) = (limited_topology.as_deref().unwrap_or(&self.model.topology), self.machine.id);
+        if let Some((time, (order, input))) = self.machine.cold.fair_queue.pop_message(topology, node, self.now) {
             let kind = EventKind::FairDelivery { incarnation: self.machine.incarnation };
             fill_input(self.engine.schedule_event(time, order, kind), input);
         }

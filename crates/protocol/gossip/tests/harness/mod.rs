@@ -219,7 +219,7 @@ impl Simulation {
     }
 
     fn pop_fair_queue(&mut self, now: ProtocolTime, node: NodeId) {
-        if let Some((at, action)) = self.fair_queues[node.as_usize()].pop_message(now) {
+        if let Some((at, action)) = self.fair_queues[node.as_usize()].pop_message(&self.topology, node, now) {
             self.schedule(at, node, action);
             self.schedule(at, node, Action::PopFairQueue);
         }

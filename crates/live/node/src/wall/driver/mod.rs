@@ -195,7 +195,8 @@ impl<'process> Driver<'process> {
     }
 
     fn start_downlink_turn(&mut self, now: ProtocolTime) {
-        if let Some((delivery, next_turn)) = self.network.pop_fair_queue(now) {
+        let conditions = self.process.environment.get_network_conditions(now);
+        if let Some((delivery, next_turn)) = self.network.pop_fair_queue(conditions, now) {
             self.queue_delivery(delivery);
             self.queue.push(next_turn, Urgency::Prompt, Item::DownlinkTurn);
         }
