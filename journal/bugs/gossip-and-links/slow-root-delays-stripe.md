@@ -59,7 +59,23 @@ Each cell has the no-ops and the total megabytes of 20 runs, with the settings o
 
 The cost is up to 24% more traffic, on a network whose hops are in that band. Three variants failed. Taking half the block's delay as a hop left one no-op, because some nodes get the block directly.
 Taking all of it sent queries on networks that had time to spare. Holding the requests until the timeout left one no-op too.
-A repair that cannot finish even from the block's arrival, or whose builder has a slow uplink, can still cost the first block after a relay fails.
+
+**Fifth fix, for slow builders, which leaves the bug open.** A builder with a slow uplink sends each stripe to one root, which passes it to the other regions. In a traced no-op that root had crashed, so no relay could offer the stripe.
+If the block's delay shows that a repair would miss the deadline, such a builder now also sends each stripe to the root of the next largest region. The other nodes send their early queries to the relays, and still spare the builder.
+
+Each cell has the no-ops in 20 runs of 14 slots, and the mean megabytes of a run. The builders have `home` links, and 8 of 40 validators crash in slot 10. Without the crash, no block is a no-op.
+
+| Delay and payload | Before | Only direct requests | Only the second root | Only early queries | Both (chosen) | All three |
+|---|---|---|---|---|---|---|
+| 115 ms, 200 kB | 9, 220 | 8, 257 | 4, 191 | 9, 220 | 4, 191 | 2, 231 |
+| 115 ms, 600 kB | 26, 490 | 21, 656 | 16, 442 | 16, 575 | 10, 513 | 5, 642 |
+| 90 ms, 2 MB | 13, 1,431 | 12, 1,672 | 13, 1,431 | 7, 1,569 | 7, 1,569 | 7, 1,847 |
+
+Direct requests ask two relays for each missing stripe without an offer, just over two hops before the deadline. They added up to 46% to the traffic of runs without a crash, and did not close the gap, so we did not keep them.
+The chosen fix changes that traffic by -14% to +21%, and only with such builders and hops. Over all six combinations of 90 and 115 ms with 200 kB, 600 kB and 2 MB, the no-ops fell from 75 to 34.
+
+**Open.** The largest region still needs the repair's four hops after the second root has the stripe. With hops near a third of the delay bound, that can miss the deadline. It happened once with a fast builder too, at 2 MB and 115 ms.
+A second tree in every slot would remove it, at twice the traffic. `failed_roots_of_a_slow_builder_make_no_block_a_noop` is expected to fail, and its twin bounds the count, which the program without the fix exceeds.
 
 **Tests.** The original case is `late-repair-finds-no-parent`. `slow_root_of_a_stripe_makes_no_honest_block_a_noop` has seed 161 of it, and `failed_sole_root_makes_no_block_a_noop` has the first two rows.
 `failed_relays_of_several_regions_make_no_block_a_noop` has the fourth, and failed before the fourth fix.

@@ -32,6 +32,8 @@ pub(crate) struct Forest {
 
 #[derive(Saveable)]
 pub(crate) struct Tree {
+    /// If the publisher sends to only one of several regional roots, the root of the next largest region.
+    pub backup_root: Option<NodeId>,
     /// Indexed by node.
     pub parents: Vec<NodeId>,
     /// All members, sorted by parent.
@@ -63,7 +65,7 @@ impl Forest {
 }
 
 impl Tree {
-    fn new(members: &Members, parents: Vec<NodeId>) -> Tree {
+    fn new(members: &Members, (parents, backup_root): (Vec<NodeId>, Option<NodeId>)) -> Tree {
         let mut children: Vec<NodeId> = members.all.clone().map(NodeId).collect();
         children.sort_by_key(|child| parents[child.as_usize()]);
         let mut child_offsets = vec![0; parents.len() + 2];
@@ -73,7 +75,7 @@ impl Tree {
         for index in 1..child_offsets.len() {
             child_offsets[index] += child_offsets[index - 1];
         }
-        Tree { parents, children, child_offsets }
+        Tree { backup_root, parents, children, child_offsets }
     }
 
     /// Returns the length of the path from the publisher to `node`.
@@ -90,14 +92,14 @@ impl Tree {
     }
 }
 
-/// Returns the parent of every node in `stripe`. Each of `regions` lists its relays from fastest to slowest.
+/// Returns the parent of every node in `stripe`, and [`Tree::backup_root`]. Each of `regions` lists its relays from fastest to slowest.
 fn assign_parents(
     config: &Config,
     members: &Members,
     regions: &[&[NodeId]],
     stripe: usize,
     stripe_count: usize,
-) -> Vec<NodeId> {
+) -> (Vec<NodeId>, Option<NodeId>) {
     let mut parents = vec![PUBLISHER; config.get_node_count()];
     let mut roots = Vec::new();
     let mut non_relays = vec![Vec::new(); regions.len()];
@@ -156,7 +158,7 @@ fn assign_parents(
     for (index, root) in roots.iter().enumerate().skip(direct_root_count) {
         parents[root.as_usize()] = roots[(index - direct_root_count) / 2];
     }
-    parents
+    (parents, roots.get(1).copied().filter(|_| direct_root_count == 1))
 }
 
 fn get_region(config: &Config, node: NodeId) -> u16 {

@@ -139,11 +139,18 @@ impl Strategy for Segmented {
                 .clamp(interval, MAX_PUSH_INTERVAL_COUNT * interval);
             context.set_timer(context.now + timeout, Timer::Gossip(get_repair_timer(&entry.assembly.id)));
             if let Some(builder) = entry.builder
-                && repair::needs_early_queries(context, &entry.assembly.id, builder, timeout, self.hop_time)
+                && let Some(may_query_publisher) = repair::plan_early_queries(
+                    context,
+                    &self.forest,
+                    &entry.assembly.id,
+                    builder,
+                    timeout,
+                    self.hop_time,
+                )
             {
                 let mut repair =
                     Repair::new(context.config, self.stripes, builder, &entry.assembly, entry.last_received_at);
-                repair.send_early_queries(context, &self.forest, &entry.assembly);
+                repair.send_early_queries(context, &self.forest, &entry.assembly, may_query_publisher);
                 entry.state.repair = Some(repair);
             }
         }
@@ -157,6 +164,14 @@ impl Strategy for Segmented {
                 }
             }
             self.forward_chunk(context, entry, index, context.node);
+        }
+        if repair::needs_backup_roots(context, &self.forest, &entry.assembly.id) {
+            for index in 0..entry.assembly.chunk_count {
+                let root = self.forest.trees[self.stripes.get_stripe(index) as usize].backup_root;
+                if let Some(root) = root.filter(|&root| root != context.node) {
+                    entry.assembly.send_chunk(context, root, index);
+                }
+            }
         }
         if let Some(serving) = &mut entry.state.serving {
             serving.send_offers(context, StripeMask::MAX);

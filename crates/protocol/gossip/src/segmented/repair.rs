@@ -83,22 +83,40 @@ pub(super) fn get_interval(config: &Config, forest: &Forest, payload: &PayloadId
     config.timing.relay_timeout * 3 / 2 + get_transfer_time(config, forest, payload, payload.length.into())
 }
 
-/// Returns whether a repair that starts after `timeout` would miss the deadline, and would meet it if its queries left now, as the block
+/// Returns whether the publisher sends a second copy to the backup roots, because a repair of a failed root would miss the deadline.
+/// That takes five hops after the timeout, and the block has just taken one.
+pub(super) fn needs_backup_roots(context: &Context, forest: &Forest, payload: &PayloadId) -> bool {
+    let config = context.config;
+    let hop_time = context.now.signed_duration_since(config.get_slot_start(payload.slot));
+    has_backup_roots(forest)
+        && context.now + get_interval(config, forest, payload) + 5 * hop_time
+            > config.get_payload_deadline(payload.slot)
+}
+
+fn has_backup_roots(forest: &Forest) -> bool {
+    forest.trees[0].backup_root.is_some()
+}
+
+/// Returns `Some` if a repair that starts after `timeout` would miss the deadline, and would meet it if its queries left now, as the block
 /// arrives. A query, an offer, a request and a chunk take four hops. `hop_time` is that of an earlier payload, and counts only
-/// as far as this block was slow too. A slow `builder` is spared the duplicates, which would delay its proof.
-pub(super) fn needs_early_queries(
+/// as far as this block was slow too. The result says whether to query `builder`: a slow one is spared the duplicates, which would
+/// delay its proof.
+pub(super) fn plan_early_queries(
     context: &Context,
+    forest: &Forest,
     payload: &PayloadId,
     builder: NodeId,
     timeout: Nanos,
     hop_time: Nanos,
-) -> bool {
+) -> Option<bool> {
     let config = context.config;
     let hop_time = hop_time.min(context.now.signed_duration_since(config.get_slot_start(payload.slot)));
     let deadline = config.get_payload_deadline(payload.slot);
-    let earliest_completion = context.now + 4 * hop_time;
-    (earliest_completion..earliest_completion + timeout).contains(&deadline)
-        && config.get_upload_time(builder, PUBLISHER_QUERY_COUNT * payload.length as usize) <= hop_time
+    // Behind a slow publisher, `hop_time` includes its upload, which a repair among the relays does not repeat.
+    let min_hop_count = if has_backup_roots(forest) { 3 } else { 4 };
+    let is_builder_fast = config.get_upload_time(builder, PUBLISHER_QUERY_COUNT * payload.length as usize) <= hop_time;
+    let is_useful = (context.now + min_hop_count * hop_time..context.now + 4 * hop_time + timeout).contains(&deadline);
+    (is_useful && (is_builder_fast || has_backup_roots(forest))).then_some(is_builder_fast)
 }
 
 /// Returns the inactivity that ends a request: a round trip, and the transfer of one stripe by a typical relay.
@@ -187,7 +205,7 @@ impl Repair {
         }
         // After a timeout, the peer that has the new request may be the one that failed, so others are queried too.
         if unassigned_stripes != 0 || self.peers.iter().any(|peer| peer.timeout_count > 0) {
-            self.send_queries(context, forest, assembly);
+            self.send_queries(context, forest, assembly, true);
         }
         self.request_stripes_of_silent_roots(context, forest, assembly, parent_stripes);
         self.round_count += 1;
@@ -233,9 +251,15 @@ impl Repair {
     }
 
     /// Call while the timer of the first round is set.
-    pub fn send_early_queries(&mut self, context: &mut Context, forest: &Forest, assembly: &Assembly) {
+    pub fn send_early_queries(
+        &mut self,
+        context: &mut Context,
+        forest: &Forest,
+        assembly: &Assembly,
+        may_query_publisher: bool,
+    ) {
         self.is_timer_set = true;
-        self.send_queries(context, forest, assembly);
+        self.send_queries(context, forest, assembly, may_query_publisher);
     }
 
     pub fn handle_offer(
@@ -373,7 +397,7 @@ impl Repair {
 
     /// Queries relays drawn anew for each slot, so that no fixed set of failed nodes isolates this one. A few members
     /// also query the publisher, which is the only holder if the roots have failed.
-    fn send_queries(&mut self, context: &mut Context, forest: &Forest, assembly: &Assembly) {
+    fn send_queries(&mut self, context: &mut Context, forest: &Forest, assembly: &Assembly, may_query_publisher: bool) {
         let (seed, relays) = (context.config.seed, &forest.members.relays);
         let draw_index = |query_index: u32, bound: usize| {
             let counters = [assembly.id.slot.0, context.node.0.into(), self.round_count.into(), query_index.into()];
@@ -381,7 +405,9 @@ impl Repair {
         };
         let mut targets: Vec<NodeId> =
             (0..QUERIES_PER_ROUND).map(|index| NodeId(relays.start + draw_index(index, relays.len()) as u32)).collect();
-        if draw_index(QUERIES_PER_ROUND, forest.members.all.len()) < PUBLISHER_QUERY_COUNT << self.round_count {
+        if may_query_publisher
+            && draw_index(QUERIES_PER_ROUND, forest.members.all.len()) < PUBLISHER_QUERY_COUNT << self.round_count
+        {
             targets.push(self.builder);
         }
         let config = context.config;
