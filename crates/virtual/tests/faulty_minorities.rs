@@ -45,6 +45,28 @@ fn large_proof_bypasses_small_validators_that_do_not_forward() {
     }
 }
 
+/// Returns the outcomes of four slots with 2 MB proofs, which only `home` links forward to 1,000 validators.
+fn list_outcomes_with_slow_backup_relays(proving_cost: &str) -> Vec<RowOutcome> {
+    let text = format!(
+        "slots = 4\nextra_slots = 2\npayload.size = '200kB'\nprover = {{ proof_wire_size = '2MB', cost = '{proving_cost}' }}
+        faults = [{{ kind = 'no-forward', validators = 'fastest:20%' }}]"
+    );
+    let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
+    run_in_memory(&scenario, RunOptions::default()).unwrap().rows.iter().map(|row| row.outcome).collect()
+}
+
+#[test]
+fn backup_relays_share_the_upload_of_a_large_proof() {
+    assert_eq!(list_outcomes_with_slow_backup_relays("172ms"), [RowOutcome::Proven; 4]);
+}
+
+/// See journal/bugs/protocol/tcore-no-forward-large-proofs.md.
+#[test]
+#[should_panic(expected = "honest blocks are lost")]
+fn large_proof_that_is_just_early_bypasses_the_fastest_validators() {
+    assert_eq!(list_outcomes_with_slow_backup_relays("270ms"), [RowOutcome::Proven; 4], "honest blocks are lost");
+}
+
 #[test]
 fn mesh_connects_the_large_validators_if_the_small_ones_crash() {
     for mode in ["whole", "announced"] {

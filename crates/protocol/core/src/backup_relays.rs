@@ -23,6 +23,20 @@ fn is_backup_relay(config: &Config, entry: &Entry, node: NodeId) -> bool {
     config.is_validator(node) && draws::is_backup_relay(config, node, entry.reference.slot, mean_count)
 }
 
+/// Returns the index of the member of its group to which this validator sends the proof of `entry` first. A large proof
+/// takes long to reach a whole group, so the backup relays start at equal distances. Any other relay starts at 0.
+pub fn find_first_recipient_index(context: &Context, groups: &Groups, entry: &Entry) -> usize {
+    let (config, members) = (context.config, &groups.get_group(context.node).members);
+    if config.has_small_proofs()
+        || context.now < config.get_observation_deadline(entry.reference.slot) - config.get_delay_bound()
+    {
+        return 0;
+    }
+    let relays = members.iter().filter(|&&member| is_backup_relay(config, entry, member));
+    let rank = relays.clone().position(|&relay| relay == context.node);
+    rank.map_or(0, |rank| rank * members.len() / relays.count())
+}
+
 /// Asks the builder of `entry` for its proof, if this validator is a backup relay.
 pub fn query_builder(context: &mut Context, entry: &Entry) {
     if is_backup_relay(context.config, entry, context.node) {

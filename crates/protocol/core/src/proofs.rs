@@ -66,7 +66,10 @@ pub fn relay_published_proof(
     if is_redundant {
         return;
     }
-    send_to_group(context, groups, &proof, &Bitmap::default());
+    let entry =
+        chain.tree.find_entry(&block).filter(|_| find_relay_index(context, groups, chain, block.slot).is_none());
+    let first_index = entry.map_or(0, |entry| backup_relays::find_first_recipient_index(context, groups, entry));
+    send_to_group(context, groups, &proof, &Bitmap::default(), first_index);
     chain.import_proof(context, proof.clone(), received_at);
     let Some(entry) = find_matching_entry(context.config, chain, &proof) else { return };
     entry.forwarding.relayed_systems |= proof.get_system_mask();
@@ -84,11 +87,11 @@ fn find_matching_entry<'a>(config: &Config, chain: &'a mut Chain, proof: &Proof)
 /// Sends the group what it needs of the complete `proof`, besides the systems that this node has relayed.
 fn send_unrelayed_systems(context: &mut Context, groups: &Groups, proof: &Arc<Proof>, forwarding: &Forwarding) {
     if forwarding.relayed_systems == 0 {
-        send_to_group(context, groups, proof, &forwarding.holders);
+        send_to_group(context, groups, proof, &forwarding.holders, 0);
     } else if !meets_proof_threshold(context.config, forwarding.relayed_systems.count_ones() as usize)
         && let Some(remainder) = proof.select_systems(!forwarding.relayed_systems)
     {
-        send_to_group(context, groups, &Arc::new(remainder), &forwarding.holders);
+        send_to_group(context, groups, &Arc::new(remainder), &forwarding.holders, 0);
     }
 }
 
@@ -166,8 +169,9 @@ fn find_relay_index(context: &Context, groups: &Groups, chain: &Chain, slot: Slo
     relays.iter().position(|&relay| relay == context.node)
 }
 
-fn send_to_group(context: &mut Context, groups: &Groups, proof: &Arc<Proof>, holders: &Bitmap) {
-    for &member in &groups.get_group(context.node).members {
+fn send_to_group(context: &mut Context, groups: &Groups, proof: &Arc<Proof>, holders: &Bitmap, first_index: usize) {
+    let (last_members, first_members) = groups.get_group(context.node).members.split_at(first_index);
+    for &member in first_members.iter().chain(last_members) {
         if member != context.node && !holders.contains(member) {
             context.send(member, Message::Announcement(Announcement::Proof(proof.clone())));
         }
