@@ -20,7 +20,7 @@ and Byzantine validators that change. The live cases had no client and no Ctrl-C
 
 ## What the new cases may not require
 
-The first 8,000 seeds had 14 failures. Five were [a bug](../bugs/protocol/fuzz-no-forward-delays-payload.md). The other nine were mistakes of the new draws, whose cases left the fault model or required too much. We traced six of them.
+The first 8,000 seeds had 14 failures. Five were [a bug](../bugs/protocol/fuzz-no-forward-delays-payload.md). The other nine were mistakes of the new draws, whose cases left the fault model or required too much. We traced seven of them.
 
 - A validator commits the faults of the slot on its own clock. After a step of many slots, the Byzantine validators of two phases were faulty together. A case therefore has either long steps or a changing set.
 - A rational builder that releases at the last moment has no early proof, and splits the views also in the extra slots. With such builders, a slot needs only a block, and the case is not repeated under a weaker rule.
