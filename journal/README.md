@@ -139,6 +139,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 ### Tests and independent checks
 
 - [Fuzzing](decisions/fuzzing.md)
+- [Wider draws of the fuzzer](decisions/wider-fuzz-draws.md)
 - [Trials of unplanned failures](decisions/failure-trials.md)
 - [Comparing results with theory](decisions/theory-tests.md)
 - [The independent promise check](decisions/promise-audit.md)
@@ -164,6 +165,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Checks of version 0.6.0 as a whole](decisions/verification-0.6.0.md)
 - [A manual of 33,000 words](decisions/manual.md)
 - [The open leads of 0.6.0, and their verdicts](decisions/open-leads-0.7.0.md)
+- [Verdicts on five leads about several hosts](decisions/failover-leads.md)
 - [Checks of version 0.7.0 as a whole](decisions/verification-0.7.0.md)
 - [Where the time goes in 0.7.0](decisions/time-breakdown-0.7.0.md)
 

@@ -24,7 +24,8 @@ The first 8,000 seeds had 14 failures. Five were [a bug](../bugs/protocol/fuzz-n
 
 - A validator commits the faults of the slot on its own clock. After a step of many slots, the Byzantine validators of two phases were faulty together. A case therefore has either long steps or a changing set.
 - A rational builder that releases at the last moment has no early proof, and splits the views also in the extra slots. With such builders, a slot needs only a block, and the case is not repeated under a weaker rule.
-  The strategies are drawn independently of the faults, so every other check keeps 94% of its cases.
+  The strategies are drawn independently of the faults, so every other check keeps 94% of its cases. The 6% also skip the check that every validator votes again, and the
+  progress of `simple`, as a second reader noted.
 - A side of a partition was empty if one validator held two thirds of the stake.
 
 ## Not drawn

@@ -20,3 +20,4 @@
 - [`slotsim-history` reported lost transfers if payloads had 208 to 211 bytes](clients-history-small-payloads.md)
 - [`slotsim-history` accepted records that nobody had signed](clients-history-unsigned-chain.md)
 - [The history checker judged a failed download by interpolated slots](history-interpolates-slots.md)
+- [One refused status request excused a hung download](refused-status-excuses-download.md)

@@ -2,6 +2,7 @@
 
 - [With clocks ahead, a replay made unchanged records seem to be of another history](clients-generation-before-saved-slot.md)
 - [Each clock step before genesis added a sequence of deadlines](core-drift-before-genesis-multiplies-deadlines.md)
+- [Fast clocks below a quorum stalled finality long after their correction](fast-clocks-stall-after-correction.md)
 - [A fork that changed a clock drift set the clocks back to zero](figures-fork-resets-clock-drift.md)
 - [A wiped node with a slow clock was caught up too early](history-caught-up-rollback-slow-clock.md)
 - [`resume` refused an intact run whose fast clocks had saved a future slot](history-resume-refuses-run-with-future-slot.md)

@@ -1,6 +1,7 @@
 # Bugs: data files
 
 - [Row names, units and footers were misread](ambiguous-files-misread.md)
+- [`resume --bundle` did not recreate the copies of the data files](bundle-omits-data-files.md)
 - [Failed pings lowered a latency](field-zero-pings-lower-latency.md)
 - [The row `#101 (reorg)` was dropped among numbered rows](results-annotated-row-number-dropped.md)
 - [Commented rows were read as formula errors, and some data rows as comments](results-comment-rules-misread-rows.md)

@@ -20,12 +20,14 @@
 - [Readers of long ranges delayed downloads](clients-range-readers-starve-downloads.md)
 - [An unread range held 480 KiB](clients-range-response-memory.md)
 - [Parallel downloads failed on a node with a slow downlink](clients-slow-downlink-parallel-downloads.md)
+- [A stalled download of 200 to 300 kB was reset before the documented 10 minutes](clients-stalled-download-reset-early.md)
 - [`/v1/status` gave the previous slot when no block arrived](clients-status-stale-slot.md)
 - [Subscribers exhausted a builder's descriptors](clients-subscribers-exhaust-descriptors.md)
 - [Clock steps made a retrieval expire at once](clock-steps-expire-retrieval.md)
 - [Clock steps before genesis failed a validator's retrievals](core-clock-steps-fail-retrievals.md)
 - [Requests for withheld payloads starved the retrieval of proven ones](core-urgent-requests-starve-retrievals.md)
 - [A client that read 4 kB a second was disconnected](field-slow-reader-is-reset.md)
+- [`follow_records.py` could wait on another run without end](follower-waits-on-another-run.md)
 - [Builders' requests made a client's retrieval fail](fuzz-failed-retrieval.md)
 - [A half-close after `HEAD /v1/events` dropped the later responses](half-close-after-head-of-events.md)
 - [Abandoned requests made a healthy node refuse retrievals](history-abandoned-requests-fail-retrievals.md)

@@ -2,6 +2,7 @@
 
 - [The old process of a moved node reported an old run time](clients-lost-host-serves-old-run-time.md)
 - [A disk of the coordinator that hung during the start or the final check had no timeout](coordinator-disk-hang-without-timeout.md)
+- [A machine that could not reach one host joined and was lost again and again](cut-off-machine-joins-repeatedly.md)
 - [One damaged event log stopped the run with a false cause](damaged-event-log-stops-the-run.md)
 - [Clients' downloads starved the replay of a lost host's nodes](downloads-starve-a-replay.md)
 - [A failover of a long run can take more than 15 s after its timeout](failover-check-grows-with-custody.md)
@@ -49,6 +50,7 @@
 - [`resume --bundle --ssh` did not start a host that had joined on another machine](launch-ssh-takeover-omits-joined-machine.md)
 - [One name that no longer resolved blocked the replacement of other hosts](launch-unresolved-name-blocks-replacement.md)
 - [`resume` failed if the name of a lost machine no longer resolved](launch-unresolved-name-blocks-resume.md)
+- [The launcher started no host during the final check](launcher-idle-during-final-check.md)
 - [`resume` ran the launcher command of another user's run directory](launcher-of-another-user.md)
 - [Lead: the clock of four hosts waited 8 s with no cause](lead-bound-not-committed.md)
 - [A node that was killed just before the nodes stopped left the run incomplete](lead-node-killed-at-end-leaves-run-incomplete.md)
@@ -56,21 +58,25 @@
 - [The nodes of a lost host counted as down before their loss](lost-host-counts-as-down-early.md)
 - [`resume --lost-hosts` forked a run whose coordinator was still at work](lost-hosts-beside-a-running-coordinator.md)
 - [With unequal stakes, the loss of one of three hosts stopped a run without faults](model-placement-ignores-stake.md)
+- [`resume --bundle --ssh` failed if one machine was lost or had left](operator-bundle-ssh-needs-lost-machine.md)
 - [A host with another build silently disabled checkpoints](operator-host-of-another-build-disables-checkpoints.md)
 - [`--lost-hosts` accepted the loss of every remaining host](operator-lost-hosts-after-failover.md)
+- [On a machine that had joined twice, `host --join` restarted the host that had left](operator-rejoined-machine-restarts-old-host.md)
 - [`resume` from another working directory missed a relative `--host-directory`](operator-relative-host-directory.md)
+- [A takeover of running hosts did not record `--ssh`, `--launcher` and `--host-directory`](operator-takeover-forgets-launcher.md)
+- [Under umask 002, `resume --ssh` refused the directory that `host --join` had created](operator-umask-blocks-ssh-resume.md)
 - [On the wall clock, a replaced coordinator confirmed faults that no host applied](operator-wall-two-coordinators-lose-fault.md)
 - [A planned move whose replay differed lost intact stores](planned-move-loses-stores.md)
 - [A kill during the stop of a disturbed run gave false violations](protocol-end-kill-repeats-events.md)
 - [The kill of a hung node let the clock pass its missing events](protocol-hung-node-kill-releases-clock.md)
 - [A download during a replay stopped the run](read-during-a-replay-stops-the-run.md)
-- [A host that was slow may never get all its nodes back](recovered-host-keeps-reduced-share.md)
+- [A host that was slow did not get all its nodes back](recovered-host-keeps-reduced-share.md)
 - [`--host-timeout` stopped a run that was recovering](recovery-is-no-progress.md)
 - [A replaced coordinator called a fault command's outcome unknown](replaced-coordinator-reports-unknown-outcome.md)
 - [A replaced standby hung at its second takeover](replaced-standby-keeps-sending-its-plan.md)
 - [A refusal on several hosts changed the start files and the event logs](restore-host-refusal-changes-files.md)
 - [Three hung nodes of one host were never replaced](scale-three-hung-nodes-stop-run.md)
-- [A host that receives only small packets stops the run, without a failover or a cause](settle-dropped-large-packets-stop-run.md)
+- [A host that received only small packets stopped the run, without a failover or a cause](settle-dropped-large-packets-stop-run.md)
 - [A very slow run never completed a checkpoint](slow-run-completes-no-checkpoint.md)
 - [Under `skip-absent`, a candidate yielded to an old heartbeat](stale-heartbeat.md)
 - [A stall that ended with a replay was not listed](stall-before-a-replay-not-listed.md)

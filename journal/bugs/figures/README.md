@@ -8,6 +8,7 @@
 - [Late payloads just below the whole size were bid as certain](core-shrunk-late-payload-bid-as-certain.md)
 - [A lasting slow builder bid by an unmeasured budget](core-slow-builder-skips-pilots.md)
 - [The last builder won every block without value](core-worthless-block-ignores-win-shares.md)
+- [Under packet loss, the default decision time varied widely with the seed](decision-time-varies-with-seed.md)
 - [Delays and the figures of `nodes.csv` differed from values derived from traces](delays-and-node-figures-biased.md)
 - [Views that preceded the payload had the reason `payload-evicted`](early-views-called-eviction.md)
 - [`explain` omitted a known median](explain-omits-median.md)
@@ -21,14 +22,17 @@
 - [Under a rule that accepts late proofs, rational builders decided far too early](figures-unsigned-rule-shortens-option.md)
 - [Validators that held a proven payload counted as deceived](fuzz-false-acceptance-of-proven-block.md)
 - [A reason or a stall's cause contradicted the rows](fuzz-label-contradicts-row.md)
+- [With several proof systems, rational builders bid by the budget of honest ones](held-proofs-bid-by-honest-budget.md)
 - [The failure of a delayed validator changed the delays of unmarked rows](kill-on-slow-disk-false-delay.md)
 - [A stall of stopped validators was blamed on the proposers](known-stopped-nodes-stall-cause.md)
+- [The chance of a payload that is late in bursts was far off](late-bursts-outlast-payload-sample.md)
 - [`prover_cpu_ms` omitted the provers that were cancelled](lead-prover-cpu-omits-cancelled-jobs.md)
 - [Reasons counted validators instead of stake](model-reasons-ignore-stake.md)
+- [The pilots delayed the start of overloaded and of very long runs](pilots-delay-start-of-run.md)
 - [Late payloads and packet loss give builders a wrong chance](pilots-misjudge-the-chance.md)
 - [A proof that preceded a late block counted as never received](proof-before-late-block-unreported.md)
 - [A restart during a partition understated the arrivals of unmarked rows](recovery-in-partition-omits-arrivals.md)
-- [The wall time to save omits a block that is saved only after its nodes restart](restart-hides-wall-time-to-save.md)
+- [The wall time to save omitted a block that was saved only after its nodes restart](restart-hides-wall-time-to-save.md)
 - [A slower network had fewer slots over the delay bound](results-delay-bound-ignores-slowest-validators.md)
 - [A clock that was ahead counted as a delay](results-fast-clock-false-delays.md)
 - [The two fault-free rates added up to more than 100%](results-fault-free-rates-disagree.md)
@@ -44,7 +48,7 @@
 - [Rows were final before their slot began](rows-final-before-their-slot.md)
 - [A voting rule with a payload deadline got the reason `payload-evicted`](rule-deadline-named-payload-evicted.md)
 - [A payload that was released late was called missing under sampling](sampled-late-payload-is-missing.md)
-- [A builder on a slow uplink that seldom wins bids as if its blocks were certain](settle-rare-slow-builder-bids-as-certain.md)
+- [A builder on a slow uplink that seldom won bid as if its blocks were certain](settle-rare-slow-builder-bids-as-certain.md)
 - [Under `sampling`, a payload that was released just after its slot was called missing](settle-sampled-late-payload-missing.md)
 - [Slots that slow clocks lose name a late message](slow-clocks-get-false-loss-cause.md)
 - [A stall that ended just before a replay was not listed](stall-before-a-replay-not-listed.md)

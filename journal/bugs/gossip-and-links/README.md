@@ -1,6 +1,6 @@
 # Bugs: gossip and links
 
-- [The backlog of a slow link outlasts its fault](backlog-outlasts-bandwidth-fault.md)
+- [The backlog of a slow link outlasted its fault](backlog-outlasts-bandwidth-fault.md)
 - [A few control messages lowered BBR's bandwidth estimate](bbr-estimate-collapses.md)
 - [A restarted builder's payloads stayed late until the subscriptions were renewed](builder-restart-stale-subscription.md)
 - [The repair timers of large proofs multiplied](core-proof-gossip-timers-multiply.md)
@@ -16,7 +16,7 @@
 - [With 4 MB proofs, `whole` gossip and packet loss, most slots are empty](lead-lossy-whole-gossip-empties-slots.md)
 - [The upload queue's bound omits the pauses after stale proofs](lead-upload-queue-omits-pauses.md)
 - [One dropped round stopped a connection under BBR](link-bbr-zero-sample-stalls-connection.md)
-- [A mesh loses some honest blocks if nine validators in ten do not forward (open)](mesh-keeps-peers-that-do-not-forward.md)
+- [A mesh lost some honest blocks if nine validators in ten did not forward](mesh-keeps-peers-that-do-not-forward.md)
 - [A third of the stake down cut builders off from the mesh](model-mesh-isolates-builder.md)
 - [Under `whole` gossip, a retrieval in parts stalled if the holders were congested too](protocol-whole-retrieval-regresses.md)
 - [With 1,000 builders, 17 of 40 slots without a fault were no-ops](publisher-serves-every-builder.md)
@@ -26,6 +26,8 @@
 - [A backlog on a slow downlink never drained](slow-downlink-collapse.md)
 - [One slow validator made an honest block a no-op under `segmented` gossip](slow-root-delays-stripe.md)
 - [Slow uplinks started the backoff on idle downlinks](slow-uplinks-start-backoff.md)
+- [Retrieval parts filled a holder's slow uplink ahead of its blocks](tcore-parts-starve-holder-uplink.md)
+- [A reserved retrieval crawled on an idle downlink](tcore-reserved-retrieval-idles-link.md)
 - [Runs on a real network had invalid timing](unreleased-real-network-timing.md)
 - [A validator whose mesh peers were all down missed two payloads](validator-mesh-down.md)
 - [A withheld payload made the next honest block a no-op beside crashed roots](withheld-payload-ends-subscriptions.md)

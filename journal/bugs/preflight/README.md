@@ -1,5 +1,6 @@
 # Bugs: preflight
 
+- [An agent did not always release the memory of its replays](agent-retains-memory-in-arenas.md)
 - [Batch systems and unusual disks](batch-systems-and-unusual-disks.md)
 - [The preflight counted too few threads](field-preflight-undercounts-threads.md)
 - [Many distinct clock offsets made a run exceed its disk estimate](final-distinct-clock-offsets-exceed-disk-estimate.md)
@@ -14,6 +15,7 @@
 - [The preflight left out the trace and the results](operator-preflight-omits-trace.md)
 - [Hosts that share a file system each counted all of its free space](operator-preflight-shared-disk.md)
 - [The preflight of `resume` counted the existing stores again](operator-resume-counts-disk-twice.md)
+- [The preflight omitted the spare shards of faults, the copies without hard links, and clients](preflight-omits-faults-links-and-clients.md)
 - [The preflight omitted the spare shards of a host with most of the stake](preflight-omits-spare-shards.md)
 - [The coordinator of several hosts had no disk preflight](restore-hosts-preflight-omits-trace.md)
 - [The preflight of `resume` counted a finished trace again](restore-preflight-counts-trace-twice.md)

@@ -23,6 +23,7 @@
 - [A withheld payload cost a slot beside false observers and a slow validator](false-observers-lack-shards.md)
 - [An early honest block became a no-op](fuzz-honest-block-noop.md)
 - [An honest proposer lost its slot inside the delay bound](fuzz-honest-slot-lost.md)
+- [Validators behind a relay that did not forward never got the slot's block](fuzz-no-forward-delays-payload.md)
 - [A node lagged or was not ready after the faults had ended](fuzz-node-not-recovered.md)
 - [Sampling timers took all memory](fuzz-sampling-timers-exhaust-memory.md)
 - [An honest block became a no-op although its successor's proposer held the payload](half-timely-block-vetoed.md)

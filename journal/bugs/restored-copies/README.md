@@ -21,11 +21,13 @@
 - [Old copies of the voters passed beside a current host](old-voters-pass-beside-a-current-host.md)
 - [`resume` accepted a store from an abandoned continuation](operator-abandoned-continuation-store.md)
 - [`resume --bundle` began a run again from genesis if its hosts got empty directories](operator-bundle-restarts-from-genesis.md)
+- [`fault` reported success for a command that a silent host lacked](operator-fault-acknowledged-without-silent-host.md)
 - [A host that returned to its original directory caused a false rollback](operator-host-returns-to-original-directory.md)
 - [A quorum of hosts could rejoin from recent copies](operator-hosts-rejoin-from-recent-copies.md)
 - [A quorum of hosts could rejoin a running run without their data](operator-hosts-rejoin-without-data.md)
 - [On several hosts, `resume` accepted a backup that was restored over the run](operator-hosts-restore-over-run-forks.md)
 - [`resume` accepted a backup of a running run](operator-hot-copy-resume.md)
+- [A join stopped a restored run if that machine had completed the discarded history](operator-join-after-restore-stops-run.md)
 - [A restored event log aborted the run and gave a false gap](operator-node-restore-false-violation.md)
 - [`resume --hosts` from an old copy missed the running hosts](operator-old-copy-changed-hosts.md)
 - [After `resume` of an old copy, a validator was down just before its pause](operator-old-copy-partial-pause-slot-down.md)
@@ -34,6 +36,7 @@
 - [A store that `rsync` had restored was reported as a rollback](operator-rsync-restore-false-rollback.md)
 - [`resume` from a backup of the stopped run hung if the running hosts were cut off](operator-stopped-backup-resume-hangs.md)
 - [On the wall clock, an outdated original directory and an empty host saved another chain](outdated-original-directory-forks.md)
+- [One unanswered request could hide a joined host from `resume`](position-report-waits-for-timeout.md)
 - [Under `whole` gossip, copies of a late proof kept the bids from the proposer](proof-copies-delay-bids.md)
 - [A restart discarded a rebuilt store after the log was restored](rebuilt-store-counts-as-lost.md)
 - [A replay discarded the stores of a later generation](replay-discards-later-stores.md)

@@ -12,7 +12,7 @@
 - [An empty `state.json` blocked `resume`](lead-empty-host-state-blocks-resume.md)
 - [`resume` exited because a host that had left the run could not start](lead-excluded-host-failure-ends-resume.md)
 - [With a full disk, Ctrl-C ended a run only after four minutes](lead-interrupt-with-full-disk-takes-minutes.md)
-- [A refused `resume` changes the nodes' logs after a power cut (open)](lead-refused-resume-changes-logs.md)
+- [A refused `resume` changed the nodes' logs after a power cut](lead-refused-resume-changes-logs.md)
 - [`resume --hosts` with the same machines in another order was refused](lead-reordered-hosts-false-refusal.md)
 - [After a killed coordinator, `nodes.csv` lacked the earlier traffic and arrival times](lead-resume-drops-node-traffic.md)
 - [Three leads about `resume` that needed no change](leads-of-resume.md)
@@ -36,6 +36,7 @@
 - [A virtual run could not be resumed after Ctrl-C while a node lagged](operator-virtual-ctrl-c-unresumable.md)
 - [A virtual `resume` ran an edited `scenario.toml`](operator-virtual-resume-accepts-edited-scenario.md)
 - [`resume` and `fork` dropped most of `arrivals.csv`](operator-virtual-resume-loses-arrivals.md)
+- [After a coordinator was killed while its hosts started, every `resume` failed](operator-waiting-host-ignores-release.md)
 - [`resume` missed a changed key, and a host refused a key file that it can write again](restore-changed-secret-file.md)
 - [An empty `audited-slot.json` released unaudited shards](restore-empty-audited-slot-releases-unaudited-shards.md)
 - [One fast clock hid the payload delay of another validator](restore-fast-clock-hides-other-validator-delay.md)

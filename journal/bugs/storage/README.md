@@ -6,6 +6,7 @@
 - [The scrub of a running node was slower than the chain](core-scrub-never-wraps.md)
 - [A damaged catalog entered every later checkpoint](damaged-catalog-entered-checkpoints.md)
 - [A power cut with a damaged host journal ended the run](damaged-journal-ends-the-run.md)
+- [A damaged `measurements-N.bin` dropped the earlier traffic from `nodes.csv`](damaged-measurements-drop-traffic.md)
 - [A flipped bit in `evidence.bin` during a run gave exit status 0](evidence-bit-flip-passes.md)
 - [A disk fault stopped a live run on a file system without hard links](field-no-hard-links-stops-run.md)
 - [A slot was published as saved after its write had failed](history-failed-write-published-as-saved.md)
@@ -20,7 +21,7 @@
 - [A validator stayed ready while its damaged shards were rebuilt](ready-while-damaged-shards-are-rebuilt.md)
 - [A replaced snapshot was reported as a lost payload](replaced-snapshot-reported-as-lost.md)
 - [A run whose directory was deleted overwrote the next run at that path](results-stale-run-overwrites-results.md)
-- [A truncated event log of a crashed node disturbs the run (open)](results-truncated-log-of-crashed-node.md)
+- [A truncated event log of a crashed node disturbed the run](results-truncated-log-of-crashed-node.md)
 - [A flipped bit in `audit-state.bin` gave wrong post-states](storage-audit-state-no-checksum.md)
 - [A bad sector failed every write to its page](storage-bad-sector-blocks-writes.md)
 - [One bad sector stopped the run](storage-bad-sector-stops-run.md)
@@ -47,3 +48,4 @@
 - [The scrub read the page cache and not the disk](storage-scrub-reads-page-cache.md)
 - [A node ignored the second chain corruption that its API found](storage-second-corruption-not-repaired.md)
 - [A wall-clock host whose disk had stalled counted as replaced](storage-stalled-disk-counts-as-replaced.md)
+- [After a kill, a trace was verified only up to the last checkpoint](trace-is-unverified-after-a-kill.md)

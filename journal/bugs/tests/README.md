@@ -14,3 +14,4 @@
 - [The exhaustive models did not cover A8, A9 and the fallback to `noop`](rules-models-omit-new-rules.md)
 - [Two tests failed because runs had become faster](runs-faster-than-their-tests.md)
 - [The suite passed a recovery of any length](suite-recovery-limit-excuses-slow-recovery.md)
+- [The live fuzzer killed no node and submitted no transfer](tlogs-live-fuzzer-kills-no-node.md)

@@ -10,10 +10,12 @@
 - [Transfers that arrived while the clock waited made an unmarked slot a no-op](api-transfers-in-stall-change-outcome.md)
 - [The pool treated a second transfer with the same nonce as blocked](clients-conflicting-transfer-dropped.md)
 - [An executed transfer was reported as replaced](clients-executed-transfer-409.md)
+- [Transfers still changed rows if a builder and its twin built on one state](clients-fork-twin-lacks-transfers.md)
 - [A full mempool dropped accepted transfers](clients-full-mempool.md)
 - [About 100 transfers a second nearly stopped a run on 16 hosts with slow disks](clients-input-fsync-stalls-clock.md)
 - [One transfer made replays differ under a `fork` fault](clients-one-transfer-breaks-replay.md)
 - [A pending transfer was reported as unknown](clients-pending-transfer-404.md)
+- [While the coordinator was silent, builders admitted transfers beyond every limit](clients-pool-limit-bypassed-during-outage.md)
 - [A replaced transfer got 404 after 65,536 further replacements](clients-replaced-ids-overflow.md)
 - [A replaced transfer got 404 once a run had executed 32,768 transfers](clients-replaced-transfer-404.md)
 - [One sender's replacement made the pool drop other senders' transfers](clients-replacement-evicts-other-senders.md)

@@ -1,8 +1,11 @@
 # Bugs: verdicts
 
+- [`resume --bundle` audited the disks after a later fault](bundle-audit-follows-disk-fault.md)
 - [A crash right after `equivocate` was reported as a rollback](byzantine-vote-implies-flush.md)
 - [`check` reached the rebuilder of another run](check-reaches-another-runs-rebuilder.md)
+- [The recovery check trusted the lease that a validator reported](checker-trusts-reported-lease.md)
 - [A node at its connection limit violated availability](clients-connection-limit-verdict.md)
+- [Under `wall`, the restore of a host just after a save gave a false rollback](clients-wall-restore-false-rollback.md)
 - [After one answer, closed HTTP ports left availability holding](closed-ports-pass-availability.md)
 - [Failed connections were reported as refused requests](connection-failures-called-refusals.md)
 - [Corruption that a node found at its start was reported as a rollback](core-corrupt-chain-false-rollback.md)
@@ -14,6 +17,7 @@
 - [A sync behind a deep link queue violates recovery](deep-queue-sync-false-violation.md)
 - [A host that was lost while the check lagged gave a false excess of the fault model](failover-backdated-loss-false-model-excess.md)
 - [A future lease without a prevote gave a false violation of recovery](figures-unreported-lease-violates-recovery.md)
+- [Damage that only the final audit found was not listed](final-audit-damage-is-unlisted.md)
 - [A restart of every node was reported as a rollback](fuzz-rollback-with-intact-disk.md)
 - [A failed retrieval on several hosts got the time of its slot's start](history-hosts-fast-false-availability-violation.md)
 - [`resume` reported a false violation of order for a run whose nodes had moved](hosts-late-resume-false-order-violation.md)
@@ -44,9 +48,10 @@
 - [The probe cancelled its own retrieval on a slow clock](probe-reconnect-cancels-retrieval.md)
 - [A queued second fsync gave a false violation of recovery](queued-fsync-violates-recovery.md)
 - [A power cut left a builder's report of a record without its flush](record-without-its-flush-after-a-power-cut.md)
-- [Open: a replay erases disks before the checker has audited them](replay-erases-disks-before-their-audit.md)
+- [A replay erased disks before the checker had audited them](replay-erases-disks-before-their-audit.md)
 - [A power loss left validity incomplete on the wall clock](restore-power-loss-validity-incomplete.md)
 - [Agreement held although a node served conflicting records](restored-chain-not-compared.md)
+- [A run ended before its last retrieval failed, or before a builder had its state](run-ends-before-open-verdict.md)
 - [A late proof is accepted, and the summary reports no excess of the fault model](slow-clock-view-outlasts-offset.md)
 - [A flipped bit was reported as a rollback](storage-corruption-false-rollback.md)
 - [A transient read error on crashed validators gave a false lost payload](storage-crashed-store-read-error-false-loss.md)
