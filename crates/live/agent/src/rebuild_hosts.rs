@@ -41,6 +41,7 @@ pub struct RunHosts {
     hosts: Vec<(usize, Bitmap)>,
     /// See [`Hosts::list_source_hosts`].
     source_hosts: Vec<(usize, Bitmap)>,
+    member_count: usize,
     /// With the index of their host.
     idle_clients: Mutex<Vec<(usize, Client)>>,
 }
@@ -61,6 +62,7 @@ impl RunHosts {
             cluster,
             local_index: None,
             source_hosts: hosts.clone(),
+            member_count: hosts.len(),
             hosts,
             idle_clients: Mutex::default(),
         }
@@ -89,6 +91,9 @@ impl RunHosts {
         let node_hosts = &lineage.node_hosts;
         let mut run_hosts = RunHosts::new(open_host_files(layout, config), cluster, node_hosts, iter_nodes(config));
         run_hosts.hosts.sort_by_key(|(index, _)| index.wrapping_sub(host_index));
+        if let Some((generation, _)) = lineage.generations.last() {
+            run_hosts.member_count = generation.members.len();
+        }
         if let Some((generation, start)) = lineage.generations.last()
             && let Some(replay) = start.get_replay()
         {
@@ -111,6 +116,10 @@ impl Hosts for RunHosts {
         &self.source_hosts
     }
 
+    fn get_member_count(&self) -> usize {
+        self.member_count
+    }
+
     fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>> {
         let Some(cluster) = self.cluster.as_ref().filter(|_| self.local_index != Some(host_index)) else {
             return self.files.answer_request(nodes, request);
@@ -120,5 +129,22 @@ impl Hosts for RunHosts {
         let response = client.send_request(&Request::Rebuild { nodes: nodes.clone(), request: request.clone() })?;
         self.idle_clients.lock().push((host_index, client));
         Ok(response)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotsim_supervisor::{Generation, Start};
+
+    use super::*;
+
+    #[test]
+    fn member_count_includes_a_host_without_nodes() {
+        let (layout, config) = (Layout::default(), Arc::new(Config::new_uniform(3, 1)));
+        let generation = Generation { members: (0..3).map(|index| (index, 1)).collect(), ..Generation::default() };
+        let generations = vec![(Arc::new(generation), Arc::new(Start::default()))];
+        let hosts =
+            RunHosts::new_for_host((&layout, &config), None, &Lineage { generations, node_hosts: vec![0, 1, 0, 1] }, 0);
+        assert_eq!((hosts.list_hosts().len(), hosts.get_member_count()), (2, 3));
     }
 }

@@ -14,6 +14,9 @@ pub trait Hosts: Send + Sync {
         self.list_hosts()
     }
 
+    /// Returns the number of hosts in the generation. Unlike [`Hosts::list_hosts`], it includes those without nodes.
+    fn get_member_count(&self) -> usize;
+
     /// Returns the result of [`HostFiles::answer_request`](crate::HostFiles::answer_request) on host `host_index`.
     fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>>;
 }

@@ -40,7 +40,7 @@ pub fn update_spare_files(
         (state.epoch, state.get_decoder(), state.backlog.has_unconfirmed_hosts)
     };
     let config = &shared.files.config;
-    let skips_unrebuilt = may_be_rebuilding && decoder.hosts.list_hosts().len() >= MIN_REDUNDANT_HOST_COUNT;
+    let skips_unrebuilt = may_be_rebuilding && decoder.hosts.get_member_count() >= MIN_REDUNDANT_HOST_COUNT;
     let mut deficits = list_deficits(config, &*decoder.hosts, index, skips_unrebuilt)?;
     if skips_unrebuilt && !deficits.is_empty() {
         return Ok(None);
@@ -81,13 +81,13 @@ fn list_deficits(
     let other_hosts = Vec::from_iter(hosts.list_hosts().iter().filter(is_other));
     let other_validators = other_hosts.iter().flat_map(|(_, nodes)| nodes.iter()).filter(|&it| config.is_validator(it));
     let other_stake: usize = other_validators.map(|node| config.get_stake(node)).sum();
-    if other_stake < threshold && hosts.list_hosts().len() < MIN_REDUNDANT_HOST_COUNT {
+    if other_stake < threshold && hosts.get_member_count() < MIN_REDUNDANT_HOST_COUNT {
         return Ok(BTreeMap::new());
     }
     let create_deficit = |(slot, entry)| (slot, Deficit { entry, stake: threshold });
     let mut deficits = BTreeMap::from_iter(index.list_held_entries(config).into_iter().map(create_deficit));
     // By slot, the largest stake of a host so far, which does not count if a second host may be lost.
-    let (covers_two_hosts, mut max_stakes) = (hosts.list_hosts().len() > MIN_REDUNDANT_HOST_COUNT, Vec::new());
+    let (covers_two_hosts, mut max_stakes) = (hosts.get_member_count() > MIN_REDUNDANT_HOST_COUNT, Vec::new());
     for host in other_hosts {
         let Some((&last_slot, _)) = deficits.last_key_value() else { break };
         let mut stakes: Vec<usize> =

@@ -50,6 +50,10 @@ impl Hosts for TestHosts {
         &self.source_hosts
     }
 
+    fn get_member_count(&self) -> usize {
+        self.files.len()
+    }
+
     fn send_request(&self, host_index: usize, nodes: &Bitmap, request: &HostRequest) -> Result<Vec<u8>> {
         self.network.requesting_threads.lock().unwrap().insert(thread::current().id());
         drop(self.network.response_lock.lock());

@@ -135,3 +135,22 @@ fn checkpoint_waits_for_a_rebuild_only_if_the_other_stores_lack_shards() {
     });
     assert_eq!(results, [true, false]);
 }
+
+/// Host 0 has two of the three required shards, and host 1 has no node.
+#[test]
+fn host_with_most_of_the_stake_is_rebuilt_while_one_of_three_hosts_has_no_nodes() {
+    let mut cluster = Cluster::start_on_hosts([0, 0, 2, 2, 2, 2, 2], None, 3000);
+    cluster.commit_everywhere(1..=50);
+    let checkpoint = take_checkpoint(&mut cluster);
+    assert_nodes_move(&mut cluster, &checkpoint, Some(2), [0; 7]);
+}
+
+/// Hosts 2 and 3 have five of the seven validators, and host 1 has no node.
+#[test]
+fn two_lost_hosts_are_rebuilt_while_one_of_four_hosts_has_no_nodes() {
+    let mut cluster = Cluster::start_on_hosts([0, 0, 2, 2, 3, 3, 3], None, 3000);
+    cluster.commit_everywhere(1..=50);
+    let checkpoint = take_checkpoint(&mut cluster);
+    assert_nodes_move(&mut cluster, &checkpoint, Some(3), [0, 0, 2, 2, 2, 2, 2]);
+    assert_nodes_move(&mut cluster, &checkpoint, Some(2), [0; 7]);
+}
