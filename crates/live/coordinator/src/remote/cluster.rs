@@ -254,6 +254,9 @@ impl Hosts for ClusterHosts {
             silent_hosts.extend((is_lost || contact.has_failed_last()).then(|| describe_host(index)));
             timeout_cause = timeout_cause.or(contact.failure.clone().filter(|_| is_lost));
         }
+        if let Some(cause) = self.cluster_client.get_request_timeout() {
+            bail!("{cause}");
+        }
         // The first host to time out may only be slow, so the error names every silent one.
         if let Some((_, cause)) = timeout_cause.filter(|_| self.launcher.is_some() || plan.is_admitted()) {
             let verb = if silent_hosts.len() == 1 { "has" } else { "have" };

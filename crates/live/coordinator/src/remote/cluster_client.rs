@@ -23,6 +23,7 @@ use slotsim_control::stopwatch::ProcessStopwatch;
 use slotsim_supervisor::{JoinedHost, ProcessId};
 use slotsim_types::{Bitmap, ChainSegment, Config, Fragment, MonotonicTime, NodeId, PayloadId, ProtocolTime, Slot};
 
+use super::request_timer::{RequestTimer, get_recovery_progress};
 use crate::shared_plan::SharedPlan;
 
 /// More than a small run has hosts at its start, because others may join.
@@ -109,6 +110,8 @@ pub struct ClusterClient {
     /// The hosts that a request to a store did not reach since [`Stores::take_unread_nodes`].
     unread_hosts: Mutex<BTreeSet<usize>>,
     is_final_audit: AtomicBool,
+    /// Describes the first request that has failed for the host timeout on a host that answers polls.
+    request_timeout: OnceLock<String>,
     is_closed: AtomicBool,
 }
 
@@ -141,6 +144,7 @@ impl ClusterClient {
             has_abandoned_read: AtomicBool::new(false),
             unread_hosts: Mutex::default(),
             is_final_audit: AtomicBool::new(false),
+            request_timeout: OnceLock::new(),
             is_closed: AtomicBool::new(false),
             cluster,
         });
@@ -226,6 +230,31 @@ impl ClusterClient {
         contact.failure.as_ref().is_some_and(|(failed_at, _)| *failed_at > contact.answered_at + timeout)
     }
 
+    /// Records a failed attempt of a request that the caller repeats, and stops the run once `timer` reaches the host timeout.
+    /// `action` completes "has failed to".
+    pub fn record_request_failure(
+        &self,
+        host_index: usize,
+        timer: &mut RequestTimer,
+        action: &str,
+        error: &anyhow::Error,
+    ) {
+        let plan = self.get_plan();
+        let get_progress = |index| get_recovery_progress(&self.get_contact(index).report.state);
+        let progress = plan.iter_remaining_hosts().map(get_progress).collect();
+        let duration = timer.record_failure(&self.get_contact(host_index), progress, self.stopwatch.read_time());
+        if duration >= plan.host_timeout && !self.is_lost(host_index) {
+            let (name, timeout) = (plan.get_host_name(host_index), plan.host_timeout);
+            let cause =
+                format!("{name} answers polls, but has failed to {action} for --host-timeout ({timeout:?}): {error:#}");
+            _ = self.request_timeout.set(cause);
+        }
+    }
+
+    pub fn get_request_timeout(&self) -> Option<&str> {
+        self.request_timeout.get().map(String::as_str)
+    }
+
     /// Returns whether the host's nodes have moved to the other hosts.
     pub fn is_excluded(&self, host_index: usize) -> bool {
         self.get_plan().membership.lost_hosts.contains_key(&host_index)
@@ -247,17 +276,22 @@ impl ClusterClient {
 
     /// Returns whether the run must stop for hosts that do not answer, which is no loss of their disks. On the wall clock
     /// that takes all of them. On the protocol clock the supervisor decides until the last slot, and then one is enough.
+    /// One request that has timed out is enough on either clock.
     pub fn is_unreachable(&self) -> bool {
         let plan = self.get_plan();
         let is_decisive = match plan.clock {
             ClockMode::Wall => plan.iter_remaining_hosts().all(|index| self.get_contact(index).has_failed_last()),
             _ => plan.is_stop_requested,
         };
-        is_decisive && plan.iter_remaining_hosts().any(|index| self.has_timed_out(index))
+        self.get_request_timeout().is_some()
+            || (is_decisive && plan.iter_remaining_hosts().any(|index| self.has_timed_out(index)))
     }
 
     /// Returns the cause for which the run must stop, if [`ClusterClient::is_unreachable`].
     pub fn describe_timeout(&self) -> Option<String> {
+        if let Some(cause) = self.get_request_timeout() {
+            return Some(cause.into());
+        }
         let plan = self.get_plan();
         let index =
             plan.iter_remaining_hosts().find(|&index| self.has_timed_out(index)).filter(|_| self.is_unreachable())?;
@@ -300,9 +334,10 @@ impl ClusterClient {
         self.is_closed.load(Ordering::Relaxed)
     }
 
-    /// Repeats `request` until the host answers or is lost. Counting the shards of a host that is only cut off or
-    /// restarting as absent would report a violation that did not happen.
+    /// Repeats `request` until the host answers or is lost, or the run stops. Counting the shards of a host that is only
+    /// cut off or restarting as absent would report a violation that did not happen.
     fn request_from_store<T: BorshDeserialize>(&self, host_index: usize, request: &Request) -> Option<T> {
+        let mut timer = RequestTimer::default();
         while !self.is_lost(host_index) && !self.is_closed() {
             let mut client = self.hosts[host_index].1.lock();
             if self.is_abandoned() {
@@ -311,8 +346,11 @@ impl ClusterClient {
             match client.send_request(request) {
                 Ok(response) => return Some(response),
                 Err(_) if self.is_interrupted() => break,
-                Err(_) => drop(client),
+                // The supervisor limits the wait for an admission.
+                Err(_) if self.get_contact(host_index).report.state.generation.is_none() => {}
+                Err(error) => self.record_request_failure(host_index, &mut timer, "serve its stores", &error),
             }
+            drop(client);
             sleep(RETRY_INTERVAL);
         }
         self.unread_hosts.lock().insert(host_index);
@@ -412,7 +450,9 @@ impl Stores for ClusterClient {
 
     fn check_access(&self) -> io::Result<()> {
         match self.has_abandoned_read.load(Ordering::Relaxed) {
-            true => Err(io::Error::other("the audit was waiting for a host that does not answer")),
+            true => Err(io::Error::other(
+                self.get_request_timeout().unwrap_or("the audit was waiting for a host that does not answer"),
+            )),
             false => Ok(()),
         }
     }
@@ -426,29 +466,71 @@ mod tests {
 
     use super::*;
 
-    /// Returns a client of two hosts that fail every request. Each was last polled the given seconds after its last answer.
-    fn create_cluster_client(silent_seconds: [u64; 2], is_interrupted: bool) -> Arc<ClusterClient> {
+    /// Returns a client of two hosts that fail every request.
+    fn create_cluster_client_with_timeout(
+        clock: ClockMode,
+        host_timeout: Duration,
+        is_interrupted: bool,
+    ) -> Arc<ClusterClient> {
         let (listener, key) = (TcpListener::bind("127.0.0.1:0").unwrap(), ServiceKey::generate().unwrap());
         let address = listener.local_addr().unwrap();
         serve_requests(listener, key, None, |_: Request| anyhow::bail!("the host is exiting"));
         let cluster = ClusterSettings::new(key, address, vec![address; 2]);
-        let (hosts, host_timeout) = (vec![String::new(); 2], Duration::from_secs(10));
-        let plan = Plan { clock: ClockMode::Wall, hosts, host_timeout, ..Plan::default() };
+        let plan = Plan { clock, hosts: vec![String::new(); 2], host_timeout, ..Plan::default() };
         let config = Arc::new(slotsim_control::setup::create_unkeyed_config(
             &slotsim_control::setup::parse_scenario("slots = 1").unwrap(),
         ));
-        let cluster_client = ClusterClient::new(
-            cluster,
-            SharedPlan::new(Default::default(), plan),
-            &config,
-            Arc::new(is_interrupted.into()),
-        )
-        .unwrap();
+        ClusterClient::new(cluster, SharedPlan::new(Default::default(), plan), &config, Arc::new(is_interrupted.into()))
+            .unwrap()
+    }
+
+    /// Each host was last polled the given seconds after its last answer.
+    fn create_cluster_client(silent_seconds: [u64; 2], is_interrupted: bool) -> Arc<ClusterClient> {
+        let cluster_client =
+            create_cluster_client_with_timeout(ClockMode::Wall, Duration::from_secs(10), is_interrupted);
         for (index, seconds) in silent_seconds.into_iter().enumerate() {
             let mut contact = cluster_client.get_contact(index);
             contact.failure = Some((contact.answered_at + Duration::from_secs(seconds), String::new()));
         }
         cluster_client
+    }
+
+    /// Runs `send_requests` while both hosts answer a poll each millisecond. It must stop the run, whose cause is returned.
+    fn wait_for_request_timeout(clock: ClockMode, send_requests: impl FnOnce(&ClusterClient) + Send) -> String {
+        let cluster_client = create_cluster_client_with_timeout(clock, Duration::from_millis(50), false);
+        (0..2).for_each(|index| cluster_client.get_contact(index).report.state.generation = Some(Default::default()));
+        std::thread::scope(|scope| {
+            scope.spawn(|| send_requests(&cluster_client));
+            let deadline = Instant::now() + Duration::from_secs(30);
+            while !cluster_client.is_unreachable() && Instant::now() < deadline {
+                (0..2)
+                    .for_each(|it| cluster_client.get_contact(it).record_answer(cluster_client.stopwatch.read_time()));
+                sleep(Duration::from_millis(1));
+            }
+            cluster_client.close_connections();
+        });
+        cluster_client.describe_timeout().expect("the request is repeated without a timeout")
+    }
+
+    #[test]
+    fn read_that_keeps_failing_on_a_host_that_answers_polls_stops_the_run() {
+        let expected =
+            "answers polls, but has failed to serve its stores for --host-timeout (50ms): the host is exiting";
+        for clock in [ClockMode::Fast, ClockMode::Wall] {
+            let cause = wait_for_request_timeout(clock, |cluster_client| {
+                assert!(cluster_client.read_chain(NodeId(0), Slot(0), 1).is_none());
+                let error = cluster_client.check_access().unwrap_err().to_string();
+                assert!(error.ends_with(expected), "{error}");
+            });
+            assert!(cause.starts_with("host 0") && cause.ends_with(expected), "{cause}");
+        }
+    }
+
+    #[test]
+    fn plan_that_never_reaches_a_host_that_answers_polls_stops_the_run() {
+        let cause =
+            wait_for_request_timeout(ClockMode::Fast, |client| crate::remote::plan_sender::send_plans(client, 1, 1));
+        assert!(cause.starts_with("host 1") && cause.contains("has failed to receive the plan"), "{cause}");
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod launcher;
 mod plan_sender;
 mod program_path;
 mod relocation;
+mod request_timer;
 mod ssh;
 mod survey;
 mod totals;

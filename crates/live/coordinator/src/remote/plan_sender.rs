@@ -13,6 +13,7 @@ use slotsim_control::plan::{Plan, PlanUpdate};
 use slotsim_types::{MonotonicTime, Nanos};
 
 use super::cluster_client::{ClusterClient, HostClock};
+use super::request_timer::RequestTimer;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The offset is that of the fastest of this many recent samples, whose queueing delay distorts it least.
@@ -71,6 +72,7 @@ impl ClockEstimator {
 pub fn send_plans(cluster_client: &ClusterClient, host_index: usize, slot_duration: Nanos) {
     let mut client = cluster_client.cluster.create_client(host_index);
     let (mut estimator, mut known_status) = (ClockEstimator::default(), None::<HostStatus>);
+    let mut timer = RequestTimer::default();
     while !cluster_client.is_closed() {
         let plan = cluster_client.get_plan();
         let threshold =
@@ -89,6 +91,10 @@ pub fn send_plans(cluster_client: &ClusterClient, host_index: usize, slot_durati
         let (has_update, sent_at) = (update.is_some(), get_monotonic_time());
         let response = client.send_request::<Json<HostStatus>>(&Request::Status { update });
         let round_trip = get_monotonic_time() - sent_at;
+        match &response {
+            Ok(_) => timer = RequestTimer::default(),
+            Err(error) => cluster_client.record_request_failure(host_index, &mut timer, "receive the plan", error),
+        }
         if let Ok(Json(status)) = &response {
             if known_status.replace(status.clone()).is_some_and(|known| known.process_id != status.process_id) {
                 estimator = ClockEstimator::default();
