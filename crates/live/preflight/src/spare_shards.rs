@@ -1,10 +1,12 @@
 //! Estimates the spare shards that a host stores, as the checkpoints select them.
 
-use slotsim_scenario::{FaultKind, NodeAction, NodeActionCursor, Scenario};
+use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario};
 use slotsim_types::{Bitmap, Config, NodeId, Slot};
 
 /// A run on fewer hosts need not survive the loss of the one that has most of the stake.
 const MIN_REDUNDANT_HOST_COUNT: usize = 3;
+/// The Byzantine validators are listed in at most this many slots of a run, and assumed to be the same until the next one.
+const MAX_BYZANTINE_SAMPLE_COUNT: u64 = 2000;
 
 /// A *share* is the size of a slot's spare shards divided by that of its payload.
 #[derive(Clone, Copy, Default)]
@@ -29,23 +31,46 @@ impl SpareEstimate {
         let share = compute_spare_share(config, &hosts, &Bitmap::default());
         let mut estimate = SpareEstimate { share, ..SpareEstimate::default() };
         let kinds = [FaultKind::Crash, FaultKind::Pause, FaultKind::DiskFull];
-        if !kinds.into_iter().any(|kind| scenario.get_fault_schedule().has_fault(kind)) {
+        let schedule = scenario.get_fault_schedule();
+        let has_slot_faults = schedule.has_fault(FaultKind::Partition)
+            || config.iter_validators().any(|node| schedule.is_byzantine_validator(node));
+        if !has_slot_faults && !kinds.into_iter().any(|kind| schedule.has_fault(kind)) {
             return estimate;
         }
-        let mut cursor = NodeActionCursor::new(scenario.get_fault_schedule().clone());
+        let mut cursor = NodeActionCursor::new(schedule.clone());
         let (mut down_validators, mut slot, mut total) = (Bitmap::default(), Slot::GENESIS, 0.0);
+        let (mut byzantine_validators, mut byzantine_share, mut byzantine_total) = (Bitmap::default(), 0.0, 0.0);
+        let sample_interval = scenario.get_final_slot().0.div_ceil(MAX_BYZANTINE_SAMPLE_COUNT);
         while slot < scenario.get_final_slot() {
             let time = cursor.get_next_time();
-            let next_slot =
-                time.map_or(Slot(u64::MAX), |time| config.get_slot_at(time)).clamp(slot, scenario.get_final_slot());
+            let action_slot = time.map_or(Slot(u64::MAX), |time| config.get_slot_at(time));
+            let next_slot = action_slot.clamp(slot, if has_slot_faults { slot + 1 } else { scenario.get_final_slot() });
+            // The fault model does not require a Byzantine validator to store its shards.
+            if has_slot_faults && slot.0.is_multiple_of(sample_interval) {
+                let is_byzantine = |&node: &NodeId| {
+                    schedule.is_byzantine_validator(node) && schedule.has_byzantine_fault(slot + 1, node)
+                };
+                byzantine_validators = config.iter_validators().filter(is_byzantine).collect();
+                byzantine_share = compute_spare_share(config, &hosts, &byzantine_validators) - share;
+            }
+            let mut absent_validators = list_cut_off_validators(config, schedule, slot + 1);
+            absent_validators.union_with(&down_validators);
             // Without a quorum no payload is added. The validators repair their shards once all are back.
-            let has_quorum = config.get_total_stake() - config.sum_stake(&down_validators) >= config.get_quorum();
-            let added_share =
-                if has_quorum { compute_spare_share(config, &hosts, &down_validators) - share } else { 0.0 };
-            total = if down_validators.is_empty() { 0.0 } else { total + added_share * (next_slot.0 - slot.0) as f64 };
-            estimate.add_peak(added_share, total);
+            let has_quorum = config.get_total_stake() - config.sum_stake(&absent_validators) >= config.get_quorum();
+            let slot_count = if has_quorum { (next_slot.0 - slot.0) as f64 } else { 0.0 };
+            let mut added_share = byzantine_share;
+            if absent_validators.is_empty() {
+                total = 0.0;
+            } else if has_quorum {
+                absent_validators.union_with(&byzantine_validators);
+                added_share = compute_spare_share(config, &hosts, &absent_validators) - share;
+                total += (added_share - byzantine_share) * slot_count;
+            }
+            byzantine_total =
+                if byzantine_validators.is_empty() { 0.0 } else { byzantine_total + byzantine_share * slot_count };
+            estimate.add_peak(added_share, total + byzantine_total);
             slot = next_slot;
-            let Some(time) = time else { break };
+            let Some(time) = time.filter(|_| action_slot <= slot) else { continue };
             let (mut returned_validators, mut damaged_validators) = (Bitmap::default(), Bitmap::default());
             for timed in cursor.take_actions(time).filter(|timed| config.is_validator(timed.node)) {
                 match timed.action {
@@ -82,6 +107,28 @@ impl SpareEstimate {
     }
 }
 
+/// Returns the validators that a partition separates from a quorum in the middle of `slot`. Those are all if no group has one.
+fn list_cut_off_validators(config: &Config, schedule: &FaultSchedule, slot: Slot) -> Bitmap {
+    if !schedule.has_fault(FaultKind::Partition) {
+        return Bitmap::default();
+    }
+    let conditions = schedule.get_network_conditions(config.get_slot_start(slot) + config.timing.slot_duration / 2);
+    let mut visited_validators = Bitmap::default();
+    for member in config.iter_validators() {
+        if visited_validators.contains(member) {
+            continue;
+        }
+        let is_connected =
+            |&node: &NodeId| !conditions.is_partitioned(member, node) && !conditions.is_partitioned(node, member);
+        let group: Bitmap = config.iter_validators().filter(is_connected).collect();
+        if config.sum_stake(&group) >= config.get_quorum() {
+            return config.iter_validators().filter(|&node| !group.contains(node)).collect();
+        }
+        visited_validators.union_with(&group);
+    }
+    visited_validators
+}
+
 /// Returns the share of the first of `hosts` for a payload whose shards `lacking_validators` do not hold.
 ///
 /// A host stores its own spare shards twice. Any other host may get the copy of its checkpoint.
@@ -116,17 +163,46 @@ mod tests {
 
     use super::*;
 
-    /// Five of 13 shards rebuild a payload. Without the four validators of the fault, host 0 keeps one spare shard twice.
+    /// Returns the estimate of host 0 without retention, and with that of 50 slots.
+    ///
+    /// Five of 13 shards rebuild a payload. Without validators 1, 2, 4 and 5, host 0 keeps one spare shard twice.
+    fn count_spare_payloads(faults: &str) -> [f64; 2] {
+        let hosts = [0, 1, 2].map(|index| Vec::from_iter((index..14).step_by(3).map(NodeId)));
+        let text = format!("slots = 1000\nvalidators.count = 13\nbuilders.count = 1\nfaults = [{faults}]");
+        let scenario = parse_scenario(&text).unwrap();
+        let estimate = SpareEstimate::new(&scenario, &create_unkeyed_config(&scenario), &hosts[0], &hosts[1..]);
+        [1000.0, 50.0].map(|slot_count| estimate.count_payloads(slot_count).round())
+    }
+
+    #[test]
+    fn estimate_includes_the_spare_shards_of_cut_off_validators() {
+        let count_payloads = |validators: &str, keys: &str| {
+            count_spare_payloads(&format!(
+                "{{ kind = 'partition', groups = [{{ validators = '{validators}' }}], {keys} }}"
+            ))
+        };
+        assert_eq!(count_payloads("1,2,4,5", "slots = '101-200'"), [40.0, 20.0]);
+        assert_eq!(count_payloads("0,3,6-12", "slots = '101-110', every = 100"), [4.0, 4.0]);
+        assert_eq!(count_payloads("1,2,4,5,7", "slots = '101-200'"), [0.0, 0.0], "no group has a quorum");
+    }
+
+    #[test]
+    fn estimate_includes_the_spare_shards_of_byzantine_validators() {
+        assert_eq!(
+            count_spare_payloads("{ kind = 'equivocate', validators = '1,2,4,5', slots = '101-200' }"),
+            [40.0, 20.0]
+        );
+        let crash = "{ kind = 'crash', validators = '4,5', slots = '101-110', every = 100 }";
+        assert_eq!(
+            count_spare_payloads(&format!("{{ kind = 'equivocate', validators = '1,2' }}, {crash}")),
+            [4.0, 4.0]
+        );
+    }
+
     #[test]
     fn estimate_includes_the_spare_shards_of_a_crash_and_of_lost_disks() {
-        let hosts = [0, 1, 2].map(|index| Vec::from_iter((index..14).step_by(3).map(NodeId)));
-        let count_payloads = |keys: &str| {
-            let fault = format!("{{ kind = 'crash', validators = '1,2,4,5', {keys} }}");
-            let text = format!("slots = 1000\nvalidators.count = 13\nbuilders.count = 1\nfaults = [{fault}]");
-            let scenario = parse_scenario(&text).unwrap();
-            let estimate = SpareEstimate::new(&scenario, &create_unkeyed_config(&scenario), &hosts[0], &hosts[1..]);
-            [1000.0, 50.0].map(|slot_count| estimate.count_payloads(slot_count).round())
-        };
+        let count_payloads =
+            |keys: &str| count_spare_payloads(&format!("{{ kind = 'crash', validators = '1,2,4,5', {keys} }}"));
         assert_eq!(count_payloads("slots = '101-200'"), [40.0, 20.0]);
         assert_eq!(count_payloads("slots = '101-110', every = 100"), [4.0, 4.0]);
         assert_eq!(count_payloads("slots = 499, disk = 'empty'"), [200.0, 20.0]);

@@ -265,6 +265,16 @@ mod tests {
         }
     }
 
+    /// Nothing limits the number of a host's nodes that serve a download at one time.
+    #[test]
+    #[should_panic(expected = "the estimate omits downloads")]
+    fn memory_estimate_covers_a_download_from_each_of_many_nodes() {
+        let text = "validators.count = 98\nbuilders.count = 2\npayload = { size = '2MB', max_size = '2MB' }";
+        let scenario = slotsim_control::setup::parse_scenario(text).unwrap();
+        let memory = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario), ClockMode::Wall);
+        assert!(memory.get_client_bytes(100.0) >= 100.0 * 10.5e6, "the estimate omits downloads");
+    }
+
     #[test]
     fn disk_estimate_of_one_of_several_hosts_covers_its_measured_traced_entries() {
         let [untraced_bytes, traced_bytes] = ["", "[trace]"].map(|trace| {
