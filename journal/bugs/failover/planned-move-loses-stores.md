@@ -27,6 +27,10 @@ where missing events are found, so that rule would miss them.
 **What remains.** A moved store counts as lost, like any store that is being rebuilt, if its node has run on the new host. The old store then lacks what the node has signed.
 The same holds if every host restarts before the difference is found, because nothing then shows that no node has run. A failover that moves a node to its previous host replaces the store there.
 
+No fix of these two cases was built. The first needs a store that takes its history from one host and its recent writes from another. The second needs a durable record,
+written before any node passes the end of the replay, which a restore of the disks must not undo. `replay_that_differs_after_moved_nodes_have_run_on_their_new_host_loses_no_store`
+and `planned_move_whose_replay_differs_loses_no_store_if_every_host_restarts` are expected to fail.
+
 **Tests.** `restart_after_a_planned_move_whose_replay_differs_loses_no_store`, `restart_after_a_departure_whose_replay_differs_loses_no_store` and
 `planned_move_whose_replay_differs_loses_no_store_if_a_previous_host_restarts` were expected to fail, and pass unchanged. The test with a lost new host, the one with an old copy
 and the one of the departure's checkpoint were seen to fail too. `moved_node_that_has_run_on_its_new_host_does_not_return` guards the other side. The three tests of

@@ -283,3 +283,35 @@ fn attempts_to_join_from_one_address_add_one_host() {
         assert_eq!(count_nodes(&world), [(0, 6), (1, 6), (2, 6), (3, 6)], "{tick_count} ticks apart");
     }
 }
+
+/// The previous hosts still have the stores, which lack only what the nodes have written since the move.
+#[test]
+#[should_panic(expected = "the moved stores count as lost")]
+fn replay_that_differs_after_moved_nodes_have_run_on_their_new_host_loses_no_store() {
+    let mut world = start_run_with_unrebuilt_move(None);
+    world.lost_message_patterns = &["CompleteCheckpoint"];
+    let published_count = world.checker.published_count;
+    run_until(&mut world, |world| world.checker.published_count > published_count);
+    world.defect = Some(Defect::ReplayDiffers(0));
+    world.start_process(1);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 3);
+    world.lost_message_patterns = &[];
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "the moved stores count as lost");
+}
+
+#[test]
+#[should_panic(expected = "intact stores count as lost")]
+fn planned_move_whose_replay_differs_loses_no_store_if_every_host_restarts() {
+    let mut world = start_run_with_unrebuilt_move(Some(Defect::ReplayDiffers(0)));
+    restart_machines(&mut world, 0..4);
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "intact stores count as lost");
+}
+
+/// Returns once the generation has started in which six of the 24 validators move to a fourth host, which rebuilds no store.
+fn start_run_with_unrebuilt_move(defect: Option<Defect>) -> World {
+    let mut world = start_elastic_run(3, 1);
+    (world.rebuild_probability, world.defect) = (0.0, defect);
+    request_join(&mut world, 0);
+    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    world
+}
