@@ -10,6 +10,7 @@ mod clients;
 mod clock;
 mod cluster;
 mod compatibility;
+mod damaged_checkpoint;
 mod damaged_progress;
 mod data_files;
 mod economics;
