@@ -25,6 +25,8 @@ const MAX_REPORT_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub struct Backlog {
     pub suspects: BTreeSet<(Slot, NodeId)>,
+    /// The suspects in the first of `ranges`, whose step may already have passed them. They are verified after that step.
+    deferred_suspects: BTreeSet<(Slot, NodeId)>,
     /// By its first slot, the nodes whose files may lack something in a range of [`RANGE_SLOTS`].
     pub ranges: BTreeMap<u64, BTreeSet<NodeId>>,
     /// The nodes whose files need a sync once `ranges` is empty.
@@ -41,9 +43,22 @@ impl Backlog {
 
     pub fn retain_nodes(&mut self, is_retained: impl Fn(&NodeId) -> bool) {
         self.suspects.retain(|(_, node)| is_retained(node));
+        self.deferred_suspects.retain(|(_, node)| is_retained(node));
         self.incomplete_nodes.retain(&is_retained);
         self.ranges.values_mut().for_each(|nodes| nodes.retain(&is_retained));
         self.ranges.retain(|_, nodes| !nodes.is_empty());
+    }
+
+    /// Notes a suspect for which [`Backlog::has_slot`] holds. The step of a later range finds the damage by itself.
+    fn defer_suspect(&mut self, node: NodeId, slot: Slot) {
+        if self.ranges.first_key_value().is_some_and(|(start, _)| slot.0 < start + RANGE_SLOTS) {
+            self.deferred_suspects.insert((slot, node));
+        }
+    }
+
+    pub fn finish_range(&mut self, start: u64) {
+        self.ranges.remove(&start);
+        self.suspects.append(&mut self.deferred_suspects);
     }
 
     pub fn has_slot(&self, node: NodeId, slot: Slot) -> bool {
@@ -116,7 +131,7 @@ impl State {
             ArchiveReport::ShardRepaired(slot) => _ = archive.missing_slots.remove(&slot),
             ArchiveReport::SnapshotCertified(slot) => archive.snapshot_slot = slot,
             ArchiveReport::SnapshotRestored => self.damaged_nodes.push(node),
-            ArchiveReport::Suspect(slot) if self.backlog.has_slot(node, slot) => {}
+            ArchiveReport::Suspect(slot) if self.backlog.has_slot(node, slot) => self.backlog.defer_suspect(node, slot),
             ArchiveReport::Suspect(slot) => {
                 self.backlog.suspects.insert((slot, node));
                 // The background thread repeats a failed write before it changes the store.

@@ -95,7 +95,7 @@ impl Step<'_> {
         } else if let Some((start, nodes)) = range {
             let pool = if let Some(pool) = pool { pool } else { pool.insert(create_pool()?) };
             pool.install(|| self.rebuild_slots(&nodes, start..start + RANGE_SLOTS))?;
-            self.lock_state()?.backlog.ranges.remove(&start);
+            self.lock_state()?.backlog.finish_range(start);
         } else if let Some(node) = incomplete_node {
             self.shared.demand.clear_cache();
             let _guard = self.lock_writes()?;

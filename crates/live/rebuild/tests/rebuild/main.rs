@@ -14,6 +14,7 @@ use slotsim_rebuild::{
 use slotsim_store::{DiskFault, apply_disk_fault};
 use slotsim_types::*;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -172,6 +173,29 @@ fn real_damage_changes_no_read_and_is_rebuilt_and_listed_once() {
         assert_eq!(cluster.read_files(NODE), intact.read_files(NODE), "{case}");
         assert_eq!(cluster.rebuilders[0].take_damaged_nodes(), [NODE], "{case}");
     }
+}
+
+/// The rebuild writes the chain of a range before it asks for its shards.
+#[test]
+fn damage_to_entries_that_the_running_rebuild_has_written_is_rebuilt_and_listed() {
+    let (mut cluster, node) = (start_cluster(3000), LOST_NODES[0]);
+    let (expected_files, network) = (cluster.read_files(node), cluster.network.clone());
+    let request = Read::Chain { after_slot: Slot(2), limit: 1 };
+    cluster.lose_host();
+    let response_guard = network.response_lock.lock();
+    network.requesting_threads.lock().unwrap().clear();
+    cluster.finish_replay();
+    wait_until("the rebuild asks for shards", || !network.requesting_threads.lock().unwrap().is_empty());
+    let chain = fs::File::options().write(true).open(cluster.get_directory(node).join(CHAIN_FILE)).unwrap();
+    // Erases the index entry of slot 3.
+    chain.write_all_at(&[0; 12], 8 + 12 * 3).unwrap();
+    let Ok(ReadResult::Chain(segment)) = cluster.stores[&node].read(request) else { panic!("{request:?} failed") };
+    assert_eq!(segment.unwrap().blocks, [cluster.chain[2].0.clone()]);
+
+    drop(response_guard);
+    wait_for_rebuild(&cluster);
+    assert!(cluster.read_files(node) == expected_files, "the rebuild has ended with known damage");
+    assert_eq!(cluster.rebuilders[0].take_damaged_nodes(), [node]);
 }
 
 #[test]
