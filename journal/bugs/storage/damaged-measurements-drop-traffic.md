@@ -15,8 +15,14 @@ a damaged file is missing data, and the run exits with 3.
 **Cost.** Such a `resume` reads the recording since the checkpoint twice, and those slots of the logs once more. Without a checkpoint or an
 intact file, as for a run of 0.6.0, that is the whole run.
 
-**Limit.** On several hosts the logs are read again only after a replay, because a second read would otherwise change `event-gaps.json`.
+**Second fix.** On several hosts the logs were at first read again only after a replay, because a second read would have changed
+`event-gaps.json`. Now only a slot after the coordinator's first watermark writes that file, and every resumed run reads the logs.
+
+**Limit.** The figures are still lost if the logs no longer give the digest of a slot: after the loss of a host that no replay replaces, or
+if the wall clock's check has taken a host's late events in a later slot.
 
 **Test.** `damaged_progress::damaged_measurements_are_derived_from_the_event_logs`, which failed without the fix.
 `damaged_measurements_are_derived_from_the_inputs` and `damaged_measurements_without_their_inputs_are_missing_data` of
 `slotsim-results` use the new interface, and were not run without it.
+Both `damaged_measurements_are_derived_from_the_logs_of_hosts_*` failed without the second fix.
+`corrupt_log_from_which_measurements_would_be_derived_costs_no_host` guards the second read, and was not run without it.

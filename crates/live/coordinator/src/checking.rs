@@ -126,23 +126,19 @@ impl StreamingCheck {
     fn restore_measurements(&mut self) -> Result<bool> {
         let Some(first_slot) = self.recorder.get_first_unmeasured_slot() else { return Ok(true) };
         let Some(generation) = self.gate.get_open_generation() else { return Ok(false) };
-        let plan = self.events.plan.get_copy();
-        // Without a replay, a second read of the hosts' logs would change the gaps that are recorded for them.
-        if plan.hosts.is_empty() || plan.get_replay().is_some() {
-            let start_time = self.config.get_slot_start(first_slot);
-            self.events.reopen_logs(if first_slot > Slot::GENESIS { start_time } else { ProtocolTime::MIN })?;
-            let mut read_inputs =
-                |slot| (slot >= first_slot).then(|| self.events.read_checked_slot(&self.recorder, slot)).flatten();
-            let mut recorder = resume_recorder_with_inputs(&self.directory, self.options.clone(), &mut read_inputs)?;
-            self.events.reopen_logs(self.recorder.get_watermark())?;
-            if self.gate.get_open_generation() != Some(generation) {
-                return Ok(false);
-            }
-            if plan.clock == ClockMode::Wall {
-                recorder.enable_wall_clock_rules();
-            }
-            self.recorder = recorder;
+        let start_time = self.config.get_slot_start(first_slot);
+        self.events.reopen_logs(if first_slot > Slot::GENESIS { start_time } else { ProtocolTime::MIN })?;
+        let mut read_inputs =
+            |slot| (slot >= first_slot).then(|| self.events.read_checked_slot(&self.recorder, slot)).flatten();
+        let mut recorder = resume_recorder_with_inputs(&self.directory, self.options.clone(), &mut read_inputs)?;
+        self.events.reopen_logs(self.recorder.get_watermark())?;
+        if self.gate.get_open_generation() != Some(generation) {
+            return Ok(false);
         }
+        if self.events.plan.get_copy().clock == ClockMode::Wall {
+            recorder.enable_wall_clock_rules();
+        }
+        self.recorder = recorder;
         if self.recorder.get_first_unmeasured_slot().is_some() {
             self.recorder.abandon_measurements()?;
         }

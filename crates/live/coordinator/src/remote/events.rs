@@ -160,6 +160,8 @@ pub struct RemoteEvents {
     cluster_client: Arc<ClusterClient>,
     buffers: Arc<HostBuffers>,
     config: Config,
+    /// An earlier coordinator has recorded the gaps up to this time, which a second read of those slots must not change.
+    initial_watermark: ProtocolTime,
 }
 
 impl RemoteEvents {
@@ -183,7 +185,13 @@ impl RemoteEvents {
                 &notify_supervisor,
             )
         });
-        Ok(RemoteEvents { layout: layout.clone(), cluster_client, buffers, config: config.clone() })
+        Ok(RemoteEvents {
+            layout: layout.clone(),
+            cluster_client,
+            buffers,
+            config: config.clone(),
+            initial_watermark: watermark,
+        })
     }
 }
 
@@ -320,8 +328,10 @@ impl EventSource for RemoteEvents {
             }
         }
         // This file must be ahead of the recording.
-        let hosts = self.buffers.read().iter().map(|buffer| buffer.lock().event_gaps.clone()).collect();
-        EventGapFile { hosts }.write_file(&self.layout)?;
+        if watermark > self.initial_watermark {
+            let hosts = self.buffers.read().iter().map(|buffer| buffer.lock().event_gaps.clone()).collect();
+            EventGapFile { hosts }.write_file(&self.layout)?;
+        }
         Ok(has_later_entries)
     }
 
