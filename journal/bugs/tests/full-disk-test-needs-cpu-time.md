@@ -13,4 +13,8 @@ after the fault it needs all three remaining validators to meet their deadlines.
 
 Starved nodes thus save no slot, and continue as soon as they get a core. The wall clock does not wait for a slow node, so that is no bug of the product.
 
-**Change.** None. The test keeps its timing and its limit. It needs about a seventh of a core.
+**Change.** The timeout of 120 s no longer counts an interval of 2 s in which the nodes' threads together waited for a core for half of that time.
+The scenario, the slot length and the assertions are unchanged, and `killed_node_rejoins_with_the_same_records` shares the timeout.
+Beside four busy loops of a higher priority that ran for 150 s on their core, the old test failed after 128 s, and the new one passed after 151 s.
+
+**Limit.** The test still needs about a seventh of a core to end. Until it gets that, it waits.

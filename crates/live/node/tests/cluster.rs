@@ -1,6 +1,7 @@
 //! Real node processes under a minimal supervisor. The test program also serves as the node program.
 
 use clap::Parser;
+use procfs::process::{Process, Task};
 use slotsim_backend::{KeySet, ModelledBackend};
 use slotsim_node::*;
 use slotsim_results::{Audit, EngineReport, FailureKind, Measurement, Recorder, RecorderOptions, Summary};
@@ -18,6 +19,7 @@ use std::{env, fs, process, sync::Arc};
 /// Holds the command line of a node, one argument a line.
 const ARGUMENTS_VARIABLE: &str = "SLOTSIM_TEST_NODE_ARGUMENTS";
 const NODE_COUNT: u32 = 5;
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
 const SCENARIO: &str = r#"
 validators.count = 4
@@ -145,12 +147,28 @@ impl Cluster {
         self.read_records(id).last().map_or(Slot::GENESIS, |record| record.slot)
     }
 
+    /// The wall clock does not wait for a node without CPU time, so the timeout excludes the intervals in which the nodes were starved.
     fn wait_until_saved(&self, id: u32, slot: Slot) {
-        let start = Instant::now();
+        let (mut unstarved_time, mut sample) = (Duration::ZERO, (Instant::now(), self.read_run_queue_time()));
         while self.get_saved_slot(id) < slot {
-            assert!(start.elapsed() < Duration::from_secs(120), "node {id} did not save slot {slot}");
+            assert!(unstarved_time < Duration::from_secs(120), "node {id} did not save slot {slot}");
             std::thread::sleep(Duration::from_millis(50));
+            let interval = sample.0.elapsed();
+            if interval >= SAMPLE_INTERVAL {
+                let (_, previous_time) = std::mem::replace(&mut sample, (Instant::now(), self.read_run_queue_time()));
+                if sample.1.saturating_sub(previous_time) < interval / 2 {
+                    unstarved_time += interval;
+                }
+            }
         }
+    }
+
+    /// Returns how long the nodes' threads have waited for a core, apart from those that run only on an idle one.
+    fn read_run_queue_time(&self) -> Duration {
+        let processes = self.children.iter().flat_map(|child| Process::new(child.id() as i32));
+        let tasks = processes.flat_map(|process| process.tasks().into_iter().flatten().flatten());
+        let is_urgent = |task: &Task| task.stat().is_ok_and(|stat| stat.policy != Some(libc::SCHED_IDLE as u32));
+        Duration::from_nanos(tasks.filter(is_urgent).flat_map(|task| task.schedstat()).map(|it| it.run_delay).sum())
     }
 }
 
