@@ -25,6 +25,10 @@ them and exits. It verifies the directory before it writes `plan.json` or starts
 is emptied instead of deleted, they can write to it before the agent ends them. The hosts of a run on several machines write by path. A backup
 that is copied over the files of a running run keeps both inodes, and counts as an edit of those files.
 
+**Open on several machines.** A working directory cannot bind such a host. It creates its directory only after a coordinator has answered, and must
+find data that is mounted at that path before its admission. No fix was built.
+`host_writes_no_file_to_a_directory_that_has_replaced_its_own` of `slotsim-agent` is expected to fail.
+
 **Test.** `replaced_directory` of `slotsim-results`, whose three tests of a second run failed without the fix, and
 `moved_directory::live_run_stops_when_its_directory_is_renamed`, which was not run without it.
 `moved_directory::suspended_run_changes_no_file_of_the_next_run_at_its_path` failed without the second fix.

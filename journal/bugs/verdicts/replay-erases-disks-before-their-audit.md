@@ -23,7 +23,8 @@ keeps its nodes before the slot, and a replay ends at the start of the slot.
 **Limit.** Work on one input that begins before the fault's slot and outlasts it still raises the bound past the fault. A held bound in a later
 slot would be unsafe: a host that has not yet seen the end of the hold could commit it after another host has passed the hold under a
 lower, ordinary bound. A replay would then end before events that the nodes have logged. That needs the end of a hold as an entry of the log.
-This case is known only from the code: four variants of the second test with a payload of 16 MB did not show it.
+`work_that_outlasts_the_slot_after_a_hold_lets_no_replay_pass_it` of `slotsim-control` shows that bound, and is expected to fail. No run has shown a wrong
+result: four variants of the second test with a payload of 16 MB did not.
 
 **Test.** In `lagging_checker`, `resume_just_before_the_loss_of_all_disks_has_the_results_of_the_virtual_run` failed without the first fix, and
 `resume_during_work_that_extends_past_the_loss_of_all_disks_has_the_results_of_the_virtual_run` without the second.

@@ -50,4 +50,14 @@ mod tests {
             assert_eq!((bound, find_held_time(&config, bound)), (expected_bound, expected_held_time));
         }
     }
+
+    #[test]
+    #[should_panic(expected = "a replay passes the hold")]
+    fn work_that_outlasts_the_slot_after_a_hold_lets_no_replay_pass_it() {
+        let config = Config::new_uniform(4, 1);
+        let [held_time, awaited_time] = [7, 8].map(|slot| config.get_slot_start(Slot(slot)));
+        let bound = select_bound(&config, held_time - 1, awaited_time, held_time - 1);
+        assert!(bound >= awaited_time);
+        assert_eq!(find_held_time(&config, bound), Some(held_time), "a replay passes the hold");
+    }
 }

@@ -101,14 +101,19 @@ pub fn run_cluster_host(
     if listener.is_some() {
         eprintln!("host {host_index}: it has joined the run");
     }
-    let root = get_host_root(parent_directory, host_index);
-    check_directory_owner(&root, Uid::effective())
-        .and_then(|()| Layout::new_uncreated(&root))
+    open_host_layout(parent_directory, host_index)
         .and_then(|layout| run_host(&bundle, (host_index, listener), layout, linger_time))
         .inspect_err(|error| report_failure(&bundle.cluster, host_index, error))
         .with_context(|| format!("on host {host_index}"))?;
     children.iter_mut().try_for_each(|child| child.wait().map(drop))?;
     Ok(())
+}
+
+/// The directory need not exist yet.
+fn open_host_layout(parent_directory: &Path, host_index: usize) -> Result<Layout> {
+    let root = get_host_root(parent_directory, host_index);
+    check_directory_owner(&root, Uid::effective())?;
+    Layout::new_uncreated(&root)
 }
 
 /// Starts a further host on this machine.
@@ -276,5 +281,19 @@ mod tests {
         assert!(wait_for_plan().is_err());
         plan.lock().release_hosts();
         assert!(wait_for_plan().unwrap().is_released);
+    }
+
+    #[test]
+    #[should_panic(expected = "the host has written to the directory of another run")]
+    fn host_writes_no_file_to_a_directory_that_has_replaced_its_own() {
+        let parent = tempfile::tempdir().unwrap();
+        let (layout, root) = (open_host_layout(parent.path(), 0).unwrap(), get_host_root(parent.path(), 0));
+        let _lock = lock_directory(&layout, 0).unwrap();
+        std::fs::rename(&root, parent.path().join("moved")).unwrap();
+        let other_directory = root.join("hosts/0");
+        std::fs::create_dir_all(&other_directory).unwrap();
+        _ = layout.record_completion(&slotsim_types::Config::new_uniform(4, 1), 0);
+        let file_count = std::fs::read_dir(other_directory).unwrap().count();
+        assert_eq!(file_count, 0, "the host has written to the directory of another run");
     }
 }
