@@ -2,7 +2,7 @@
 
 A model that had written none of the fixes judged each known defect of 0.6.0 that had no script. *Ran* means a run of an optimized
 development build from shortly before ddc10113, with 6 to 40 validators and every host on one machine. *Read* means the code, its
-tests and the journal alone. No test of the project was run for this entry.
+tests and the journal alone. A second such model judged the [tests](#tests), and only it ran tests of the project.
 
 ## Open bugs
 
@@ -76,13 +76,32 @@ The manual states each. An asterisk marks a statement that this entry has added.
 
 | Doubt | Verdict |
 |---|---|
-| `full_disk_stops_only_that_node` failed once. | [It fails only when starved of CPU time](../bugs/tests/full-disk-test-needs-cpu-time.md). That is the probable cause, because the output was lost. |
-| `each_corrupt_chain_entry_*` no longer covers damage during a rebuild. | The gap remains. In two runs, 28 entries were erased about 20 ms apart. No answer was wrong, the digest was the virtual run's, and `check` passed. Whether an erasure fell into a rebuild is unknown. |
+| `full_disk_stops_only_that_node` failed once. | It failed only when starved of CPU time, which is the probable cause. [Its timeout now excludes starvation](../bugs/tests/full-disk-test-needs-cpu-time.md). |
+| `each_corrupt_chain_entry_*` no longer covers damage during a rebuild. | Restored by a test that holds the rebuild. The gap had hidden [a bug](../bugs/storage/rebuild-drops-damage-in-its-range.md), which is fixed. |
+| No test forces damage between a catalog's verification and its copy. | [One does now](../bugs/storage/damaged-catalog-entered-checkpoints.md), and it fails without the fix. |
+| `disk = "corrupt"` no longer exercises the checksums. | Ran with the comparison of the checksums of tables and files removed. Two older tests of the store failed, but none changed a single byte of a snapshot. `snapshot_file_with_an_inverted_byte_is_never_served` now does, and failed too. |
+| Tests hold the clock. | Read. [The hold](clock-hold.md) lowers a limit that a lagging checker lowers too, and removes no assertion. A late test meets idle nodes, so under load it covers less. No run has forced every test to its hold. |
+| Three timeouts are unexplained. | Read. All came at a load average of 400, and the output of two is lost. They remain unexplained. |
+| The limit on a failover rose from 15 or 20 s to 60 s. | Read. It is weaker, and equals the design's target. No test notices a failover that becomes slower within it. The old limit was not restored, because it measured the machine's load. |
+| Ten expected failures became limits. | Read, in [their entry](limits-and-findings.md). Each keeps its faults and seed. The five fuzz cases still omit the fuzzer's checks of the other slots and of the last retrievals, which was not restored. |
+| Some replacements are narrower. | Read, in [their entry](replaced-tests-of-replay.md). The tests of marked slots went with that mechanism. No test copies a store during a repair, and the many seeds of restarts under loss were not restored. |
+| Six fixes have an inferred cause. | Read. Each has a test of its mechanism, and none of its race, reused process id or collapse at thousands of nodes. Those causes remain inferred. |
 | The fuzzer accepts a backlog of two slots under packet loss. | From [its entry](../bugs/tests/final-status-under-packet-loss.md): that applies only with `network.packet_loss`, and to no generated case. The old check failed without any fault. The replacement is sound. |
-| The simulation excuses a fork after `--lost-hosts`. | The excuse remains for the fork that the manual states. Its other excuses were not examined. |
 | The live fuzzer kills only nodes. | Since 728c13a9 it also suspends and kills the coordinator. Its draws of scenarios are unchanged. |
 | Five old scripts no longer reach their cases. | Read. `full_pool_refuses_transfers_and_executes_every_accepted_one`, `client_that_disconnects_after_a_half_close_cancels_its_retrieval` (for both scripts of abandoned downloads), `attacks_in_marked_slots_are_not_counted` and `old_host_data_is_refused_before_the_results_are_removed` cover them. |
 
-These were not examined: the window of `corrupt_catalog_enters_no_checkpoint`, the tests' hold of the clock, the unexplained
-timeouts, the raised limits on a failover, the expected failures that became limits, the meaning of `disk = "corrupt"`, the
-narrower replacements of tests, and the fixes with an inferred cause.
+### The supervisor's simulation
+
+The uses of each excuse were counted in seeds 0 to 20,000 of both kinds of history. Of these 40,000 histories, 1,795 left the fault model.
+
+| Excuse or doubt | Uses | Verdict |
+|---|---|---|
+| Either order of a `--lost-hosts` timeline | 0 | It is [the open fork](../bugs/failover/lost-hosts-beside-a-running-coordinator.md), which has an expected failure. |
+| A foreign majority with a joined host | 0 | It needs foreign logs on the coordinator and on most voters, which is outside the fault model. |
+| A refusal after a move or an accepted failover | 45 | It applies only if another failure may prevent the replay. A restriction to planned moves and accepted failovers would fail two histories, which were not traced. |
+| A complete store is discarded. | 215 stores | Only a checkpoint shows that their replay has ended. They still count as lost, so no restart exceeds a third. |
+| Up to 16 waits in a row | At most 9 | Each wait has its own limit. |
+| The branch point is not checked without clients. | | True of the pinned seeds without clients, which publish no slot and test other rules. The random histories checked 56,578 branch points, and now fail with fewer than one in two histories. |
+| `recording_alone_shows_*` gave both clocks the time and the saved slot. | | Each clock now gets only the value that it uses. The protocol clock ignores the saved slot by design, and the test fails without its comparison of the time. |
+
+Two new assertions bound all excuses. A history may leave the fault model only after a restore, a late mount or `--lost-hosts`, and fewer than a tenth may.

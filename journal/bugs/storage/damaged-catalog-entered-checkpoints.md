@@ -13,3 +13,4 @@ file for itself. On a mismatch the host abandons the checkpoint and requests a r
 
 **A second window.** That test timed out once in CI, and in 4 of about 35 runs on tmpfs, but in none of 48 on a slow disk. If the damage came after the comparison and
 before the copy of the part, the copy failed and was retried until the checkpoint timed out after 60 s. A failed copy now compares the file again. 60 of 60 runs on tmpfs pass.
+`failed_copy_reports_a_catalog_that_was_damaged_after_its_verification` of `slotsim-agent` forces that order, and fails without the second comparison.

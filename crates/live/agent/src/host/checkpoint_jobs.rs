@@ -7,6 +7,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use slotsim_checkpoint::{PartEncoder, PartId};
 use slotsim_node::{save_running_nodes, save_stopped_node};
+use slotsim_rebuild::{Rebuilder, SavedCatalog};
 use slotsim_state::SavedState;
 use slotsim_store::{discard_undo_data, sync_checkpoint};
 use slotsim_supervisor::{CheckpointPlan, Input, Party};
@@ -61,22 +62,13 @@ impl JobContext {
         let hashed_length = encoder.get_hashed_length(&catalog.get_file_length().0);
         let result = encoder.encode_part(create_part_id(plan.id, owner), state, catalog.list_file_lengths());
         rebuilder.verify_catalog(&catalog, hashed_length)?;
-        let part = &result?;
+        let (part, catalog) = (&result?, &catalog);
         *self.part_encoder.lock() = Some(encoder);
-        // A copy fails for ever if the catalog is damaged after this. The finding starts a recovery, which cancels `token`.
-        let retry_copy = |copy: &mut dyn FnMut() -> Result<()>| {
-            token.retry_operation(|| {
-                copy().inspect_err(|_| {
-                    rebuilder.request_spare_scrub();
-                    _ = rebuilder.verify_catalog(&catalog, 0);
-                })
-            })
-        };
         thread::scope(|scope| {
             for mut client in self.iter_peer_clients(plan.holders.get(&owner)) {
-                scope.spawn(move || retry_copy(&mut || send_part(&mut client, part)));
+                scope.spawn(move || retry_copy(rebuilder, catalog, token, || send_part(&mut client, part)));
             }
-            retry_copy(&mut || Ok(self.parts.write_part(part)?))?;
+            retry_copy(rebuilder, catalog, token, || Ok(self.parts.write_part(part)?))?;
             self.supervisor.send_input(Input::PartStored { checkpoint: plan.id, owner, digest: part.compute_digest() });
             Ok(())
         })
@@ -93,5 +85,77 @@ impl JobContext {
         nodes.par_iter().for_each(|&node| {
             _ = discard_undo_data(&self.layout.get_node_arguments(&self.config, node).data_directory, time);
         });
+    }
+}
+
+/// Repeats `copy_part` until it succeeds. It never does if `catalog` was damaged after its verification, so each failure verifies
+/// it again. The finding starts a recovery, which cancels `token`.
+fn retry_copy(
+    rebuilder: &Rebuilder,
+    catalog: &SavedCatalog,
+    token: &CancellationToken,
+    mut copy_part: impl FnMut() -> Result<()>,
+) -> Result<()> {
+    token.retry_operation(|| {
+        copy_part().inspect_err(|_| {
+            rebuilder.request_spare_scrub();
+            _ = rebuilder.verify_catalog(catalog, 0);
+        })
+    })
+}
+
+#[cfg(test)]
+#[path = "../../../store/tests/common/mod.rs"]
+mod test_chains;
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::sync::Arc;
+
+    use slotsim_backend::RealBackend;
+    use slotsim_checkpoint::PartStore;
+    use slotsim_control::layout::Layout;
+    use slotsim_store::Store;
+    use slotsim_supervisor::CheckpointId;
+    use slotsim_types::Config;
+
+    use super::test_chains::{create_commit, create_proven_chain};
+    use super::*;
+    use crate::host::cancellation::CancellationGuard;
+    use crate::rebuild_hosts::{RunHosts, open_host_files};
+
+    #[test]
+    fn failed_copy_reports_a_catalog_that_was_damaged_after_its_verification() {
+        let (root, config, node) = (tempfile::tempdir().unwrap(), Arc::new(Config::new_uniform(4, 1)), NodeId(0));
+        let layout = Layout::new(root.path()).unwrap();
+        let directory = layout.get_node_arguments(&config, node).data_directory;
+        fs::create_dir_all(&directory).unwrap();
+        let (mut store, _) = Store::open_audited(&directory, config.clone(), node, Default::default()).unwrap();
+        store.append(create_commit(&config, &create_proven_chain(&config, 3, 0))).unwrap();
+        store.get_flusher().flush().unwrap();
+        drop(store);
+        let files = open_host_files(&layout, &config);
+        let rebuilder = Rebuilder::start(files.clone(), RealBackend::from_seed(config).unwrap().into()).unwrap();
+        rebuilder.restart_from_stores(Arc::new(RunHosts::new(files, None, &[0], [node].into_iter())), &[node]).unwrap();
+
+        let catalog = rebuilder.save_catalog(ProtocolTime::from_nanos(1)).unwrap();
+        let id = create_part_id(CheckpointId::GENESIS, Party::Host(0));
+        let mut encoder = PartEncoder::new(layout.get_root(), [0; 32]);
+        let part = encoder.encode_part(id, SavedState::new(&0u8), catalog.list_file_lengths()).unwrap();
+        rebuilder.verify_catalog(&catalog, 0).unwrap();
+        // A cancelled token allows one attempt.
+        let token = CancellationGuard::default().create_token();
+        retry_copy(&rebuilder, &catalog, &token, || anyhow::bail!("the peer is unreachable")).unwrap_err();
+        assert!(!rebuilder.is_catalog_damaged());
+
+        let path = root.path().join(catalog.get_file_length().0);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[0] ^= 1;
+        fs::write(path, bytes).unwrap();
+        let parts = PartStore::new(root.path(), [0; 32]);
+        retry_copy(&rebuilder, &catalog, &token, || Ok(parts.write_part(&part)?)).unwrap_err();
+        assert!(rebuilder.is_catalog_damaged());
+        assert_eq!(parts.list_parts(), []);
     }
 }

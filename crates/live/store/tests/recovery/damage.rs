@@ -127,6 +127,31 @@ fn corrupt_snapshot_certificate_is_restored_and_hides_no_lost_shard() {
     assert_eq!(store.get_reader().read_snapshot_custody().unwrap().certificate, Some(certificate));
 }
 
+/// Most of these bytes still decode after the change, so only the checksums find it.
+#[test]
+fn snapshot_file_with_an_inverted_byte_is_never_served() {
+    let disk = Disk::new(Some(1));
+    disk.write_proven_history(72, 0);
+    let backend = slotsim_backend::ModelledBackend::new(disk.config.clone());
+    disk.open_store().0.write_snapshot(Snapshot { slot: Slot(64), state: backend.create_genesis_state() });
+    let reader = Reader::open(disk.directory.path(), disk.config.clone(), NODE);
+    let snapshot = reader.read_snapshot_custody().unwrap().certificate.unwrap().snapshot;
+    let cases: [(&str, &dyn Fn() -> bool); 3] = [
+        ("snapshot-shard-0000000064", &|| reader.read_shard(snapshot).unwrap().is_some()),
+        ("snapshot-certificate-0000000064", &|| reader.read_snapshot_custody().unwrap().certificate.is_some()),
+        ("snapshot", &|| disk.open_store().1.snapshot.is_some()),
+    ];
+    for (name, is_served) in cases {
+        let (path, bytes) = (disk.get_path(name), fs::read(disk.get_path(name)).unwrap());
+        assert!(is_served(), "{name} is intact");
+        for offset in (0..bytes.len()).rev().step_by(bytes.len().div_ceil(8)) {
+            fs::write(&path, [&bytes[..offset], &[!bytes[offset]], &bytes[offset + 1..]].concat()).unwrap();
+            assert!(!is_served(), "{name} is served with an inverted byte at offset {offset}");
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
 #[test]
 fn replay_neither_replaces_nor_cancels_the_scrub_after_an_opening() {
     for is_new_process in [true, false] {

@@ -54,6 +54,8 @@ pub struct Checker {
     forked_generation_count: usize,
     /// For each generation but the last: what its successor knew at its start.
     inherited: Vec<Knowledge>,
+    /// The branch points that were compared with a published slot. A history without clients publishes none.
+    pub branch_point_count: usize,
     pub excess: Option<Excess>,
 }
 
@@ -76,6 +78,7 @@ impl Checker {
             declared_lost_hosts: BTreeMap::new(),
             forked_generation_count: 0,
             inherited: Vec::new(),
+            branch_point_count: 0,
             excess: None,
         }
     }
@@ -195,6 +198,7 @@ impl Checker {
                 restart.moves.iter().for_each(|it| self.lineage.node_hosts[it.node.as_usize()] = it.to_host);
             }
             assert_eq!(*lineage, self.lineage);
+            self.branch_point_count += usize::from(branch_point.is_some() && self.published_slot > Slot::GENESIS);
             let is_history_kept = branch_point.is_none_or(|point| {
                 matches!(point, BranchPoint::Slot(slot) if slot > self.published_slot || self.published_slot == Slot::GENESIS)
             });

@@ -70,6 +70,10 @@ impl Failure {
         self >= Failure::EmptyCoordinator
     }
 
+    pub fn can_leave_fault_model(self) -> bool {
+        self >= Failure::LostHosts
+    }
+
     pub fn can_prevent_replay(self) -> bool {
         self >= Failure::OtherBuild && self != Failure::EmptyCoordinator
     }
@@ -77,6 +81,7 @@ impl Failure {
 
 /// Each of `backups` has a disk for each machine.
 pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]) {
+    world.injected_failures.insert(failure);
     let (machine_count, host_count) = (world.machines.len(), world.host_count);
     let has_standby = world.machines[host_count + 2..].iter().any(|machine| machine.process.is_some());
     let (first, share) = (

@@ -51,6 +51,9 @@ pub fn run_elastic_history(seed: u64, traffic: Traffic) -> (Outcome, World) {
 fn run_timelines(seed: u64, traffic: Traffic, is_elastic: bool) -> (Outcome, World) {
     let (outcome, mut world) = run_first_timeline(seed, traffic, is_elastic);
     if matches!(outcome, Outcome::LeftFaultModel(_)) {
+        // This bounds every excuse of the checker by what the history has really injected.
+        let has_excess_failure = world.injected_failures.iter().any(|it| it.can_leave_fault_model());
+        assert!(has_excess_failure, "{:?} are within the fault model, but gave {outcome:?}", world.injected_failures);
         run_new_timeline(&mut world);
     }
     (outcome, world)

@@ -69,6 +69,8 @@ fn check_histories(run_history: fn(u64) -> (Outcome, World)) -> BTreeMap<String,
             ("disturbed histories".into(), usize::from(world.checker.recoveries.last_restart.is_some())),
             ("takeovers".into(), world.takeover_count),
             ("inputs".into(), world.checker.inputs.len()),
+            ("excused histories".into(), usize::from(matches!(outcome, Outcome::LeftFaultModel(_)))),
+            ("branch points".into(), world.checker.branch_point_count),
             ("records".into(), world.checker.published_count),
         ]))
     };
@@ -81,6 +83,8 @@ fn check_histories(run_history: fn(u64) -> (Outcome, World)) -> BTreeMap<String,
     println!("{totals:#?}");
     let running_count = totals.get(&format!("{:?}", Outcome::Running)).copied().unwrap_or(0);
     assert!(is_traced() || 2 * running_count > SEEDS.clone().count(), "most histories must recover");
+    assert!(is_traced() || 10 * totals["excused histories"] < SEEDS.clone().count(), "too many histories are excused");
+    assert!(is_traced() || 2 * totals["branch points"] > SEEDS.clone().count(), "too few branch points were checked");
     totals
 }
 

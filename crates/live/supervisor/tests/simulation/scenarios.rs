@@ -347,7 +347,11 @@ fn recording_alone_shows_that_every_log_and_store_is_an_old_copy() {
         let mut copies = world.copy_disks();
         assert_running(&mut world);
         let Disk { recording_time, saved_slot, .. } = world.machines[COORDINATOR].disk;
-        (copies[COORDINATOR].recording_time, copies[COORDINATOR].saved_slot) = (recording_time, saved_slot);
+        // Each clock has one witness. A replay writes lost flushes again, and the wall clock does not wait for its bound.
+        match world.mode {
+            Mode::WallClock => copies[COORDINATOR].saved_slot = saved_slot,
+            _ => copies[COORDINATOR].recording_time = recording_time,
+        }
         restart_from_copies(&mut world, 0..=COORDINATOR, &copies);
         assert_eq!(assert_refused(&mut world), Cause::OutdatedLog(BTreeSet::new()));
     }

@@ -80,6 +80,7 @@ pub struct World {
     pub is_awaiting_outcome: bool,
     /// Whether the hosts report saved slots, without which no client reads a record.
     pub has_clients: bool,
+    pub injected_failures: BTreeSet<crate::failures::Failure>,
     /// The probability that an input is transient.
     pub transient_probability: f32,
     pub checker: Checker,
@@ -142,6 +143,7 @@ impl World {
             slot_probability: 0.5,
             is_awaiting_outcome: false,
             has_clients: true,
+            injected_failures: BTreeSet::new(),
             transient_probability: 0.0,
             cause: None,
             deliveries: VecDeque::new(),
