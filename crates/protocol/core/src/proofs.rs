@@ -298,6 +298,15 @@ pub fn query_large_proof(context: &mut Context, groups: &Groups, chain: &Chain, 
     }
 }
 
+/// F5: call when a block of `slot` has arrived. After its deadline, the next block can still use the proof.
+#[inline]
+pub fn query_proof_of_late_block(context: &mut Context, groups: &Groups, chain: &Chain, slot: Slot) {
+    let config = context.config;
+    if (config.get_observation_deadline(slot)..config.get_prevote_deadline(slot + 1)).contains(&context.now) {
+        query_large_proof(context, groups, chain, slot);
+    }
+}
+
 pub fn is_large_proof_relay(config: &Config, groups: &Groups, chain: &Chain, node: NodeId, slot: Slot) -> bool {
     !config.has_small_proofs()
         && groups.get_group_index(node).is_some_and(|index| list_relays(groups, chain, index, slot).contains(&node))

@@ -236,6 +236,9 @@ impl Validator {
                 // V1: holds a block that is slightly early.
                 context.set_timer(context.config.get_slot_start(payload.slot), Timer::SlotStart(payload.slot));
             }
+            if let ChainChange::Imported { block, .. } = change {
+                proofs::query_proof_of_late_block(context, &follower.protocol.groups, &follower.chain, block.slot);
+            }
             self.custody.handle_change(context, change);
         }
         self.custody.request_head_shard(context, follower);
