@@ -74,10 +74,11 @@ fn mesh_connects_the_large_validators_if_the_small_ones_crash() {
     }
 }
 
-/// Returns how many of 40 slots are no-ops if the small validators of a mesh forward neither payloads nor large proofs.
-fn count_mesh_noops(mode: &str, seed: u64) -> usize {
-    let settings =
-        format!("seed = {seed}\n{THREE_LARGE_VALIDATORS}\nnetwork.gossip = '{mode}'\nprover.proof_wire_size = '300kB'");
+/// Returns how many of 40 slots are no-ops if the small validators of a mesh forward neither payloads nor proofs.
+fn count_mesh_noops(mode: &str, proof_size: &str, seed: u64) -> usize {
+    let settings = format!(
+        "seed = {seed}\n{THREE_LARGE_VALIDATORS}\nnetwork.gossip = '{mode}'\nprover.proof_wire_size = '{proof_size}'"
+    );
     let rows =
         run_in_memory(&create_scenario(40, &settings, "no-forward", "3-99"), RunOptions::default()).unwrap().rows;
     rows.iter().filter(|row| row.outcome == RowOutcome::Noop).count()
@@ -86,8 +87,12 @@ fn count_mesh_noops(mode: &str, seed: u64) -> usize {
 /// See journal/bugs/gossip-and-links/mesh-keeps-peers-that-do-not-forward.md.
 #[test]
 fn mesh_delivers_every_block_if_the_small_validators_do_not_forward() {
-    (1..=20).for_each(|seed| assert_eq!(count_mesh_noops("announced", seed), 0, "seed {seed} has no-ops"));
-    assert_eq!(count_mesh_noops("whole", 18), 0);
+    (1..=20).for_each(|seed| assert_eq!(count_mesh_noops("announced", "300kB", seed), 0, "seed {seed} has no-ops"));
+    for (mode, proof_size, seed) in
+        [("whole", "300kB", 18), ("whole", "1kB", 3), ("announced", "1kB", 1), ("announced", "1kB", 6)]
+    {
+        assert_eq!(count_mesh_noops(mode, proof_size, seed), 0, "{mode}, {proof_size}, seed {seed}");
+    }
 }
 
 #[test]
@@ -96,4 +101,15 @@ fn snapshots_are_certified_while_the_small_validators_are_down() {
     let summary =
         run_in_memory(&create_scenario(200, &settings, "crash", "3-99"), RunOptions::default()).unwrap().summary;
     assert_eq!(summary.slots.overdue_deletion_slots.slot_count, 0);
+}
+
+/// The payload is still spreading when the backup relays would ask for it.
+#[test]
+fn backup_relays_do_not_overload_a_limited_builder() {
+    let text = "slots = 20\nvalidators = { count = 30, stakes = [2] }\nbuilders.count = 2\npayload.size = '500kB'
+        network.gossip = 'announced'\neconomics.proving_budget = { mean = '70%', deviation = '2%' }
+        faults = [{ kind = 'bandwidth', builders = 'all', uplink = '1200kbit/s' }]";
+    let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+    let rows = run_in_memory(&scenario, RunOptions::default()).unwrap().rows;
+    assert!(rows.iter().all(|row| row.outcome == RowOutcome::Proven));
 }

@@ -13,6 +13,7 @@ and computes the arrivals again if the rate has risen. At a constant rate each a
 
 **Elsewhere.** Fuzz seed 2088 then showed the same in the fair downlink of `whole` gossip, which accepts one message of any size from each connection. Several shards of 1 MB blocked it for 8 slots
 after the fault. It now uses the present rate for each message (`fair_queue_drains_at_the_new_rate_when_a_limit_ends`). The case `fair-queue-outlasts-bandwidth-fault` failed before.
+An independent test, by a model, found that too, with downlinks of 20 kbit/s. Its runs lost 11 to 16 slots after the fault, and now lose at most one.
 
 **Failed attempt.** Dropping what would wait longer than `max_queue_delay` for the downlink took three lines, and the seed passed. But it changed the results during a fault and on links that are always slow:
 under unpaced `whole` at 1,200 kbit/s, 30 runs had 232 no-ops instead of 76, and an existing test failed. With the chosen fix they have 73.

@@ -16,12 +16,13 @@ Each cell has the no-ops in 20 runs of 40 slots, and the mean megabytes of a run
 
 | Gossip | Proofs | Before | After |
 |---|---|---|---|
-| `announced` | 300 kB | 8; 1,129 | 0; 1,217 |
-| `announced` | 1 kB | 3; 105 | 0; 109 |
-| `whole` | 300 kB | 1; 1,702 | 0; 1,723 |
-| `whole` | 1 kB | 3; 129 | 0; 134 |
+| `announced` | 300 kB | 8; 1,129 | 0; 1,348 |
+| `announced` | 1 kB | 3; 105 | 0; 101 |
+| `whole` | 300 kB | 1; 1,702 | 0; 1,851 |
+| `whole` | 1 kB | 3; 129 | 0; 121 |
 
-With ten validators that forward, there were no no-ops before or after, and the traffic rose by 2% to 4%. Without the fault it is unchanged.
+The last column includes [the limits for slow builders](tproto-backup-relays-overload-builder.md) and [the fetching of missed blocks](../protocol/fuzz-no-forward-delays-payload.md).
+Without the fault, the traffic is unchanged while payloads and proofs are early. Before those limits, an independent test measured up to 18% more with late large proofs.
 
 **Cost.** There is one new message. The copies take the builder's uplink at most an eighth of the delay bound on average, for each payload and proof. A slow builder therefore has fewer
 backup relays, and may miss a large validator. The rows of mesh runs with unequal stakes change if a payload or a large proof is incomplete two thirds of the delay bound before its deadline.

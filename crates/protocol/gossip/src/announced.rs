@@ -198,6 +198,7 @@ impl Strategy for Announced {
     }
 
     fn handle_published(&mut self, context: &mut Context, entry: &mut Entry<State>) {
+        self.backup_relays.record_publication(context, entry.assembly.id);
         let mut validators = self.mesh.sample_ungraftable_peers(context);
         if !validators.is_empty() {
             (0..entry.assembly.chunk_count)
@@ -232,10 +233,10 @@ impl Strategy for Announced {
         from: NodeId,
         message: GossipMessage,
     ) {
-        if let (GossipMessage::BackupRequest(_), Some(entry)) = (&message, &entry) {
-            return self.backup_relays.handle_request(context, entry, from);
+        if let Some(entry) = &entry {
+            self.backup_relays.handle_control(context, entry, from, &message);
         }
-        if !self.mesh.handle_control(context, from, &message) {
+        if matches!(message, GossipMessage::BackupRequest(_)) || !self.mesh.handle_control(context, from, &message) {
             return;
         }
         if matches!(message, GossipMessage::Unsubscribe(_)) {
@@ -285,7 +286,7 @@ impl Strategy for Announced {
 
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
         if let GossipTimer::Overdue(slot) = timer {
-            return BackupRelays::send_requests(context, entries, slot);
+            return self.backup_relays.send_requests(context, entries, slot);
         }
         if timer == GossipTimer::Heartbeat {
             return entries.iter_mut().for_each(|entry| self.query_other_peers(context, entry));

@@ -10,7 +10,9 @@ mod traffic;
 
 use rate::RateMeter;
 use slotsim_state::Saveable;
-use slotsim_types::{Bitmap, Config, Context, GossipMode, Message, Nanos, NodeId, NodeTime, Output, Priority};
+use slotsim_types::{
+    Bitmap, Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, NodeTime, Output, Priority,
+};
 use std::collections::BTreeMap;
 
 /// A pause of pushes ends after this many slots, unless the peer renews it.
@@ -163,6 +165,9 @@ impl FlowControl {
             // The download of a state has a window of its own, and a withheld request would stop it for a long timeout.
             Message::SnapshotRequest { .. } => true,
             Message::Gossip(_) if self.is_recovering_state => false,
+            // It follows a time without chunks, so the outstanding requests may be to peers that never answer.
+            Message::Gossip(GossipMessage::BackupRequest(_)) => true,
+            Message::ProofGossip(gossip) if matches!(gossip.message, GossipMessage::BackupRequest(_)) => true,
             // Gossipsub's requests are part of the overload that `whole` gossip models.
             Message::Gossip(_) | Message::ProofGossip(_) if context.config.gossip.mode == GossipMode::Whole => true,
             _ => queued_bytes < capacity,

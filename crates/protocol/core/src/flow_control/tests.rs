@@ -1,6 +1,6 @@
 use super::*;
 use slotsim_backend::ModelledBackend;
-use slotsim_types::{Blob, Config, Digest, Fragment, GossipMessage, PayloadId, RepairMessage, Slot};
+use slotsim_types::{Blob, Config, Digest, Fragment, PayloadId, RepairMessage, Slot};
 use std::sync::Arc;
 
 /// With ten validators, a shard has 25 kB.

@@ -159,6 +159,7 @@ impl Strategy for Whole {
     }
 
     fn handle_published(&mut self, context: &mut Context, entry: &mut Entry<State>) {
+        self.backup_relays.record_publication(context, entry.assembly.id);
         self.forward_payload(context, entry, context.node);
     }
 
@@ -176,10 +177,10 @@ impl Strategy for Whole {
         from: NodeId,
         message: GossipMessage,
     ) {
-        if let (GossipMessage::BackupRequest(_), Some(entry)) = (&message, &entry) {
-            return self.backup_relays.handle_request(context, entry, from);
+        if let Some(entry) = &entry {
+            self.backup_relays.handle_control(context, entry, from, &message);
         }
-        if !self.mesh.handle_control(context, from, &message) {
+        if matches!(message, GossipMessage::BackupRequest(_)) || !self.mesh.handle_control(context, from, &message) {
             return;
         }
         match (message, entry) {
@@ -208,7 +209,7 @@ impl Strategy for Whole {
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
         match timer {
             GossipTimer::Heartbeat => self.handle_heartbeat(context, entries),
-            GossipTimer::Overdue(slot) => BackupRelays::send_requests(context, entries, slot),
+            GossipTimer::Overdue(slot) => self.backup_relays.send_requests(context, entries, slot),
             GossipTimer::Repair { .. } => {}
         }
     }
