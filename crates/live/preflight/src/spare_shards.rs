@@ -40,6 +40,17 @@ impl SpareEstimate {
         let mut cursor = NodeActionCursor::new(schedule.clone());
         let (mut down_validators, mut slot, mut total) = (Bitmap::default(), Slot::GENESIS, 0.0);
         let (mut byzantine_validators, mut byzantine_share, mut byzantine_total) = (Bitmap::default(), 0.0, 0.0);
+        // Consecutive slots mostly lack the same validators, and a share takes time quadratic in the number of hosts.
+        let create_share_cache = || {
+            let (hosts, mut cached) = (&hosts, (Bitmap::default(), 0.0));
+            move |validators: &Bitmap| {
+                if cached.0 != *validators {
+                    cached = (validators.clone(), compute_spare_share(config, hosts, validators) - share);
+                }
+                cached.1
+            }
+        };
+        let (mut compute_byzantine_share, mut compute_added_share) = (create_share_cache(), create_share_cache());
         let sample_interval = scenario.get_final_slot().0.div_ceil(MAX_BYZANTINE_SAMPLE_COUNT);
         while slot < scenario.get_final_slot() {
             let time = cursor.get_next_time();
@@ -51,7 +62,7 @@ impl SpareEstimate {
                     schedule.is_byzantine_validator(node) && schedule.has_byzantine_fault(slot + 1, node)
                 };
                 byzantine_validators = config.iter_validators().filter(is_byzantine).collect();
-                byzantine_share = compute_spare_share(config, &hosts, &byzantine_validators) - share;
+                byzantine_share = compute_byzantine_share(&byzantine_validators);
             }
             let mut absent_validators = list_cut_off_validators(config, schedule, slot + 1);
             absent_validators.union_with(&down_validators);
@@ -63,7 +74,7 @@ impl SpareEstimate {
                 total = 0.0;
             } else if has_quorum {
                 absent_validators.union_with(&byzantine_validators);
-                added_share = compute_spare_share(config, &hosts, &absent_validators) - share;
+                added_share = compute_added_share(&absent_validators);
                 total += (added_share - byzantine_share) * slot_count;
             }
             byzantine_total =
