@@ -14,4 +14,4 @@ shards. Likewise it took four hosts for three, and covered one loss instead of t
 departure wait until the moved stores are rebuilt. By the code, that is the usual case when one of four hosts leaves, and can happen with three. The delay was not measured.
 
 **Tests.** `host_with_most_of_the_stake_is_rebuilt_while_one_of_three_hosts_has_no_nodes` and `two_lost_hosts_are_rebuilt_while_one_of_four_hosts_has_no_nodes` were seen to
-fail without the fix. `member_count_includes_a_host_without_nodes` came with the agent's new method.
+fail without the fix. `member_count_includes_a_host_without_nodes` came with the agent's new method. With the finder's script the run continues, in 1 of 1 runs.

@@ -19,5 +19,7 @@ The coordinator's other requests already ended: the copy of its checkpoint and t
 
 **Cost.** Each active connection of the supervisor carries 9 kB more every 2 s. Under `wall`, where no node moves, such a path stops the run if a read fails on it.
 
-**Tests.** `path_that_loses_large_packets_carries_no_message_once_padding_is_due`, `read_that_keeps_failing_on_a_host_that_answers_polls_stops_the_run`,
-`plan_that_never_reaches_a_host_that_answers_polls_stops_the_run` and `counts_only_the_time_in_which_the_host_answers_and_no_recovery_advances`.
+**Tests.** `path_that_loses_large_packets_carries_no_message_once_padding_is_due`, `read_that_keeps_failing_on_a_host_that_answers_polls_stops_the_run`
+and `plan_that_never_reaches_a_host_that_answers_polls_stops_the_run` were seen to fail with the padding and the timeout disabled.
+`counts_only_the_time_in_which_the_host_answers_and_no_recovery_advances` came with the timer. With the finder's script the nodes move and the run exits with 0, in 2 of 2 runs.
+Under `wall` it exits with 3 and names the host and the failed read, in 1 of 1.

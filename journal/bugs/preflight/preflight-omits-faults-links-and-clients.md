@@ -23,7 +23,7 @@ of a whole host, which was not built. Neither disk term was compared with a run.
 **Byzantine and cut-off validators.** The estimate first left out their spare shards. It now takes the validators that a partition separates from a quorum in the middle of each slot,
 and those with a Byzantine fault in up to 2,000 slots of the run. The latter is an upper bound, because the fault model does not require their shards. Faults that only delay or lose
 messages, and builders that withhold, are still not counted. The tests are `estimate_includes_the_spare_shards_of_cut_off_validators` and
-`estimate_includes_the_spare_shards_of_byzantine_validators`.
+`estimate_includes_the_spare_shards_of_byzantine_validators`, and both were seen to fail with the new terms disabled.
 
 **Tests.** `estimate_includes_the_spare_shards_of_a_crash_and_of_lost_disks`, `disk_estimate_without_hard_links_includes_each_chain_and_the_archives_before_a_disk_fault` and
 `memory_estimate_covers_the_measured_downloads_of_clients` came with the new terms, and were not run without them. No test has a file system without hard links.
