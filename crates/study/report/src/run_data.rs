@@ -160,7 +160,9 @@ impl RunData {
                 proof_threshold: config.get_proof_threshold(),
                 proof_system_count: config.get_proof_system_count(),
                 committee: find_committee(&config),
-                fork_slots: scenario.get_settings().before.iter().map(|earlier| earlier.slot).collect(),
+                fork_slots: (scenario.get_settings().before.iter().map(|earlier| earlier.slot))
+                    .filter(|&slot| slot <= scenario.get_slot_count())
+                    .collect(),
             },
             verdict,
             statistics: SlotStatistics::from_rows(&config, &rows),

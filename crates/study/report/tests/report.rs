@@ -53,6 +53,18 @@ fn run_that_recorded_nothing_has_a_page() {
 }
 
 #[test]
+fn page_omits_a_fork_after_the_last_slot() {
+    let scenario = Scenario::load("quickstart", &Overrides::default(), &["view-merge"]).unwrap();
+    let fork = scenario.fork_at(10, &["prover.cost=1ms".into()], &["view-merge"], &Default::default()).unwrap();
+    for (slot_count, expected) in [(9, json!([])), (10, json!([10]))] {
+        let output = tempfile::tempdir().unwrap();
+        let text = fork.clone().truncate_slots(slot_count, &["view-merge"]).unwrap().to_toml();
+        RunDirectory::create(Some(output.path()), SCENARIO_NAME, "virtual", &text).unwrap();
+        assert_eq!(write_and_decode_report(output.path())["parameters"]["fork_slots"], expected);
+    }
+}
+
+#[test]
 fn rejects_a_directory_without_results() {
     let output = tempfile::tempdir().unwrap();
     assert!(write_report(output.path()).unwrap_err().to_string().contains("neither a run nor a sweep"));
