@@ -13,7 +13,7 @@ const MAX_LATENCY_SAMPLE_COUNT: usize = 256;
 /// The most slots that other builders win between two trials. A rare winner's uplink sends its backlog during them.
 const MAX_GAP_SLOT_COUNT: u64 = 3;
 
-/// Builders with equal link classes and decision times, and with similar latencies.
+/// Builders with equal link classes and similar latencies. The rational ones among them have equal decision times.
 #[derive(Clone, Debug)]
 pub(crate) struct BuilderGroup {
     pub builders: NodeSet,
@@ -22,8 +22,9 @@ pub(crate) struct BuilderGroup {
 }
 
 impl BuilderGroup {
-    pub fn get_first_builder(&self) -> NodeId {
-        self.builders.iter().next().expect("a group has a builder")
+    /// Returns the first rational builder, whose decision time is the group's, or else the first builder.
+    pub fn get_first_builder(&self, workload: &ScenarioWorkload) -> NodeId {
+        self.builders.iter().min_by_key(|&builder| !workload.is_rational(builder)).expect("a group has a builder")
     }
 
     /// Returns the number of slots that other builders win before the trial `trial_index`.
@@ -35,7 +36,7 @@ impl BuilderGroup {
     }
 }
 
-/// Returns the groups of the builders that have no `proving_budget`. `scenario` has no `before`.
+/// Returns the groups of the builders that have no `proving_budget`, by decreasing win share. `scenario` has no `before`.
 pub(crate) fn list_builder_groups(scenario: &Scenario, workload: &ScenarioWorkload) -> Vec<BuilderGroup> {
     let (config, topology) = (scenario.create_config(Digest::default()), scenario.get_topology());
     let get_settings = |builder| workload.get_beliefs(builder).settings;
@@ -47,7 +48,11 @@ pub(crate) fn list_builder_groups(scenario: &Scenario, workload: &ScenarioWorklo
             let access_latency = class.access_latency.map_or(0, |latency| latency.0);
             (class.uplink, class.downlink, access_latency, class.packet_loss.map_or(0, |loss| loss.0))
         });
-        (link.ok_or(name), get_settings(builder).decision_time)
+        let decision_time = match workload.is_rational(builder) {
+            true => get_settings(builder).decision_time,
+            false => scenario.get_settings().economics.decision_time,
+        };
+        (link.ok_or(name), decision_time)
     };
     let sample_step = (config.validator_count as usize).div_ceil(MAX_LATENCY_SAMPLE_COUNT);
     let validators = Vec::from_iter(config.iter_validators().step_by(sample_step));
@@ -73,5 +78,7 @@ pub(crate) fn list_builder_groups(scenario: &Scenario, workload: &ScenarioWorklo
         let others = config.iter_builders().filter(|&builder| !builders.contains(builder));
         BuilderGroup { win_share: 1.0 - others.map(|builder| workload.get_win_share(builder)).sum::<f64>(), builders }
     };
-    groups.into_iter().map(create_group).collect()
+    let mut groups = Vec::from_iter(groups.into_iter().map(create_group));
+    groups.sort_by(|left, right| right.win_share.total_cmp(&left.win_share));
+    groups
 }

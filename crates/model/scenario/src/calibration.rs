@@ -2,7 +2,9 @@
 //! of such blocks that are proven (`journal/decisions/pilot-runs.md`).
 
 mod release;
+mod sharing;
 
+use self::sharing::{Estimate, SharedEstimates};
 use crate::beliefs::{BeliefSettings, Beliefs};
 use crate::builder_groups::{BuilderGroup, list_builder_groups};
 use crate::periods::{append_period, list_periods};
@@ -13,7 +15,7 @@ use slotsim_types::{Digest, Nanos, NodeId, Slot};
 use slotsim_values::distribution::Distribution;
 use slotsim_values::selection::{IndexRanges, NodeSet};
 use slotsim_values::units::{Share, Size, SlotTime};
-use std::f64::consts::FRAC_PI_2;
+use std::f64::consts::{FRAC_PI_2, PI};
 
 /// The slots of the pilot that every run has. It tests whether the run's largest payload can be late.
 const SCREENING_SLOT_COUNT: PilotLength = PilotLength { min: 4, max: 8 };
@@ -123,6 +125,7 @@ struct Calibration<'a, E> {
     /// The lowest and the highest proving budget on which a bid depends, as shares of the slot.
     relevant_times: (f64, f64),
     group: &'a BuilderGroup,
+    shared: &'a mut SharedEstimates,
     run_pilot: &'a mut PilotRunner<'a, E>,
 }
 
@@ -184,9 +187,9 @@ fn calibrate_period<E>(scenario: &Scenario, run_pilot: &mut PilotRunner<E>) -> R
     let sizes = &Vec::from_iter((1..=settings.slots).map(|slot| workload.get_payload_bytes(Slot(slot))));
     let (min_time, max_time) = workload.compute_relevant_budgets(settings.slots);
     let relevant_times = [min_time, max_time].map(|time| time / settings.timing.slot.0 as f64).into();
-    let mut economics = settings.economics.clone();
+    let (mut economics, shared) = (settings.economics.clone(), &mut SharedEstimates::default());
     for group in &list_builder_groups(scenario, workload) {
-        let mut calibration = Calibration { scenario, workload, sizes, relevant_times, group, run_pilot };
+        let mut calibration = Calibration { scenario, workload, sizes, relevant_times, group, shared, run_pilot };
         let Some(budget) = calibration.measure_budget()? else { continue };
         let rational_builders = calibration.list_rational_builders();
         if group.builders.len() == settings.builders.count as usize {
@@ -211,7 +214,7 @@ fn resolve_variant(settings: Settings) -> Scenario {
 impl<'a, E> Calibration<'a, E> {
     /// Returns the beliefs of the group's builders before the calibration.
     fn get_beliefs(&self) -> &'a Beliefs {
-        self.workload.get_beliefs(self.group.get_first_builder())
+        self.workload.get_beliefs(self.group.get_first_builder(self.workload))
     }
 
     fn list_rational_builders(&self) -> NodeSet {
@@ -278,17 +281,22 @@ impl<'a, E> Calibration<'a, E> {
         };
         let run_payloads =
             &mut |blocks: &[PilotBlock]| Ok(run_blocks(blocks)?.into_iter().map(attribute_to_payload).collect());
-        let mut late_payloads =
-            if are_payloads_certain { None } else { measure_late_payloads(settings, sizes, run_payloads)? };
+        let (mut late_payloads, late_probability) =
+            if are_payloads_certain { None } else { measure_late_payloads(settings, sizes, run_payloads)? }.unzip();
         if let Some(late) = late_payloads.as_mut().filter(|_| workload.has_partial_blocks()) {
             late.min_size = measure_min_late_size(settings, *late, run_payloads)?;
         }
+        let timely_sizes = list_timely_sizes(sizes, late_payloads);
         let create_block = |slot, proving_time| PilotBlock {
-            payload_bytes: choose_pilot_size(settings, workload, late_payloads, slot, proving_time),
+            payload_bytes: choose_pilot_size(settings, workload, late_payloads, &timely_sizes, slot, proving_time),
             proving_time,
             decision_time: None,
         };
-        let (mean, deviation) = measure_threshold(settings, create_block, range, run_blocks)?;
+        let threshold = measure_threshold(settings, create_block, range, run_blocks)?;
+        let [mean, deviation] = self.shared.budgets.share_values(threshold);
+        if let Some((late, estimate)) = late_payloads.as_mut().zip(late_probability) {
+            late.probability = Share::from_f64(self.shared.late_probabilities.share_values([estimate])[0]);
+        }
         Ok(Some(ProvingBudgetSettings {
             mean: convert_share(mean),
             deviation: convert_share(deviation),
@@ -298,12 +306,20 @@ impl<'a, E> Calibration<'a, E> {
     }
 }
 
+/// Returns those of `sizes` that are below the smallest late payload, or none if no payload is late.
+fn list_timely_sizes(sizes: &[u32], late_payloads: Option<LatePayloadSettings>) -> Vec<u32> {
+    let min_late_size = late_payloads.map_or(0, |late| late.min_size.0);
+    sizes.iter().copied().filter(|&size| u64::from(size) < min_late_size).collect()
+}
+
 /// Returns the payload of a pilot that tests a proof of `slot` at `time`, a share of the slot. A payload that is usually late
 /// would say nothing about the proof. It is replaced by the part that can be proven by then, and by less if that is late too.
+/// If builders offer only whole blocks, it is replaced by one of `timely_sizes`, whose copies can delay the proof.
 fn choose_pilot_size(
     settings: &Settings,
     workload: &ScenarioWorkload,
     late_payloads: Option<LatePayloadSettings>,
+    timely_sizes: &[u32],
     slot: Slot,
     time: f64,
 ) -> u32 {
@@ -311,7 +327,9 @@ fn choose_pilot_size(
     match late_payloads.filter(|late| late.probability.as_f64() > 0.5 && u64::from(size) >= late.min_size.0) {
         None => size,
         // Only the whole payloads were tried, so any other size may be late.
-        Some(_) if !workload.has_partial_blocks() => 0,
+        Some(_) if !workload.has_partial_blocks() => {
+            (slot.0 as usize).checked_rem(timely_sizes.len()).map_or(0, |index| timely_sizes[index])
+        }
         Some(late) => {
             let fitting_share = time * settings.timing.slot.0 as f64 / workload.compute_min_proving_time(slot);
             ((fitting_share * f64::from(size)) as u32).min(late.min_size.0 as u32 / 2)
@@ -319,18 +337,18 @@ fn choose_pilot_size(
     }
 }
 
-/// Returns the result of [`estimate_threshold`] for the blocks that `create_block` makes from a slot of the run and a time.
-/// Times are shares of the slot.
+/// Returns the mean and the deviation of [`estimate_threshold`] for the blocks that `create_block` makes from a slot of the
+/// run and a time. Times are shares of the slot.
 fn measure_threshold<E>(
     settings: &Settings,
     create_block: impl Fn(Slot, f64) -> PilotBlock,
     range: ThresholdRange,
     run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
-) -> Result<(f64, f64), E> {
+) -> Result<[Estimate; 2], E> {
     let deadline = compute_deadline_share(settings);
-    let (mut start, mut end, mut mean, mut deviation) = (range.start, range.end, 0.0, 0.0);
+    let (mut start, mut end, mut mean, mut deviation, mut step) = (range.start, range.end, 0.0, 0.0, 0.0);
     for slot_count in range.pilot_lengths.iter().map(|length| length.resolve_count(settings)) {
-        let step = (end - start) / slot_count as f64;
+        step = (end - start) / slot_count as f64;
         let slots = (1..=settings.slots).cycle().take(slot_count).enumerate();
         let blocks =
             Vec::from_iter(slots.map(|(index, slot)| create_block(Slot(slot), start + (index as f64 + 0.5) * step)));
@@ -342,15 +360,18 @@ fn measure_threshold<E>(
             break;
         }
     }
-    Ok((mean, deviation))
+    // Each trial adds step² p (1 - p) to the variance of the mean, and the last term is that of rounding to a step.
+    let error = (step * deviation / PI.sqrt() / range.start_probability + step * step / 12.0).sqrt();
+    // The deviation is 2.5 times the area of half of the trials.
+    Ok([Estimate { value: mean, error }, Estimate { value: deviation, error: PI.sqrt() * error }])
 }
 
-/// Samples the payloads `sizes`, and more of them if the outcomes are mixed.
+/// Samples the payloads `sizes`, and more of them if the outcomes are mixed. Also returns the probability with its error.
 fn measure_late_payloads<E>(
     settings: &Settings,
     sizes: &[u32],
     run_blocks: &mut impl FnMut(&[PilotBlock]) -> Result<Vec<PilotOutcome>, E>,
-) -> Result<Option<LatePayloadSettings>, E> {
+) -> Result<Option<(LatePayloadSettings, Estimate)>, E> {
     let [sample_count, long_count] = [PAYLOAD_SAMPLE_COUNT, LONG_PAYLOAD_SAMPLE_COUNT]
         .map(|length| length.resolve_payload_count(settings, sizes, 1 + PREDECESSOR_COUNT));
     let mut sample = run_payload_sample(sizes, sample_count, run_blocks)?;
@@ -364,7 +385,10 @@ fn measure_late_payloads<E>(
     if !sample.iter().any(|(size, outcome)| u64::from(*size) < late.min_size.0 && outcome.is_proven()) {
         late.min_size = measure_min_late_run_size(settings, sizes, late, run_blocks)?;
     }
-    Ok(Some(late))
+    // Late slots come in bursts, so only about one trial in each run of predecessors is independent.
+    let trial_count = sample.iter().filter(|(size, _)| u64::from(*size) >= late.min_size.0).count();
+    let independent_count = trial_count as f64 / (1 + PREDECESSOR_COUNT) as f64;
+    Ok(Some((late, Estimate::from_proportion(late.probability.as_f64(), independent_count))))
 }
 
 /// Like [`measure_min_late_size`], among the run's own `sizes`.

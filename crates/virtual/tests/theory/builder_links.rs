@@ -98,3 +98,43 @@ fn name_of_a_link_class_changes_no_row() {
     let text = format_scenario("payload.size = '1kB'\nprover.cost.uniform = ['65%', '80%']", COMMON_LINK, "local");
     assert_eq!(run_scenario(&text).rows, run_scenario(&text.replace("class = 'rare'", "class = 'common'")).rows);
 }
+
+/// The uplinks differ by 0.1%, and packet loss gives the proofs of both builders a chance of about 30%.
+#[test]
+fn sampling_error_of_the_pilots_does_not_decide_between_equal_builders() {
+    for seed in [1, 4, 6] {
+        let text = format!(
+            "seed = {seed}\nslots = 100\nvalidators.count = 20\nbuilders = {{ count = 2, win_shares = [0.5, 0.5] }}
+             payload.size = '20kB'\nprover = {{ cost = '680ms', proof_wire_size = '300kB' }}
+             [network]
+             packet_loss = '1%'
+             regions = [{{ name = 'a', share = '100%' }}]
+             round_trip_times = [['100ms']]
+             classes = [
+                 {{ name = 'v', share = '100%', uplink = '100Mbit/s', downlink = '100Mbit/s' }},
+                 {{ name = 'x', share = '0%', uplink = '1000Mbit/s', downlink = '1Gbit/s' }},
+                 {{ name = 'y', share = '0%', uplink = '1001Mbit/s', downlink = '1Gbit/s' }},
+             ]
+             overrides = [{{ builders = '0', class = 'x' }}, {{ builders = '1', class = 'y' }}]"
+        );
+        let win_count = run_scenario(&text).rows.iter().filter(|row| row.builder == Some(0)).count();
+        assert!((30..=70).contains(&win_count), "builder 0 won {win_count} of 100 slots under seed {seed}");
+    }
+}
+
+#[test]
+fn decision_time_of_an_honest_builder_changes_no_row() {
+    let text = "slots = 50\nvalidators.count = 20\nbuilders.count = 4\npayload.size = '20kB'
+        prover.cost.uniform = ['66%', '76%']";
+    let with_override = format!("{text}\neconomics.overrides = [{{ builders = '0', decision_time = '40%' }}]");
+    assert_eq!(run_scenario(&with_override).rows, run_scenario(text).rows);
+}
+
+/// Payloads of up to about 270 kB are in time on the slow uplink, and their copies delay the proof.
+#[test]
+fn builder_bids_little_for_a_timely_payload_that_delays_its_large_proof() {
+    let settings = "payload.size.uniform = ['50kB', '2MB']\nprover = { cost = '20%', proof_wire_size = '300kB' }";
+    let text = format_scenario(settings, "uplink = '1Mbit/s', downlink = '1Gbit/s'", "local")
+        .replace("[0.48, 0.48, 0.04]", "[0.35, 0.35, 0.3]");
+    assert_certain_bids(&run_scenario(&text).rows, &text);
+}

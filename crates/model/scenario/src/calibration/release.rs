@@ -1,9 +1,10 @@
 //! Measures when rational builders must release their proofs, and their chance once they hold them until then. The budget of
 //! honest builders decides neither, because the proofs of all systems that have finished by then leave at once.
 
+use super::sharing::Estimate;
 use super::{
     BUDGET_SLOT_COUNTS, Calibration, LONG_SCREENING_SLOT_COUNT, PilotBlock, PilotLength, PilotOutcome, PilotResult,
-    ThresholdRange, choose_pilot_size, compute_deadline_share, convert_share, measure_threshold,
+    ThresholdRange, choose_pilot_size, compute_deadline_share, convert_share, list_timely_sizes, measure_threshold,
 };
 use crate::beliefs::{BeliefSettings, limit_decision_time};
 use crate::settings::{LatePayloadSettings, ProvingBudgetSettings};
@@ -41,8 +42,9 @@ impl<'a, E> Calibration<'a, E> {
         let (_, max_time) = self.relevant_times;
         if settings.prover.systems.len() > 1 && max_time > share && probability >= MIN_MEASURABLE_PROBABILITY {
             let (workload, late_payloads) = (self.workload, budget.late_payloads);
+            let timely_sizes = list_timely_sizes(self.sizes, late_payloads);
             let create_block = |slot, proving_time| PilotBlock {
-                payload_bytes: choose_pilot_size(settings, workload, late_payloads, slot, proving_time),
+                payload_bytes: choose_pilot_size(settings, workload, late_payloads, &timely_sizes, slot, proving_time),
                 proving_time,
                 decision_time: Some(share),
             };
@@ -57,8 +59,8 @@ impl<'a, E> Calibration<'a, E> {
                     ..range
                 };
             }
-            let (mean, deviation) =
-                measure_threshold(settings, create_block, range, &mut |blocks| self.run_blocks(blocks))?;
+            let threshold = measure_threshold(settings, create_block, range, &mut |blocks| self.run_blocks(blocks))?;
+            let [mean, deviation] = self.shared.held_budgets.share_values(threshold);
             (budget.mean, budget.deviation) = (convert_share(mean), convert_share(deviation));
         }
         let decision_time = beliefs.settings.decision_time.or(Some(SlotTime::Duration(Duration(time))));
@@ -71,8 +73,9 @@ impl<'a, E> Calibration<'a, E> {
         late_payloads: Option<LatePayloadSettings>,
     ) -> impl Fn(Slot, f64) -> PilotBlock + use<'a, E> {
         let (settings, workload) = (self.scenario.get_settings(), self.workload);
+        let timely_sizes = list_timely_sizes(self.sizes, late_payloads);
         move |slot, time| PilotBlock {
-            payload_bytes: choose_pilot_size(settings, workload, late_payloads, slot, time),
+            payload_bytes: choose_pilot_size(settings, workload, late_payloads, &timely_sizes, slot, time),
             proving_time: time.min(workload.compute_min_proving_time(slot) / settings.timing.slot.0 as f64),
             decision_time: Some(time),
         }
@@ -85,7 +88,9 @@ impl<'a, E> Calibration<'a, E> {
         let outcomes = self.run_blocks(&Vec::from_iter(slots.map(|slot| create_block(Slot(slot), time))))?;
         let proven_count = outcomes.iter().filter(|outcome| outcome.is_proven()).count() as f64;
         let late_count = outcomes.iter().filter(|&&outcome| outcome == PilotOutcome::ProofLate).count() as f64;
-        Ok(1.0 - late_count / (proven_count + late_count).max(1.0))
+        let trial_count = (proven_count + late_count).max(1.0);
+        let estimate = Estimate::from_proportion(1.0 - late_count / trial_count, trial_count);
+        Ok(self.shared.release_probabilities.share_values([estimate])[0])
     }
 
     /// Returns the latest time from which the proofs reach a quorum, and false if no time has the margin for that.
@@ -99,7 +104,7 @@ impl<'a, E> Calibration<'a, E> {
         let run_blocks =
             &mut |blocks: &[PilotBlock]| Ok(self.run_blocks(blocks)?.into_iter().map(require_quorum).collect());
         let range = ThresholdRange { pilot_lengths: &BUDGET_SLOT_COUNTS[..2], ..ThresholdRange::new((0.0, 1.0)) };
-        let (mean, _) = measure_threshold(settings, &create_block, range, run_blocks)?;
+        let [Estimate { value: mean, .. }, _] = measure_threshold(settings, &create_block, range, run_blocks)?;
 
         // Outcomes show the mean well, but the tail only to about a third. That therefore comes from arrival times.
         let deadline = compute_deadline_share(settings);
