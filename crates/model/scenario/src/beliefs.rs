@@ -20,6 +20,9 @@ const ANNOUNCED_HOP_ROUND_TRIP_COUNT: Nanos = 3;
 /// No draw of the estimate's error or of the budget is expected beyond this many standard deviations.
 pub(crate) const MAX_ERROR_DEVIATIONS: f64 = 4.0;
 
+/// The budgets over which [`ProvingBudget::compute_conditional_probability`] averages.
+const BUDGET_POINT_COUNT: u32 = 32;
+
 /// The normal distribution of the longest proving time with which a block is proven, in nanoseconds.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ProvingBudget {
@@ -40,6 +43,21 @@ impl ProvingBudget {
         };
         let probability = libm::erfc(excess / SQRT_2) / 2.0;
         (probability / MIN_PROOF_PROBABILITY).round() * MIN_PROOF_PROBABILITY
+    }
+
+    /// Like [`Self::compute_proof_probability`], given that the budget is at least `min_budget`.
+    fn compute_conditional_probability(self, proving_time: f64, estimate_error: f64, min_budget: f64) -> f64 {
+        let min_budget = min_budget.max(self.get_certain_time());
+        let min_score = ((min_budget - self.mean) / self.deviation.max(1.0)).min(MAX_ERROR_DEVIATIONS);
+        let step = (MAX_ERROR_DEVIATIONS + 1.0 - min_score) / f64::from(BUDGET_POINT_COUNT);
+        let (mut weighted_sum, mut total_weight) = (0.0, 0.0);
+        for offset in (0..BUDGET_POINT_COUNT).map(|index| (f64::from(index) + 0.5) * step) {
+            let budget = ProvingBudget { mean: min_budget + offset * self.deviation, deviation: 0.0 };
+            let weight = libm::exp(-(min_score + offset) * (min_score + offset) / 2.0);
+            weighted_sum += weight * budget.compute_proof_probability(proving_time, estimate_error);
+            total_weight += weight;
+        }
+        weighted_sum / total_weight
     }
 
     /// Returns the latest time of a release that is certain to be in time. It may be negative.
@@ -132,6 +150,12 @@ impl Beliefs {
     /// Returns the chance of a proof that is held until `decision_time`. It is `release_probability` if the proof is ready
     /// by then, and falls in proportion to the probability under `proving_budget` for a longer `proving_time`.
     pub fn compute_held_proof_probability(&self, proving_time: f64, estimate_error: f64) -> f64 {
+        // The proportion holds for each real proving time, and not for their average.
+        if estimate_error > 0.0 && self.reference_probability < 1.0 {
+            let (budget, decision_time) = (self.proving_budget, self.decision_time as f64);
+            return self.release_probability
+                * budget.compute_conditional_probability(proving_time, estimate_error, decision_time);
+        }
         let probability = self.proving_budget.compute_proof_probability(proving_time, estimate_error);
         let is_ready = proving_time <= self.decision_time as f64;
         if probability >= self.reference_probability && (probability > 0.0 || is_ready) {
@@ -202,4 +226,44 @@ fn estimate_proof_delivery_time(config: &Config, builder: NodeId) -> Nanos {
     let upload_time = config.get_upload_time(builder, copy_count * config.proof_wire_bytes as usize);
     let hop_time = Nanos::from(slow_start_round_count) * config.gossip.round_trip_time + config.proof_verification_time;
     config.timing.relay_timeout.max(2 * config.gossip.round_trip_time) + upload_time + 2 * hop_time
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use slotsim_types::MILLISECOND;
+
+    /// Every release at `decision_ms` is in time, and the budget is 890 ms with a deviation of 5 ms.
+    fn create_beliefs(decision_ms: Nanos) -> Beliefs {
+        let convert_time = |milliseconds| SlotTime::Duration(Duration(milliseconds * MILLISECOND));
+        let proving_budget = Some(ProvingBudgetSettings {
+            mean: convert_time(890),
+            deviation: convert_time(5),
+            late_payloads: None,
+            release_probability: Some(Share::ONE),
+        });
+        let mut timing = Config::new_uniform(4, 1).timing;
+        (timing.slot_duration, timing.observation_deadline) = (1200 * MILLISECOND, 1000 * MILLISECOND);
+        let settings = BeliefSettings { decision_time: Some(convert_time(decision_ms)), proving_budget };
+        Beliefs::new(settings, &timing, 0).unwrap()
+    }
+
+    /// Φ(ln(890 / 876) / 0.2) is 53%, and Φ(ln(950 / 876) / 0.2) is 66%.
+    #[test]
+    fn late_decision_does_not_remove_the_chance_that_the_proof_is_not_ready() {
+        for (decision_ms, expected) in [(860, 0.53), (884, 0.53), (890, 0.54), (950, 0.66)] {
+            let probability = create_beliefs(decision_ms).compute_held_proof_probability(876e6, 0.2);
+            assert!((probability - expected).abs() < 0.01, "{probability} at {decision_ms} ms");
+        }
+    }
+
+    #[test]
+    fn tiny_estimate_error_gives_the_chance_of_an_exact_estimate() {
+        let beliefs = create_beliefs(888);
+        for proving_time in [800e6, 890e6, 895e6, 950e6] {
+            let [exact, inexact] =
+                [0.0, 0.0005].map(|error| beliefs.compute_held_proof_probability(proving_time, error));
+            assert!((exact - inexact).abs() < 0.02, "{exact} and {inexact} at {proving_time} ns");
+        }
+    }
 }
