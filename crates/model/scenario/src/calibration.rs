@@ -28,6 +28,10 @@ const LONG_SCREENING_SLOT_COUNT: PilotLength = PilotLength { min: 16, max: 64 };
 const BUDGET_SLOT_COUNTS: [PilotLength; 3] =
     [PilotLength { min: 8, max: 12 }, PilotLength { min: 8, max: 32 }, PilotLength { min: 16, max: 128 }];
 
+/// Under packet loss, the mean and the deviation of a budget vary between seeds by this multiple of the standard error of
+/// independent trials (`journal/bugs/figures/pilot-error-picks-winner.md`).
+const THRESHOLD_ERROR_FACTOR: f64 = 1.5;
+
 /// The payloads from which the late sizes are estimated.
 const PAYLOAD_SAMPLE_COUNT: PilotLength = PilotLength { min: 8, max: 32 };
 /// The payloads of a second sample, if the first had late and timely ones of the late sizes. Late slots come in bursts, of
@@ -361,9 +365,8 @@ fn measure_threshold<E>(
         }
     }
     // Each trial adds step² p (1 - p) to the variance of the mean, and the last term is that of rounding to a step.
-    let error = (step * deviation / PI.sqrt() / range.start_probability + step * step / 12.0).sqrt();
-    // The deviation is 2.5 times the area of half of the trials.
-    Ok([Estimate { value: mean, error }, Estimate { value: deviation, error: PI.sqrt() * error }])
+    let variance = step * deviation / PI.sqrt() / range.start_probability + step * step / 12.0;
+    Ok([mean, deviation].map(|value| Estimate { value, error: THRESHOLD_ERROR_FACTOR * variance.sqrt() }))
 }
 
 /// Samples the payloads `sizes`, and more of them if the outcomes are mixed. Also returns the probability with its error.

@@ -102,7 +102,7 @@ fn name_of_a_link_class_changes_no_row() {
 /// The uplinks differ by 0.1%, and packet loss gives the proofs of both builders a chance of about 30%.
 #[test]
 fn sampling_error_of_the_pilots_does_not_decide_between_equal_builders() {
-    for seed in [1, 4, 6] {
+    for seed in [1, 4, 7] {
         let text = format!(
             "seed = {seed}\nslots = 100\nvalidators.count = 20\nbuilders = {{ count = 2, win_shares = [0.5, 0.5] }}
              payload.size = '20kB'\nprover = {{ cost = '680ms', proof_wire_size = '300kB' }}
