@@ -45,6 +45,8 @@ A sample of payloads of one size needs no extra predecessors, so it now has 96 p
 | A group wins every slot of its pilots | Not built. A rare winner's uplink would get a backlog that it never has in the run. |
 | **Pilots for each class and band of latencies, in which other builders win up to three slots between two trials** | Chosen. A scenario with one group has the pilots that it had. |
 
+The errors of the estimates then decided who wins among equal groups, so groups [share estimates that do not differ significantly](../bugs/figures/pilot-error-picks-winner.md).
+
 ## Bounding the cost
 
 | Option | Result |
