@@ -28,9 +28,9 @@ const LONG_SCREENING_SLOT_COUNT: PilotLength = PilotLength { min: 16, max: 64 };
 const BUDGET_SLOT_COUNTS: [PilotLength; 3] =
     [PilotLength { min: 8, max: 12 }, PilotLength { min: 8, max: 32 }, PilotLength { min: 16, max: 128 }];
 
-/// Under packet loss, the mean and the deviation of a budget vary between seeds by this multiple of the standard error of
-/// independent trials (`journal/bugs/figures/pilot-error-picks-winner.md`).
-const THRESHOLD_ERROR_FACTOR: f64 = 1.5;
+/// Under packet loss, the mean of a budget varies between seeds by this multiple of the standard error of independent
+/// trials (`journal/bugs/figures/pilot-error-picks-winner.md`).
+const MEAN_ERROR_FACTOR: f64 = 1.5;
 
 /// The payloads from which the late sizes are estimated.
 const PAYLOAD_SAMPLE_COUNT: PilotLength = PilotLength { min: 8, max: 32 };
@@ -365,8 +365,12 @@ fn measure_threshold<E>(
         }
     }
     // Each trial adds step² p (1 - p) to the variance of the mean, and the last term is that of rounding to a step.
-    let variance = step * deviation / PI.sqrt() / range.start_probability + step * step / 12.0;
-    Ok([mean, deviation].map(|value| Estimate { value, error: THRESHOLD_ERROR_FACTOR * variance.sqrt() }))
+    let error = (step * deviation / PI.sqrt() / range.start_probability + step * step / 12.0).sqrt();
+    // The deviation is √(2π) times the area of half of the trials.
+    Ok([
+        Estimate { value: mean, error: MEAN_ERROR_FACTOR * error },
+        Estimate { value: deviation, error: PI.sqrt() * error },
+    ])
 }
 
 /// Samples the payloads `sizes`, and more of them if the outcomes are mixed. Also returns the probability with its error.
