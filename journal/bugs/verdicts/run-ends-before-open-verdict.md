@@ -14,7 +14,10 @@ The fuzzer still judges the nodes' statuses and its limit for retrievals at the 
 
 **Cost.** Two actions in the recording for each retrieval. A run whose builder can never regain its state takes up to 1,000 further slots.
 
-**Limit.** On the wall clock the run's HTTP client makes the requests, and those that are running at the end are not judged.
+**The wall clock.** There the run's HTTP client makes the requests, and the first fix left those that were running at the end unjudged. The client now reports its pending retrievals in the same way, once a slot.
+It starts none from the final slot on, or 15 slots later if the nodes have not settled, so that the last ones can end within the 30 further slots of that clock.
+This case is known from the code. Slow modelled links did not keep a request of that client running in two scenarios, so it has no process test. Its unit test,
+`retrieval_is_pending_from_its_request_until_its_result_is_taken`, was written with the fix.
 
 **Tests.** `tests/cli/open_verdicts.rs`, the two `run_continues_` tests of retrievals and builders in `crates/virtual/tests/verdicts.rs`, and
 `retrieval_that_outlasts_the_run_leaves_availability_incomplete_unless_its_node_restarts`. The scenarios of the first were seen to give the wrong exit status without the fix.

@@ -8,7 +8,7 @@ use slotsim_agent::audit::{LocalStores, StoreAudit, Stores};
 use slotsim_backend::RealBackend;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::ClusterSettings;
-use slotsim_control::plan::{MAX_UNCHECKED_SLOTS, Plan};
+use slotsim_control::plan::{MAX_SETTLING_SLOTS, MAX_UNCHECKED_SLOTS, Plan};
 use slotsim_node::Genesis;
 use slotsim_results::{
     DISRUPTED_RETRIEVAL_COUNT, EngineReport, EventCollector, Findings, Measurement, Progress, Recorder,
@@ -227,7 +227,20 @@ impl StreamingCheck {
             true => DISRUPTED_RETRIEVAL_COUNT,
             false => slot.0.is_multiple_of(PROBE_INTERVAL_SLOTS).into(),
         };
-        (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
+        // On the protocol clock, the nodes' seeded retrievals decide when the run may end.
+        let plan = probe.get_plan();
+        let (is_wall_clock, final_slot) =
+            (plan.clock == ClockMode::Wall, plan.get_final_slot(&self.config, &self.options.scenario));
+        // The last retrievals need time to end before the hosts stop.
+        let end_slot = final_slot + if progress.is_settled { 0 } else { MAX_SETTLING_SLOTS / 2 };
+        if !is_wall_clock || slot < end_slot {
+            (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
+        }
+        if is_wall_clock {
+            for measurement in probe.measure_pending_retrievals() {
+                self.collector.record_measurement(self.config.get_slot_start(slot + 1) - 1, measurement);
+            }
+        }
     }
 
     /// Returns the time at which the run ends, as a virtual run does, unless a verdict needs further slots.

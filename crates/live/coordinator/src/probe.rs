@@ -2,17 +2,19 @@
 
 mod requests;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SendError, Sender, SyncSender};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use slotsim_agent::audit::StoreAudit;
 use slotsim_control::plan::Plan;
 use slotsim_node::Genesis;
 use slotsim_results::{Audit, Measurement, RetrievalResult};
 use slotsim_supervisor::GenerationId;
-use slotsim_types::{Backend, NodeId, PayloadId, ProtocolTime, Slot, derive_index};
+use slotsim_types::{Backend, Config, NodeId, PayloadId, ProtocolTime, Slot, derive_index};
 
 use self::requests::{MAX_ERROR_BYTES, create_agent, fetch_payload, fetch_run_time, has_queued_retrievals};
 use crate::replay::ReplayGate;
@@ -41,6 +43,11 @@ pub struct RetrievalProbe {
     gate: Arc<ReplayGate>,
     receiver: Receiver<Attempt>,
     attempts: Vec<Attempt>,
+    config: Arc<Config>,
+    /// The node of each request that a client has not finished, by the request's number.
+    running_requests: Arc<Mutex<BTreeMap<u64, NodeId>>>,
+    /// The nodes that the recording may list with a pending retrieval. An earlier coordinator may have listed any.
+    pending_nodes: BTreeSet<NodeId>,
 }
 
 /// One request to one node.
@@ -62,22 +69,26 @@ impl RetrievalProbe {
         let (result_sender, receiver) = mpsc::channel();
         let slot_duration = Duration::from_nanos(genesis.config.timing.slot_duration as u64);
         let timeout = MIN_REQUEST_TIMEOUT.max(REQUEST_TIMEOUT_SLOTS * slot_duration);
-        let agent = create_agent();
+        let (agent, running_requests) = (create_agent(), Arc::new(Mutex::new(BTreeMap::new())));
         let start_client = |_| {
             let ((sender, requests), result_sender) = (mpsc::sync_channel(0), result_sender.clone());
             let (genesis, backend, audit, agent) = (genesis.clone(), backend.clone(), audit.clone(), agent.clone());
             let mut client = Client { genesis, plan: plan.clone(), backend, audit, agent, timeout };
-            let gate = gate.clone();
+            let (gate, running_requests) = (gate.clone(), running_requests.clone());
             std::thread::spawn(move || {
                 requests.iter().try_for_each(|(saved_slot, number)| {
                     let attempts = (0..ATTEMPT_COUNT).filter_map(|attempt| {
+                        let node = draw_node(&client.genesis.config, [number, attempt]);
+                        running_requests.lock().insert(number, node);
                         let generation = gate.wait_until_open()?;
                         Some(Attempt {
                             generation,
                             measurements: client.retrieve_payload(saved_slot, [number, attempt])?,
                         })
                     });
-                    send_results(attempts, &result_sender)
+                    let result = send_results(attempts, &result_sender);
+                    running_requests.lock().remove(&number);
+                    result
                 })
             });
             sender
@@ -89,7 +100,14 @@ impl RetrievalProbe {
             receiver,
             gate,
             attempts: Vec::new(),
+            config: genesis.config.clone(),
+            running_requests,
+            pending_nodes: (0..genesis.config.get_node_count() as u32).map(NodeId).collect(),
         }
+    }
+
+    pub fn get_plan(&self) -> Arc<Plan> {
+        self.plan.get_copy()
     }
 
     /// Returns the time on the run's clock.
@@ -100,7 +118,27 @@ impl RetrievalProbe {
     /// Starts the retrieval of a payload at or below `saved_slot`, unless every client is busy.
     pub fn request_retrieval(&mut self, saved_slot: Slot) {
         self.request_count += 1;
-        _ = self.clients.iter().any(|client| client.try_send((saved_slot, self.request_count)).is_ok());
+        // The lock keeps the client from removing the request before it is inserted.
+        let mut running_requests = self.running_requests.lock();
+        if self.clients.iter().any(|client| client.try_send((saved_slot, self.request_count)).is_ok()) {
+            running_requests.insert(self.request_count, draw_node(&self.config, [self.request_count, 0]));
+        }
+    }
+
+    /// Returns a measurement for each node with a retrieval that [`Self::take_results`] has yet to return, and for each that
+    /// has ceased to have one since the last call.
+    pub fn measure_pending_retrievals(&mut self) -> Vec<Measurement> {
+        // A client sends its result before it removes the request, so this order misses none.
+        let mut nodes = BTreeSet::from_iter(self.running_requests.lock().values().copied());
+        self.attempts.extend(self.receiver.try_iter());
+        nodes.extend(self.attempts.iter().filter_map(|attempt| match attempt.measurements[0].1 {
+            Measurement::Retrieval { node, .. } => Some(node),
+            _ => None,
+        }));
+        let previous_nodes = std::mem::replace(&mut self.pending_nodes, nodes);
+        let create_measurement =
+            |&node| Measurement::PendingRetrievals { node, is_pending: self.pending_nodes.contains(&node) };
+        self.pending_nodes.union(&previous_nodes).map(create_measurement).collect()
     }
 
     /// Returns the measurements of the retrievals that ended before `time`, each with that end. One that has
@@ -122,6 +160,11 @@ impl RetrievalProbe {
         }
         results
     }
+}
+
+/// `counters` are the number of a request and the index of its attempt.
+fn draw_node(config: &Config, counters: [u64; 2]) -> NodeId {
+    NodeId(derive_index(config.seed, "probe-node", &counters, config.get_node_count()) as u32)
 }
 
 /// Sends the measurements of each of `attempts`, up to the first that is not refused.
@@ -153,7 +196,7 @@ impl Client {
     fn retrieve_payload(&mut self, saved_slot: Slot, counters: [u64; 2]) -> Option<Vec<(ProtocolTime, Measurement)>> {
         let config = self.genesis.config.clone();
         let draw_index = |purpose, count: u64| derive_index(config.seed, purpose, &counters, count as usize) as u64;
-        let node = NodeId(draw_index("probe-node", config.get_node_count() as u64) as u32);
+        let node = draw_node(&config, counters);
         let window = config.custody_retention_slots.map_or(saved_slot.0, |count| saved_slot.0.min(count / 2)).max(1);
         let after_slot = saved_slot - 1 - draw_index("probe-slot", window);
         let blocks = self.audit.read_chain(node, after_slot, SEARCHED_BLOCK_COUNT)?.blocks;
@@ -292,6 +335,40 @@ mod tests {
             assert_eq!(measurements[0], (ProtocolTime::from_nanos(12_701 * MILLISECOND - 1), expected));
             assert!(matches!(measurements[1].1, Measurement::ShardAtFailure { .. }));
         }
+    }
+
+    #[test]
+    fn retrieval_is_pending_from_its_request_until_its_result_is_taken() {
+        let directory = tempfile::tempdir().unwrap();
+        let plan = SharedPlan::new(Layout::new(directory.path()).unwrap(), Plan::default());
+        let ((client, _requests), (result_sender, receiver)) = (mpsc::sync_channel(1), mpsc::channel());
+        let mut probe = RetrievalProbe {
+            clients: vec![client],
+            gate: ReplayGate::new(plan.clone(), None, Arc::default()),
+            plan,
+            request_count: 0,
+            receiver,
+            attempts: Vec::new(),
+            config: Arc::new(Config::new_uniform(4, 1)),
+            running_requests: Arc::default(),
+            pending_nodes: BTreeSet::new(),
+        };
+        let node = draw_node(&probe.config, [1, 0]);
+        let create_expected = |is_pending| [Measurement::PendingRetrievals { node, is_pending }];
+        // The only client is busy at the second request.
+        (0..2).for_each(|_| probe.request_retrieval(Slot(1)));
+        assert_eq!(probe.measure_pending_retrievals(), create_expected(true));
+
+        let (requested_at, result) = (ProtocolTime::from_nanos(0), RetrievalResult::Correct);
+        let measurements =
+            vec![(requested_at + 1, Measurement::Retrieval { node, slot: Slot(1), result, requested_at })];
+        result_sender.send(Attempt { generation: GenerationId::default(), measurements }).unwrap();
+        probe.running_requests.lock().remove(&1);
+        assert_eq!(probe.measure_pending_retrievals(), create_expected(true));
+
+        assert_eq!(probe.take_results(requested_at + 2, Slot(1)).len(), 1);
+        assert_eq!(probe.measure_pending_retrievals(), create_expected(false));
+        assert_eq!(probe.measure_pending_retrievals(), []);
     }
 
     #[test]
