@@ -154,8 +154,8 @@ fn partition_in_the_last_slot_of_a_failed_retrieval_excuses_it_on_the_fast_clock
         )
     };
     assert_eq!(get_verdict(&summary), get_verdict(&expected));
-    // One retrieval lies wholly between two partitions, so nothing excuses it.
-    assert_eq!(get_verdict(&summary).2, [0, 0, 1, 0, 0], "{summary}");
+    // One retrieval lies wholly between two partitions and one begins after the last, so nothing excuses them.
+    assert_eq!(get_verdict(&summary).2, [0, 0, 2, 0, 0], "{summary}");
     let examined = summary.promises.availability.examined;
     assert!(examined.get("excused_retrievals") > Some(&0), "no retrieval failed: {examined:?}");
 }

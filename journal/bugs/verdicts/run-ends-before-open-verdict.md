@@ -21,3 +21,6 @@ This case is known from the code. Slow modelled links did not keep a request of 
 
 **Tests.** `tests/cli/open_verdicts.rs`, the two `run_continues_` tests of retrievals and builders in `crates/virtual/tests/verdicts.rs`, and
 `retrieval_that_outlasts_the_run_leaves_availability_incomplete_unless_its_node_restarts`. The scenarios of the first were seen to give the wrong exit status without the fix.
+
+**A changed test.** `partition_in_the_last_slot_of_a_failed_retrieval_excuses_it_on_the_fast_clock` required one violation, and now requires two. Its last retrieval begins after the last partition and fails in slot 90,
+which the run did not reach. Commit 3fe270d7 reports the same two violations with 14 extra slots.
