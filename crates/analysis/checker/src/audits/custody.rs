@@ -232,8 +232,10 @@ impl CustodyAuditor {
                     }
                     Some(&count) => (count as usize) < checker.run.holder_threshold + unrepaired_stake,
                 };
-                if checker.run.is_retained(payload.slot)
-                    && (may_be_lost || !checker.run.config.can_rebuild(&possible_holders))
+                // If the batch has ended the custody, a timely audit may not find the shards either.
+                let end_slot = payload.slot + checker.run.config.custody_retention_slots.unwrap_or_default();
+                if (may_be_lost && end_slot > checker.run.chain.saved_slot)
+                    || (!checker.run.config.can_rebuild(&possible_holders) && end_slot >= checker.run.chain.saved_slot)
                 {
                     lost_payloads.push((payload.slot, possible_holders));
                 }

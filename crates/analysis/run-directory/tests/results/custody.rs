@@ -296,6 +296,19 @@ fn payload_that_lost_disks_destroy_is_reported_although_it_expires_before_its_au
     }
 }
 
+#[test]
+fn late_audit_reports_a_payload_that_is_lost_in_the_last_slots_of_its_retention() {
+    let is_lost = |restart_slot| {
+        let mut run = Run::with_scenario(10, &"p".repeat(50), "protocol.custody_retention_slots = 40", |_, _| {});
+        run.disks.final_holders.insert(Slot(3), Bitmap::default());
+        (run.disks.time, run.disks.unrepaired) = (Some(get_time(50, 0)), create_bitmap(0..7));
+        (0..7).for_each(|node| run.restart_node(node, restart_slot, restart_slot, 0, true));
+        run.check().0.promises.availability.violations.iter().any(|finding| finding.slot == 3)
+    };
+    // Slot 43 is saved in slot 44, which ends the custody of slot 3.
+    assert_eq!([42, 43, 44, 45].map(is_lost), [true, true, true, false]);
+}
+
 /// Validators 4, 6, 8 and 10 lack their shards, so those of 0, 2, 7 and 9 would not suffice after the failure of a third.
 #[test]
 fn payload_that_any_third_can_make_unavailable_is_a_violation_with_several_shards_a_validator() {
