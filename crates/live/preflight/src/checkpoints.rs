@@ -25,6 +25,18 @@ const CATALOG_BYTES_PER_SLOT: f64 = 1500.0;
 /// A store keeps what it deletes or loses for up to two checkpoint intervals.
 const UNDO_SECONDS: f64 = 40.0;
 
+/// Returns the number of slots for which a store keeps an undo directory. `fast_ratio` is the wall time of a slot on the fast
+/// clock, divided by the slot length.
+pub fn count_undo_slots(config: &Config, clock: ClockMode, fast_ratio: f64) -> u64 {
+    let time_ratio = match clock {
+        ClockMode::Wall => return 0,
+        ClockMode::Paced => 1.0,
+        ClockMode::Fast => fast_ratio,
+    };
+    let max_duration = CheckpointSpacing::new(config).map_or(f64::MAX, |spacing| 2.0 * spacing.max_duration as f64);
+    ((UNDO_SECONDS * SECOND as f64 / time_ratio).min(max_duration) / config.timing.slot_duration as f64).ceil() as u64
+}
+
 #[derive(Default)]
 pub struct CheckpointEstimate {
     pub disk_bytes: f64,

@@ -3,6 +3,7 @@
 mod advice;
 mod cgroup;
 mod checkpoints;
+mod disk_faults;
 pub mod duration;
 mod hard_links;
 mod memory;
@@ -160,8 +161,8 @@ impl Preflight {
         }
         workload.directory = directory.into();
         // The probe creates a file, so it runs only if its result matters.
-        workload.has_hard_links = workload.estimate_copied_bytes(scenario) == 0.0
-            || read_file_system(directory, |path| Ok(has_hard_links(path)))?;
+        workload.has_hard_links =
+            !workload.is_link_dependent(scenario) || read_file_system(directory, |path| Ok(has_hard_links(path)))?;
         workload.are_files_in_memory =
             [TMPFS_MAGIC, RAMFS_MAGIC].contains(&read_file_system(directory, statfs)?.filesystem_type());
         let limits = [

@@ -11,9 +11,9 @@ use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Work
 
 use super::Limit;
 use super::memory::MemoryEstimate;
-use crate::checkpoints::CheckpointEstimate;
+use crate::checkpoints::{CheckpointEstimate, count_undo_slots};
+use crate::disk_faults::DiskFaults;
 use crate::duration::SlotWork;
-use crate::hard_links::count_copied_archives;
 use crate::spare_shards::SpareEstimate;
 use crate::threads::ThreadEstimate;
 
@@ -51,8 +51,7 @@ pub struct HostWorkload {
     other_host_count: usize,
     spare_shards: SpareEstimate,
     pub has_hard_links: bool,
-    /// See [`count_copied_archives`].
-    copied_archive_count: f64,
+    disk_faults: DiskFaults,
 }
 
 pub struct UsageEstimate {
@@ -99,12 +98,7 @@ impl HostWorkload {
             other_host_count: 0,
             spare_shards: SpareEstimate::default(),
             has_hard_links: true,
-            // The wall clock has no replays, for which a disk fault would keep the archive.
-            copied_archive_count: if clock == ClockMode::Wall {
-                0.0
-            } else {
-                count_copied_archives(scenario, &config, nodes)
-            },
+            disk_faults: DiskFaults::new(scenario, &config, nodes, first_slot),
         })
     }
 
@@ -114,15 +108,18 @@ impl HostWorkload {
         self.spare_shards = SpareEstimate::new(scenario, &create_unkeyed_config(scenario), nodes, other_hosts);
     }
 
-    /// Returns what the stores take in addition without hard links: their own chains, and the archives before a disk fault.
-    pub fn estimate_copied_bytes(&self, scenario: &Scenario) -> f64 {
+    /// Returns whether the stores take more space without hard links.
+    pub fn is_link_dependent(&self, scenario: &Scenario) -> bool {
+        self.estimate_copied_bytes(scenario) > 0.0 || !self.disk_faults.is_empty()
+    }
+
+    /// Returns what the stores' own chains take in addition without hard links.
+    fn estimate_copied_bytes(&self, scenario: &Scenario) -> f64 {
         let (config, Slot(slot_count)) = (create_unkeyed_config(scenario), scenario.get_final_slot());
         let node_count = (self.validator_share * f64::from(config.validator_count) + self.builder_count).round();
         let [chain_bytes, shared_bytes] =
             [1, node_count as u64].map(|count| slotsim_store::estimate_shared_bytes(&config, count, slot_count) as f64);
-        let payload_bytes = sample_workload(scenario, &config).0 as u32;
-        let archive_bytes = slotsim_store::estimate_disk_bytes(&config, NodeId(0), slot_count, payload_bytes) as f64;
-        node_count * chain_bytes - shared_bytes + self.copied_archive_count * (archive_bytes + chain_bytes)
+        node_count * chain_bytes - shared_bytes
     }
 
     pub fn estimate_usage(&self, scenario: &Scenario) -> UsageEstimate {
@@ -186,7 +183,16 @@ impl HostWorkload {
         };
         // What the stores have beyond their estimate may be undo data.
         let existing_recovery_bytes = self.recovery_bytes + (stored_bytes - existing_bytes).min(checkpoints.undo_bytes);
+        let slot_work = SlotWork::new(&config, cpu_seconds_per_slot, proving_seconds);
+        let fault_bytes = self.disk_faults.estimate_peak_bytes(
+            &config,
+            scenario.get_final_slot(),
+            payload_bytes,
+            count_undo_slots(&config, clock, slot_work.estimate_time_ratio(pool_thread_count)),
+            self.has_hard_links,
+        );
         let disk_bytes = estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
+            + fault_bytes
             + (journal_bytes + checkpoints.disk_bytes - existing_recovery_bytes).max(0.0)
             + if self.has_hard_links { 0.0 } else { self.estimate_copied_bytes(scenario) }
             + result_bytes
@@ -203,7 +209,7 @@ impl HostWorkload {
             descriptors_per_process: transport_descriptor_count + SPARE_DESCRIPTOR_COUNT,
             descriptor_count: node_count * descriptors_per_node + SPARE_DESCRIPTOR_COUNT,
             thread_count: threads.total_count,
-            slot_work: SlotWork::new(&config, cpu_seconds_per_slot, proving_seconds),
+            slot_work,
         }
     }
 }
@@ -243,7 +249,7 @@ mod tests {
         let bytes = estimate_added_bytes("slots = 50000\nvalidators.count = 999");
         assert!((20e9..30e9).contains(&bytes), "{bytes}");
         // Three shards of 0.25 MB in each of 500 slots.
-        let fault = "{ kind = 'crash', validators = '0-2', slots = 499, disk = 'empty' }";
+        let fault = "{ kind = 'crash', validators = '0-2', slots = 499, disk = 'stale' }";
         let bytes = estimate_added_bytes(&format!(
             "slots = 1000\nvalidators.count = 12\npayload.size = '1MB'\nfaults = [{fault}]"
         ));
