@@ -16,7 +16,8 @@ has passed the validation.
 **Rejected.** Logging `DiskReplaced` at every restart of a host would have excused real rollbacks.
 
 **What remains.** A flush after the last batch is in no event that the checker has, so it causes no false verdict, but its loss is not
-counted. Preventing that needs a round trip before each signature, for which the wall clock cannot wait. By the code, a resumed
+counted. Preventing that needs a round trip before each signature, for which the wall clock cannot wait, and that was not built.
+`copy_that_lacks_a_flush_after_the_last_recorded_version_counts_as_lost` shows the limit, and is expected to fail. By the code, a resumed
 coordinator also drops the versions that arrive before its supervisor has started, and the next batch repeats them.
 
 **Cost.** One small file is read for each node and batch, ten times a second. The batch has a new field, so hosts and coordinator need

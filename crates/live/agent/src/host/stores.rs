@@ -343,6 +343,28 @@ mod tests {
         assert!(report.is_unrepaired && report.version < recorded_version, "{report:?}, {recorded_version:?}");
     }
 
+    /// The wall clock does not wait until another machine has recorded a flush.
+    #[test]
+    #[should_panic(expected = "the copy passes as intact")]
+    fn copy_that_lacks_a_flush_after_the_last_recorded_version_counts_as_lost() {
+        let (_root, stores) = create_stores();
+        let recorded_version = stores.read_versions()[&NODE];
+        let directories = [stores.get_directory(NODE), stores.layout.get_flush_position_directory()];
+        let paths = directories.iter().flat_map(|it| fs::read_dir(it).unwrap()).map(|entry| entry.unwrap().path());
+        let backup = Vec::from_iter(paths.filter(|path| path.is_file()).map(|path| (fs::read(&path).unwrap(), path)));
+        flush_write(&stores, GENERATION);
+        let flushed_version = stores.read_store(NODE).unwrap().unwrap().0.version;
+
+        for directory in &directories {
+            fs::remove_dir_all(directory).unwrap();
+            fs::create_dir(directory).unwrap();
+        }
+        backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        let (report, _) = stores.read_store(NODE).unwrap().unwrap();
+        assert!(report.version < flushed_version, "the copy has the last flush");
+        assert!(report.is_damaged || report.version < recorded_version, "the copy passes as intact");
+    }
+
     #[test]
     fn store_has_the_generation_of_its_log_unless_its_stamp_inherited_that() {
         let ((_root, stores), [next, foreign]) = (create_stores(), [5, 6].map(|id| GenerationId { number: 3, id }));
