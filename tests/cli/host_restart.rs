@@ -299,6 +299,65 @@ fn machine_joins_a_restored_run_although_it_has_completed_the_discarded_one() {
 
 #[test]
 #[ignore = "needs many processes"]
+fn host_that_starts_first_exits_if_the_run_continues_without_it() {
+    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, ""), create_options(1));
+    let (run, [first_host]) = spawn_hosts(&workspace, &format!("{options} {NO_FAILOVER}"));
+    interrupt_run(&workspace, run);
+    first_host.wait_for_output();
+    let directories = [("out", "out-backup"), ("disks/host-0", "host-backup")];
+    directories.iter().for_each(|(path, backup)| copy_directory(&workspace, path, backup));
+    let resume_run = || {
+        let generation = workspace.read_generation();
+        let processes = [workspace.spawn("resume out"), spawn_host(&workspace, 0)];
+        wait_for_recovery(&workspace, generation, &[0]);
+        processes
+    };
+    let stop_run = |[run, first_host]: [Process; 2]| {
+        run.send_signal(Signal::SIGINT);
+        assert_output(&run.wait_for_output(), 3, "slotsim resume out");
+        first_host.wait_for_output();
+    };
+    // A stopped process keeps its result of the join, and sends no position that would refuse the restore.
+    let spawn_stopped_host = || {
+        let file = fs::File::create(workspace.get_path("host.txt")).unwrap();
+        let mut command = workspace.create_command("host first.json --join --address 127.0.0.3 --directory disks");
+        let host = workspace.spawn_command(command.stdout(Stdio::piped()).stderr(file));
+        wait_until("the host has started", || read_host_log(&workspace).contains("host 1:"));
+        host.send_signal(Signal::SIGSTOP);
+        host
+    };
+    let assert_host_exits = |host: Process, (status, cause)| {
+        host.send_signal(Signal::SIGCONT);
+        wait_until("the host has printed the cause", || read_host_log(&workspace).contains(cause));
+        assert_output(&host.wait_for_output(), status, "");
+    };
+
+    for has_left in [false, true] {
+        let processes = resume_run();
+        let second_host = spawn_joining_host(&workspace, "first.json", 3);
+        wait_for_hosts(&workspace, &[0, 1]);
+        if has_left {
+            second_host.send_signal(Signal::SIGTERM);
+            assert_output(&second_host.wait_for_output(), 0, "its nodes have moved");
+            wait_for_hosts(&workspace, &[0]);
+            stop_run(processes);
+        } else {
+            stop_run(processes);
+            second_host.wait_for_output();
+            directories.iter().for_each(|(path, backup)| copy_directory(&workspace, backup, path));
+        }
+        let (host, processes) = (spawn_stopped_host(), resume_run());
+        assert_host_exits(host, if has_left { (0, "its nodes have moved") } else { (2, "precedes the join") });
+        stop_run(processes);
+    }
+}
+
+fn read_host_log(workspace: &Workspace) -> String {
+    fs::read_to_string(workspace.get_path("host.txt")).unwrap()
+}
+
+#[test]
+#[ignore = "needs many processes"]
 fn moved_node_takes_another_port_if_a_foreign_program_has_its_own() {
     let (workspace, (options, _ports)) = (Workspace::new(60, ""), create_options(3));
     let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 10s"));

@@ -11,8 +11,8 @@ lowest index with a directory won.
 **Fix.** The highest index wins. While no peer answers, the hosts that the bundle has as lost are skipped. An answer overrides the
 bundle, because a restore can make such a host a member again.
 
-**What remains.** If no peer answers and the bundle is older than the departure of the machine's latest host, that host starts.
-Nothing on the machine records a failover.
+If no peer answers and the bundle is older than the departure of the machine's latest host, that host starts, because nothing on the
+machine records a failover. It exits with the cause once the run continues, as `host_that_starts_first_exits_if_the_run_continues_without_it` shows.
 
 **Test.** `machine_that_has_joined_twice_restarts_its_current_host_while_no_host_answers`. Its case without lost hosts failed without
 the fix. The others use the new parameter.

@@ -246,7 +246,7 @@ impl Attempt {
             has_started: host.has_started,
         });
         let survey = Survey::new(replica.process, &own_log, hosts);
-        let own_position = self.seen_position.map(|position| (replica.address, position));
+        let own_position = self.seen_position.clone().map(|position| (replica.address, position));
         let mut positions = self.sealed_hosts.values().flat_map(|host| &host.seen_positions).chain(&own_position);
         // A coordinator may have seen the entries on any declared host, and a host has them itself.
         let is_loss_accepted = |witness: &Address| match witness {

@@ -90,7 +90,7 @@ impl Coordinator {
 
     fn handle_tick(&mut self, replica: &mut Replica) -> Result<(), Cause> {
         if replica.has_had_generation() {
-            self.seen_position = self.seen_position.max(CommitPosition::new(&replica.log.create_summary()));
+            self.seen_position = self.seen_position.take().max(CommitPosition::new(&replica.log.create_summary()));
         }
         for host in replica.settings.hosts.clone().into_iter().chain(replica.list_joined_hosts()) {
             if !replica.state.get_generation().is_some_and(|it| it.excluded_hosts.contains(&host)) {
@@ -99,7 +99,7 @@ impl Coordinator {
                     Body::Poll {
                         tick: replica.tick,
                         is_standby: self.is_standing_by,
-                        seen_position: self.seen_position,
+                        seen_position: self.seen_position.clone(),
                     },
                 );
             } else if replica.tick.is_multiple_of(EXCLUSION_INTERVAL_TICKS) {
@@ -126,7 +126,8 @@ impl Coordinator {
             None => &(&status.silent_peers - &status.refusing_peers),
         };
         self.detector.record_answer(host, silent_peers, replica.tick);
-        self.seen_position = self.seen_position.max(CommitPosition::new(&status.log).filter(|_| status.has_started));
+        self.seen_position =
+            self.seen_position.take().max(CommitPosition::new(&status.log).filter(|_| status.has_started));
         let process = status.process;
         if self.statuses.insert(host, status).is_some_and(|previous| previous.process == process) {
             return Ok(());
@@ -332,7 +333,7 @@ impl Coordinator {
             generation,
             members,
             stopping_hosts,
-            self.seen_position,
+            self.seen_position.clone(),
             absent_hosts,
             placement,
         ));

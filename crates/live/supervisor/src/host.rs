@@ -206,7 +206,7 @@ fn report_position(replica: &mut Replica) {
     let has_joined = |&index: &HostIndex| index >= replica.settings.initial_host_count && replica.has_had_generation();
     let Some(index) = replica.address.get_host().filter(has_joined) else { return };
     let Some(position) = CommitPosition::new(&replica.log.create_summary()) else { return };
-    (0..index).for_each(|host| replica.send_message(Address::Host(host), Body::ReportPosition(position)));
+    (0..index).for_each(|host| replica.send_message(Address::Host(host), Body::ReportPosition(position.clone())));
 }
 
 /// Records the versions of this host's stores here, on the voters and on the coordinator.

@@ -14,6 +14,7 @@ use slotsim_control::layout::get_host_root;
 use slotsim_control::stopwatch::Stopwatch;
 use slotsim_supervisor::{HostIndex, JoinedHost};
 
+use super::exclusion::find_exclusion;
 use crate::data_service::bind_listener;
 use crate::messages::{JoinRequest, JoinResponse, Json, Request};
 use crate::requests::{call_hosts, request_status};
@@ -44,14 +45,18 @@ impl JoinAddress {
     }
 }
 
+/// Without `host`, the request only asks for the hosts of the run.
+pub fn create_join_request(host: Option<&JoinedHost>) -> Result<Request> {
+    Ok(Request::Join(Json(JoinRequest { build: slotsim_results::get_build_id()?.to_string(), host: host.cloned() })))
+}
+
 /// Sends `host` to the hosts and the coordinator, and records the hosts that they know. Returns the address of one that
 /// answers, the hosts that have left, and the members that do not answer.
 pub fn send_join_requests(
     cluster: &ClusterSettings,
     host: Option<&JoinedHost>,
 ) -> Result<(Option<SocketAddr>, Vec<HostIndex>, BTreeSet<HostIndex>)> {
-    let request = JoinRequest { build: slotsim_results::get_build_id()?.to_string(), host: host.cloned() };
-    let request = Request::Join(Json(request));
+    let request = create_join_request(host)?;
     let send_request = |mut client: Client| client.send_request::<Json<JoinResponse>>(&request).ok();
     let mut responses =
         Vec::from_iter(cluster.list_host_addresses().into_iter().zip(call_hosts(cluster, send_request)));
@@ -95,7 +100,7 @@ fn find_stopped_host(
     hosts
         .into_iter()
         .rev()
-        .filter(|(index, host)| is_here(*index, host))
+        .filter(|(index, host)| is_here(*index, host) && find_exclusion(cluster, *index).is_none())
         .find_map(|(index, host)| Some((index, TcpListener::bind(host.address).ok()?)))
 }
 
@@ -233,6 +238,16 @@ mod tests {
         });
         let (index, listener) = join_run(&cluster, 2, create_machine(), None, &[], TIMEOUT).unwrap();
         assert_eq!((index, listener.unwrap().local_addr().ok()), (1, cluster.get_host_address(1)));
+    }
+
+    #[test]
+    fn machine_joins_as_a_new_host_if_only_its_bundle_has_its_earlier_join() {
+        let cluster = start_cluster(|host| Ok((host.into_iter().collect(), Vec::new(), vec![0])));
+        let (directory, machine) = (tempfile::tempdir().unwrap(), create_machine().unwrap());
+        std::fs::create_dir(get_host_root(directory.path(), 1)).unwrap();
+        cluster.learn_hosts(&[JoinedHost { id: 1, name: machine.name.clone(), address: (machine.ip, 0).into() }]);
+        let (index, _listener) = join_run(&cluster, 7, Some(machine), Some(directory.path()), &[], TIMEOUT).unwrap();
+        assert_eq!(cluster.find_joined_host(7), Some(index));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::Child;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use slotsim_replication::read_position_report;
 use super::UnstampedData;
 use super::agent::AgentEvent;
 use super::directory::{check_directory_owner, has_other_run, lock_directory, remove_other_run};
+use super::exclusion::{Exclusion, watch_exclusion};
 use super::join::{JoinAddress, has_admitted_host, join_run, send_join_requests};
 use super::join_record::{read_join_records, write_join_record};
 use super::migration::read_latest_proofs;
@@ -103,7 +105,12 @@ pub fn run_cluster_host(
     }
     open_host_layout(parent_directory, host_index)
         .and_then(|layout| run_host(&bundle, (host_index, listener), layout, linger_time))
-        .inspect_err(|error| report_failure(&bundle.cluster, host_index, error))
+        .inspect_err(|error| {
+            // The index of an excluded host may belong to another one.
+            if !error.is::<Exclusion>() {
+                report_failure(&bundle.cluster, host_index, error);
+            }
+        })
         .with_context(|| format!("on host {host_index}"))?;
     children.iter_mut().try_for_each(|child| child.wait().map(drop))?;
     Ok(())
@@ -123,12 +130,21 @@ fn spawn_host(bundle: &Bundle, host_index: usize, parent_directory: &Path) -> Re
     spawn_with_input(&mut command, bundle.serialize_input()?).with_context(|| format!("cannot start host {host_index}"))
 }
 
-/// Returns the plan once a coordinator has sent one, or has released the host.
-fn wait_for_coordinator(plan: &Mutex<Plan>, address: SocketAddr, host_index: usize, timeout: Duration) -> Result<Plan> {
+/// Returns the plan once a coordinator has sent one, or has released the host. Fails with the first of `exclusions`.
+fn wait_for_coordinator(
+    plan: &Mutex<Plan>,
+    exclusions: &Receiver<Exclusion>,
+    address: SocketAddr,
+    host_index: usize,
+    timeout: Duration,
+) -> Result<Plan> {
     let (mut stopwatch, mut has_printed_notice) = (Stopwatch::start(), false);
     let remedy = "if `slotsim resume` has changed the addresses, copy bundle.json from the run directory again";
     let is_waiting = |plan: &Plan| plan.coordinator_id == 0 && !plan.is_released;
     while is_waiting(&plan.lock()) {
+        if let Ok(exclusion) = exclusions.try_recv() {
+            return Err(exclusion.into());
+        }
         let duration = stopwatch.read_time();
         ensure!(duration < timeout, "no coordinator has connected within --linger ({timeout:?}); {remedy}");
         if duration > WAITING_NOTICE_DELAY && !std::mem::replace(&mut has_printed_notice, true) {
@@ -188,7 +204,8 @@ fn run_host(
         let report = read_position_report(&layout.get_host_directory(host_index), config.get_node_count(), host_index)?;
         report.into_iter().for_each(|report| start_position_reports(cluster, host_index, &host.plan, report));
     }
-    let plan = wait_for_coordinator(&host.plan, address, host_index, linger_time)?;
+    let exclusions = watch_exclusion(cluster, host_index, &host.plan);
+    let plan = wait_for_coordinator(&host.plan, &exclusions, address, host_index, linger_time)?;
     if plan.is_released {
         eprintln!("host {host_index}: the coordinator has already ended the run");
         return Ok(());
@@ -277,7 +294,8 @@ mod tests {
     #[test]
     fn release_ends_the_wait_for_a_coordinator() {
         let plan = Mutex::new(Plan::default());
-        let wait_for_plan = || wait_for_coordinator(&plan, ([127, 0, 0, 1], 1).into(), 0, Duration::ZERO);
+        let (_sender, exclusions) = std::sync::mpsc::channel();
+        let wait_for_plan = || wait_for_coordinator(&plan, &exclusions, ([127, 0, 0, 1], 1).into(), 0, Duration::ZERO);
         assert!(wait_for_plan().is_err());
         plan.lock().release_hosts();
         assert!(wait_for_plan().unwrap().is_released);

@@ -9,6 +9,7 @@ mod cancellation;
 mod checkpoint_jobs;
 mod clock;
 mod directory;
+mod exclusion;
 mod guide;
 mod inventory;
 mod io_errors;
