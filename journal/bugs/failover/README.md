@@ -24,6 +24,7 @@
 - [A generation could reuse a number](generation-number-from-stale-status.md)
 - [A repeated `host --join` admitted one address twice](history-repeated-join-false-rollback.md)
 - [A replaced coordinator stopped a host that restarted](history-replaced-coordinator-stops-restarted-host.md)
+- [The loss of one of three hosts stopped the run while another host had no nodes](host-without-nodes-disables-spare-shards.md)
 - [`resume --bundle` could not start a host that had joined since the bundle was copied](hosts-bundle-predates-replaced-host.md)
 - [The loss of one of three hosts stopped the run during a `crash` fault](hosts-crash-fault-defeats-failover.md)
 - [A host that was killed during a disk mode applied it again](hosts-disk-mode-applied-twice.md)
@@ -45,6 +46,7 @@
 - [`resume` reported a finished run as interrupted](hosts-resume-in-final-check-incomplete.md)
 - [A coordinator that had been stopped ended a healthy run](hosts-stopped-coordinator-ends-wall-run.md)
 - [A hung disk under the checker held the run for ever](known-checker-wait-no-timeout.md)
+- [The final check waited for ever if the coordinator's large packets to one host were lost](large-packets-from-coordinator-hang-run.md)
 - [After a restore from before its join, a machine never joined again](launch-join-after-restore-never-joins.md)
 - [`--ssh` started no host whose login shell is tcsh](launch-ssh-fails-with-csh.md)
 - [`resume --bundle --ssh` did not start a host that had joined on another machine](launch-ssh-takeover-omits-joined-machine.md)

@@ -25,9 +25,12 @@
 - [With several proof systems, rational builders bid by the budget of honest ones](held-proofs-bid-by-honest-budget.md)
 - [The failure of a delayed validator changed the delays of unmarked rows](kill-on-slow-disk-false-delay.md)
 - [A stall of stopped validators was blamed on the proposers](known-stopped-nodes-stall-cause.md)
+- [A builder on a slow uplink bid as certain for blocks whose payload delays a large proof](large-proof-behind-payload-bid-as-certain.md)
 - [The chance of a payload that is late in bursts was far off](late-bursts-outlast-payload-sample.md)
+- [With an estimate's error and a late decision, rational builders bid as certain for blocks of which half failed](late-decision-inflates-chance.md)
 - [`prover_cpu_ms` omitted the provers that were cancelled](lead-prover-cpu-omits-cancelled-jobs.md)
 - [Reasons counted validators instead of stake](model-reasons-ignore-stake.md)
+- [The sampling error of each group's pilots decided which of two equal builders won](pilot-error-picks-winner.md)
 - [The pilots delayed the start of overloaded and of very long runs](pilots-delay-start-of-run.md)
 - [Late payloads and packet loss give builders a wrong chance](pilots-misjudge-the-chance.md)
 - [A proof that preceded a late block counted as never received](proof-before-late-block-unreported.md)

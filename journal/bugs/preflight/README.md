@@ -23,4 +23,6 @@
 - [`resume` counted the host journal and the checkpoints twice](resume-counts-journal-and-checkpoints-twice.md)
 - [The run's probe filled every node's download cache](scale-download-cache-exceeds-preflight.md)
 - [Thousands of fast clocks made a run exceed its disk estimate](storage-clock-offsets-exceed-disk-estimate.md)
+- [The preflight's time and memory grew with every repetition of a disk fault](tinputs-preflight-replays-all-faults.md)
+- [A repeated disk fault filled a file system that the preflight had accepted](tinputs-repeated-disk-faults-exceed-preflight.md)
 - [Undo data filled the disk under the fast clock](undo-data-fills-the-disk.md)

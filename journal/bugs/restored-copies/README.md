@@ -21,6 +21,7 @@
 - [Old copies of the voters passed beside a current host](old-voters-pass-beside-a-current-host.md)
 - [`resume` accepted a store from an abandoned continuation](operator-abandoned-continuation-store.md)
 - [`resume --bundle` began a run again from genesis if its hosts got empty directories](operator-bundle-restarts-from-genesis.md)
+- [A host whose join a restore had discarded printed that it had joined, and waited](operator-excluded-host-waits-without-cause.md)
 - [`fault` reported success for a command that a silent host lacked](operator-fault-acknowledged-without-silent-host.md)
 - [A host that returned to its original directory caused a false rollback](operator-host-returns-to-original-directory.md)
 - [A quorum of hosts could rejoin from recent copies](operator-hosts-rejoin-from-recent-copies.md)
