@@ -240,3 +240,37 @@ fn large_payloads_stay_available_over_long_round_trips() {
         assert_eq!(run.summary.get_exit_status(), 0, "seed {seed}: {}", run.summary);
     }
 }
+
+/// Asserts that no retrieval fails, and first that none exceeds the capacity of its downlink.
+fn assert_retrievals_succeed(scenario_text: &str) {
+    let violations = run_scenario(scenario_text).summary.promises.availability.violations;
+    let messages = Vec::from_iter(violations.into_iter().map(|violation| violation.message));
+    assert!(!messages.iter().any(|it| it.contains("could carry only")), "a payload exceeds its link: {messages:?}");
+    assert!(messages.is_empty(), "retrievals fail: {messages:?} in {scenario_text}");
+}
+
+/// The link carries 2.4 MB in 8 slots. See journal/bugs/gossip-and-links/fuzz-retrieval-on-slow-downlink.md.
+#[test]
+#[should_panic(expected = "retrievals fail")]
+fn payloads_stay_available_on_a_downlink_that_could_carry_each_alone() {
+    for seed in 1..=10 {
+        assert_retrievals_succeed(&format!(
+            "seed = {seed}\nslots = 55\nvalidators.count = 7\nbuilders.count = 3\nprover.cost = '10%'
+            payload.size = '1MB'\nnetwork.gossip = 'segmented'
+            faults = [{{ kind = 'bandwidth', slots = '10-44', validators = '0-1', builders = '0', downlink = '200kbit/s' }}]"
+        ));
+    }
+}
+
+/// Every retrieval needs the shards of validator 0. See journal/bugs/gossip-and-links/tcore-parts-starve-holder-uplink.md.
+#[test]
+#[should_panic(expected = "retrievals fail")]
+fn payloads_stay_available_if_a_needed_holder_has_a_slow_uplink() {
+    for seed in 1..=12 {
+        assert_retrievals_succeed(&format!(
+            "seed = {seed}\nslots = 40\nextra_slots = 20\nvalidators = {{ count = 16, stakes = [80] }}\nbuilders.count = 4
+            payload.size = {{ uniform = ['1kB', '100kB'] }}
+            faults = [{{ kind = 'bandwidth', validators = '0', uplink = '100kbit/s', slots = '11-40' }}]"
+        ));
+    }
+}

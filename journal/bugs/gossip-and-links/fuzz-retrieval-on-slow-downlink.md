@@ -73,3 +73,5 @@ and `retries-outlast-large-payloads`. `slow_downlinks.rs` has each gossip mode. 
 
 Three tests changed. Those that drop shards or their requests now drop parts too, with the same assertions. `run_continues_until_a_long_sync_has_ended_or_has_stopped` needs a recovery of over 8 slots.
 Its recovery fell from 9 slots to 8, so its downlink now has 300 kbit/s instead of 500.
+
+**Still open.** `payloads_stay_available_on_a_downlink_that_could_carry_each_alone` has the payloads of 1 MB under `segmented`, and is expected to fail.

@@ -23,3 +23,5 @@ Under `whole`, blocks share the queue of chunks, so parts still precede them.
 **Cost.** The link model has a fourth priority, and parts use TCP connections of their own. The rows of runs with an overdue retrieval change.
 
 **Tests.** `parts_of_retrievals_cost_no_slot_on_a_slow_uplink` has the scenario, which the program without the fix fails. `votes_overtake_retrievals_with_priority_queues` tests the link alone.
+
+**Still open.** `payloads_stay_available_if_a_needed_holder_has_a_slow_uplink` has the 12 seeds of the table, and is expected to fail.

@@ -27,3 +27,6 @@ messages, and builders that withhold, are still not counted. The tests are `esti
 
 **Tests.** `estimate_includes_the_spare_shards_of_a_crash_and_of_lost_disks`, `disk_estimate_without_hard_links_includes_each_chain_and_the_archives_before_a_disk_fault` and
 `memory_estimate_covers_the_measured_downloads_of_clients` came with the new terms, and were not run without them. No test has a file system without hard links.
+
+**Still open.** `estimate_includes_the_spare_shards_of_validators_with_unusable_links` has a `loss`, a `delay` and a `bandwidth` fault, and is expected to fail.
+Its expected size is that of the equivalent partition. A withholding builder has no test, because no run has measured the spare shards that it causes.

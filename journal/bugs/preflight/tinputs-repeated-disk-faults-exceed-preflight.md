@@ -17,3 +17,6 @@ converted to slots at the estimated speed. The values that `stale` and `corrupt`
 
 **Tests.** `disk_estimate_counts_the_emptied_archives_of_two_checkpoint_intervals` and `disk_estimate_counts_the_values_that_other_damage_leaves_in_the_files` came with the new terms,
 and were not run without them. The test of the copies without hard links now has a `stale` fault and the same bounds, because an `empty` one costs the same with links.
+
+`disk_estimate_without_hard_links_includes_the_emptied_archives` keeps those bounds for the `empty` fault.
+`disk_estimate_counts_the_emptied_archives_of_a_long_checkpoint_interval` shows that the estimate ignores `--checkpoint-interval`, and is expected to fail.

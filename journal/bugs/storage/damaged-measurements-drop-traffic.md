@@ -26,3 +26,5 @@ if the wall clock's check has taken a host's late events in a later slot.
 `slotsim-results` use the new interface, and were not run without it.
 Both `damaged_measurements_are_derived_from_the_logs_of_hosts_*` failed without the second fix.
 `corrupt_log_from_which_measurements_would_be_derived_costs_no_host` guards the second read, and was not run without it.
+
+**Still open.** `damaged_measurements_without_their_inputs_lose_no_traffic` shows the limit, and is expected to fail.

@@ -16,3 +16,6 @@ No such directory exists while the clock waits for the checker, so an uninterrup
 **Not covered.** An undo directory has no shard that was only in the store's log, and a store that is lost together with the coordinator has none. The other stores must then suffice.
 
 **Test.** `new_coordinator_audits_the_payloads_that_a_fault_has_destroyed` in `tests/cli/late_audits.rs` failed without the fix.
+
+**Still open.** If the last proven payload was only in the logs of the erased stores, validity is `incomplete`. `undo_directory_has_the_shard_that_was_only_in_the_log`
+shows the cause in one store, and is expected to fail.

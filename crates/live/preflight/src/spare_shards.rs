@@ -218,4 +218,18 @@ mod tests {
         assert_eq!(count_payloads("slots = '101-110', every = 100"), [4.0, 4.0]);
         assert_eq!(count_payloads("slots = 499, disk = 'empty'"), [200.0, 20.0]);
     }
+
+    /// Each fault deprives four validators of nearly all shards of 100 slots. A partition with that effect counts as 40 payloads.
+    /// See journal/bugs/preflight/preflight-omits-faults-links-and-clients.md.
+    #[test]
+    #[should_panic(expected = "the estimate omits spare shards")]
+    fn estimate_includes_the_spare_shards_of_validators_with_unusable_links() {
+        let counts = [
+            "kind = 'loss', amount = '100%', groups = [{ validators = '1,2,4,5' }]",
+            "kind = 'delay', amount = '1200s', groups = [{ validators = '1,2,4,5' }]",
+            "kind = 'bandwidth', downlink = '10kbit/s', validators = '1,2,4,5'",
+        ]
+        .map(|keys| count_spare_payloads(&format!("{{ {keys}, slots = '101-200' }}"))[0]);
+        assert!(counts.iter().all(|&count| count >= 35.0), "the estimate omits spare shards: {counts:?}");
+    }
 }

@@ -257,6 +257,23 @@ mod tests {
     }
 
     #[test]
+    fn disk_estimate_without_hard_links_includes_the_emptied_archives() {
+        let [emptied_bytes, intact_bytes] = ["empty", "keep"].map(|disk| {
+            let scenario = slotsim_control::setup::parse_scenario(&format!(
+                "slots = 1000\nvalidators.count = 12\nbuilders.count = 1\npayload.size = '1MB'
+                faults = [{{ kind = 'crash', validators = '0-2', slots = 499, disk = '{disk}' }}]"
+            ))
+            .unwrap();
+            let nodes = Vec::from_iter(slotsim_control::layout::iter_nodes(&create_unkeyed_config(&scenario)));
+            let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Fast, Slot::GENESIS).unwrap();
+            HostWorkload { has_hard_links: false, ..workload }.estimate_usage(&scenario).disk_bytes
+        });
+        // Three shards of 0.25 MB in each of 500 slots.
+        let bytes = emptied_bytes - intact_bytes;
+        assert!((375e6..450e6).contains(&bytes), "{bytes}");
+    }
+
+    #[test]
     fn memory_estimate_covers_the_measured_downloads_of_clients() {
         for (size, measured_bytes) in [("20kB", 1.3e6), ("2MB", 10.5e6)] {
             let text = format!(

@@ -213,3 +213,33 @@ fn damaged_measurements_without_their_inputs_are_missing_data() {
     let summary = run.complete(recorder, 1).0;
     assert!(summary.to_string().contains("measurements-1.bin was changed"), "{summary}");
 }
+
+/// Returns `sent_bytes` of validator 0, which sends 700 bytes in slot 3. The run is killed after slot 9, `change_file` is applied
+/// to the measurements up to that slot, and the run is resumed without event logs.
+fn read_sent_bytes_after_kill(change_file: fn(&Path)) -> u64 {
+    let (mut run, (_parent, directory)) = (create_traced_live_run(), create_directory());
+    let mut recorder = Recorder::create(&directory, run.options.clone()).unwrap();
+    run.feed(&mut recorder, 1, 3);
+    let mut collector = recorder.create_collector();
+    collector.record_traffic(slotsim_types::NodeId(0), get_time(3, 0), 700, 7);
+    recorder.advance([&mut collector], get_time(3, 0), &mut run.disks).unwrap();
+    run.feed(&mut recorder, 1, 10);
+    drop(recorder);
+    change_file(&directory.get_path().join("measurements-1.bin"));
+    let mut recorder = Recorder::resume(&directory, run.options.clone()).unwrap();
+    if recorder.get_first_unmeasured_slot().is_some() {
+        recorder.abandon_measurements().unwrap();
+    }
+    run.complete(recorder, 1);
+    let table = String::from_utf8(read_file(&directory, NODES_CSV_FILE)).unwrap();
+    let [names, values] = [0, 1].map(|index| table.lines().nth(index).unwrap().split(','));
+    names.zip(values).find(|&(name, _)| name == "sent_bytes").unwrap().1.parse().unwrap()
+}
+
+/// See journal/bugs/storage/damaged-measurements-drop-traffic.md.
+#[test]
+#[should_panic(expected = "the earlier traffic is lost")]
+fn damaged_measurements_without_their_inputs_lose_no_traffic() {
+    assert_eq!(read_sent_bytes_after_kill(|_| {}), 700);
+    assert_eq!(read_sent_bytes_after_kill(flip_bit), 700, "the earlier traffic is lost");
+}

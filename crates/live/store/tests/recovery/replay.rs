@@ -384,3 +384,24 @@ fn retention_deletes_no_shard_of_a_kept_checkpoint() {
         assert_eq!(matches!(result, Ok(ReadResult::Shard(Some(_)))), expected);
     }
 }
+
+/// A late audit needs this shard. See journal/bugs/verdicts/bundle-audit-follows-disk-fault.md.
+#[test]
+#[should_panic(expected = "the undo directory lacks the logged shard")]
+fn undo_directory_has_the_shard_that_was_only_in_the_log() {
+    let disk = Disk::new(None);
+    let chain = disk.write_proven_history(4, 2_000_000);
+    let [archived_payload, logged_payload] = [2, 3].map(|index| chain[index].get_payload_id());
+    let mut store = disk.open_store().0;
+    store.save_checkpoint(ProtocolTime::ZERO).unwrap();
+    let reader = Reader::open(disk.directory.path(), disk.config.clone(), NODE);
+    assert!(reader.read_logged_shard(logged_payload).unwrap().is_some());
+
+    drop(apply_operation(&disk, store, &Operation::Crash(Some(DiskDamage::Empty)), 0, false));
+    let undo_reader = reader.open_undo_readers(ProtocolTime::ZERO).unwrap().remove(0);
+    let has_shard = |payload| {
+        undo_reader.read_shard(payload).unwrap().is_some() || undo_reader.read_logged_shard(payload).unwrap().is_some()
+    };
+    assert!(has_shard(archived_payload));
+    assert!(has_shard(logged_payload), "the undo directory lacks the logged shard");
+}
