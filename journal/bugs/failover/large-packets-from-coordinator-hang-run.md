@@ -10,16 +10,13 @@ only the mesh. And the coordinator repeated a failed read of a store, or a faile
 
 **Fix.**
 
-- Each connection of the supervisor pads one request in 2 s to 9,216 bytes, and every request after a failure. A path that loses large packets then carries no message,
-  and the host's nodes move. The recipient ignores the padding, so the protocol is unchanged.
 - A read or a delivery of the plan that has failed for `--host-timeout`, whatever the reason, stops the run with the host, the request and the last error. The run can be resumed.
   Only time in which the host answers polls counts, and progress of a replay or a rebuild on any host restarts the timer. The supervisor still limits the wait for an admission.
 
 The coordinator's other requests already ended: the copy of its checkpoint and the count of shards are tried once for each attempt, and polls have `--host-timeout`.
 
-**Cost.** Each active connection of the supervisor carries 9 kB more every 2 s. Under `wall`, where no node moves, such a path stops the run if a read fails on it.
+**Cost.** Such a path stops the run, and no nodes move. We also padded the supervisor's requests, which did move them, and [undid that](tlast-padding-saturates-slow-link.md).
 
-**Tests.** `path_that_loses_large_packets_carries_no_message_once_padding_is_due`, `read_that_keeps_failing_on_a_host_that_answers_polls_stops_the_run`
-and `plan_that_never_reaches_a_host_that_answers_polls_stops_the_run` were seen to fail with the padding and the timeout disabled.
-`counts_only_the_time_in_which_the_host_answers_and_no_recovery_advances` came with the timer. With the finder's script the nodes move and the run exits with 0, in 2 of 2 runs.
-Under `wall` it exits with 3 and names the host and the failed read, in 1 of 1.
+**Tests.** `read_that_keeps_failing_on_a_host_that_answers_polls_stops_the_run`
+and `plan_that_never_reaches_a_host_that_answers_polls_stops_the_run` were seen to fail with the timeout disabled.
+`counts_only_the_time_in_which_the_host_answers_and_no_recovery_advances` came with the timer. Under `wall`, the finder's script exits with 3 and names the host and the failed read, in 1 of 1.

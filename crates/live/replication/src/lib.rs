@@ -31,8 +31,8 @@ use slotsim_types::{NodeId, ProtocolTime};
 pub use crate::archive::ARCHIVE_FILE_NAME;
 pub use crate::log_file::LOG_FILE_NAME;
 use crate::log_file::LogFile;
+use crate::transport::Request;
 pub use crate::transport::{Caller, Connector};
-use crate::transport::{PADDING_INTERVAL, Request, pad_requests};
 use crate::worker::{Shared, Worker};
 
 /// The limit on the unacknowledged inputs of one process.
@@ -49,7 +49,7 @@ impl Transport {
     fn into_connector(self) -> Connector {
         match self {
             Transport::Local(name) => Box::new(move |_| local_socket::create_caller(name.clone())),
-            Transport::Remote(connector) => Box::new(move |host| pad_requests(connector(host), PADDING_INTERVAL)),
+            Transport::Remote(connector) => connector,
         }
     }
 }

@@ -17,9 +17,6 @@ const MAX_BATCH_MESSAGE_COUNT: usize = 8;
 const COLLECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The messages for a coordinator are dropped once it has not collected any for this long.
 const MAILBOX_TIMEOUT: Duration = Duration::from_secs(5);
-/// This many bytes fill a packet of the maximum size, also on a network with jumbo frames.
-const PADDED_REQUEST_BYTES: usize = 9216;
-pub(crate) const PADDING_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Sends one request to a host's [`answer_request`](crate::SupervisorHandle::answer_request), and returns the response.
 pub type Caller = Box<dyn FnMut(Vec<u8>) -> Result<Vec<u8>> + Send>;
@@ -57,19 +54,6 @@ impl Mailboxes {
     }
 }
 
-/// Pads one request in each `interval`, and every request after a failure until one succeeds. A path that loses large packets
-/// thus carries no message at all, and the failure detector finds it. The recipient ignores the bytes after a request.
-pub(crate) fn pad_requests(mut caller: Caller, interval: Duration) -> Caller {
-    let mut padded_at = None::<Instant>;
-    Box::new(move |mut request| {
-        if padded_at.is_none_or(|time| time.elapsed() >= interval) {
-            request.resize(request.len().max(PADDED_REQUEST_BYTES), 0);
-            padded_at = Some(Instant::now());
-        }
-        caller(request).inspect_err(|_| padded_at = None)
-    })
-}
-
 /// Starts a thread that delivers the queued messages until the queue is dropped.
 pub(crate) fn start_sender(mut caller: Caller) -> SyncSender<Message> {
     let (sender, queue): (_, Receiver<Message>) = mpsc::sync_channel(MAX_QUEUED_MESSAGE_COUNT);
@@ -99,29 +83,4 @@ pub(crate) fn start_collector(
 
 fn send_request(caller: &mut Caller, request: &Request) -> Result<Vec<Message>> {
     Ok(postcard::from_bytes(&caller(postcard::to_stdvec(request)?)?)?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The path loses the requests above 1,500 bytes in `lossy_indices`, and every request at `failed_index`.
-    fn list_successes(interval: Duration, lossy_indices: std::ops::Range<usize>, failed_index: usize) -> [bool; 6] {
-        let mut indices = 0..;
-        let answer_request = move |request: Vec<u8>| {
-            let index = indices.next().unwrap();
-            anyhow::ensure!(index != failed_index && (request.len() <= 1500 || !lossy_indices.contains(&index)));
-            assert!(matches!(postcard::from_bytes(&request)?, Request::Collect(7)));
-            Ok(postcard::to_stdvec(&Vec::<Message>::new())?)
-        };
-        let mut caller = pad_requests(Box::new(answer_request), interval);
-        [(); 6].map(|()| send_request(&mut caller, &Request::Collect(7)).is_ok())
-    }
-
-    #[test]
-    fn path_that_loses_large_packets_carries_no_message_once_padding_is_due() {
-        assert_eq!(list_successes(Duration::ZERO, 2..5, usize::MAX), [true, true, false, false, false, true]);
-        assert_eq!(list_successes(Duration::MAX, 0..3, usize::MAX), [false, false, false, true, true, true]);
-        assert_eq!(list_successes(Duration::MAX, 1..5, 2), [true, true, false, false, false, true]);
-    }
 }
