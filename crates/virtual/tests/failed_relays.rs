@@ -62,3 +62,24 @@ fn failed_roots_of_a_slow_builder_make_few_blocks_noops() {
 fn failed_roots_of_a_slow_builder_make_no_block_a_noop() {
     assert_eq!(count_noops_with_slow_builders(), 0, "honest blocks are no-ops");
 }
+
+/// The builder's uplink carries only one copy of the payload before the proof must leave.
+#[test]
+fn backup_roots_delay_no_large_proof() {
+    let text = "slots = 24\nvalidators.count = 28\nbuilders.count = 3\npayload.size = '2MB'
+        prover = { cost = '30ms', proof_wire_size = '300kB' }
+        economics.proving_budget = { mean = '100%', deviation = '0%' }
+        faults = [
+            { kind = 'late-proposer', validators = 'all', amount = '200ms', slots = '2', every = 2 },
+        ]
+        network.overrides = [{ builders = 'all', class = 'builder' }]
+        network.classes = [
+            { name = 'home', share = '80%', uplink = '50Mbit/s', downlink = '100Mbit/s', access_latency = '10ms' },
+            { name = 'datacenter', share = '20%', uplink = '1Gbit/s', downlink = '1Gbit/s', access_latency = '1ms' },
+            { name = 'builder', share = '0%', uplink = '15Mbit/s', downlink = '100Mbit/s', access_latency = '10ms' },
+        ]";
+    let scenario = Scenario::parse("test", text, &Overrides::default(), &["view-merge"]).unwrap();
+    for row in run_in_memory(&scenario, RunOptions::default()).unwrap().rows {
+        assert!(row.outcome == RowOutcome::Proven, "slot {} is not proven: {}", row.slot, row.reason);
+    }
+}

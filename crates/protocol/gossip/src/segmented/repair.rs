@@ -88,13 +88,14 @@ pub(super) fn get_interval(config: &Config, forest: &Forest, payload: &PayloadId
 pub(super) fn needs_backup_roots(context: &Context, forest: &Forest, payload: &PayloadId) -> bool {
     let config = context.config;
     let hop_time = context.now.signed_duration_since(config.get_slot_start(payload.slot));
-    has_backup_roots(forest)
+    has_backup_roots(config, forest)
         && context.now + get_interval(config, forest, payload) + 5 * hop_time
             > config.get_payload_deadline(payload.slot)
 }
 
-fn has_backup_roots(forest: &Forest) -> bool {
-    forest.trees[0].backup_root.is_some()
+/// A large proof would wait behind the second copy.
+fn has_backup_roots(config: &Config, forest: &Forest) -> bool {
+    config.has_small_proofs() && forest.trees[0].backup_root.is_some()
 }
 
 /// Returns `Some` if a repair that starts after `timeout` would miss the deadline, and would meet it if its queries left now, as the block
@@ -113,10 +114,10 @@ pub(super) fn plan_early_queries(
     let hop_time = hop_time.min(context.now.signed_duration_since(config.get_slot_start(payload.slot)));
     let deadline = config.get_payload_deadline(payload.slot);
     // Behind a slow publisher, `hop_time` includes its upload, which a repair among the relays does not repeat.
-    let min_hop_count = if has_backup_roots(forest) { 3 } else { 4 };
+    let min_hop_count = if has_backup_roots(config, forest) { 3 } else { 4 };
     let is_builder_fast = config.get_upload_time(builder, PUBLISHER_QUERY_COUNT * payload.length as usize) <= hop_time;
     let is_useful = (context.now + min_hop_count * hop_time..context.now + 4 * hop_time + timeout).contains(&deadline);
-    (is_useful && (is_builder_fast || has_backup_roots(forest))).then_some(is_builder_fast)
+    (is_useful && (is_builder_fast || has_backup_roots(config, forest))).then_some(is_builder_fast)
 }
 
 /// Returns the inactivity that ends a request: a round trip, and the transfer of one stripe by a typical relay.
