@@ -19,6 +19,8 @@ use std::{env, fs, process, sync::Arc};
 /// Holds the command line of a node, one argument a line.
 const ARGUMENTS_VARIABLE: &str = "SLOTSIM_TEST_NODE_ARGUMENTS";
 const NODE_COUNT: u32 = 5;
+/// Nodes that spin also wait for cores, so a test must end even if every interval seems starved.
+const MAX_STARVED_WAIT: Duration = Duration::from_secs(600);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
 const SCENARIO: &str = r#"
@@ -150,8 +152,10 @@ impl Cluster {
     /// The wall clock does not wait for a node without CPU time, so the timeout excludes the intervals in which the nodes were starved.
     fn wait_until_saved(&self, id: u32, slot: Slot) {
         let (mut unstarved_time, mut sample) = (Duration::ZERO, (Instant::now(), self.read_run_queue_time()));
+        let started_at = Instant::now();
         while self.get_saved_slot(id) < slot {
-            assert!(unstarved_time < Duration::from_secs(120), "node {id} did not save slot {slot}");
+            let has_time = unstarved_time < Duration::from_secs(120) && started_at.elapsed() < MAX_STARVED_WAIT;
+            assert!(has_time, "node {id} did not save slot {slot}");
             std::thread::sleep(Duration::from_millis(50));
             let interval = sample.0.elapsed();
             if interval >= SAMPLE_INTERVAL {
