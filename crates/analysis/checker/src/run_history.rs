@@ -43,13 +43,16 @@ impl RunHistory {
         }
     }
 
-    /// Returns whether every honest node that is up has saved the run's last slot, has finished recovering, and has no
-    /// pending retrieval.
+    /// Returns whether [`Self::have_nodes_caught_up`] holds, and no honest node that is up has a pending retrieval.
     pub fn is_settled(&self) -> bool {
+        self.have_nodes_caught_up() && self.find_retrieving_node().is_none()
+    }
+
+    /// Returns whether every honest node that is up has saved the run's last slot, and has finished recovering.
+    pub fn have_nodes_caught_up(&self) -> bool {
         let last_slot = Slot(self.slot_count);
         let mut nodes = self.timeline.iter_honest_nodes().filter(|(_, state)| !state.is_down);
         self.chain.saved_slot >= last_slot
-            && self.find_retrieving_node().is_none()
             && nodes.all(|(_, state)| {
                 state.saved_slot >= last_slot && !state.is_recovering && !(state.is_catching_up && state.is_lagging)
             })

@@ -199,7 +199,9 @@ pub struct Progress {
     pub outcomes: Outcomes,
     pub has_violation: bool,
     pub has_down_node: bool,
-    /// Every honest node that is up has saved the run's last slot and has finished recovering, so the run may end.
+    /// Every honest node that is up has saved the run's last slot and has finished recovering.
+    pub have_nodes_caught_up: bool,
+    /// They also have no pending retrieval, so the run may end.
     pub is_settled: bool,
     /// An unplanned failure has changed the run.
     pub is_disturbed: bool,

@@ -231,8 +231,8 @@ impl StreamingCheck {
         let plan = probe.get_plan();
         let (is_wall_clock, final_slot) =
             (plan.clock == ClockMode::Wall, plan.get_final_slot(&self.config, &self.options.scenario));
-        // The last retrievals need time to end before the hosts stop.
-        let end_slot = final_slot + if progress.is_settled { 0 } else { MAX_SETTLING_SLOTS / 2 };
+        // The last retrievals need time to end before the hosts stop, and a pending one must cause no further one.
+        let end_slot = final_slot + if progress.have_nodes_caught_up { 0 } else { MAX_SETTLING_SLOTS / 2 };
         if !is_wall_clock || slot < end_slot {
             (0..request_count).for_each(|_| probe.request_retrieval(progress.saved_slot));
         }

@@ -147,6 +147,17 @@ fn run_is_settled_once_every_node_has_the_last_slot() {
     assert_eq!(settled, [false, true]);
 }
 
+/// The wall clock starts further retrievals only until the nodes have caught up.
+#[test]
+fn pending_retrieval_delays_the_end_of_a_run_whose_nodes_have_caught_up() {
+    let mut run = Run::new("ppp");
+    run.add_measurement(get_time(3, 0), 0, Measurement::PendingRetrievals { node: NodeId(0), is_pending: true });
+    let mut recorder = Recorder::new_in_memory(run.options.clone());
+    run.feed(&mut recorder, 1, 5);
+    let progress = recorder.get_progress();
+    assert!(progress.have_nodes_caught_up && !progress.is_settled);
+}
+
 #[test]
 fn running_validator_without_an_arrival_ranks_last() {
     let mut run = Run::new("pppppppp");
