@@ -86,3 +86,4 @@
 - [A standby took restarted hosts for silent](standby-ignores-restarted-hosts.md)
 - [A standby took over a run that was complete](standby-takes-over-a-complete-run.md)
 - [A node that could not start disturbed the run](storage-deleted-cache-file-disturbs-run.md)
+- [The supervisor's padding saturated a slow link, and stopped a run without a fault](tlast-padding-saturates-slow-link.md)

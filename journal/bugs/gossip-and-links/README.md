@@ -28,6 +28,8 @@
 - [Slow uplinks started the backoff on idle downlinks](slow-uplinks-start-backoff.md)
 - [Retrieval parts filled a holder's slow uplink ahead of its blocks](tcore-parts-starve-holder-uplink.md)
 - [A reserved retrieval crawled on an idle downlink](tcore-reserved-retrieval-idles-link.md)
+- [The copies for backup roots delayed a slow builder's large proof](tcore2-backup-roots-delay-large-proof.md)
+- [A builder's congested uplink stays congested](tcore2-builder-uplink-congestion-persists.md)
 - [Backup relays overloaded a builder's limited uplink](tproto-backup-relays-overload-builder.md)
 - [Under `whole`, a downlink kept the rate of a `bandwidth` fault for many slots after its end](tproto-fair-queue-outlasts-bandwidth-fault.md)
 - [Runs on a real network had invalid timing](unreleased-real-network-timing.md)

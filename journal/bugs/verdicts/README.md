@@ -64,6 +64,7 @@
 - [Replacing one disk at a time was reported as exceeding the fault model](storage-ready-then-fault-model-exceeded.md)
 - [A host that had returned still excused lost payloads](storage-returned-host-excuses-lost-payloads.md)
 - [On several hosts, a truncated or deleted event log gave a false violation of order](storage-truncated-event-log-false-gap.md)
+- [A run on the wall clock with a killed node continued for up to 15 further slots](tcore2-wall-run-continues-after-kill.md)
 - [A late audit omitted a payload that was lost at the end of its retention](tinputs-bundle-hides-expiring-lost-payload.md)
 - [A payload that corrupt shards had destroyed expired unreported](verdicts-lost-payload-expires-unreported.md)
 - [A bad sector in a store kept a finished run incomplete](verdicts-seal-bad-sector-blocks-run.md)
