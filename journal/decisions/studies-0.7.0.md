@@ -43,3 +43,8 @@ There was no time for all their points, so their plots are still from 0.6.0.
 | Payload modes | All nine points with 2 MB, and `segmented` and `sampling` with 4 MB released at 70% | The guide's table and the plot's means are the same. The intervals of 0% and 100% are 1.2 points wide, and the plot's 9.4. |
 
 The payloads of 8 and 16 MB did not run. They overload the links, so they are the likeliest points to have changed, and with them the statement that `whole` makes half of the honest blocks no-ops at 16 MB.
+
+## A later fix
+
+78e01364 changed the repair of stripes beside large proofs after this rerun. With a release build of de790e60, which contains it, the studies of the proof systems and of the throughput
+have the same `means.csv` apart from the CPU time, and `arrivals.parquet` is the same. The other studies with proofs of 300 kB, such as those of the deadline, the network and the heavy tail, were not repeated with it, nor was the overload.
