@@ -28,6 +28,8 @@ The first 8,000 seeds had 14 failures. Five were [a bug](../bugs/protocol/fuzz-n
   progress of `simple`, as a second reader noted.
 - A side of a partition was empty if one validator held two thirds of the stake.
 
+Two later seeds, 500414 and 502362, left the fault model because their large stakes are rounded. The generator now counts the rounded units.
+
 ## Not drawn
 
 Stakes on loaded links, lasting overload, speedups near 1 with payloads of 8 to 16 MB, and clock drift beside a lost disk. An independent test found two regressions with the third of these.

@@ -1,6 +1,8 @@
 //! The fault-free part of a scenario. Its delays are within the bound, so that progress can be required.
 
 use super::{random::Random, validator_sets::TargetOrder};
+use slotsim_scenario::{Overrides, Scenario};
+use slotsim_types::Digest;
 
 const STANDARD_SLOT_MS: u64 = 1200;
 const WEAKER_RULE_PERCENT: u64 = 50;
@@ -201,7 +203,12 @@ work_time_factor = {work_time_factor:?}
             draw_weaker_rule(&mut random.fork("weaker rule"), validator_count).filter(|_| !has_exercised_options);
         let other_strategy = random.fork("strategy").draw_boolean(SIMPLE_STRATEGY_PERCENT).then(|| "simple".into());
         let scenario_text = format!("seed = {scenario_seed}\n{tables}");
-        let target_order = TargetOrder::draw(&mut random.fork("target order"), &scenario_text, &stakes);
+        let scenario =
+            Scenario::parse("case", &scenario_text, &Overrides::default(), &slotsim_core::voting::list_rule_names());
+        let config = scenario.expect("drawn settings are valid").create_config(Digest::default());
+        // The fault model counts the units to which large stakes are rounded.
+        let stakes = Vec::from_iter(config.iter_validators().map(|validator| config.get_stake(validator)));
+        let target_order = TargetOrder::draw(&mut random.fork("target order"), &config, &stakes);
         Settings {
             validators,
             stakes,

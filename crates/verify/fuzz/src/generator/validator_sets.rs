@@ -1,8 +1,7 @@
 //! Chooses sets of validators by their stake, so that faults reach the limits of the fault model.
 
 use super::{Schedule, random::Random};
-use slotsim_scenario::{Overrides, Scenario};
-use slotsim_types::Digest;
+use slotsim_types::Config;
 use std::cmp::Reverse;
 
 /// The order in which the faults of a case choose their validators.
@@ -16,16 +15,11 @@ pub struct TargetOrder {
 impl TargetOrder {
     pub const RANDOM: TargetOrder = TargetOrder { selector: "random", validators: None };
 
-    /// `scenario_text` has the seed and the settings of the case, which decide the links.
-    pub fn draw(random: &mut Random, scenario_text: &str, stakes: &[usize]) -> TargetOrder {
+    pub fn draw(random: &mut Random, config: &Config, stakes: &[usize]) -> TargetOrder {
         let mut validators = Vec::from_iter(0..stakes.len() as u32);
         let selector = match random.draw_integer(1..=100) {
             1..=20 => {
-                let rules = slotsim_core::voting::list_rule_names();
-                let scenario = Scenario::parse("case", scenario_text, &Overrides::default(), &rules);
-                let placements =
-                    scenario.expect("drawn settings are valid").create_config(Digest::default()).placements;
-                validators.sort_by_key(|&index| Reverse(placements[index as usize].uplink_bits_per_second));
+                validators.sort_by_key(|&index| Reverse(config.placements[index as usize].uplink_bits_per_second));
                 "fastest"
             }
             // The most validators that a share of the stake can have.
