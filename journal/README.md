@@ -162,6 +162,7 @@ its paths and names can be out of date. The [manual](../README.md#documentation)
 - [Runs at full size on 0.5.0](decisions/verification-0.5.0.md)
 - [The studies' figures for 0.6.0](decisions/figures-0.6.0.md)
 - [Checking the research features, and rerunning the studies](decisions/research-figures.md)
+- [The studies' figures for 0.7.0](decisions/studies-0.7.0.md)
 - [Checks of version 0.6.0 as a whole](decisions/verification-0.6.0.md)
 - [A manual of 33,000 words](decisions/manual.md)
 - [The open leads of 0.6.0, and their verdicts](decisions/open-leads-0.7.0.md)

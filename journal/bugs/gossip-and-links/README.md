@@ -18,6 +18,7 @@
 - [One dropped round stopped a connection under BBR](link-bbr-zero-sample-stalls-connection.md)
 - [A mesh lost some honest blocks if nine validators in ten did not forward](mesh-keeps-peers-that-do-not-forward.md)
 - [A third of the stake down cut builders off from the mesh](model-mesh-isolates-builder.md)
+- [Under `whole`, a third that forwards no 2 MB payload empties an honest proposer's slot](no-forward-under-whole-empties-slot.md)
 - [Under `whole` gossip, a retrieval in parts stalled if the holders were congested too](protocol-whole-retrieval-regresses.md)
 - [With 1,000 builders, 17 of 40 slots without a fault were no-ops](publisher-serves-every-builder.md)
 - [A backlog of pushed chunks did not start the backoff](pushed-backlog-starts-no-backoff.md)
