@@ -77,6 +77,7 @@
 - [A replaced coordinator called a fault command's outcome unknown](replaced-coordinator-reports-unknown-outcome.md)
 - [A replaced standby hung at its second takeover](replaced-standby-keeps-sending-its-plan.md)
 - [A refusal on several hosts changed the start files and the event logs](restore-host-refusal-changes-files.md)
+- [`resume` waited for a replay until `--host-timeout`, after two kills during the final check](resume-after-final-check-waits-for-replay.md)
 - [Three hung nodes of one host were never replaced](scale-three-hung-nodes-stop-run.md)
 - [A host that received only small packets stopped the run, without a failover or a cause](settle-dropped-large-packets-stop-run.md)
 - [A very slow run never completed a checkpoint](slow-run-completes-no-checkpoint.md)
