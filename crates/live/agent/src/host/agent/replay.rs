@@ -30,7 +30,9 @@ impl Agent {
         self.start_time = start.time.min(end_time);
         // The final check may need the stores of a host that it has lost.
         if !self.plan.is_interrupted && self.stop_requested_at.take().is_some() {
-            self.state.phase = HostPhase::Running;
+            // A new process gets the start of slot 0 later, and can begin the generation only then.
+            let has_clock = self.plan.genesis_monotonic_time.is_some();
+            self.state.phase = if has_clock { HostPhase::Running } else { HostPhase::Listening };
         }
         clock.table.set_barrier(end_time);
         clock.switch.rewind_clock(replay.checkpoint.id.time, end_time);
