@@ -13,9 +13,10 @@ No such directory exists while the clock waits for the checker, so an uninterrup
 
 **Cost.** An audit of a chain lists the store's directory, and so does the audit of a payload with few holders.
 
-**Not covered.** An undo directory has no shard that was only in the store's log, and a store that is lost together with the coordinator has none. The other stores must then suffice.
+**Not covered.** A store that is lost together with the coordinator has no undo directory. The other stores must then suffice.
 
 **Test.** `new_coordinator_audits_the_payloads_that_a_fault_has_destroyed` in `tests/cli/late_audits.rs` failed without the fix.
 
-**Still open.** If the last proven payload was only in the logs of the erased stores, validity is `incomplete`. `undo_directory_has_the_shard_that_was_only_in_the_log`
-shows the cause in one store, and is expected to fail.
+**Second fix.** If the last proven payload was only in the logs of the erased stores, validity was still `incomplete`. An undo directory now also has the file `logged-shards`, with the
+shards that the log had and the archive lacked, and the audits read it. That costs one more synced file of a few shards for each disk fault of a node.
+`undo_directory_has_the_shard_that_was_only_in_the_log` failed without it.

@@ -222,7 +222,7 @@ impl LocalStores {
         let read = |reader: &Reader| {
             let mut flags = reader.verify_shards(payloads)?;
             for (is_held, &payload) in flags.iter_mut().zip(payloads) {
-                if !*is_held && matches!(search, ShardSearch::ArchiveAndLog) {
+                if !*is_held && matches!(search, ShardSearch::ArchiveAndLog | ShardSearch::UndoArchive(_)) {
                     *is_held = reader.read_logged_shard(payload)?.is_some();
                 }
             }
@@ -293,15 +293,16 @@ impl Stores for LocalStores {
     fn read_shards(&self, validators: &Bitmap, payload: PayloadId) -> Vec<(NodeId, Fragment)> {
         let read_shard = |node| {
             let rebuild_shard = |reader: &Reader| anyhow::Ok(self.attach_backup(node, reader)?.read_shard(payload)?);
-            let shard = self.read_required_store(node, |reader| match reader.read_shard(payload)? {
+            let read_own_shard = |reader: &Reader| match reader.read_shard(payload)? {
                 None => reader.read_logged_shard(payload),
                 shard => Ok(shard),
-            });
+            };
+            let shard = self.read_required_store(node, read_own_shard);
             let shard = shard.or_else(|| self.read_required_store(node, rebuild_shard));
             // Only `ShardSearch::UndoArchive` names such a holder.
             let read_undo_shard = |reader: &Reader| {
                 let readers = reader.open_undo_readers(ProtocolTime::MIN)?;
-                readers.iter().find_map(|reader| reader.read_shard(payload).transpose()).transpose()
+                readers.iter().find_map(|reader| read_own_shard(reader).transpose()).transpose()
             };
             Some((node, shard.or_else(|| self.read_required_store(node, read_undo_shard))?))
         };

@@ -6,6 +6,7 @@ use crate::{
     bad_sector::read_file,
     error::{IoContext, Result},
     layout::{ExternalPaths, Layout, decode_checked, delete_file, encode, encode_checked},
+    reader::list_unarchived_shards,
     recovery::{Recovery, rewrite_unsynced_files},
     removal::Removal,
     seal::remove_seal,
@@ -82,7 +83,8 @@ fn read_or_create_plan<T: BorshSerialize + BorshDeserialize>(
 fn prepare_damage(recovery: &mut Recovery, plan_file: Option<DamagePlanFile>) -> Result<()> {
     let layout = recovery.archive.layout.clone();
     sync_archive(&layout, &recovery.archive.take_unsynced_paths())?;
-    plan_file.map_or(Ok(()), |plan_file| preserve_archive(&layout, plan_file.fault_time))
+    plan_file
+        .map_or(Ok(()), |plan_file| preserve_archive(&layout, plan_file.fault_time, || list_unarchived_shards(&layout)))
 }
 
 fn delete_files(layout: &Arc<Layout>, plan_file: Option<DamagePlanFile>) -> Result<()> {

@@ -8,7 +8,7 @@ use crate::{
     error::Result,
     layout::{ExternalPaths, Layout},
     log::{Rotation, read_log_file},
-    undo::list_undo_directories,
+    undo::{list_undo_directories, read_preserved_shards},
 };
 use parking_lot::Mutex;
 use slotsim_types::{
@@ -50,6 +50,18 @@ impl Monitor {
     pub fn take_suspects(&self) -> BTreeSet<Slot> {
         std::mem::take(&mut self.suspect_slots.lock())
     }
+}
+
+/// Returns the shards that the log has and the archive lacks.
+pub(crate) fn list_unarchived_shards(layout: &Arc<Layout>) -> Result<Vec<Fragment>> {
+    let (reader, mut archive) = (Reader { layout: layout.clone(), monitor: None }, Archive::new(layout));
+    let mut shards = Vec::<Fragment>::new();
+    for shard in reader.iter_logged_shards(0)?.chain(reader.iter_logged_shards(1)?) {
+        if shards.iter().all(|it| it.payload != shard.payload) && archive.get_shard(shard.payload)?.is_none() {
+            shards.push(shard);
+        }
+    }
+    Ok(shards)
 }
 
 /// Reads committed blocks, records and kept shards, and verifies the checksum of each.
@@ -122,6 +134,9 @@ impl Reader {
     /// Returns a shard that the log holds, which includes those of the slots that the node has not saved yet. It
     /// decodes both log files, so call [`Reader::read_shard`] first.
     pub fn read_logged_shard(&self, payload: PayloadId) -> Result<Option<Fragment>> {
+        if let Some(path) = self.layout.get_undo_directory().filter(|_| self.layout.overlay.is_none()) {
+            return Ok(read_preserved_shards(&self.layout, path)?.into_iter().find(|shard| shard.payload == payload));
+        }
         for file_index in 0..2 {
             if let Some(shard) = self.iter_logged_shards(file_index)?.find(|shard| shard.payload == payload) {
                 return Ok(Some(shard));

@@ -1,16 +1,20 @@
 //! What keeps a store's archive readable as of each kept checkpoint.
 //!
 //! A *marker* is an empty file whose name has the time of a checkpoint and the start of custody at that time. Retention
-//! deletes no shard from there on. An *undo directory* preserves the archive from before the disk fault at its time.
+//! deletes no shard from there on. An *undo directory* preserves the archive from before the disk fault at its time,
+//! and the shards that were only in the log.
 
 use crate::{
-    bad_sector::{SectorReader, read_range},
+    bad_sector::{SectorReader, read_file, read_range},
     error::{IoContext, Result, allow_missing},
-    layout::{Layout, MARKER_FILE_PREFIX, delete_file, list_directory, open_writable, sync_path},
+    layout::{
+        Layout, MARKER_FILE_PREFIX, decode_checked, delete_file, encode_checked, list_directory, open_writable,
+        sync_path,
+    },
     table_kind::{TableKind, get_base_path},
 };
 use slotsim_files::retry_while_full;
-use slotsim_types::{ProtocolTime, Slot};
+use slotsim_types::{Fragment, ProtocolTime, Slot};
 use std::{
     fs::{self, File},
     io::{self, Write},
@@ -18,6 +22,7 @@ use std::{
 };
 
 const UNDO_DIRECTORY_PREFIX: &str = "undo-";
+const LOGGED_SHARDS_FILE: &str = "logged-shards";
 
 fn parse_marker(path: &Path) -> Option<(ProtocolTime, Slot)> {
     let (time, slot) = path.file_name()?.to_str()?.strip_prefix(MARKER_FILE_PREFIX)?.rsplit_once('-')?;
@@ -86,7 +91,11 @@ pub(crate) fn get_index_path(path: &Path) -> PathBuf {
 }
 
 /// Preserves the synced archive before the disk fault at `fault_time`, unless that is done or no replay can follow.
-pub(crate) fn preserve_archive(layout: &Layout, fault_time: ProtocolTime) -> Result<()> {
+pub(crate) fn preserve_archive(
+    layout: &Layout,
+    fault_time: ProtocolTime,
+    list_logged_shards: impl FnOnce() -> Result<Vec<Fragment>>,
+) -> Result<()> {
     let path = layout.directory.join(format!("{UNDO_DIRECTORY_PREFIX}{fault_time}"));
     // A store with a backup can also replay from genesis, which has no marker. A new coordinator then audits every slot.
     let can_replay = layout.external_paths.backup.is_some() || iter_markers(&layout.directory)?.next().is_some();
@@ -94,6 +103,7 @@ pub(crate) fn preserve_archive(layout: &Layout, fault_time: ProtocolTime) -> Res
         return Ok(());
     }
     let (temporary_path, sources) = (path.with_extension("tmp"), layout.list_files()?);
+    let logged_shards = encode_checked(layout.seed, &list_logged_shards()?);
     let create_directory = || {
         allow_missing(fs::remove_dir_all(&temporary_path))?;
         fs::create_dir(&temporary_path)?;
@@ -102,11 +112,19 @@ pub(crate) fn preserve_archive(layout: &Layout, fault_time: ProtocolTime) -> Res
             sources
                 .try_for_each(|source| preserve_file(source, kind.get_data_start(&layout.config), &temporary_path))?;
         }
+        let mut shard_file = File::create(temporary_path.join(LOGGED_SHARDS_FILE))?;
+        shard_file.write_all(&logged_shards).and_then(|()| shard_file.sync_data())?;
         slotsim_files::sync_path(&temporary_path)?;
         fs::rename(&temporary_path, &path)
     };
     retry_while_full(create_directory).add_context("create", &path)?;
     sync_path(&layout.directory)
+}
+
+/// Returns the shards that were only in the log when the undo directory at `path` was created. Version 0.6.0 kept none.
+pub(crate) fn read_preserved_shards(layout: &Layout, path: &Path) -> Result<Vec<Fragment>> {
+    let bytes = read_file(&path.join(LOGGED_SHARDS_FILE))?;
+    Ok(bytes.and_then(|bytes| decode_checked(layout.seed, &bytes)).unwrap_or_default())
 }
 
 /// A synced value is never overwritten, so a hard link and a copy of the index preserve a table file.

@@ -10,6 +10,7 @@ use crate::{
     layout::{ExternalPaths, Layout, delete_file, sync_path},
     loss::delete_loss,
     overlay::{BaseExtent, Overlay},
+    reader::list_unarchived_shards,
     recovery::{Recovery, rewrite_unsynced_files},
     removal::Removal,
     seal::discard_seal,
@@ -168,7 +169,7 @@ impl Store {
         let overlay = replayed_layout.overlay.as_ref().expect("a replay has an overlay");
         if let Some(time) = damage_time.filter(|_| overlay.undo_directory.is_none()) {
             sync_archive(layout, &durable_archive.take_unsynced_paths())?;
-            preserve_archive(layout, time)?;
+            preserve_archive(layout, time, || list_unarchived_shards(layout))?;
         }
         durable_archive.copy_overlay_values(overlay)?;
         sync_archive(layout, &durable_archive.take_unsynced_paths())?;

@@ -387,7 +387,6 @@ fn retention_deletes_no_shard_of_a_kept_checkpoint() {
 
 /// A late audit needs this shard. See journal/bugs/verdicts/bundle-audit-follows-disk-fault.md.
 #[test]
-#[should_panic(expected = "the undo directory lacks the logged shard")]
 fn undo_directory_has_the_shard_that_was_only_in_the_log() {
     let disk = Disk::new(None);
     let chain = disk.write_proven_history(4, 2_000_000);
