@@ -25,10 +25,7 @@ fn damaged_measurements_are_derived_from_the_event_logs() {
     run.hold_clock_at(9);
     workspace.wait_for_saved_slot(0, 7);
     kill_process(run);
-    for name in ["out/measurements-0.bin", "out/measurements-1.bin"] {
-        fs::write(workspace.get_path(name), "damage").unwrap();
-    }
-    workspace.assert_run_is_undisturbed(&workspace.execute("resume out"));
+    workspace.assert_run_is_undisturbed(&resume_with_damaged_measurements(&workspace));
     assert_eq!(read_traffic(&workspace, "out"), read_traffic(&workspace, "expected"));
     let [found, expected] =
         ["out", "expected"].map(|name| fs::read_to_string(workspace.get_path(name).join("arrivals.csv")));
@@ -86,8 +83,8 @@ fn damaged_measurements_are_derived_from_the_logs_of_hosts_on_the_wall_clock() {
 }
 
 fn resume_with_damaged_measurements(workspace: &Workspace) -> Output {
-    for name in ["out/measurements-0.bin", "out/measurements-1.bin"] {
-        fs::write(workspace.get_path(name), "damage").unwrap();
+    for index in 0..4 {
+        fs::write(workspace.get_path(&format!("out/measurements-{index}.bin")), "damage").unwrap();
     }
     workspace.execute("resume out")
 }

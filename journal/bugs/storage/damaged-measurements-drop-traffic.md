@@ -18,7 +18,10 @@ intact file, as for a run of 0.6.0, that is the whole run.
 **Second fix.** On several hosts the logs were at first read again only after a replay, because a second read would have changed
 `event-gaps.json`. Now only a slot after the coordinator's first watermark writes that file, and every resumed run reads the logs.
 
-**Limit.** The figures are still lost if the logs no longer give the digest of a slot: after the loss of a host that no replay replaces, or
+**Third fix.** One damaged file still lost the figures if the logs could not replace it. Each slot's sums are now written to two files, so there are four. That costs
+the coordinator a second write and sync in each slot.
+
+**Limit.** No copy remains if both files of the last slot are damaged and the logs no longer give the digest of a slot. The run then names the file and exits with 3. The logs fail after the loss of a host that no replay replaces, or
 if the wall clock's check has taken a host's late events in a later slot.
 
 **Test.** `damaged_progress::damaged_measurements_are_derived_from_the_event_logs`, which failed without the fix.
@@ -26,5 +29,4 @@ if the wall clock's check has taken a host's late events in a later slot.
 `slotsim-results` use the new interface, and were not run without it.
 Both `damaged_measurements_are_derived_from_the_logs_of_hosts_*` failed without the second fix.
 `corrupt_log_from_which_measurements_would_be_derived_costs_no_host` guards the second read, and was not run without it.
-
-**Still open.** `damaged_measurements_without_their_inputs_lose_no_traffic` shows the limit, and is expected to fail.
+`damaged_measurements_without_their_inputs_lose_no_traffic` failed without the third fix. Since that fix, the tests of the logs damage both copies.

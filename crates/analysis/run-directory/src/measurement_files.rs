@@ -1,7 +1,7 @@
 //! The traffic and the arrival times of each node, which are too large for the recording.
 //!
-//! A live run saves them before each batch, alternately in two files. One of those thus belongs to the last durable batch.
-//! If that one is damaged, `resume` derives the missing slots from the nodes' event logs.
+//! A live run saves them before each batch, alternately in two pairs of equal files. One pair thus belongs to the last durable
+//! batch. If both of its files are damaged, `resume` derives the missing slots from the nodes' event logs.
 
 use crate::{
     arrival_trace::PendingArrivals,
@@ -16,7 +16,8 @@ use std::{
     io::{ErrorKind, Write},
 };
 
-pub(crate) const MEASUREMENT_FILES: [&str; 2] = ["measurements-0.bin", "measurements-1.bin"];
+pub(crate) const MEASUREMENT_FILES: [&str; 4] =
+    ["measurements-0.bin", "measurements-1.bin", "measurements-2.bin", "measurements-3.bin"];
 const FORMAT_VERSION: u32 = 1;
 
 /// Durably saves the measurements up to the batch of `slot`.
@@ -25,17 +26,17 @@ pub(crate) fn write_measurements(
     slot: Slot,
     measurements: (&NodeMeasurements, &PendingArrivals),
 ) -> Result<()> {
-    let path = directory.get_path().join(MEASUREMENT_FILES[slot.0 as usize % MEASUREMENT_FILES.len()]);
-    let body = borsh::to_vec(&(FORMAT_VERSION, slot, measurements)).with_path(&path)?;
-    let body = snap::raw::Encoder::new().compress_vec(&body).with_path(&path)?;
-    let bytes = borsh::to_vec(&(crc32fast::hash(&body), body)).with_path(&path)?;
+    let paths = [0, 2].map(|offset| directory.get_path().join(MEASUREMENT_FILES[offset + slot.0 as usize % 2]));
+    let body = borsh::to_vec(&(FORMAT_VERSION, slot, measurements)).with_path(&paths[0])?;
+    let body = snap::raw::Encoder::new().compress_vec(&body).with_path(&paths[0])?;
+    let bytes = borsh::to_vec(&(crc32fast::hash(&body), body)).with_path(&paths[0])?;
     directory.verify_identity()?;
     // An overwrite in place needs no sync of the file system's metadata.
-    let write_file = || {
-        let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
+    let write_file = |path| {
+        let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
         file.write_all(&bytes).and_then(|()| file.sync_data())
     };
-    slotsim_files::retry_while_full(write_file).with_path(&path)
+    paths.iter().try_for_each(|path| slotsim_files::retry_while_full(|| write_file(path)).with_path(path))
 }
 
 /// Returns the measurements of each intact file, by the slot of their last batch.
@@ -52,7 +53,7 @@ pub(crate) fn read_measurements(
     Ok(measurements)
 }
 
-/// Returns the name of a file that is damaged, or absent beside the other one. Version 0.6.0 wrote neither.
+/// Returns the name of a file that is damaged, or absent beside another one. Version 0.6.0 wrote none.
 pub(crate) fn find_damaged_file(directory: &RunDirectory) -> Option<&'static str> {
     let files = MEASUREMENT_FILES.map(|name| (name, fs::read(directory.get_path().join(name)).ok()));
     let (name, _) = files.iter().find(|(_, bytes)| bytes.as_deref().and_then(decode_measurements).is_none())?;

@@ -173,10 +173,10 @@ fn trace_that_is_damaged_after_a_kill_is_missing_data() {
     }
 }
 
-/// Kills a live run after slot 9, and damages the file that has the measurements up to that slot.
+/// Kills a live run after slot 9, and damages both files that have the measurements up to that slot.
 fn damage_measurements(run: &mut Run, directory: &RunDirectory) {
     run.feed(&mut Recorder::create(directory, run.options.clone()).unwrap(), 1, 10);
-    flip_bit(&directory.get_path().join("measurements-1.bin"));
+    ["measurements-1.bin", "measurements-3.bin"].iter().for_each(|name| flip_bit(&directory.get_path().join(name)));
 }
 
 #[test]
@@ -238,8 +238,8 @@ fn read_sent_bytes_after_kill(change_file: fn(&Path)) -> u64 {
 
 /// See journal/bugs/storage/damaged-measurements-drop-traffic.md.
 #[test]
-#[should_panic(expected = "the earlier traffic is lost")]
 fn damaged_measurements_without_their_inputs_lose_no_traffic() {
     assert_eq!(read_sent_bytes_after_kill(|_| {}), 700);
     assert_eq!(read_sent_bytes_after_kill(flip_bit), 700, "the earlier traffic is lost");
+    assert_eq!(read_sent_bytes_after_kill(|path| std::fs::remove_file(path).unwrap()), 700);
 }
