@@ -20,12 +20,14 @@ keeps its nodes before the slot, and a replay ends at the start of the slot.
 
 **Cost.** The slot of such a fault and the next one each begin one commit of the replicated log later.
 
-**Limit.** Work on one input that begins before the fault's slot and outlasts it still raises the bound past the fault. A held bound in a later
-slot would be unsafe: a host that has not yet seen the end of the hold could commit it after another host has passed the hold under a
-lower, ordinary bound. A replay would then end before events that the nodes have logged. That needs the end of a hold as an entry of the log.
-`work_that_outlasts_the_slot_after_a_hold_lets_no_replay_pass_it` of `slotsim-control` shows that bound, and is expected to fail. No run has shown a wrong
-result: four variants of the second test with a payload of 16 MB did not.
+**Third fix.** Work on one input that outlasted the fault's slot, or the slot of an ordinary limit of the checker, still raised the bound past the fault.
+No run had shown a wrong result: four variants of the second test with a payload of 16 MB did not. A held bound now lies 4 ns before the end of its slot for each
+slot that it holds, up to 1,024. A plain maximum of such bounds would be unsafe: a host that has not yet seen the end of a hold could commit one after another host has passed
+the hold under a lower bound, and a replay would then end before logged events. A held bound is therefore a conditional entry of the log, which is void if the log has a bound
+that its proposer did not allow for. The clock's table has the released time beside the bound, so a replay cannot pass it either.
 
 **Test.** In `lagging_checker`, `resume_just_before_the_loss_of_all_disks_has_the_results_of_the_virtual_run` failed without the first fix, and
 `resume_during_work_that_extends_past_the_loss_of_all_disks_has_the_results_of_the_virtual_run` without the second.
 `replay_that_ends_at_a_crash_and_a_loss_of_disks_has_the_results_of_the_virtual_run` guards the new end of a replay, and also passes without it.
+`work_that_outlasts_the_slot_after_a_hold_lets_no_replay_pass_it` of `slotsim-control` failed without the third fix. The tests of the conditional entry,
+`requests_hold_no_released_slot_and_reach_every_selected_bound` and `conditional_bound_applies_only_after_a_bound_that_its_proposer_has_allowed`, came with it.

@@ -25,6 +25,7 @@ struct Fields {
     barrier: AtomicProtocolTime,
     checker_limit: AtomicProtocolTime,
     durable_bound: AtomicProtocolTime,
+    released_time: AtomicProtocolTime,
     awaited_bound: AtomicProtocolTime,
     reached_time: AtomicProtocolTime,
     saved_slot: AtomicU64,
@@ -131,7 +132,7 @@ impl ClockTable {
     pub fn get_limit(&self) -> ProtocolTime {
         let fields = self.get_fields();
         // The agent lowers the barrier for a fault command before the bound can pass that command.
-        let limit = fields.checker_limit.load(SeqCst).min(fields.durable_bound.load(SeqCst));
+        let limit = fields.checker_limit.load(SeqCst).min(fields.released_time.load(SeqCst));
         limit.min(self.get_barrier() - 1)
     }
 
@@ -154,7 +155,17 @@ impl ClockTable {
 
     /// Lets the clock run until `time`, after which the host would continue if it lost power.
     pub fn set_durable_bound(&self, time: ProtocolTime) {
+        self.set_held_bound(time, time);
+    }
+
+    /// Like [`ClockTable::set_durable_bound`], but lets the clock run only until `released_time`.
+    pub fn set_held_bound(&self, time: ProtocolTime, released_time: ProtocolTime) {
         self.get_fields().durable_bound.store(time, SeqCst);
+        self.get_fields().released_time.store(released_time, SeqCst);
+    }
+
+    pub fn get_released_time(&self) -> ProtocolTime {
+        self.get_fields().released_time.load(SeqCst)
     }
 
     /// The nodes have been sent every fault command up to this time.

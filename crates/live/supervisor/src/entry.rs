@@ -203,6 +203,11 @@ pub(crate) enum Entry {
     /// A node has saved this slot, so a quorum has a durable lock on a later block.
     SavedSlot(Slot),
     Join(Arc<JoinedHost>),
+    /// Like `Bound`, but has no effect if the bound exceeds `max_previous`.
+    ConditionalBound {
+        max_previous: ProtocolTime,
+        time: ProtocolTime,
+    },
 }
 
 impl Entry {
@@ -212,6 +217,6 @@ impl Entry {
 
     /// Returns whether its proposal ends with the generation.
     pub fn is_of_one_generation(&self) -> bool {
-        !matches!(self, Entry::Bound(_) | Entry::Input(_) | Entry::Join(_))
+        !matches!(self, Entry::Bound(_) | Entry::ConditionalBound { .. } | Entry::Input(_) | Entry::Join(_))
     }
 }

@@ -32,6 +32,11 @@ pub enum Input {
     Join(JoinedHost),
     /// Asks for a bound of at least this time.
     RequestBound(ProtocolTime),
+    /// Like `RequestBound`, but has no effect if the bound exceeds `max_previous` when the request is committed.
+    RequestConditionalBound {
+        max_previous: ProtocolTime,
+        time: ProtocolTime,
+    },
     /// Asks for a new generation, because a store or a part is not as it was validated.
     RequestRecovery,
     /// Asks for a new generation, unless one has started after `generation`.

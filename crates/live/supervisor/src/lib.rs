@@ -128,6 +128,9 @@ impl Supervisor {
             }
             (Input::Join(host), _) => replica.request_join(host),
             (Input::RequestBound(time), _) => replica.add_superseding_proposal(Entry::Bound(time)),
+            (Input::RequestConditionalBound { max_previous, time }, _) => {
+                replica.add_superseding_proposal(Entry::ConditionalBound { max_previous, time })
+            }
             (Input::ReportSavedSlot(slot), _) => {
                 self.slot_publication.report_value(slot.0);
                 if replica.is_started() {

@@ -110,7 +110,7 @@ impl LogState {
                 self.incomplete_nodes.clear();
             }
             Entry::Join(host) => self.joined_hosts.push((**host).clone()),
-            Entry::Bound(time) => self.bound = *time,
+            Entry::Bound(time) | Entry::ConditionalBound { time, .. } => self.bound = *time,
             Entry::SavedSlot(slot) => self.saved_slot = *slot,
             Entry::Input(input) => {
                 self.request_ids.entry(input.process).or_default().insert(input.request_id);
@@ -143,6 +143,7 @@ impl LogState {
             Entry::CompleteCheckpoint(it) => self.pending_checkpoint.as_ref().is_none_or(|plan| plan.id != it.id),
             Entry::Join(host) => self.joined_hosts.iter().any(|it| it.id == host.id),
             Entry::Bound(time) => *time <= self.bound,
+            Entry::ConditionalBound { max_previous, time } => *time <= self.bound || *max_previous < self.bound,
             Entry::SavedSlot(slot) => *slot <= self.saved_slot,
             Entry::Input(input) => {
                 self.request_ids.get(&input.process).is_some_and(|ids| ids.contains(input.request_id))
@@ -167,5 +168,20 @@ impl LogState {
 
     pub fn is_in_lineage(&self, id: GenerationId) -> bool {
         id == GenerationId::default() || self.lineage.generations.iter().rev().any(|(it, _)| it.id == id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn conditional_bound_applies_only_after_a_bound_that_its_proposer_has_allowed() {
+        for (previous, expected) in [(5, 30), (10, 30), (11, 11), (40, 40)] {
+            let [previous, max_previous, time, expected] = [previous, 10, 30, expected].map(ProtocolTime::from_nanos);
+            let mut state = LogState::new(&Settings::default());
+            state.apply_entries(&[Entry::Bound(previous), Entry::ConditionalBound { max_previous, time }]);
+            assert_eq!(state.bound, expected);
+        }
     }
 }

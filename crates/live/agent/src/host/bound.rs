@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use slotsim_clock::ClockTable;
-use slotsim_control::held_bound::select_bound;
+use slotsim_control::held_bound::{BoundRequest, create_bound_request, select_bound};
 use slotsim_supervisor::Input;
 use slotsim_types::{ProtocolTime, Slot};
 
@@ -28,7 +28,7 @@ pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, fi
     let (clock, config) = (context.clock.clone(), context.config.clone());
     let (request_sender, requests) = mpsc::sync_channel(1);
     thread::Builder::new().name("bound".into()).spawn(move || {
-        let (mut requested_bound, mut reported_slot, mut reported_at) = (None, Slot::GENESIS, Instant::now());
+        let (mut last_request, mut reported_slot, mut reported_at) = (None, Slot::GENESIS, Instant::now());
         loop {
             let saved_slot = table.get_saved_slot();
             let is_report_due = saved_slot > reported_slot || reported_at.elapsed() >= SLOT_REPORT_INTERVAL;
@@ -40,19 +40,25 @@ pub fn start_bound_requests(context: Arc<JobContext>, table: Arc<ClockTable>, fi
                 ProtocolTime::from_nanos((time.as_nanos() / slot_duration + 1) * slot_duration - 1)
             };
             let compute_bound = |time: ProtocolTime| get_slot_end(time + slot_duration / 2);
-            let bound = match &clock {
+            let request = match &clock {
                 // During a replay the table already reads its end, and a failed replay must not have raised the bound.
                 // A host without nodes also promises that end at once, so only the time that all hosts have reached counts.
                 Some(clock) => {
                     let bound =
                         compute_bound(clock.switch.read_scheduler(|scheduler| scheduler.get_permitted_time() + 1));
-                    select_bound(&config, bound, table.get_awaited_bound(), table.get_checker_limit())
-                        .min(final_time.max(table.get_checker_limit()).max(table.get_time()))
+                    let bound = bound.min(final_time.max(table.get_checker_limit()).max(table.get_time()));
+                    let bound = select_bound(&config, bound, table.get_awaited_bound(), table.get_checker_limit());
+                    create_bound_request(&config, bound, table.get_durable_bound())
                 }
-                None => compute_bound(table.get_time()),
+                None => BoundRequest { time: compute_bound(table.get_time()), max_previous: None },
             };
-            if requested_bound.replace(bound) != Some(bound) {
-                supervisor.send_input(Input::RequestBound(bound));
+            if last_request.replace(request) != Some(request) {
+                supervisor.send_input(match request {
+                    BoundRequest { time, max_previous: None } => Input::RequestBound(time),
+                    BoundRequest { time, max_previous: Some(max_previous) } => {
+                        Input::RequestConditionalBound { max_previous, time }
+                    }
+                });
                 _ = request_sender.try_send(());
             }
             thread::sleep(POLL_INTERVAL);

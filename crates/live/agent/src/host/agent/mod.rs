@@ -24,7 +24,6 @@ use nix::unistd::{Pid, getppid};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use slotsim_clock::ClockTable;
-use slotsim_control::held_bound::find_held_time;
 use slotsim_control::host_state::{HostPhase, HostState};
 use slotsim_control::plan::Plan;
 use slotsim_control::resources::CpuTime;
@@ -321,9 +320,8 @@ impl Agent {
         // The checker needs the watermark at the end of a slot, and must read the disks before the actions at that time.
         // They also wait for the bound, because a replay to an earlier one may end before them.
         let is_held = self.context.clock.as_ref().is_some_and(|clock| {
-            let bound = clock.table.get_durable_bound();
-            [clock.table.get_checker_limit(), bound].contains(&(now - 1))
-                || find_held_time(&self.context.config, bound) == Some(now)
+            [clock.table.get_checker_limit(), clock.table.get_durable_bound(), clock.table.get_released_time()]
+                .contains(&(now - 1))
         });
         let actions: Vec<_> = self.timeline.take_due_actions(if is_held { now - 1 } else { now }).collect();
         // A node handles its crash just before the clock reaches it.

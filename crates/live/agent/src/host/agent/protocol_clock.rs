@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use slotsim_control::held_bound::find_held_time;
+use slotsim_control::held_bound::get_released_time;
 use slotsim_control::resources::read_thread_activity;
 use slotsim_rebuild::Rebuilder;
 use slotsim_supervisor::{Failure, HostLoad, Input};
@@ -77,10 +77,7 @@ impl Agent {
                 let config = &self.context.config;
                 let search_end = config.get_slot_start(config.get_slot_at(table.get_watermark()) + BARRIER_LEAD_SLOTS);
                 let action_time = self.timeline.find_action_time(search_end.min(end_time));
-                // A restart from the disks begins after a held bound.
-                let held_time = find_held_time(config, self.committed_bound.unwrap_or(table.get_durable_bound()));
-                let held_time = held_time.filter(|&time| time >= self.start_time);
-                self.get_checkpoint_time().into_iter().chain(held_time).fold(action_time, Ord::min)
+                self.get_checkpoint_time().map_or(action_time, |time| time.min(action_time))
             }
         };
         let barrier = table.get_barrier();
@@ -90,7 +87,7 @@ impl Agent {
         }
         // The barrier and the nodes have every fault command up to this bound by now.
         if let Some(bound) = self.committed_bound.take() {
-            table.set_durable_bound(bound);
+            table.set_held_bound(bound, get_released_time(&self.context.config, bound));
             clock.switch.notify_change();
         }
     }
@@ -134,7 +131,7 @@ impl Agent {
         let watermark = clock.get_watermark();
         let limits = [
             (self.get_checkpoint_time() == Some(watermark), "a checkpoint"),
-            (watermark > clock.table.get_durable_bound(), "the replicated log"),
+            (watermark > clock.table.get_released_time(), "the replicated log"),
         ];
         limits.into_iter().find_map(|(is_reached, name)| is_reached.then(|| name.into()))
     }
