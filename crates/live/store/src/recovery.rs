@@ -12,7 +12,7 @@ use crate::{
     table_kind::TableKind,
 };
 use slotsim_types::{Slot, WorkingSet};
-use std::{fs, sync::Arc};
+use std::sync::Arc;
 
 /// Opening verifies the chain entries and the shards of this many slots below the tip. The scrub verifies the rest.
 const VERIFIED_CHAIN_SLOTS: u64 = 4096;
@@ -190,9 +190,7 @@ impl Recovery {
 /// Makes whatever recovery can read durable, also if the previous process ended after a failed writeback.
 pub(crate) fn rewrite_unsynced_files(layout: &Layout) -> Result<()> {
     for path in layout.list_files()? {
-        fs::File::open(&path)
-            .and_then(|file| slotsim_files::sync_or_rewrite(&file, &path))
-            .add_context("sync", &path)?;
+        slotsim_files::sync_listed_file(&path).add_context("sync", &path)?;
         if let Some(kind) = TableKind::ALL.into_iter().find(|kind| kind.parse_first_slot(&path).is_some()) {
             rewrite_unsynced_values(&path, kind.get_slots_per_file(&layout.config))?;
             continue;

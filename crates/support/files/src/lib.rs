@@ -16,7 +16,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// The permissions of a file that holds no secret, before the umask.
 pub const PUBLIC_MODE: u32 = 0o666;
@@ -70,15 +70,27 @@ fn retry_failed_sync(path: &Path, mut sync_file: impl FnMut() -> io::Result<()>)
     sync_file().or_else(|_| rewrite_pages(path, 0..u64::MAX).and_then(|()| sync_file()))
 }
 
-/// Makes `directory` and the files in it durable.
+/// Makes `directory` and the files in it durable. Another thread may delete or replace files meanwhile.
 pub fn sync_directory_files(directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.is_file() {
-            sync_or_rewrite(&File::open(&path)?, &path)?;
-        }
-    }
+    sync_listed_files(directory, &list_regular_files(directory)?)
+}
+
+fn list_regular_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    Ok(paths.into_iter().filter(|path| path.is_file()).collect())
+}
+
+fn sync_listed_files(directory: &Path, paths: &[PathBuf]) -> io::Result<()> {
+    paths.iter().try_for_each(|path| sync_listed_file(path))?;
     sync_path(directory)
+}
+
+/// Like [`sync_or_rewrite`], for a `path` from a directory listing. A file that has been deleted since needs no sync.
+pub fn sync_listed_file(path: &Path) -> io::Result<()> {
+    match File::open(path).and_then(|file| sync_or_rewrite(&file, path)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
 }
 
 /// Writes the pages of a file that overlap `offsets` again, so that a sync makes whatever they return durable. It skips
@@ -109,6 +121,21 @@ pub fn evict_pages(file: &File, offset: u64, length: Option<std::num::NonZeroU64
 mod tests {
     use super::*;
     use std::time::UNIX_EPOCH;
+
+    #[test]
+    fn sync_skips_a_file_that_is_deleted_after_the_listing() {
+        let directory = tempfile::tempdir().unwrap();
+        ["a", "b"].iter().for_each(|name| fs::write(directory.path().join(name), "").unwrap());
+        let paths = list_regular_files(directory.path()).unwrap();
+        fs::remove_file(&paths[0]).unwrap();
+        sync_listed_files(directory.path(), &paths).unwrap();
+
+        // Every access to a link to itself fails with `ELOOP`.
+        std::os::unix::fs::symlink(&paths[0], &paths[0]).unwrap();
+        sync_listed_files(directory.path(), &paths).unwrap_err();
+        fs::remove_dir_all(&directory).unwrap();
+        sync_listed_files(directory.path(), &paths).unwrap_err();
+    }
 
     #[test]
     fn failed_sync_is_repeated_once_after_a_rewrite() {
