@@ -6,6 +6,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::cluster::{Workspace, assert_output, erase_directory, get_parent_pid, get_process_state, wait_until};
+use crate::hosts::{create_host_options, spawn_cluster};
 use crate::resume::read_files;
 use crate::store_damage::OPTIONS;
 
@@ -24,9 +25,35 @@ fn live_run_stops_when_its_directory_is_renamed() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
+fn suspended_host_changes_no_file_of_the_directory_that_takes_its_path() {
+    let (workspace, (options, _ports)) = (Workspace::new(14, ""), create_host_options());
+    let (run, [_hosts @ .., host]) = spawn_cluster(&workspace, &format!("{options} --failover-timeout 5s"));
+    run.hold_clock_at(6);
+    workspace.wait_for_saved_slot(4, 2);
+    // Host 4 has validator 4 alone.
+    wait_until("validator 4 has a pid", || workspace.read_pid(4).is_some());
+    let (path, pids) = (workspace.get_path("disks/host-4"), [workspace.read_pid(4).unwrap(), host.get_pid()]);
+    assert!(workspace.read_endpoints()[4].data_directory.starts_with(path.canonicalize().unwrap()));
+    pids.iter().for_each(|&pid| kill(Pid::from_raw(pid), Signal::SIGSTOP).unwrap());
+    wait_until("the host is stopped", || pids.iter().all(|&pid| get_process_state(pid) == Some('T')));
+
+    fs::rename(&path, workspace.get_path("moved")).unwrap();
+    ["hosts/4", "nodes/validator-4/data"].iter().for_each(|name| fs::create_dir_all(path.join(name)).unwrap());
+    pids.iter().for_each(|&pid| kill(Pid::from_raw(pid), Signal::SIGCONT).unwrap());
+    run.release_clock();
+    let output = host.wait_for_output();
+    let files = read_files(&path);
+    assert!(files.is_empty(), "the host has written {:?}", files.keys());
+    assert_output(&output, 2, "host-4 was moved, deleted or replaced");
+    workspace.assert_run_is_undisturbed(&run.wait_for_output());
+}
+
+#[test]
 #[ignore = "runs in real time"]
 fn suspended_run_changes_no_file_of_the_next_run_at_its_path() {
-    for (is_directory_kept, signal) in [(true, Signal::SIGTSTP), (false, Signal::SIGTSTP), (false, Signal::SIGSTOP)] {
+    let cases = [Signal::SIGTSTP, Signal::SIGSTOP].map(|signal| [(true, signal), (false, signal)]);
+    for (is_directory_kept, signal) in cases.concat() {
         let workspace = Workspace::new(400, "");
         let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS}"));
         workspace.wait_for_saved_slot(0, 2);

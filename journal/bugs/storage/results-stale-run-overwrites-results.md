@@ -21,17 +21,21 @@ run directory is now the working directory of the agent and the nodes, and their
 that was emptied and used again, so after Ctrl-Z the coordinator also verifies it before any descendant continues, and otherwise kills
 them and exits. It verifies the directory before it writes `plan.json` or starts an agent, too.
 
-**Limits.** The coordinator's check and its write are two system calls. If something other than Ctrl-Z suspends the nodes, and the directory
-is emptied instead of deleted, they can write to it before the agent ends them. The hosts of a run on several machines write by path. A backup
-that is copied over the files of a running run keeps both inodes, and counts as an edit of those files.
+**Third fix.** The hosts of a run on several machines still wrote by path. Such a host creates its directory late, and must find data that is mounted before its
+admission. Its paths now resolve through its working directory, which follows the path until the supervisor's first write or the admission, and then stays.
+The host exits once another directory has the path. It also locks the directory's inode, so no other host starts in that directory after it was emptied.
 
-**Open on several machines.** A working directory cannot bind such a host. It creates its directory only after a coordinator has answered, and must
-find data that is mounted at that path before its admission. No fix was built.
-`host_writes_no_file_to_a_directory_that_has_replaced_its_own` of `slotsim-agent` is expected to fail.
+On one machine, processes that SIGSTOP had suspended still wrote to a directory that was emptied and used again. Their working directory is now a subdirectory,
+which emptying unlinks. `..` still resolves in a deleted directory, so each path first looks up a name in it: `probe/../../nodes`.
+
+**Limits.** The coordinator's check and its write are two system calls. A backup that is copied over the files of a running run keeps both inodes, and counts as an edit of
+those files. So does one that is copied into the emptied directory of one of several hosts, while that host is suspended.
 
 **Test.** `replaced_directory` of `slotsim-results`, whose three tests of a second run failed without the fix, and
 `moved_directory::live_run_stops_when_its_directory_is_renamed`, which was not run without it.
-`moved_directory::suspended_run_changes_no_file_of_the_next_run_at_its_path` failed without the second fix.
+`moved_directory::suspended_run_changes_no_file_of_the_next_run_at_its_path` failed without the second fix. Its case of SIGSTOP and an emptied directory
+is a race, and passed once without the third. `run_on_one_machine_writes_no_file_to_its_emptied_directory` of `slotsim-agent` failed without that,
+and so did `moved_directory::suspended_host_changes_no_file_of_the_directory_that_takes_its_path`.
 
-**Cost.** Two `stat` calls for each verification, which were not timed. On one machine, the errors of the agent and the nodes name files
-relative to the run directory.
+**Cost.** Two `stat` calls for each verification, and up to three more components in each path, which were not timed. A node's `stderr.log` names files
+through the working directory, and the agent makes those paths absolute in its own messages. A waiting host keeps the file system of its directory busy, so `umount` fails.

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use slotsim_files::Durability;
@@ -12,27 +12,66 @@ use slotsim_files::{add_checksum, format_number, has_wrong_checksum, is_disk_ful
 use slotsim_node::NodeArguments;
 use slotsim_types::{Config, NodeId};
 
+/// The working directory of [`Layout::enter_root`], and a subdirectory of it.
+const WORKING_DIRECTORY_NAME: &str = "working-directory";
+const PROBE_DIRECTORY_NAME: &str = "probe";
+
 /// Names the files of one run. `docs/internals/live-engine.md` describes the main ones.
 #[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
 pub struct Layout {
     root: PathBuf,
+    /// Set if `root` resolves through the working directory, and so has no meaning for a user or an unrelated process.
+    #[serde(skip)]
+    absolute_root: Option<PathBuf>,
 }
 
 impl Layout {
     pub fn new(root: &Path) -> Result<Layout> {
-        Ok(Layout { root: root.canonicalize().with_context(|| format!("cannot access {}", root.display()))? })
+        let root = root.canonicalize().with_context(|| format!("cannot access {}", root.display()))?;
+        Ok(Layout { root, absolute_root: None })
     }
 
     /// Like [`Layout::new`], for a directory that need not exist yet.
     pub fn new_uncreated(root: &Path) -> Result<Layout> {
-        Layout::new(root).or_else(|_| Ok(Layout { root: std::path::absolute(root)? }))
+        Layout::new(root).or_else(|_| Ok(Layout { root: std::path::absolute(root)?, absolute_root: None }))
     }
 
-    /// Makes `root` the working directory of this process and of its later children, and returns paths that are relative to it.
-    /// They never name a file of another directory that takes the path `root`.
+    /// Makes a subdirectory of `root` the working directory of this process and of its later children, and returns paths that
+    /// are relative to it. They never name a file of another directory that takes the path `root`.
+    ///
+    /// Each path begins with a lookup in the working directory. Emptying `root` unlinks that, and so invalidates them all.
     pub fn enter_root(root: &Path) -> Result<Layout> {
-        std::env::set_current_dir(root).with_context(|| format!("cannot access {}", root.display()))?;
-        Ok(Layout { root: ".".into() })
+        let root = Layout::new(root)?.root;
+        let path = root.join(WORKING_DIRECTORY_NAME);
+        create_directory(&path.join(PROBE_DIRECTORY_NAME))?;
+        std::env::set_current_dir(&path).with_context(|| format!("cannot access {}", path.display()))?;
+        Ok(Layout { root: Path::new(PROBE_DIRECTORY_NAME).join("../.."), absolute_root: Some(root) })
+    }
+
+    /// Returns the same files for a process whose working directory is the root.
+    pub fn into_cwd_layout(self) -> Layout {
+        Layout { root: "/proc/self/cwd".into(), absolute_root: Some(self.root) }
+    }
+
+    /// Returns the path that the directory had at the start of this process.
+    pub fn get_absolute_root(&self) -> &Path {
+        self.absolute_root.as_ref().unwrap_or(&self.root)
+    }
+
+    pub fn to_absolute_layout(&self) -> Layout {
+        Layout { root: self.get_absolute_root().into(), absolute_root: None }
+    }
+
+    /// Makes the paths of this layout in `message` absolute.
+    pub fn expand_paths(&self, message: &str) -> String {
+        message.replace(&*self.root.to_string_lossy(), &self.get_absolute_root().to_string_lossy())
+    }
+
+    /// Like [`Layout::expand_paths`]. An `error` without such a path keeps its type.
+    pub fn expand_error(&self, error: anyhow::Error) -> anyhow::Error {
+        let message = format!("{error:#}");
+        let expanded_message = self.expand_paths(&message);
+        if expanded_message == message { error } else { anyhow!(expanded_message) }
     }
 
     pub fn get_root(&self) -> &Path {

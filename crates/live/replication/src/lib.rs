@@ -98,6 +98,11 @@ impl SupervisorHandle {
         start_worker(directory, node_count, process, connector, create_supervisor)
     }
 
+    /// Makes `create_directory`, which must be idempotent, precede each write of the log. Call it before the first request.
+    pub fn set_directory_creator(&self, create_directory: impl Fn() -> Result<()> + Send + Sync + 'static) {
+        self.shared.create_directory.get_or_init(|| Box::new(create_directory));
+    }
+
     pub fn send_input(&self, input: Input) {
         _ = self.inputs.send(Some(input));
     }
@@ -187,6 +192,7 @@ fn start_worker(
         write_count: Default::default(),
         write_error: Default::default(),
         is_stop_requested: Default::default(),
+        create_directory: Default::default(),
     });
     let ((input_sender, inputs), (outputs, output_receiver)) = (mpsc::channel(), mpsc::channel());
     let (exit_guard, worker_exit) = mpsc::channel();

@@ -2,14 +2,17 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Instant;
 
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use slotsim_supervisor::{Address, HostIndex, Input, LogWrite, Message, Output, ProcessId, Supervisor, TICK_INTERVAL};
+use slotsim_supervisor::{
+    Address, HostIndex, Input, LogWrite, Message, Output, ProcessId, StoreVersions, Supervisor, TICK_INTERVAL,
+};
 
 use crate::log_file::LogFile;
 use crate::submissions::Submissions;
@@ -31,6 +34,7 @@ pub(crate) struct Shared {
     pub write_count: AtomicU64,
     pub write_error: Mutex<Option<String>>,
     pub is_stop_requested: AtomicBool,
+    pub create_directory: OnceLock<Box<dyn Fn() -> Result<()> + Send + Sync>>,
 }
 
 impl Shared {
@@ -109,8 +113,8 @@ impl Worker {
     /// Returns false if the worker must stop before the write has succeeded. Meanwhile the process is silent to its peers.
     fn write_with_retries(&mut self, writes: &[LogWrite]) -> bool {
         let versions = self.shared.supervisor.lock().get_recorded_versions().clone();
-        while let Err(error) = self.file.write_changes(writes, &versions) {
-            *self.shared.write_error.lock() = Some(format!("cannot write {}: {error}", self.file.path.display()));
+        while let Err(error) = self.write_changes(writes, &versions) {
+            *self.shared.write_error.lock() = Some(format!("{error:#}"));
             if self.shared.is_stop_requested.load(Ordering::Acquire) {
                 return false;
             }
@@ -119,6 +123,12 @@ impl Worker {
         *self.shared.write_error.lock() = None;
         self.shared.write_count.fetch_add(u64::from(writes.iter().any(LogWrite::needs_sync)), Ordering::Relaxed);
         true
+    }
+
+    fn write_changes(&mut self, writes: &[LogWrite], versions: &StoreVersions) -> Result<()> {
+        self.shared.create_directory.get().filter(|_| !writes.is_empty()).map_or(Ok(()), |create| create())?;
+        let result = self.file.write_changes(writes, versions);
+        result.with_context(|| format!("cannot write {}", self.file.path.display()))
     }
 
     fn connect_host(&mut self, host: HostIndex, is_coordinator: bool) {

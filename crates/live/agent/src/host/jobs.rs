@@ -42,6 +42,7 @@ use super::clock::ProtocolClock;
 use super::directory::{has_other_run, lock_directory};
 use super::read_barrier::ReadBarrier;
 use super::stores::HostedStores;
+use super::working_directory::WorkingDirectory;
 use crate::rebuild_hosts::{RunHosts, start_rebuilder};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -98,6 +99,8 @@ impl NodeProcess {
 
 pub struct JobContext {
     pub layout: Layout,
+    /// `None` in a run on one machine, which enters its directory at the start.
+    pub working_directory: Option<Arc<WorkingDirectory>>,
     pub config: Arc<Config>,
     pub host_index: usize,
     /// `None` in a run on one machine.
@@ -129,6 +132,7 @@ pub struct JobContext {
 impl JobContext {
     /// Fails if the directory of another run has appeared since the start of this process.
     pub fn check_directory(&self) -> Result<()> {
+        self.working_directory.iter().try_for_each(|directory| directory.track_path())?;
         let is_other = has_other_run(&self.layout, &self.genesis, self.host_index)?;
         ensure!(!is_other, "{} belongs to another run", self.layout.get_root().display());
         Ok(())
@@ -136,6 +140,7 @@ impl JobContext {
 
     /// Locks the directory, writes what all nodes share, and starts to commit the builders' transfers.
     pub fn claim_directory(&self) -> Result<()> {
+        self.working_directory.iter().try_for_each(|directory| directory.bind_process())?;
         let lock = lock_directory(&self.layout, self.host_index)?;
         self.lock.get_or_init(|| lock);
         create_directory(&self.layout.get_flush_position_directory())?;
@@ -273,7 +278,7 @@ impl JobContext {
             Some(template) => template,
             None => {
                 let mut command = create_child_command("node-template");
-                command.args(&arguments.genesis_cache).arg(std::path::absolute(self.layout.get_root())?);
+                command.args(&arguments.genesis_cache).arg(self.layout.get_absolute_root());
                 command.stdout(self.ready_pipe.try_clone()?).stderr(Stdio::null());
                 NodeTemplate::start(command)?
             }
@@ -337,7 +342,7 @@ impl JobContext {
     pub fn sync_node_files(&self, nodes: &[NodeId]) -> Result<()> {
         nodes.par_iter().try_for_each(|&node| {
             let data_directory = self.layout.get_node_arguments(&self.config, node).data_directory;
-            sync_node_directories(&data_directory, &self.layout.get_node_directory(&self.config, node))
+            sync_node_directories(&self.layout, &data_directory, &self.layout.get_node_directory(&self.config, node))
         })
     }
 
@@ -345,7 +350,7 @@ impl JobContext {
     pub fn read_stderr(&self, node: NodeId, stderr_offset: usize) -> String {
         let bytes = fs::read(self.layout.get_stderr_path(&self.config, node)).unwrap_or_default();
         let offset = bytes.len().saturating_sub(STDERR_EXCERPT_BYTES).max(stderr_offset);
-        String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).trim().to_owned()
+        self.layout.expand_paths(String::from_utf8_lossy(bytes.get(offset..).unwrap_or_default()).trim())
     }
 }
 
@@ -358,12 +363,13 @@ pub fn find_broken_seal<T>(result: &Result<T>) -> Option<NodeId> {
 }
 
 /// A store on a failed disk is a failure of one node, which must not cost the run its results.
-fn sync_node_directories(data_directory: &Path, node_directory: &Path) -> Result<()> {
+fn sync_node_directories(layout: &Layout, data_directory: &Path, node_directory: &Path) -> Result<()> {
     let sync_directory = |path: &Path| match path.exists() {
         true => slotsim_files::sync_directory_files(path).with_context(|| format!("cannot sync {}", path.display())),
         false => Ok(()),
     };
     if let Err(error) = sync_directory(data_directory) {
+        let error = layout.expand_error(error);
         slotsim_console::eprintln!("warning: {error:#}; a power loss may erase the end of this store's archive");
     }
     sync_directory(node_directory)
@@ -379,7 +385,8 @@ mod tests {
         // Listing a regular file fails with `ENOTDIR`.
         let failed_directory = directory.path().join("failed");
         fs::write(&failed_directory, "").unwrap();
-        sync_node_directories(&failed_directory, directory.path()).unwrap();
-        sync_node_directories(directory.path(), &failed_directory).unwrap_err();
+        let layout = Layout::new(directory.path()).unwrap();
+        sync_node_directories(&layout, &failed_directory, directory.path()).unwrap();
+        sync_node_directories(&layout, directory.path(), &failed_directory).unwrap_err();
     }
 }

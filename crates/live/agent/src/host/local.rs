@@ -18,16 +18,20 @@ pub fn run_local_host(directory: &Path) -> Result<()> {
     bind_to_parent()?;
     let identity = DirectoryIdentity::read(Layout::new(directory)?.get_root())?;
     let layout = Layout::enter_root(directory)?;
+    run_nodes(&layout, identity).map_err(|error| layout.expand_error(error))
+}
+
+fn run_nodes(layout: &Layout, identity: DirectoryIdentity) -> Result<()> {
     let genesis = Genesis::read_file(&layout.get_genesis_path())?;
     ensure!(
         !layout.get_bundle_path().exists(),
         "{} is a run on several hosts, which start from bundle.json",
-        directory.display()
+        layout.get_absolute_root().display()
     );
     let mut updates = serde_json::Deserializer::from_reader(BufReader::new(io::stdin())).into_iter::<PlanUpdate>();
     let mut plan = Plan::default();
     plan.apply_update(updates.next().context("only `run` and `resume` start the host of a run on one machine")??);
-    let mut host = HostProcess::new(layout, 0, genesis, None, plan)?;
+    let mut host = HostProcess::new(layout.clone(), 0, genesis, None, plan)?;
     host.run_directory = Some(identity);
     let (plan, supervisor) = (host.plan.clone(), host.start_supervisor()?);
     thread::spawn(move || updates.map_while(Result::ok).for_each(|update| plan.lock().apply_update(update)));

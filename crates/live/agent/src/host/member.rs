@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::Bundle;
-use slotsim_control::layout::{Durability, Layout, get_host_root, iter_nodes, write_json};
+use slotsim_control::layout::{Durability, get_host_root, iter_nodes, write_json};
 use slotsim_control::machines::MachineTask;
 use slotsim_control::plan::Plan;
 use slotsim_control::process::{create_child_command, spawn_with_input};
@@ -32,6 +32,7 @@ use super::join_record::{read_join_records, write_join_record};
 use super::migration::read_latest_proofs;
 use super::position_reports::start_position_reports;
 use super::process::HostProcess;
+use super::working_directory::WorkingDirectory;
 use crate::data_service::{DataService, bind_listener};
 use crate::host_part::remove_checkpoints;
 use crate::messages::HostReport;
@@ -103,8 +104,11 @@ pub fn run_cluster_host(
     if listener.is_some() {
         eprintln!("host {host_index}: it has joined the run");
     }
-    open_host_layout(parent_directory, host_index)
-        .and_then(|layout| run_host(&bundle, (host_index, listener), layout, linger_time))
+    open_host_directory(parent_directory, host_index)
+        .and_then(|directory| {
+            run_host(&bundle, (host_index, listener), &directory, linger_time)
+                .map_err(|error| directory.layout.expand_error(error))
+        })
         .inspect_err(|error| {
             // The index of an excluded host may belong to another one.
             if !error.is::<Exclusion>() {
@@ -117,10 +121,10 @@ pub fn run_cluster_host(
 }
 
 /// The directory need not exist yet.
-fn open_host_layout(parent_directory: &Path, host_index: usize) -> Result<Layout> {
+fn open_host_directory(parent_directory: &Path, host_index: usize) -> Result<Arc<WorkingDirectory>> {
     let root = get_host_root(parent_directory, host_index);
     check_directory_owner(&root, Uid::effective())?;
-    Layout::new_uncreated(&root)
+    WorkingDirectory::enter_host_directory(&root).map(Arc::new)
 }
 
 /// Starts a further host on this machine.
@@ -175,20 +179,24 @@ fn list_node_ports(bundle: &Bundle, plan: &Plan, host_index: usize) -> Vec<Socke
 fn run_host(
     bundle: &Arc<Bundle>,
     (host_index, listener): (usize, Option<TcpListener>),
-    layout: Layout,
+    directory: &Arc<WorkingDirectory>,
     linger_time: Duration,
 ) -> Result<()> {
     let Bundle { cluster, genesis, .. } = &**bundle;
     let (config, address) = (&genesis.config, cluster.list_host_addresses()[host_index]);
+    // It serves the steps before the supervisor starts, which apply to whichever directory has the path.
+    let layout = directory.layout.to_absolute_layout();
     // A killed process keeps its ports until its disk I/O has ended. Whatever binds a port that stays in use reports the error.
     if layout.get_host_directory(host_index).exists() {
         lock_directory(&layout, host_index)?;
     }
     wait_for_ports(listener.is_none().then_some(address));
     let initial_plan = Plan { coordinator_id: 0, is_released: false, ..bundle.plan.clone() };
-    let mut host = HostProcess::new(layout.clone(), host_index, genesis.clone(), Some(bundle.clone()), initial_plan)?;
+    let mut host =
+        HostProcess::new(directory.layout.clone(), host_index, genesis.clone(), Some(bundle.clone()), initial_plan)?;
+    host.working_directory = Some(directory.clone());
     let report = Arc::new(Mutex::new(HostReport::default()));
-    let run = (&layout, config, &host.scenario);
+    let run = (&directory.layout, config, &host.scenario);
     let listener = listener.map_or_else(|| bind_listener(address), Ok);
     let service = DataService::start(
         (cluster, listener.context("if this machine was not in --hosts, pass the current machines as --hosts")?),
@@ -216,6 +224,7 @@ fn run_host(
             && plan.joined_hosts.iter().zip(cluster.list_joined_hosts()).all(|(it, known)| it.address == known.address),
         "`slotsim resume` has changed the hosts' addresses; copy bundle.json from the run directory again"
     );
+    directory.ensure_unused()?;
     if has_other_run(&layout, genesis, host_index)? {
         remove_other_run(&layout, host_index)?;
     }
@@ -245,6 +254,7 @@ fn run_host(
     wait_for_ports(list_node_ports(bundle, &plan, host_index));
     host.state.estimated_time_ratio = preflight.estimate_time_ratio();
     let unstamped_data = UnstampedData::read(&layout, config, &plan, host_index)?;
+    directory.track_path()?;
     let supervisor = host.start_supervisor()?;
     service.set_supervisor(supervisor.clone());
     if plan.clock == ClockMode::Wall {
@@ -260,7 +270,8 @@ fn run_host(
         ..HostReport::default()
     };
 
-    let (shared_plan, host_layout) = (host.plan.clone(), layout.clone());
+    let (shared_plan, host_layout) = (host.plan.clone(), &directory.layout);
+    let preflight_path = host_layout.get_root().join(slotsim_preflight::FILE_NAME);
     let (admission_report, events) = (report.clone(), host.event_sender.clone());
     let mut is_abandoned = create_linger_timer(service.clone(), linger_time);
     thread::spawn(move || {
@@ -269,20 +280,28 @@ fn run_host(
         while !is_abandoned() || (plan.clock == ClockMode::Wall && unwritten_preflight.is_none()) {
             sleep(POLL_INTERVAL);
             if let Some(preflight) = unwritten_preflight.take_if(|_| admission_report.lock().state.generation.is_some())
-                && let Err(error) =
-                    write_json(&layout.get_root().join(slotsim_preflight::FILE_NAME), &preflight, Durability::Unsynced)
+                && let Err(error) = write_json(&preflight_path, &preflight, Durability::Unsynced)
             {
                 _ = events.send(AgentEvent::Failed(error));
             }
         }
         _ = events.send(AgentEvent::StopRequested);
     });
+    let (tracked_directory, events) = (directory.clone(), host.event_sender.clone());
+    thread::spawn(move || {
+        loop {
+            sleep(POLL_INTERVAL);
+            if let Err(error) = tracked_directory.track_path() {
+                break events.send(AgentEvent::Failed(error));
+            }
+        }
+    });
     let mut is_abandoned = create_linger_timer(service, linger_time);
     host.run_agent(supervisor, Some(report), |plan| !plan.is_released && !is_abandoned())?;
     let plan = shared_plan.lock().clone();
     if plan.is_complete && plan.is_admitted() {
         host_layout.record_completion(config, host_index)?;
-        remove_checkpoints(&host_layout, config, host_index, &plan.list_host_nodes(config, host_index));
+        remove_checkpoints(host_layout, config, host_index, &plan.list_host_nodes(config, host_index));
     }
     Ok(())
 }
@@ -299,19 +318,5 @@ mod tests {
         assert!(wait_for_plan().is_err());
         plan.lock().release_hosts();
         assert!(wait_for_plan().unwrap().is_released);
-    }
-
-    #[test]
-    #[should_panic(expected = "the host has written to the directory of another run")]
-    fn host_writes_no_file_to_a_directory_that_has_replaced_its_own() {
-        let parent = tempfile::tempdir().unwrap();
-        let (layout, root) = (open_host_layout(parent.path(), 0).unwrap(), get_host_root(parent.path(), 0));
-        let _lock = lock_directory(&layout, 0).unwrap();
-        std::fs::rename(&root, parent.path().join("moved")).unwrap();
-        let other_directory = root.join("hosts/0");
-        std::fs::create_dir_all(&other_directory).unwrap();
-        _ = layout.record_completion(&slotsim_types::Config::new_uniform(4, 1), 0);
-        let file_count = std::fs::read_dir(other_directory).unwrap().count();
-        assert_eq!(file_count, 0, "the host has written to the directory of another run");
     }
 }

@@ -32,6 +32,7 @@ mod stores;
 mod takeover;
 mod timeline;
 mod watchdog;
+mod working_directory;
 
 pub use self::journal::stage_host_journal;
 pub use self::local::run_local_host;

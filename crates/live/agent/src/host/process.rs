@@ -34,6 +34,7 @@ use super::jobs::JobContext;
 use super::read_barrier::ReadBarrier;
 use super::reporter::Reporter;
 use super::stores::HostedStores;
+use super::working_directory::WorkingDirectory;
 use crate::messages::HostReport;
 use crate::part_transfer::compute_identity;
 use crate::requests::create_transport;
@@ -55,6 +56,8 @@ pub struct HostProcess {
     table: Arc<ClockTable>,
     /// On one machine the host stops once another directory has the path of this one.
     pub run_directory: Option<DirectoryIdentity>,
+    /// On several machines, `layout` resolves through it.
+    pub working_directory: Option<Arc<WorkingDirectory>>,
     heartbeat_mesh: Option<Arc<Mesh>>,
     input_log: MemoryCopy,
     read_barrier: Arc<ReadBarrier>,
@@ -103,6 +106,7 @@ impl HostProcess {
             read_barrier: Arc::new(ReadBarrier::new(state.process_id, table.clone())),
             table,
             run_directory: None,
+            working_directory: None,
             layout,
             index,
             genesis,
@@ -143,6 +147,9 @@ impl HostProcess {
             self.state.process_id,
             transport,
         )?;
+        if let Some(directory) = self.working_directory.clone() {
+            supervisor.set_directory_creator(move || directory.bind_process());
+        }
         let (plan, events, read_barrier) = (self.plan.clone(), self.event_sender.clone(), self.read_barrier.clone());
         let cluster = self.bundle.as_ref().map(|bundle| bundle.cluster.clone());
         let convert_output = move |(output, log): AppliedOutput| {
@@ -184,6 +191,7 @@ impl HostProcess {
             clock,
             table,
             run_directory,
+            working_directory,
             heartbeat_mesh,
             event_sender,
             events,
@@ -209,6 +217,7 @@ impl HostProcess {
             clock,
             table,
             heartbeat_mesh,
+            working_directory,
         };
         let (report_sender, reports) = mpsc::channel();
         let reporter = Reporter { layout, genesis, host_index, published_report, write_step_count: Arc::default() };

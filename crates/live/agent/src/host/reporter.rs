@@ -63,6 +63,9 @@ impl Reporter {
         let mut peak = HostState::read(&self.layout, self.host_index)?;
         while let Ok(report) = reports.recv() {
             let Report { mut state, pids } = reports.try_iter().last().unwrap_or(report);
+            for cause in [&mut state.wait_cause, &mut state.stop_cause].into_iter().flatten() {
+                *cause = self.layout.expand_paths(cause);
+            }
             let raw_pids: Vec<_> = pids.iter().map(|&(node, pid)| (node, pid.map(Pid::as_raw))).collect();
             let is_admitted = state.generation.is_some();
             if is_admitted
@@ -71,7 +74,7 @@ impl Reporter {
                 && pids != published_pids
             {
                 // The file has absolute paths.
-                let node_layout = Layout::new_uncreated(self.layout.get_root())?;
+                let node_layout = self.layout.to_absolute_layout();
                 write_endpoints(&self.layout, &self.genesis, &Plan::default(), &raw_pids, |_| &node_layout)?;
                 published_pids.clone_from(&pids);
             }
@@ -89,7 +92,7 @@ impl Reporter {
             if let Some(report) = &self.published_report {
                 let mut report = report.lock();
                 *report = HostReport {
-                    layout: self.layout.clone(),
+                    layout: self.layout.to_absolute_layout(),
                     state: state.clone(),
                     pids: raw_pids,
                     sample: latest_sample.clone(),

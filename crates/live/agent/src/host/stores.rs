@@ -257,7 +257,8 @@ impl HostedStores {
         let mut targets = (1..).map(|number| source.with_extension(format!("lost-{number}")));
         let target = targets.find(|path| !path.exists()).expect("a name is unused");
         fs::rename(&source, &target).with_context(|| format!("cannot rename {}", source.display()))?;
-        eprintln!("warning: the store of {role} {index} is {cause}; it is now {}", target.display());
+        let target = self.layout.expand_paths(&target.to_string_lossy());
+        eprintln!("warning: the store of {role} {index} is {cause}; it is now {target}");
         Ok(())
     }
 }
