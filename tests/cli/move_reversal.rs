@@ -1,14 +1,15 @@
 //! A planned move whose replay differs.
 
 use std::fs::{self, File};
+use std::process::Output;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
 use nix::sys::stat::Mode;
-use nix::unistd::mkfifo;
-use slotsim_node::{EventLogWriter, LogEntry, LogItem};
+use nix::unistd::{Pid, mkfifo};
+use slotsim_node::{EventLogWriter, LogEntry, LogItem, PortReservation};
 use slotsim_types::{Event, ProtocolTime, SECOND, Slot};
 
-use crate::cluster::{Workspace, assert_output, get_text, wait_until};
+use crate::cluster::{Process, Workspace, assert_output, get_text, wait_until};
 use crate::host_membership::{SLOT_COUNT, create_options, spawn_joining_host, wait_for_hosts};
 use crate::hosts::{kill_process, spawn_host};
 use crate::store_damage::read_disk_loss_counts;
@@ -18,6 +19,7 @@ enum Change {
     Join,
     Handover,
     HandoverAndRestart,
+    HandoverAndRestartOfAll,
 }
 
 #[test]
@@ -38,35 +40,103 @@ fn nodes_return_to_a_host_that_has_restarted_since_their_move() {
     check_reversal(Change::HandoverAndRestart, &[0, 1]);
 }
 
-/// The event log of a validator that is down gets an event that no replay repeats. Its host finds that only at the end of the
-/// replay, which the other hosts finish meanwhile.
-fn check_reversal(change: Change, expected_hosts: &[usize]) {
+#[test]
+#[ignore = "needs many processes"]
+fn nodes_return_although_every_host_has_restarted_since_their_move() {
+    check_reversal(Change::HandoverAndRestartOfAll, &[0, 1]);
+}
+
+#[test]
+#[ignore = "needs many processes"]
+fn moved_stores_are_rebuilt_for_the_restart_if_a_later_replay_differs() {
+    let (workspace, _ports, run, [_first_host, second_host]) = start_run();
+    let stores = Vec::from_iter(workspace.read_endpoints().into_iter().map(|it| it.data_directory));
+    second_host.send_signal(Signal::SIGTERM);
+    assert_output(&second_host.wait_for_output(), 0, "its nodes have moved");
+    wait_for_hosts(&workspace, &[0]);
+    let (endpoints, generation) = (workspace.read_endpoints(), workspace.read_generation());
+    let moved_endpoints = endpoints.iter().zip(stores).filter(|(it, store)| it.data_directory != *store);
+    let markers = Vec::from_iter(
+        moved_endpoints.map(|(it, _)| workspace.get_path("").join(&it.data_directory).join("unrebuilt")),
+    );
+    assert!(markers.len() >= 4, "{markers:?}");
+    wait_until("the stores are rebuilt", || !markers.iter().any(|path| path.exists()));
+
+    hold_replay(&workspace);
+    kill(Pid::from_raw(endpoints[8].pid.unwrap()), Signal::SIGKILL).unwrap();
+    wait_until("the replay has begun", || workspace.read_generation() > generation);
+    // The rebuild of such small stores ends too early for the test, so they are marked again.
+    markers.iter().for_each(|path| fs::write(path, "").unwrap());
+    let _fifo = make_replay_differ(&workspace);
+
+    wait_until("the nodes have restarted", || workspace.read_generation() >= generation + 3);
+    wait_for_hosts(&workspace, &[0]);
+    assert!(!markers.iter().any(|path| path.exists()), "a store is not rebuilt");
+    assert_no_store_is_lost(&workspace, run);
+}
+
+const CRASHED_NODE_DIRECTORY: &str = "disks/host-0/nodes/validator-0";
+
+/// Starts two hosts, with validator 0 down.
+fn start_run() -> (Workspace, PortReservation, Process, [Process; 2]) {
     let faults = format!(r#"faults = [{{ kind = "crash", validators = "0", slots = "2-{SLOT_COUNT}" }}]"#);
-    let (workspace, (options, _ports)) = (Workspace::new(SLOT_COUNT, &faults), create_options(2));
+    let (workspace, (options, ports)) = (Workspace::new(SLOT_COUNT, &faults), create_options(2));
     let run = workspace.spawn(&format!("run small.toml --output out {options} --failover-timeout 60s"));
     wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
-    let [_first_host, mut second_host] = [0, 1].map(|index| spawn_host(&workspace, index));
+    let hosts = [0, 1].map(|index| spawn_host(&workspace, index));
     wait_for_hosts(&workspace, &[0, 1]);
-    // The FIFO holds the start of that validator's process for the replay, which follows the checkpoint.
-    let (directory, fifo_path) = (workspace.get_path("disks/host-0/nodes/validator-0"), workspace.get_path("fifo"));
-    let stderr_path = directory.join("stderr.log");
+    (workspace, ports, run, hosts)
+}
+
+/// A FIFO holds the start of the process of validator 0 for the next replay.
+fn hold_replay(workspace: &Workspace) {
+    let (stderr_path, fifo_path) =
+        (workspace.get_path(CRASHED_NODE_DIRECTORY).join("stderr.log"), workspace.get_path("fifo"));
     mkfifo(&fifo_path, Mode::S_IRWXU).unwrap();
     fs::remove_file(&stderr_path).and_then(|()| fs::hard_link(&fifo_path, &stderr_path)).unwrap();
+}
+
+/// Releases the held replay, and returns the open FIFO. The event log of validator 0 gets an event that no replay repeats. Its
+/// host finds that only at the end of the replay, which the other hosts finish meanwhile.
+fn make_replay_differ(workspace: &Workspace) -> File {
+    let directory = workspace.get_path(CRASHED_NODE_DIRECTORY);
+    let mut log = EventLogWriter::open(&directory.join("events.log")).unwrap();
+    let item = LogItem::Event(Event::Started { saved_slot: Slot::GENESIS, is_restart: true });
+    log.append_entry(&LogEntry { time: ProtocolTime::from_nanos(3600 * SECOND), item });
+    log.write_frames().unwrap();
+    fs::remove_file(directory.join("stderr.log")).unwrap();
+    File::options().read(true).write(true).open(workspace.get_path("fifo")).unwrap()
+}
+
+/// Interrupts `run`, and returns its output.
+#[track_caller]
+fn assert_no_store_is_lost(workspace: &Workspace, run: Process) -> Output {
+    run.send_signal(Signal::SIGINT);
+    let output = run.wait_for_output();
+    assert_output(&output, 3, "because the replay differs");
+    assert_eq!(read_disk_loss_counts(workspace), [0; 9], "{}", get_text(&output));
+    let summary = workspace.open_run().read_summary().unwrap();
+    assert!(summary.promises.iter().all(|(_, promise)| promise.violation_count == 0), "{summary}");
+    output
+}
+
+fn check_reversal(change: Change, expected_hosts: &[usize]) {
+    let (workspace, _ports, run, [mut _first_host, mut second_host]) = start_run();
+    hold_replay(&workspace);
     let joined_host = (change == Change::Join).then(|| spawn_joining_host(&workspace, "out/bundle.json", 4));
     if joined_host.is_none() {
         second_host.send_signal(Signal::SIGTERM);
     }
     wait_until("the move has begun", || workspace.read_generation() > 1);
-    if change == Change::HandoverAndRestart {
+    if change == Change::HandoverAndRestartOfAll {
+        [_first_host, second_host].into_iter().for_each(kill_process);
+        [_first_host, second_host] = [0, 1].map(|index| spawn_host(&workspace, index));
+        wait_until("the hosts replay again", || workspace.read_generation() > 2);
+    } else if change == Change::HandoverAndRestart {
         kill_process(second_host);
         second_host = spawn_host(&workspace, 1);
     }
-    let mut log = EventLogWriter::open(&directory.join("events.log")).unwrap();
-    let item = LogItem::Event(Event::Started { saved_slot: Slot::GENESIS, is_restart: true });
-    log.append_entry(&LogEntry { time: ProtocolTime::from_nanos(3600 * SECOND), item });
-    log.write_frames().unwrap();
-    fs::remove_file(stderr_path).unwrap();
-    let _fifo = File::options().read(true).write(true).open(fifo_path).unwrap();
+    let _fifo = make_replay_differ(&workspace);
 
     // The move has the number 2, and the restart takes two attempts. A further replay precedes it, or the move is repeated.
     wait_until("the nodes have returned", || workspace.read_generation() >= 5);
@@ -74,11 +144,5 @@ fn check_reversal(change: Change, expected_hosts: &[usize]) {
         assert_output(&second_host.wait_for_output(), 0, "its nodes have moved");
     }
     wait_for_hosts(&workspace, expected_hosts);
-    run.send_signal(Signal::SIGINT);
-    let output = run.wait_for_output();
-    assert_output(&output, 3, "because the replay differs");
-    assert_eq!(read_disk_loss_counts(&workspace), [0; 9], "{}", get_text(&output));
-    assert_output(&output, 3, "to their previous hosts");
-    let summary = workspace.open_run().read_summary().unwrap();
-    assert!(summary.promises.iter().all(|(_, promise)| promise.violation_count == 0), "{summary}");
+    assert_output(&assert_no_store_is_lost(&workspace, run), 3, "to their previous hosts");
 }

@@ -24,19 +24,33 @@ where missing events are found, so that rule would miss them.
 - Each host reports at a seal whether it has finished the replay. While a host with nodes has not, the next generation inherits those stores, and a restart returns the nodes to them.
   That holds for a replay that fails, too. The report of a difference is no longer the proof, because in seed 1942 of the simulation it came from the coordinator, after the hosts had run on.
 
-**What remains.** A moved store counts as lost, like any store that is being rebuilt, if its node has run on the new host. The old store then lacks what the node has signed.
-The same holds if every host restarts before the difference is found, because nothing then shows that no node has run. A failover that moves a node to its previous host replaces the store there.
+**The third fix.** The second one still lost a moved store if its node had run on the new host, or if every host had restarted before the difference was found.
 
-No fix of these two cases was built. The first needs a store that takes its history from one host and its recent writes from another. The second needs a durable record,
-written before any node passes the end of the replay, which a restore of the disks must not undo. `replay_that_differs_after_moved_nodes_have_run_on_their_new_host_loses_no_store`
-and `planned_move_whose_replay_differs_loses_no_store_if_every_host_restarts` are expected to fail.
+- The entry `FinalizeMoves` replaces the reports of running hosts. The coordinator proposes it once every host with nodes has finished the replay, and no host leaves the replay before its own log has synced it.
+  Without the entry no node has run, so the previous stores are current, whoever has restarted. One log of a host with nodes is enough to show the opposite.
+- With the entry, every host has verified the replay. The new store then has all that its node has signed, and lacks only archives. After a failed replay the coordinator stops all nodes, and asks the hosts to finish
+  those rebuilds before it counts the losses. A host loads the checkpoint's catalog again, because the failed replay has changed it. The previous store is never used then. This also serves a store that a failover has replaced, once a checkpoint has followed.
+
+A host skips a store whose log shows no finished replay, since that is an old copy. It also skips one with a disk fault since the checkpoint, because the catalog would undo that fault.
+
+**Not chosen for it.** A file on each host that says that its replay is unfinished: the restore of that one host would return nodes that have run. Trusting a new store that has finished a replay which differs
+elsewhere: it had no earlier writes with which to compare that replay.
+
+**What remains.** A store whose rebuild cannot be finished counts as lost, as [the limits](../../../docs/internals/supervisor.md#limits) say. So does one whose node a failover moves to its previous host.
+If the log of every host and of the coordinator is restored to before the entry, but later stores are kept, nodes can return to stores that lack the flushes up to the bound. That is a restore of most voters, and no test has it.
 
 **Tests.** `restart_after_a_planned_move_whose_replay_differs_loses_no_store`, `restart_after_a_departure_whose_replay_differs_loses_no_store` and
 `planned_move_whose_replay_differs_loses_no_store_if_a_previous_host_restarts` were expected to fail, and pass unchanged. The test with a lost new host, the one with an old copy
 and the one of the departure's checkpoint were seen to fail too. `moved_node_that_has_run_on_its_new_host_does_not_return` guards the other side. The three tests of
 `tests/cli/move_reversal.rs` run real hosts, and the one with a join was seen to fail without the first fix.
 
+`replay_that_differs_after_moved_nodes_have_run_on_their_new_host_loses_no_store` and `planned_move_whose_replay_differs_loses_no_store_if_every_host_restarts` were expected to fail before the third fix, and pass unchanged.
+`moved_node_that_has_run_on_its_new_host_does_not_return` now makes the rebuild fail, because it would otherwise lose no store, and keeps its assertion. `moved_node_that_has_run_does_not_return_if_every_host_restarts`
+and `no_node_passes_the_replay_of_a_move_before_the_log_has_finalized_it` are new guards. `move_reversal.rs` has a test with real hosts for each of the two cases. The one with a later replay marks the rebuilt stores again, so
+`rebuild_that_a_failed_replay_has_interrupted_ends_while_the_nodes_are_down` compares the contents.
+
 The simulation's checker now knows from the slots that it runs whether a node may return, and to which version. It allows half of the stake to move only from leaving hosts that keep no node,
 and no planned move from a host that is no member.
 
-**Cost.** A leaving host exits one checkpoint and one replay later, and the run no longer waits 3 s for its lease. A seal after a planned move reads the moved stores. `Start` has a further variant in the log's format 2.
+**Cost.** A leaving host exits one checkpoint and one replay later, and the run no longer waits 3 s for its lease. A seal after a planned move reads the moved stores. `Start` has a further variant in the log's format 2, which also has the new entry.
+The replay of a planned move ends one poll of 100 ms and one commit later. After a failed replay, the nodes stay down until the rebuilds have ended.

@@ -211,6 +211,13 @@ impl Rebuilder {
         self.shared.backlog_condition.notify_one();
     }
 
+    /// Like [`Rebuilder::finish_replay`] directly after [`Rebuilder::start_replay`], for nodes that are down and do not replay.
+    /// Their stores must have everything that follows the checkpoint.
+    pub fn rebuild_from_checkpoint(&self) {
+        self.shared.lock_state().detached_nodes.clear();
+        self.finish_replay();
+    }
+
     /// Stops writing the store of `node`, which a fault is about to damage, until it is opened again.
     pub fn suspend_store(&self, node: NodeId) {
         self.shared.start_epoch().detached_nodes.insert(node);

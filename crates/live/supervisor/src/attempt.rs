@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use slotsim_types::NodeId;
+
 use crate::cause::Cause;
 use crate::checkpoint::{Checkpoint, CheckpointId, Party, Verification};
 use crate::entry::{Entry, InputEntry, RestartCause};
@@ -40,6 +42,9 @@ pub(crate) struct Attempt {
     /// The checkpoint from which the nodes would replay.
     checkpoint: Checkpoint,
     verifications: BTreeMap<Party, Verification>,
+    /// The nodes whose rebuild each host has not answered for yet, and the cause of the restart that follows.
+    pending_rebuilds: BTreeMap<HostIndex, BTreeSet<NodeId>>,
+    restart_cause: RestartCause,
     /// The latest that the coordinator had seen before the seal.
     seen_position: Option<CommitPosition>,
     sealed_at: u64,
@@ -52,6 +57,8 @@ pub(crate) enum Phase {
     /// This host has committed entries that `log` lacks.
     Fetching(Address),
     VerifyingCheckpoint,
+    /// A replay has failed, and the hosts complete the stores that the restart would otherwise count as lost.
+    FinishingRebuilds,
     ListingFaultyValidators,
     CheckingShards,
     AwaitingLeaseExpiry,
@@ -100,6 +107,8 @@ impl Attempt {
             pending_inputs: Vec::new(),
             checkpoint: Checkpoint::default(),
             verifications: BTreeMap::new(),
+            pending_rebuilds: BTreeMap::new(),
+            restart_cause: RestartCause::FirstStart,
             seen_position,
             sealed_at: 0,
             requested_at: 0,
@@ -126,6 +135,7 @@ impl Attempt {
             Phase::Sealing => !self.sealed_hosts.contains_key(host),
             Phase::Fetching(source) => source == Address::Host(*host),
             Phase::VerifyingCheckpoint => !self.verifications.contains_key(&Party::Host(*host)),
+            Phase::FinishingRebuilds => self.pending_rebuilds.contains_key(host),
             Phase::Installing => !self.installed_hosts.contains(host),
             _ => false,
         };
@@ -146,6 +156,7 @@ impl Attempt {
                 Phase::VerifyingCheckpoint => {
                     Body::Verify { checkpoint: self.checkpoint.clone().into(), nodes: self.assessment.list_nodes(host) }
                 }
+                Phase::FinishingRebuilds => Body::FinishRebuild(self.pending_rebuilds[&host].clone()),
                 _ => Body::Install { log: Box::new(replica.log.create_summary()), suffix: replica.log.copy_suffix() },
             };
             replica.send_message(Address::Host(host), request);
@@ -224,6 +235,13 @@ impl Attempt {
             (Body::Verified(verification), Some(host), Phase::VerifyingCheckpoint) => {
                 self.verifications.insert(Party::Host(host), verification.clone());
                 self.prepare_replay(replica, settings)?;
+            }
+            (Body::RebuildFinished(nodes), Some(host), Phase::FinishingRebuilds) => {
+                self.pending_rebuilds.remove(&host);
+                self.assessment.record_rebuilds(nodes);
+                if self.pending_rebuilds.is_empty() {
+                    self.prepare_restart(replica, self.restart_cause.clone())?;
+                }
             }
             (Body::Installed, Some(host), Phase::Installing) => {
                 self.installed_hosts.insert(host);
@@ -371,6 +389,17 @@ impl Attempt {
     fn prepare_restart(&mut self, replica: &mut Replica, cause: RestartCause) -> Result<(), Abort> {
         if self.placement.is_planned {
             return Err(Abort::Unplanned);
+        }
+        if matches!(cause, RestartCause::ReplayDiffers(_) | RestartCause::ReplayFailed(_)) {
+            self.pending_rebuilds = std::mem::take(&mut self.assessment.finishable_rebuilds);
+        }
+        if !self.pending_rebuilds.is_empty() {
+            if self.sealed_hosts.values().any(|host| host.is_running) {
+                return Err(Abort::StopAllNodes);
+            }
+            self.restart_cause = cause;
+            self.enter_phase(replica, Phase::FinishingRebuilds);
+            return Ok(());
         }
         self.assessment.plan_restart(cause);
         self.phase = Phase::AwaitingLeaseExpiry;

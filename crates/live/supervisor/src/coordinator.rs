@@ -11,6 +11,7 @@ use crate::detector::{FailureDetector, SILENCE_TICKS};
 use crate::generation::{Address, GenerationId, list_remaining_hosts};
 use crate::input::Input;
 use crate::message::{Body, HostStatus, Message};
+use crate::move_reversal::finalize_moves;
 use crate::output::Output;
 use crate::placement::Placement;
 use crate::quorum::{Answer, Survey};
@@ -110,6 +111,7 @@ impl Coordinator {
         self.review_placement(replica)?;
         self.advance_attempt(replica, Input::Tick)?;
         if let Some(settings) = self.settings.replay.as_ref().filter(|_| self.is_running(replica)) {
+            finalize_moves(replica, &self.statuses);
             self.checkpointer.is_urgent = self.balancer.needs_checkpoint();
             self.checkpointer.handle_tick(replica, settings, &self.statuses);
         }
@@ -421,10 +423,11 @@ impl Coordinator {
         {
             self.progress_at = replica.tick;
         }
-        let is_checking_shards = self.attempt.as_ref().is_some_and(|attempt| attempt.phase == Phase::CheckingShards);
+        let phase = self.attempt.as_ref().map(|attempt| attempt.phase);
+        let has_own_timeout = matches!(phase, Some(Phase::FinishingRebuilds | Phase::CheckingShards));
         let witness_timeout = if replica.has_had_generation() { Duration::ZERO } else { self.settings.witness_timeout };
         let timeout = self.settings.host_timeout.saturating_add(witness_timeout);
-        if is_checking_shards || replica.tick - self.progress_at <= convert_to_ticks(timeout) {
+        if has_own_timeout || replica.tick - self.progress_at <= convert_to_ticks(timeout) {
             return Ok(());
         }
         let awaited_hosts = self.attempt.as_ref().map(Attempt::list_awaited_hosts).filter(|hosts| !hosts.is_empty());

@@ -36,7 +36,7 @@ pub struct Start {
 pub struct PlacementRecord {
     /// Whether the generation replaces one that ran, because a host joins, leaves or is slow.
     pub is_planned: bool,
-    /// The stores to which nodes can return until the replay of this generation has ended.
+    /// The stores to which nodes can return until the log has finalized their moves.
     pub previous_stores: BTreeMap<NodeId, PreviousStore>,
     /// The ports that the moved nodes skip on their new hosts.
     pub occupied_ports: BTreeMap<HostIndex, BTreeSet<u16>>,
@@ -208,6 +208,8 @@ pub(crate) enum Entry {
         max_previous: ProtocolTime,
         time: ProtocolTime,
     },
+    /// Every host with nodes has finished the replay of a generation with previous stores. No node runs on before this entry.
+    FinalizeMoves,
 }
 
 impl Entry {

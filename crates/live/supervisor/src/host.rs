@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use slotsim_types::NodeId;
+
 use crate::checkpoint::Verification;
-use crate::generation::Address;
+use crate::generation::{Address, GenerationId};
 use crate::input::Input;
 use crate::links::Links;
 use crate::log::Span;
@@ -33,6 +35,11 @@ pub(crate) struct Host {
     /// Whether the driver was asked to verify a checkpoint since that seal, and its answer.
     is_verifying: bool,
     verification: Option<Verification>,
+    /// The same for a rebuild.
+    is_rebuild_requested: bool,
+    rebuilt_nodes: Option<BTreeSet<NodeId>>,
+    /// The generation whose replay the driver has finished, until [`Output::EndReplay`].
+    finished_replay: Option<GenerationId>,
     /// The tick of the latest seal, or poll of a coordinator that is no standby.
     coordinator_heard_at: u64,
     /// The tick of the latest poll by the coordinator of the last generation that has started here.
@@ -66,6 +73,13 @@ impl Host {
                 self.verification = Some(Verification { intact_parts, mismatched_nodes });
                 self.answer_verification(replica);
             }
+            Input::RebuildFinished { generation, nodes } if generation == replica.generation => {
+                self.rebuilt_nodes = Some(nodes);
+                self.answer_rebuild(replica);
+            }
+            Input::ReplayFinished(generation) if generation == replica.generation => {
+                self.finished_replay = Some(generation)
+            }
             Input::Load(load) => self.load = Some(load),
             Input::Leave => self.is_leaving = true,
             Input::Tick => {
@@ -87,6 +101,13 @@ impl Host {
             }
             _ => {}
         }
+    }
+
+    /// Lets the driver leave a finished replay once no move can be reversed. Call it after the committed entries are applied.
+    pub fn release_replay(&mut self, replica: &mut Replica) {
+        let may_end = |it: &mut _| *it == replica.generation && !replica.state.has_reversible_moves();
+        let generation = self.finished_replay.take_if(may_end);
+        replica.outputs.extend(generation.map(Output::EndReplay));
     }
 
     fn handle_message(&mut self, replica: &mut Replica, message: Message) {
@@ -118,6 +139,7 @@ impl Host {
                     stored_parts: replica.stored_parts.clone(),
                     load: self.load,
                     is_leaving: self.is_leaving,
+                    finished_replay: self.finished_replay,
                     coordinator_silence_ticks: replica.tick - self.coordinator_heard_at,
                 };
                 replica.send_message(from, Body::Status(Box::new(status)));
@@ -130,6 +152,7 @@ impl Host {
                 self.is_running = (self.is_running || replica.is_started()) && !must_stop_nodes;
                 (self.coordinator, self.sealed, self.pending_suffix) = (Some(from), None, None);
                 (self.is_verifying, self.verification, self.coordinator_heard_at) = (false, None, replica.tick);
+                (self.is_rebuild_requested, self.rebuilt_nodes, self.finished_replay) = (false, None, None);
                 self.versions_at_seal.clone_from(&replica.recorded_versions);
                 replica.seal_log(generation);
                 replica.learn_hosts(&joined_hosts);
@@ -144,6 +167,11 @@ impl Host {
             Body::Verify { checkpoint, nodes } if is_current => {
                 self.is_verifying = true;
                 replica.outputs.push(Output::VerifyCheckpoint { generation, checkpoint: *checkpoint, nodes });
+            }
+            Body::FinishRebuild(_) if is_current && self.is_rebuild_requested => self.answer_rebuild(replica),
+            Body::FinishRebuild(nodes) if is_current => {
+                self.is_rebuild_requested = true;
+                replica.outputs.push(Output::FinishRebuild { generation, nodes });
             }
             Body::Install { .. } if is_current && replica.has_session() => replica.send_message(from, Body::Installed),
             Body::Install { log, suffix } if is_current && !replica.needs_recovery => {
@@ -177,6 +205,12 @@ impl Host {
     fn answer_verification(&self, replica: &mut Replica) {
         if let Some((coordinator, verification)) = self.coordinator.zip(self.verification.clone()) {
             replica.send_message(coordinator, Body::Verified(verification));
+        }
+    }
+
+    fn answer_rebuild(&self, replica: &mut Replica) {
+        if let Some((coordinator, nodes)) = self.coordinator.zip(self.rebuilt_nodes.clone()) {
+            replica.send_message(coordinator, Body::RebuildFinished(nodes));
         }
     }
 

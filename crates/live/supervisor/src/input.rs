@@ -66,6 +66,13 @@ pub enum Input {
         generation: GenerationId,
         inventory: Inventory,
     },
+    /// Host: its replayed stores are durable. [`Output::EndReplay`](crate::Output::EndReplay) follows unless a fence does.
+    ReplayFinished(GenerationId),
+    /// Host: answers [`Output::FinishRebuild`](crate::Output::FinishRebuild) with the nodes whose stores are complete.
+    RebuildFinished {
+        generation: GenerationId,
+        nodes: BTreeSet<NodeId>,
+    },
     /// Host: the durable versions of its stores, which the coordinator and the voters record.
     /// Coordinator: the versions that a host has sent with its events.
     StoreVersions(StoreVersions),

@@ -153,6 +153,9 @@ impl Supervisor {
             self.role = Role::Ended;
         } else {
             replica.advance_session();
+            if let Role::Host(host) = &mut self.role {
+                host.release_replay(replica);
+            }
             self.slot_publication.advance_publication(replica);
             self.input_publication.advance_publication(replica);
         }

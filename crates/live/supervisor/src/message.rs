@@ -126,6 +126,10 @@ pub(crate) enum Body {
     },
     /// The answer if they have.
     RefuseLink,
+
+    FinishRebuild(BTreeSet<NodeId>),
+    /// The nodes whose stores are complete.
+    RebuildFinished(BTreeSet<NodeId>),
 }
 
 /// A number that only increases along the log.
@@ -152,6 +156,8 @@ pub(crate) struct HostStatus {
     pub stored_parts: StoredParts,
     pub load: Option<HostLoad>,
     pub is_leaving: bool,
+    /// The generation whose replay the host has finished, and may not leave yet.
+    pub finished_replay: Option<GenerationId>,
     /// For how long only standbys have polled.
     pub coordinator_silence_ticks: u64,
     /// For how long the coordinator of the host's last generation has not polled. `None` if that gets this status, or there

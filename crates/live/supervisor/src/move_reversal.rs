@@ -1,32 +1,38 @@
 //! Returns the nodes of a planned move to their previous stores if the replay of that move differs.
 //!
-//! No node runs past the end of a replay that some host has not finished, and a store changes only when its host finishes
-//! one. While that holds for every generation since the move, the previous store of a moved node therefore holds what it would
-//! without the move, on a host that has not finished.
+//! A store changes only when its host finishes a replay, and no host leaves the replay of a move before its own log has
+//! [`Entry::FinalizeMoves`]. Without that entry the previous store of a moved node therefore holds what it would without the
+//! move, on a host that has not finished. With it, the new store has all that the node has written since the checkpoint.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use slotsim_types::NodeId;
 
-use crate::entry::{LossCause, NodeMove};
-use crate::message::SealedHost;
+use crate::entry::{Entry, LossCause, NodeMove};
+use crate::message::{HostStatus, SealedHost};
+use crate::replica::Replica;
 use crate::settings::HostIndex;
 use crate::state::LogState;
 use crate::store::{PreviousStore, StoreReport, StoreVersions};
+
+/// Proposes [`Entry::FinalizeMoves`] once it is due. Call it only while a generation runs.
+pub(crate) fn finalize_moves(replica: &mut Replica, statuses: &BTreeMap<HostIndex, HostStatus>) {
+    let has_finished = |host| statuses.get(host).is_some_and(|it| it.finished_replay == Some(replica.generation));
+    if replica.state.has_reversible_moves() && replica.state.lineage.node_hosts.iter().all(has_finished) {
+        replica.add_superseding_proposal(Entry::FinalizeMoves);
+    }
+}
 
 /// Returns the stores on `hosts` that planned moves have left, and whose nodes have not run since.
 pub(crate) fn list_previous_stores(
     state: &LogState,
     hosts: &BTreeMap<HostIndex, Arc<SealedHost>>,
 ) -> BTreeMap<NodeId, PreviousStore> {
-    let Some((generation, start)) = state.lineage.generations.last() else { return BTreeMap::new() };
-    let holds_clock = |(index, host): (_, &Arc<SealedHost>)| {
-        host.inventory.unfinished_replay == Some(generation.id) && state.lineage.node_hosts.contains(index)
-    };
-    let is_unfinished = hosts.iter().any(holds_clock);
+    let Some((_, start)) = state.lineage.generations.last() else { return BTreeMap::new() };
+    let is_reversible = state.has_reversible_moves();
     let mut stores = start.placement.previous_stores.clone();
-    stores.retain(|_, store| is_unfinished && hosts.contains_key(&store.host));
+    stores.retain(|_, store| is_reversible && hosts.contains_key(&store.host));
     stores
 }
 

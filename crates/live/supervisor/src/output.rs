@@ -49,6 +49,11 @@ pub enum Output {
     /// [`Input::Fenced`](crate::Input::Fenced). Change no file. The protocol clock stands until the next `Start`. If
     /// `must_stop_nodes`, first end every node.
     Fence { generation: GenerationId, members: BTreeMap<HostIndex, ProcessId>, must_stop_nodes: bool },
+    /// Host: the nodes may run past the end of the replay of this generation.
+    EndReplay(GenerationId),
+    /// Host: rebuild the archives of `nodes`, which are about to restart from their disks, and answer with
+    /// [`Input::RebuildFinished`](crate::Input::RebuildFinished). No timeout runs meanwhile, so the rebuild needs its own.
+    FinishRebuild { generation: GenerationId, nodes: BTreeSet<NodeId> },
     /// Host: the run continues without this process. End the nodes and exit.
     Exit,
     /// Host: no other host or no coordinator remains to answer [`Input::Leave`](crate::Input::Leave).

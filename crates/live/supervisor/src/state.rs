@@ -36,7 +36,8 @@ pub(crate) struct LogState {
     pub checkpoint: Option<Checkpoint>,
     pub pending_checkpoint: Option<CheckpointPlan>,
     pub last_begun_checkpoint: CheckpointId,
-    /// The nodes whose stores lacked flushed data at a replay, until a checkpoint shows that they have written it again.
+    /// The nodes whose stores lacked flushed data at a replay, until a checkpoint or [`Entry::FinalizeMoves`] shows that they
+    /// have written it again.
     pub incomplete_nodes: BTreeSet<NodeId>,
     /// The last generation, until its `Start`.
     unstarted_generation: Option<Arc<Generation>>,
@@ -111,6 +112,10 @@ impl LogState {
             }
             Entry::Join(host) => self.joined_hosts.push((**host).clone()),
             Entry::Bound(time) | Entry::ConditionalBound { time, .. } => self.bound = *time,
+            Entry::FinalizeMoves => {
+                let (_, start) = self.lineage.generations.last()?;
+                self.incomplete_nodes.retain(|node| !start.placement.previous_stores.contains_key(node));
+            }
             Entry::SavedSlot(slot) => self.saved_slot = *slot,
             Entry::Input(input) => {
                 self.request_ids.entry(input.process).or_default().insert(input.request_id);
@@ -142,6 +147,7 @@ impl LogState {
             Entry::BeginCheckpoint { previous, .. } => *previous != self.last_begun_checkpoint,
             Entry::CompleteCheckpoint(it) => self.pending_checkpoint.as_ref().is_none_or(|plan| plan.id != it.id),
             Entry::Join(host) => self.joined_hosts.iter().any(|it| it.id == host.id),
+            Entry::FinalizeMoves => !self.has_reversible_moves(),
             Entry::Bound(time) => *time <= self.bound,
             Entry::ConditionalBound { max_previous, time } => *time <= self.bound || *max_previous < self.bound,
             Entry::SavedSlot(slot) => *slot <= self.saved_slot,
@@ -149,6 +155,14 @@ impl LogState {
                 self.request_ids.get(&input.process).is_some_and(|ids| ids.contains(input.request_id))
             }
         }
+    }
+
+    /// Returns whether the last generation has previous stores, and lacks its [`Entry::FinalizeMoves`].
+    pub fn has_reversible_moves(&self) -> bool {
+        let starts = self.lineage.generations.last().into_iter();
+        starts
+            .flat_map(|(_, start)| start.placement.previous_stores.keys())
+            .any(|it| self.incomplete_nodes.contains(it))
     }
 
     /// Returns whether the store of `node`, whose last checkpoint is at `checkpoint_time`, may lack what it had flushed before

@@ -60,8 +60,6 @@ pub struct Inventory {
     pub build: Option<String>,
     /// The generation in which a coordinator has completed the run with this directory.
     pub final_generation: Option<GenerationId>,
-    /// The last generation that has started here, if the host has not finished its replay.
-    pub unfinished_replay: Option<GenerationId>,
     /// The ports that nodes which move here would get, and on which other programs listen.
     pub occupied_ports: BTreeSet<u16>,
 }

@@ -62,6 +62,8 @@ pub(crate) struct Assessment {
     /// The nodes that may still lack what they had flushed before an earlier replay.
     incomplete_nodes: BTreeSet<NodeId>,
     rebuilding_nodes: BTreeSet<NodeId>,
+    /// By host, the nodes whose stores are current, and lack only archives that their running host can rebuild.
+    pub finishable_rebuilds: BTreeMap<HostIndex, BTreeSet<NodeId>>,
     /// If no node runs: those whose stores have neither the last block that a store or the log shows as committed, nor
     /// a lock on it.
     lagging_nodes: BTreeSet<NodeId>,
@@ -148,8 +150,11 @@ impl Assessment {
                 assessment.rebuilding_nodes.extend(store.is_rebuilding.then_some(node));
             }
             if let Some(store) = store.filter(|_| validate_store(state, &[], node, store).is_none()) {
-                let is_incomplete = store.is_rebuilding || state.is_store_incomplete(node, store.checkpoint_time);
-                assessment.incomplete_nodes.extend(is_incomplete.then_some(node));
+                let lacks_flushes = state.is_store_incomplete(node, store.checkpoint_time);
+                assessment.incomplete_nodes.extend((store.is_rebuilding || lacks_flushes).then_some(node));
+                if store.is_rebuilding && !lacks_flushes && loss.is_none() && host.has_started {
+                    assessment.finishable_rebuilds.entry(host_index).or_default().insert(node);
+                }
                 valid_stores.push((node, store));
                 let versions = all_records.iter().filter_map(|versions| versions.get(&node).copied());
                 let version = versions.filter(|it| state.is_in_lineage(it.generation)).fold(store.version, Ord::max);
@@ -337,6 +342,11 @@ impl Assessment {
             outdated_nodes,
         });
         Some(sources)
+    }
+
+    /// `nodes` are from `finishable_rebuilds`, and their stores are complete now.
+    pub fn record_rebuilds(&mut self, nodes: &BTreeSet<NodeId>) {
+        self.incomplete_nodes.retain(|node| !nodes.contains(node));
     }
 
     pub fn plan_restart(&mut self, cause: RestartCause) {

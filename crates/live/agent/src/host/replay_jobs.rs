@@ -98,9 +98,9 @@ impl JobContext {
             || self.copy_part(&replay.checkpoint, owner, sources)
     }
 
-    /// Prepares the replay with which `lineage` ends. `stopped_nodes`, which include the lost ones, are among `nodes`.
-    pub fn prepare_replay(&self, lineage: &Lineage, nodes: &[NodeId], stopped_nodes: &[NodeId]) -> Result<Preparation> {
-        let (generation, start) = lineage.generations.last().context("the lineage is empty")?;
+    /// Reads the parts of `nodes` for the replay with which `lineage` ends, and gives the rebuilder their catalog.
+    pub fn load_checkpoint(&self, lineage: &Lineage, nodes: &[NodeId]) -> Result<Preparation> {
+        let (_, start) = lineage.generations.last().context("the lineage is empty")?;
         let replay = start.get_replay().context("the generation has no replay")?;
         let (checkpoint, node_hosts) = (replay.checkpoint.id, lineage.list_node_hosts_at(replay.checkpoint.id));
         let (mut parts, mut catalogs, mut guide_state) = (BTreeMap::new(), Vec::new(), None);
@@ -124,6 +124,18 @@ impl JobContext {
         if let Err(error) = self.get_rebuilder()?.start_replay(self.connect_hosts(lineage), nodes, &catalogs) {
             return self.classify_error(error, &replay.checkpoint, &owners);
         }
+        Ok(Preparation::Ready(parts, guide_state))
+    }
+
+    /// Prepares the replay with which `lineage` ends. `stopped_nodes`, which include the lost ones, are among `nodes`.
+    pub fn prepare_replay(&self, lineage: &Lineage, nodes: &[NodeId], stopped_nodes: &[NodeId]) -> Result<Preparation> {
+        let (generation, start) = lineage.generations.last().context("the lineage is empty")?;
+        let replay = start.get_replay().context("the generation has no replay")?;
+        let (checkpoint, node_hosts) = (replay.checkpoint.id, lineage.list_node_hosts_at(replay.checkpoint.id));
+        let preparation = self.load_checkpoint(lineage, nodes)?;
+        if !matches!(preparation, Preparation::Ready(..)) {
+            return Ok(preparation);
+        }
         self.isolate_moved_nodes(lineage, checkpoint.generation)?;
         self.write_node_files(stopped_nodes)?;
         stopped_nodes.par_iter().try_for_each(|&node| {
@@ -140,7 +152,7 @@ impl JobContext {
             // A lost stamp does not show whether a fault had left the node unrepaired.
             self.stores.adopt_store(node, generation.id, loss.is_some() || replay.outdated_nodes.contains(&node))
         })?;
-        Ok(Preparation::Ready(parts, guide_state))
+        Ok(preparation)
     }
 
     /// Only intact parts of `owners` that cannot be decoded rule out the replay. An I/O error stays an error.

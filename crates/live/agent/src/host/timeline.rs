@@ -1,5 +1,6 @@
 //! A cursor over the node actions of the fault schedule.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -54,6 +55,12 @@ impl Timeline {
     /// Yields the actions up to `time` that no earlier call yielded.
     pub fn take_due_actions(&mut self, time: ProtocolTime) -> impl Iterator<Item = TimedNodeAction> {
         self.cursor.take_actions(time)
+    }
+
+    /// Lists the actions in `times`, also those that were taken.
+    pub fn list_actions(&self, times: RangeInclusive<ProtocolTime>) -> Vec<TimedNodeAction> {
+        let mut cursor = NodeActionCursor::new(self.schedule.clone());
+        cursor.take_actions(*times.end()).filter(|action| times.contains(&action.time)).collect()
     }
 
     /// Returns whether a `disk-full` fault applies to `node` close to `time`.

@@ -9,7 +9,7 @@ mod spare_shards;
 
 use cluster::{Cluster, LOST_NODES, wait_until};
 use slotsim_rebuild::{
-    HostRequest, RebuildClient, ShardSources, check_shard_counts, is_unrebuilt, list_unexpired_slots,
+    CatalogPart, HostRequest, RebuildClient, ShardSources, check_shard_counts, is_unrebuilt, list_unexpired_slots,
 };
 use slotsim_store::{DiskFault, apply_disk_fault};
 use slotsim_types::*;
@@ -53,6 +53,23 @@ fn lost_stores_read_as_before_at_once_and_get_their_files_back_from_one_decoding
     assert_eq!(cluster.network.requested_payload_count.load(Ordering::SeqCst), proven_count);
     assert!(!LOST_NODES.iter().any(|&node| is_unrebuilt(&cluster.get_directory(node))));
     assert_eq!(cluster.rebuilders[0].take_damaged_nodes(), []);
+}
+
+#[test]
+fn rebuild_that_a_failed_replay_has_interrupted_ends_while_the_nodes_are_down() {
+    let mut cluster = start_cluster(3000);
+    let expected = LOST_NODES.map(|node| cluster.read_files(node));
+    cluster.lose_host();
+    LOST_NODES.iter().for_each(|node| cluster.stores.remove(node).unwrap().finish_replay(None).unwrap());
+    let catalog = cluster.rebuilders[0].save_catalog(ProtocolTime::from_nanos(2)).unwrap();
+    let part = CatalogPart { catalog: &catalog, restore_files: &|_| panic!("the host has every entry") };
+    cluster.rebuilders[0].start_replay(cluster.create_hosts(0..7), &LOST_NODES, &[part]).unwrap();
+    assert!(!cluster.get_directory(LOST_NODES[0]).join(SHARD_FILE).exists());
+
+    cluster.rebuilders[0].rebuild_from_checkpoint();
+    wait_for_rebuild(&cluster);
+    assert_eq!(LOST_NODES.map(|node| cluster.read_files(node)), expected);
+    assert!(!LOST_NODES.iter().any(|&node| is_unrebuilt(&cluster.get_directory(node))));
 }
 
 /// A host of thousands of unrebuilt stores gets more queries than it can start threads.

@@ -17,6 +17,7 @@ pub fn run_background_work(world: &mut World, index: usize) {
     };
     match process.replay.clone() {
         Some(replay) if process.state.is_none() => load_checkpoint(world, index, &replay),
+        Some(_) if process.is_replay_finished => {}
         Some(_) if Some(process.time) > world.checker.published_time => finish_replay(world, index),
         Some(_) => {}
         None => {
@@ -87,7 +88,11 @@ fn finish_replay(world: &mut World, index: usize) {
         world.get_process(index).has_replay_failed = true;
         return world.get_process(index).report_failure(Failure::ReplayDiffers(String::new()));
     }
-    world.get_process(index).replay = None;
+    let is_coordinator = index >= world.host_count;
+    let process = world.get_process(index);
+    process.replay.take_if(|_| is_coordinator);
+    process.is_replay_finished = true;
+    process.inputs.extend(process.generation.as_ref().map(|it| Input::ReplayFinished(it.id)));
     let model_stores = world.model_stores.clone();
     world.update_stores(index, |node, store| {
         let model = model_stores.get(&node).unwrap_or(store);
@@ -96,6 +101,21 @@ fn finish_replay(world: &mut World, index: usize) {
         store.report.is_damaged = false;
         store.report.version.position.1 += 1;
     });
+}
+
+/// Rebuilds the archives of `nodes` at once, unless that fails. A store that has finished no replay stays as it is.
+pub fn finish_rebuild(world: &mut World, index: usize, generation: GenerationId, mut nodes: BTreeSet<NodeId>) -> Input {
+    let has_failed = world.has_too_few_shards || world.draw_event(world.loss_probability);
+    let (Machine { disk, process, .. }, checker) = (&mut world.machines[index], &mut world.checker);
+    assert!(process.as_ref().unwrap().running_nodes.is_empty(), "a running node has its store rebuilt for a restart");
+    let snapshot = checker.attempts.get_mut(&generation).unwrap().hosts.get_mut(&index).unwrap();
+    nodes.retain(|node| !has_failed && disk.stores.get(node).is_some_and(|store| !store.is_incomplete));
+    for node in &nodes {
+        let latest = checker.recoveries.latest_stores.get_mut(node).filter(|it| **it == disk.stores[node]);
+        let stores = [latest, disk.stores.get_mut(node), snapshot.disk.stores.get_mut(node)];
+        stores.into_iter().flatten().for_each(|store| store.report.is_rebuilding = false);
+    }
+    Input::RebuildFinished { generation, nodes }
 }
 
 pub fn verify_checkpoint(

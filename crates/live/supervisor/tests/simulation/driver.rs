@@ -8,7 +8,9 @@ use slotsim_supervisor::{
 };
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
-use crate::checkpoints::{has_enough_shards, prune_checkpoints, run_background_work, verify_checkpoint};
+use crate::checkpoints::{
+    finish_rebuild, has_enough_shards, prune_checkpoints, run_background_work, verify_checkpoint,
+};
 use crate::elasticity::report_load;
 use crate::machine::{Machine, Store};
 use crate::nodes::{create_version_report, run_slot};
@@ -149,7 +151,7 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 let (generation, restart) = lineage.generations.last().unwrap();
                 assert!(id == generation.members.get(&index).copied() || id == Some(generation.coordinator));
                 (process.generation, process.is_active, process.time) = (Some(generation.clone()), true, restart.time);
-                (process.plan, process.has_replay_failed) = (None, false);
+                (process.plan, process.has_replay_failed, process.is_replay_finished) = (None, false, false);
                 let restart_id = CheckpointId { generation: generation.id, time: restart.time };
                 let restart_id = if restart.time > ProtocolTime::ZERO { restart_id } else { CheckpointId::GENESIS };
                 process.knowledge.checkpoint = restart.get_replay().map_or(restart_id, |replay| replay.checkpoint.id);
@@ -192,6 +194,11 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
             }
             Output::VerifyCheckpoint { generation, checkpoint, nodes } => {
                 let input = verify_checkpoint(world, index, generation, &checkpoint, nodes);
+                world.schedule_input(index, id, input);
+            }
+            Output::EndReplay(_) => process.replay = None,
+            Output::FinishRebuild { generation, nodes } => {
+                let input = finish_rebuild(world, index, generation, nodes);
                 world.schedule_input(index, id, input);
             }
             Output::TakeOver => (process.is_standing_by, world.takeover_count) = (false, world.takeover_count + 1),
@@ -269,7 +276,6 @@ fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
         clock_time: (process.generation.is_some() && !world.settings.is_wall_clock).then_some(process.time),
         build: Some(process.build.to_string()),
         final_generation: snapshot.disk.final_generation,
-        unfinished_replay: process.replay.as_ref().and(process.generation.as_ref()).map(|generation| generation.id),
         occupied_ports: [index as u16].into(),
     };
     world.checker.attempts.entry(generation).or_default().hosts.insert(index, snapshot);

@@ -228,12 +228,11 @@ fn moved_node_does_not_return_to_an_old_copy_of_its_store() {
     assert_eq!(Vec::from_iter(assert_running(&mut world).losses.keys().copied()), [node]);
 }
 
-/// The first replay of the move ends, and no checkpoint follows it.
+/// The first replay of the move ends, no checkpoint follows it, and the new stores cannot be rebuilt.
 #[test]
 fn moved_node_that_has_run_on_its_new_host_does_not_return() {
-    let mut world = start_elastic_run(3, 1);
-    request_join(&mut world, 0);
-    run_until(&mut world, |world| world.checker.lineage.generations.len() == 2);
+    let mut world = start_run_with_unrebuilt_move(None);
+    world.has_too_few_shards = true;
     world.lost_message_patterns = &["CompleteCheckpoint"];
     let published_count = world.checker.published_count;
     run_until(&mut world, |world| world.checker.published_count > published_count);
@@ -286,7 +285,6 @@ fn attempts_to_join_from_one_address_add_one_host() {
 
 /// The previous hosts still have the stores, which lack only what the nodes have written since the move.
 #[test]
-#[should_panic(expected = "the moved stores count as lost")]
 fn replay_that_differs_after_moved_nodes_have_run_on_their_new_host_loses_no_store() {
     let mut world = start_run_with_unrebuilt_move(None);
     world.lost_message_patterns = &["CompleteCheckpoint"];
@@ -300,11 +298,35 @@ fn replay_that_differs_after_moved_nodes_have_run_on_their_new_host_loses_no_sto
 }
 
 #[test]
-#[should_panic(expected = "intact stores count as lost")]
 fn planned_move_whose_replay_differs_loses_no_store_if_every_host_restarts() {
     let mut world = start_run_with_unrebuilt_move(Some(Defect::ReplayDiffers(0)));
     restart_machines(&mut world, 0..4);
     assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "intact stores count as lost");
+}
+
+#[test]
+fn moved_node_that_has_run_does_not_return_if_every_host_restarts() {
+    let mut world = start_run_with_unrebuilt_move(None);
+    (world.lost_message_patterns, world.has_too_few_shards) = (&["CompleteCheckpoint"], true);
+    let published_count = world.checker.published_count;
+    run_until(&mut world, |world| world.checker.published_count > published_count);
+    cut_power(&mut world);
+    (world.lost_message_patterns, world.defect) = (&[], Some(Defect::ReplayDiffers(0)));
+    restart_machines(&mut world, 0..=4);
+    let start = assert_running(&mut world);
+    assert_eq!((start.losses.len(), start.moves.len()), (6, 0));
+}
+
+#[test]
+fn no_node_passes_the_replay_of_a_move_before_the_log_has_finalized_it() {
+    let mut world = start_run_with_unrebuilt_move(None);
+    world.lost_message_patterns = &["FinalizeMoves"];
+    let published_count = world.checker.published_count;
+    run_ticks(&mut world, 50);
+    assert!(world.machines[..4].iter().all(|machine| machine.process.as_ref().unwrap().is_replay_finished));
+    assert_eq!(world.checker.published_count, published_count);
+    world.lost_message_patterns = &[];
+    run_until(&mut world, |world| world.checker.published_count > published_count);
 }
 
 /// Returns once the generation has started in which six of the 24 validators move to a fourth host, which rebuilds no store.

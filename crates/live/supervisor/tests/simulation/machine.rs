@@ -134,6 +134,8 @@ pub struct Process {
     pub state: Option<u64>,
     /// `None` once it has ended.
     pub replay: Option<Rc<Replay>>,
+    /// The replayed stores are durable, and the replay waits for the supervisor.
+    pub is_replay_finished: bool,
     /// A defect has ended the replay of the last generation that has started here.
     pub has_replay_failed: bool,
     /// The slot in which a node of this process has last crashed.
@@ -177,6 +179,7 @@ impl Process {
             is_standing_by,
             state: None,
             replay: None,
+            is_replay_finished: false,
             has_replay_failed: false,
             crash_time: None,
             plan: None,

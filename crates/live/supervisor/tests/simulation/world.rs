@@ -49,6 +49,8 @@ pub struct World {
     pub model_stores: BTreeMap<NodeId, Store>,
     /// The probability that a host finishes rebuilding its archives in a tick.
     pub rebuild_probability: f32,
+    /// Every rebuild that precedes a restart fails.
+    pub has_too_few_shards: bool,
     pub takeover_count: usize,
     pub rng: Rng,
     pub step: u64,
@@ -123,6 +125,7 @@ impl World {
             has_peer_sessions: true,
             defect: None,
             model_stores: BTreeMap::new(),
+            has_too_few_shards: false,
             rebuild_probability: 0.1,
             takeover_count: 0,
             rng: Rng::with_seed(seed),

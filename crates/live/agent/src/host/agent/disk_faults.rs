@@ -16,7 +16,7 @@ use crate::log_entries::iter_log_entries;
 const MAX_APPLICATION_SLOTS: i64 = 2;
 const MAX_APPLICATION_DELAY: Nanos = 2 * SECOND;
 
-fn has_disk_mode(action: NodeAction) -> bool {
+pub(super) fn has_disk_mode(action: NodeAction) -> bool {
     matches!(action, NodeAction::Restart(mode) if mode != DiskMode::Keep)
 }
 

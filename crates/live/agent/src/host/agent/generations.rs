@@ -61,6 +61,8 @@ impl Agent {
                 self.prune_checkpoints(checkpoint.id, checkpoint.id)
             }
             Output::Start(lineage) => self.start_generation(&lineage)?,
+            Output::EndReplay(generation) => self.end_replay(generation)?,
+            Output::FinishRebuild { generation, nodes } => self.finish_rebuild(generation, nodes),
             Output::Exit if !self.is_exit_requested => {
                 let index = self.context.host_index;
                 eprintln!("host {index}: its nodes have moved to the other hosts, and the run continues without it");
@@ -132,7 +134,6 @@ impl Agent {
             clock_time,
             build,
             final_generation: final_generation.transpose()?.flatten(),
-            unfinished_replay: self.replay.as_ref().map(|replay| replay.generation),
             occupied_ports: self.plan.list_occupied_ports(&self.context.genesis, self.context.host_index, is_occupied),
         };
         self.context.supervisor.send_input(Input::Fenced { generation, inventory });

@@ -7,6 +7,7 @@ mod generations;
 mod guidance;
 mod protocol_clock;
 mod readiness;
+mod rebuilds;
 mod replay;
 mod reports;
 mod wall_clock;
@@ -68,6 +69,8 @@ pub enum AgentEvent {
     CheckpointUnreadable(anyhow::Error),
     ReplayPrepared(Result<Preparation>),
     ReplayFinished(GenerationId, Result<Option<BTreeMap<NodeId, ReplayOutcome>>>),
+    /// The rebuilder has the catalog for a rebuild that precedes a restart, or cannot get it.
+    CatalogRestored,
     ChildChanged,
     BarrierReached,
     HandoverRequested,
@@ -98,6 +101,8 @@ enum ReplayPhase {
     Preparing,
     Running,
     Finishing,
+    /// The stores are durable, and the supervisor has not ended the replay yet.
+    Finished(BTreeMap<NodeId, ReplayOutcome>),
 }
 
 /// The unexpected exits of a node since it was last caught up.
@@ -433,7 +438,8 @@ impl Agent {
             }
             AgentEvent::CheckpointUnreadable(error) => self.handle_unreadable_checkpoint(error)?,
             AgentEvent::ReplayPrepared(result) => self.handle_preparation(result.context("cannot prepare the replay")?),
-            AgentEvent::ReplayFinished(generation, result) => self.end_replay(generation, result?)?,
+            AgentEvent::ReplayFinished(generation, result) => self.handle_finished_replay(generation, result?),
+            AgentEvent::CatalogRestored => self.replay.iter_mut().for_each(|it| it.phase = ReplayPhase::Running),
             AgentEvent::Supervisor(output) => self.handle_supervisor_output(output)?,
             AgentEvent::ReadinessPolled(starts) => self.record_ready_nodes(&starts),
             AgentEvent::ChildChanged | AgentEvent::BarrierReached => {}

@@ -8,7 +8,7 @@ use slotsim_control::host_state::HostPhase;
 use slotsim_control::layout::retry_step_while_full;
 use slotsim_node::ReplayOutcome;
 use slotsim_rebuild::ShardShortage;
-use slotsim_supervisor::{CheckpointId, GenerationId, Lineage, Party, Replay};
+use slotsim_supervisor::{CheckpointId, GenerationId, Input, Lineage, Party, Replay};
 use slotsim_types::{NodeId, ProtocolTime};
 
 use super::{ActiveReplay, Agent, AgentEvent, ReplayPhase};
@@ -164,19 +164,27 @@ impl Agent {
         }
     }
 
-    /// Returns to the normal operation, in which the agent applies the faults.
-    pub(super) fn end_replay(
+    fn is_generation_running(&self, generation: GenerationId) -> bool {
+        !self.is_halted && self.stop_requested_at.is_none() && self.state.generation == Some(generation)
+    }
+
+    pub(super) fn handle_finished_replay(
         &mut self,
         generation: GenerationId,
         outcomes: Option<BTreeMap<NodeId, ReplayOutcome>>,
-    ) -> Result<()> {
-        if self.is_halted || self.stop_requested_at.is_some() || self.state.generation != Some(generation) {
-            return Ok(());
+    ) {
+        if !self.is_generation_running(generation) {
+            return;
         }
-        let Some(outcomes) = outcomes else {
-            self.request_recovery();
-            return Ok(());
-        };
+        let Some((replay, outcomes)) = self.replay.as_mut().zip(outcomes) else { return self.request_recovery() };
+        replay.phase = ReplayPhase::Finished(outcomes);
+        self.context.supervisor.send_input(Input::ReplayFinished(generation));
+    }
+
+    /// Returns to the normal operation, in which the agent applies the faults.
+    pub(super) fn end_replay(&mut self, generation: GenerationId) -> Result<()> {
+        let replay = self.replay.as_ref().filter(|_| self.is_generation_running(generation));
+        let Some(ReplayPhase::Finished(outcomes)) = replay.map(|replay| &replay.phase) else { return Ok(()) };
         for node in self.nodes.values_mut() {
             node.leave_replay(self.active_faults[node.id.as_usize()], outcomes[&node.id]);
         }
