@@ -45,9 +45,12 @@ pub fn wait_for_hosts(workspace: &Workspace, hosts: &[usize]) {
         let counts = count_nodes(workspace);
         counts.keys().eq(hosts) && counts.values().all(|count| count.abs_diff(9 / hosts.len()) <= 1)
     });
-    let count_rows = || fs::read_to_string(workspace.get_path("out/slots.csv")).map_or(0, |it| it.lines().count());
-    let row_count = count_rows();
-    wait_until("further slots are checked", || count_rows() > row_count + 5);
+    let row_count = count_rows(workspace);
+    wait_until("further slots are checked", || count_rows(workspace) > row_count + 5);
+}
+
+fn count_rows(workspace: &Workspace) -> usize {
+    fs::read_to_string(workspace.get_path("out/slots.csv")).map_or(0, |it| it.lines().count())
 }
 
 pub fn find_agent(workspace: &Workspace, host_index: usize) -> Pid {
@@ -112,7 +115,10 @@ fn every_host_is_replaced_and_a_standby_with_the_first_bundle_takes_over() {
     });
 
     kill_process(run);
+    let row_count = count_rows(&workspace);
     erase_directory(&workspace.get_path("out"));
+    // The rows of the checkpoint return before the replay, at whose end the takeover is recorded.
+    wait_until("the standby has checked a new slot", || count_rows(&workspace) > row_count);
     wait_for_hosts(&workspace, &[1, 2]);
     let expected = [FailureKind::HostRestart, FailureKind::HostRestart, FailureKind::Resume];
     assert_eq!(interrupt_run(&workspace, standby).1, expected);
