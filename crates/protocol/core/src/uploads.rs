@@ -180,7 +180,7 @@ fn get_idle_time(context: &Context, message: &Message) -> Nanos {
 }
 
 /// Includes the packet headers. Otherwise they would accumulate in the uplink's queue for as long as a burst lasts.
-fn get_upload_time(context: &Context, message: &Message) -> Nanos {
+pub fn get_upload_time(context: &Context, message: &Message) -> Nanos {
     let config = context.config;
     let byte_count = message.get_wire_size(config) as u64 * PACKET_BYTES / config.transport.get_packet_data_bytes();
     config.get_upload_time(context.node, byte_count as usize)

@@ -8,6 +8,7 @@ mod mempool;
 mod publisher;
 mod shard_supply;
 mod snapshots;
+mod uplink;
 
 pub use snapshots::OpenSnapshots;
 
@@ -33,6 +34,7 @@ pub struct Builder {
     /// The value of the latest [`Event::ExecutionLag`].
     is_lagging: bool,
     shard_supply: shard_supply::ShardSupply,
+    uplink: uplink::Uplink,
 }
 
 impl Builder {
@@ -46,6 +48,7 @@ impl Builder {
             publisher: publisher::Publisher::default(),
             is_lagging: false,
             shard_supply: shard_supply::ShardSupply::default(),
+            uplink: uplink::Uplink::default(),
         }
     }
 
@@ -157,12 +160,14 @@ impl Builder {
                     follower.expire_history(context, expiry);
                     self.publisher.expire_history(expiry, &follower.chain.tree);
                     self.bidder.expire_history(expiry, follower, context.now);
+                    self.uplink.expire_history(context);
                 }
             }
             Input::Timer(Timer::Broadcast(id)) => return self.publisher.handle_broadcast_timer(context, follower, id),
             Input::Timer(Timer::EarlyRequests(slot)) => {
                 return early_requests::request_missing_data(context, follower, slot);
             }
+            Input::Timer(Timer::Uploads) => return,
             Input::Timer(Timer::Shards) => return self.publisher.send_shards(context, follower, &mut self.executor),
             Input::Flushed => {
                 follower.chain.handle_flushed(context);
@@ -181,13 +186,25 @@ impl Builder {
         }
         self.advance(context);
     }
+
+    /// Routes `input`, and applies the flow control of both links to the outputs.
+    fn process_input(&mut self, context: &mut Context, input: Input) {
+        let (first_output_index, is_retry) =
+            (context.outputs.len(), matches!(input, Input::Timer(Timer::Broadcast(_))));
+        self.route_input(context, input);
+        self.follower.payloads.flow_control.filter_outputs(context, first_output_index);
+        self.uplink.record_outputs(context, first_output_index, is_retry);
+    }
 }
 
 impl Node for Builder {
     fn handle_input(&mut self, context: &mut Context, input: Input) {
-        let first_output_index = context.outputs.len();
-        self.route_input(context, input);
-        self.follower.payloads.flow_control.filter_outputs(context, first_output_index);
+        if let Some(input) = self.uplink.admit_input(context, input) {
+            self.process_input(context, input);
+        }
+        while let Some(request) = self.uplink.pop_due_request(context) {
+            self.process_input(context, request);
+        }
     }
 
     fn is_timer_obsolete(&self, timer: Timer) -> bool {

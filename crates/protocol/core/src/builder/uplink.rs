@@ -1,0 +1,131 @@
+//! A12: keeps a builder's responses and retries out of its uplink while that has a backlog.
+//!
+//! Data that waits on the uplink is overdue at its recipients, which request it again, and no relay acknowledges a proof that
+//! has not left. Further copies would delay the proof and the next block, whose data would then be overdue too.
+
+use crate::{flow_control, uploads::get_upload_time};
+use slotsim_state::Saveable;
+use slotsim_types::{
+    Config, Context, GossipMessage, Input, Message, Nanos, NodeId, NodeTime, Output, Priority, Slot, Timer,
+};
+use std::collections::VecDeque;
+
+/// Further requests are dropped. Their senders repeat them after a timeout.
+const MAX_DEFERRED_REQUEST_COUNT: usize = 1 << 14;
+
+/// The estimated backlog of [`Priority::Bulk`] on a builder's uplink, and the requests that wait for it.
+#[derive(Default, Saveable)]
+pub struct Uplink {
+    /// The messages that were written until `updated_at` occupy the uplink for `backlog` more.
+    updated_at: NodeTime,
+    backlog: Nanos,
+    deferred_requests: VecDeque<(NodeId, Message)>,
+    /// The time of the latest [`Timer::Uploads`].
+    timer_time: NodeTime,
+}
+
+impl Uplink {
+    fn get_backlog(&self, context: &Context) -> Nanos {
+        match context.has_timed_out(self.updated_at, self.backlog) {
+            true => 0,
+            false => self.backlog - context.now.signed_duration_since(self.updated_at),
+        }
+    }
+
+    /// Returns the part of the backlog above one `relay_timeout`. That much keeps the uplink busy until the next response.
+    fn get_excess_backlog(&self, context: &Context) -> Nanos {
+        (self.get_backlog(context) - context.config.timing.relay_timeout).max(0)
+    }
+
+    /// Returns `input`, unless it is a request that must wait for [`Self::pop_due_request`].
+    pub fn admit_input(&mut self, context: &Context, input: Input) -> Option<Input> {
+        match input {
+            Input::Message { from, message, .. }
+                if find_request_slot(context.config, &message).is_some()
+                    && (self.get_excess_backlog(context) > 0 || !self.deferred_requests.is_empty()) =>
+            {
+                if self.deferred_requests.len() < MAX_DEFERRED_REQUEST_COUNT {
+                    self.deferred_requests.push_back((from, message));
+                }
+                None
+            }
+            input => Some(input),
+        }
+    }
+
+    /// Returns the oldest deferred request if the uplink has room for the response, and otherwise sets a timer for it.
+    /// Drops the requests whose observation deadline has passed.
+    pub fn pop_due_request(&mut self, context: &mut Context) -> Option<Input> {
+        let config = context.config;
+        loop {
+            let (_, message) = self.deferred_requests.front()?;
+            let excess_backlog = self.get_excess_backlog(context);
+            if find_request_slot(config, message)
+                .is_none_or(|slot| context.now >= config.get_observation_deadline(slot))
+            {
+                self.deferred_requests.pop_front();
+            } else if excess_backlog == 0 {
+                let (from, message) = self.deferred_requests.pop_front()?;
+                return Some(Input::Message { from, received_at: context.now, message });
+            } else {
+                let due_time = context.now + excess_backlog;
+                if std::mem::replace(&mut self.timer_time, due_time) != due_time {
+                    context.set_timer(due_time, Timer::Uploads);
+                }
+                return None;
+            }
+        }
+    }
+
+    /// Adds the outputs after `first_index` to the backlog, and postpones the retry of a large proof that waits behind it.
+    /// If `is_retry`, it removes the copies of a proof that would wait, and leave after the observation deadline.
+    pub fn record_outputs(&mut self, context: &mut Context, first_index: usize, is_retry: bool) {
+        let config = context.config;
+        let has_waiting_proof = !config.has_small_proofs() && self.get_excess_backlog(context) > 0;
+        let mut outputs = std::mem::take(context.outputs);
+        let is_removed = |output: &mut Output| {
+            match output {
+                Output::Send { to, message }
+                    if *to != context.node && message.get_priority(config) == Priority::Bulk =>
+                {
+                    let backlog = self.get_backlog(context) + get_upload_time(context, message);
+                    let is_late = |slot| context.now + backlog > config.get_observation_deadline(slot);
+                    if is_retry
+                        && self.get_excess_backlog(context) > 0
+                        && message.get_proof().is_some_and(|proof| is_late(proof.claim.block.slot))
+                    {
+                        return true;
+                    }
+                    // By default, a link drops a message that would wait for longer than a slot.
+                    (self.updated_at, self.backlog) = (context.now, backlog.min(config.timing.slot_duration));
+                }
+                Output::SetTimer { at, timer: Timer::Broadcast(_) } if has_waiting_proof => {
+                    *at = (context.now + self.get_backlog(context) + config.timing.relay_timeout).max(*at);
+                }
+                _ => {}
+            }
+            false
+        };
+        outputs.extract_if(first_index.., is_removed).for_each(drop);
+        *context.outputs = outputs;
+    }
+
+    pub fn expire_history(&mut self, context: &Context) {
+        if self.get_backlog(context) == 0 {
+            (self.updated_at, self.backlog) = (NodeTime::ZERO, 0);
+        }
+        if self.timer_time <= context.now {
+            self.timer_time = NodeTime::ZERO;
+        }
+    }
+}
+
+/// Returns the slot of the data that `message` asks for, if a builder may defer it.
+fn find_request_slot(config: &Config, message: &Message) -> Option<Slot> {
+    match message {
+        Message::SampleRequest { payload, .. } | Message::Gossip(GossipMessage::Request { payload, .. }) => {
+            (!flow_control::is_disabled(config)).then_some(payload.slot)
+        }
+        _ => None,
+    }
+}
