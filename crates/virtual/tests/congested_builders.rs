@@ -17,23 +17,49 @@ fn run_scenario(settings: &str) -> Vec<SlotRow> {
     run_in_memory(&scenario, RunOptions::default()).unwrap().rows
 }
 
+/// One builder wins every slot. The uplink carries 15 MB a slot, and the largest block needs 12 MB without any second copy.
+fn run_sole_winner(settings: &str) -> Vec<SlotRow> {
+    run_scenario(&format!(
+        "seed = 43\nbuilders = {{ count = 2, win_shares = [1.0] }}\npayload.size = {{ uniform = ['50kB', '2MB'] }}
+        prover = {{ cost = '30%', proof_wire_size = '300kB' }}
+        economics.proving_budget = {{ mean = '100%', deviation = '0%' }}
+        network.overrides = [{{ builders = 'all', class = 'x' }}]\n{settings}"
+    ))
+}
+
+fn count_noops(rows: &[SlotRow]) -> usize {
+    rows.iter().filter(|row| row.outcome == RowOutcome::Noop).count()
+}
+
 /// See journal/bugs/gossip-and-links/tcore2-builder-uplink-congestion-persists.md.
 #[test]
-#[should_panic(expected = "20 consecutive no-ops")]
 fn builder_recovers_from_an_overloaded_slot() {
-    let rows = run_scenario(
-        "seed = 43\nbuilders = { count = 2, win_shares = [1.0] }\npayload.size = { uniform = ['50kB', '2MB'] }
-        prover = { cost = '30%', proof_wire_size = '300kB' }
-        economics.proving_budget = { mean = '100%', deviation = '0%' }
-        network.overrides = [{ builders = 'all', class = 'x' }]",
-    );
-    let has_only_noops = |rows: &[SlotRow]| rows.iter().all(|row| row.outcome == RowOutcome::Noop);
-    assert!(!rows.windows(20).any(has_only_noops), "the run has 20 consecutive no-ops");
+    let rows = run_sole_winner("");
+    assert!(rows.windows(20).all(|rows| count_noops(rows) < 20), "the run has 20 consecutive no-ops");
+    assert_eq!(count_noops(&rows), 0);
+}
+
+#[test]
+fn requests_for_samples_do_not_congest_a_builder() {
+    assert_eq!(count_noops(&run_sole_winner("protocol.availability = 'sampling'")), 0);
+}
+
+/// Without A12 there are 41 no-ops.
+#[test]
+fn requests_for_announced_chunks_do_not_congest_a_builder() {
+    let noop_count = count_noops(&run_sole_winner("network.gossip = 'announced'"));
+    assert!(noop_count <= 5, "{noop_count} no-ops");
+}
+
+/// Without A12 there are 63 no-ops.
+#[test]
+fn repair_of_lost_messages_does_not_congest_a_builder() {
+    let noop_count = count_noops(&run_sole_winner("faults = [{ kind = 'loss', slots = '10-80', amount = '5%' }]"));
+    assert!(noop_count <= 20, "{noop_count} no-ops");
 }
 
 /// See journal/bugs/figures/congested-builder-overbids.md.
 #[test]
-#[should_panic(expected = "the bids assume")]
 fn builder_that_wins_every_slot_bids_by_its_chance() {
     let rows = run_scenario(
         "seed = 7\npayload.size = { uniform = ['10kB', '400kB'] }\nnetwork.packet_loss = '2%'
@@ -41,6 +67,21 @@ fn builder_that_wins_every_slot_bids_by_its_chance() {
         prover = { cost = { uniform = ['55%', '78%'] }, proof_wire_size = '1MB', estimate_error = 0.05 }
         network.overrides = [{ builders = '0-0', class = 'x' }, { builders = '1-1', class = 'y' }]",
     );
+    assert_bids_match_outcomes(&rows);
+}
+
+/// The other builder proves no block in time. The winner's uplink carries one block in time, but not one in every slot.
+#[test]
+fn builder_that_wins_above_its_win_share_bids_by_its_chance() {
+    let rows = run_scenario(
+        "seed = 1\nbuilders = { count = 2, win_shares = [0.02, 0.98], speeds = [1.0, 0.1] }
+        payload = { size = '5MB', max_size = '5MB' }\nprover.cost = '20%'
+        network.overrides = [{ builders = '0', class = 'x' }, { builders = '1', class = 'v' }]",
+    );
+    assert_bids_match_outcomes(&rows);
+}
+
+fn assert_bids_match_outcomes(rows: &[SlotRow]) {
     // A bid is at most the value times the builder's chance.
     let min_expected_count: f64 =
         rows.iter().filter_map(|row| Some(row.bid_value? as f64 / row.block_value? as f64)).sum();

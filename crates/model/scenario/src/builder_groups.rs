@@ -2,7 +2,7 @@
 //! (`journal/decisions/pilot-runs.md`).
 
 use crate::{Scenario, ScenarioWorkload};
-use slotsim_types::{Digest, Nanos, NodeId, derive_random};
+use slotsim_types::{BidBasis, Digest, Nanos, NodeId, Slot, Workload, derive_random};
 use slotsim_values::distribution::convert_to_uniform;
 use slotsim_values::selection::NodeSet;
 
@@ -13,11 +13,16 @@ const MAX_LATENCY_SAMPLE_COUNT: usize = 256;
 /// The most slots that other builders win between two trials. A rare winner's uplink sends its backlog during them.
 const MAX_GAP_SLOT_COUNT: u64 = 3;
 
+/// A group's pilots are repeated if its share of a run's slots exceeds its share of theirs by more than this.
+const WIN_SHARE_TOLERANCE: f64 = 0.2;
+const MAX_WINNER_SAMPLE_COUNT: u64 = 512;
+
 /// Builders with equal link classes and similar latencies. The rational ones among them have equal decision times.
 #[derive(Clone, Debug)]
 pub(crate) struct BuilderGroup {
     pub builders: NodeSet,
-    /// The probability that one of `builders` makes the highest bid of a slot, if all builders have the same chance.
+    /// The share of its pilots' slots that the group wins. At first it is the probability that one of `builders` makes the
+    /// highest bid of a slot, if all builders have the same chance.
     win_share: f64,
 }
 
@@ -27,6 +32,18 @@ impl BuilderGroup {
         self.builders.iter().min_by_key(|&builder| !workload.is_rational(builder)).expect("a group has a builder")
     }
 
+    /// Raises `win_share` to the group's share of `winners` if that is clearly higher, and returns whether it was. It never
+    /// falls, because a group that would then bid for a shorter backlog could win every slot again.
+    pub fn raise_win_share(&mut self, winners: &[NodeId]) -> bool {
+        let win_count = winners.iter().filter(|&&winner| self.builders.contains(winner)).count();
+        let win_share = win_count as f64 / winners.len() as f64;
+        let is_higher = win_share > self.win_share + WIN_SHARE_TOLERANCE;
+        if is_higher {
+            self.win_share = win_share;
+        }
+        is_higher
+    }
+
     /// Returns the number of slots that other builders win before the trial `trial_index`.
     pub fn draw_gap_slot_count(&self, seed: u64, trial_index: u64) -> u64 {
         let is_lost = |&attempt: &u64| {
@@ -34,6 +51,18 @@ impl BuilderGroup {
         };
         (0..MAX_GAP_SLOT_COUNT).take_while(is_lost).count() as u64
     }
+}
+
+/// Returns the builder with the highest bid in each of a sample of the slots of `scenario`, at equal distances.
+pub(crate) fn sample_winners(scenario: &Scenario) -> Vec<NodeId> {
+    let workload = scenario.create_workload(&scenario.create_shared_fault_schedule());
+    let (config, slot_count) = (scenario.create_config(Digest::default()), scenario.get_settings().slots);
+    let find_winner = |slot| {
+        config
+            .iter_builders()
+            .max_by_key(|&builder| workload.get_bid_plan(Slot(slot), builder, BidBasis::default()).value)
+    };
+    (1..=slot_count).step_by(slot_count.div_ceil(MAX_WINNER_SAMPLE_COUNT) as usize).filter_map(find_winner).collect()
 }
 
 /// Returns the groups of the builders that have no `proving_budget`, by decreasing win share. `scenario` has no `before`.

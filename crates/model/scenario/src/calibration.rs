@@ -6,7 +6,7 @@ mod sharing;
 
 use self::sharing::{Estimate, SharedEstimates};
 use crate::beliefs::{BeliefSettings, Beliefs};
-use crate::builder_groups::{BuilderGroup, list_builder_groups};
+use crate::builder_groups::{BuilderGroup, list_builder_groups, sample_winners};
 use crate::periods::{append_period, list_periods};
 use crate::pilot_plan::PilotPlan;
 use crate::settings::{CostOverride, EconomicsSettings, LatePayloadSettings, ProvingBudgetSettings, SizeOverride};
@@ -133,6 +133,13 @@ struct Calibration<'a, E> {
     run_pilot: &'a mut PilotRunner<'a, E>,
 }
 
+/// The results of one group's pilots.
+struct GroupBeliefs {
+    budget: ProvingBudgetSettings,
+    /// The group's rational builders, if it has any, and their beliefs.
+    rational: Option<(NodeSet, BeliefSettings)>,
+}
+
 /// The times over which [`measure_threshold`] searches. They are shares of the slot.
 #[derive(Clone, Copy)]
 struct ThresholdRange {
@@ -191,23 +198,42 @@ fn calibrate_period<E>(scenario: &Scenario, run_pilot: &mut PilotRunner<E>) -> R
     let sizes = &Vec::from_iter((1..=settings.slots).map(|slot| workload.get_payload_bytes(Slot(slot))));
     let (min_time, max_time) = workload.compute_relevant_budgets(settings.slots);
     let relevant_times = [min_time, max_time].map(|time| time / settings.timing.slot.0 as f64).into();
-    let (mut economics, shared) = (settings.economics.clone(), &mut SharedEstimates::default());
-    for group in &list_builder_groups(scenario, workload) {
-        let mut calibration = Calibration { scenario, workload, sizes, relevant_times, group, shared, run_pilot };
-        let Some(budget) = calibration.measure_budget()? else { continue };
-        let rational_builders = calibration.list_rational_builders();
+    let (mut groups, shared) = (list_builder_groups(scenario, workload), &mut SharedEstimates::default());
+    let mut measure_beliefs = |group: &BuilderGroup| {
+        Calibration { scenario, workload, sizes, relevant_times, group, shared, run_pilot }.measure_beliefs()
+    };
+    let mut beliefs = groups.iter().map(&mut measure_beliefs).collect::<Result<Vec<_>, E>>()?;
+    // A group wins more slots than in its pilots if the others bid less, and its uplink can then have a longer backlog.
+    loop {
+        let economics = apply_beliefs(settings, &groups, &beliefs);
+        if groups.iter().all(|group| group.builders.len() == settings.builders.count as usize) {
+            return Ok(economics);
+        }
+        let calibrated = Settings { economics: economics.clone(), faults: Vec::new(), ..settings.clone() };
+        let winners = sample_winners(&resolve_variant(calibrated));
+        let Some(index) = groups.iter_mut().position(|group| group.raise_win_share(&winners)) else {
+            return Ok(economics);
+        };
+        beliefs[index] = measure_beliefs(&groups[index])?;
+    }
+}
+
+/// Returns the `economics` of `settings` with the `beliefs` of each of `groups`.
+fn apply_beliefs(settings: &Settings, groups: &[BuilderGroup], beliefs: &[Option<GroupBeliefs>]) -> EconomicsSettings {
+    let mut economics = settings.economics.clone();
+    for (group, beliefs) in groups.iter().zip(beliefs) {
+        let Some(GroupBeliefs { budget, rational }) = beliefs else { continue };
         if group.builders.len() == settings.builders.count as usize {
-            economics.proving_budget = Some(budget);
+            economics.proving_budget = Some(*budget);
         } else {
-            let beliefs = BeliefSettings { decision_time: None, proving_budget: Some(budget) };
+            let beliefs = BeliefSettings { decision_time: None, proving_budget: Some(*budget) };
             economics.overrides.push(beliefs.create_override(&group.builders, settings.validators.count));
         }
-        if !rational_builders.is_empty() {
-            let beliefs = calibration.calibrate_release(budget)?;
-            economics.overrides.push(beliefs.create_override(&rational_builders, settings.validators.count));
+        if let Some((builders, beliefs)) = rational {
+            economics.overrides.push(beliefs.create_override(builders, settings.validators.count));
         }
     }
-    Ok(economics)
+    economics
 }
 
 fn resolve_variant(settings: Settings) -> Scenario {
@@ -249,6 +275,14 @@ impl<'a, E> Calibration<'a, E> {
 
     fn run_blocks(&mut self, blocks: &[PilotBlock]) -> Result<Vec<PilotOutcome>, E> {
         Ok(self.run_trials(blocks, false)?.into_iter().map(|result| result.outcome).collect())
+    }
+
+    /// Returns `None` if [`Self::measure_budget`] does.
+    fn measure_beliefs(&mut self) -> Result<Option<GroupBeliefs>, E> {
+        let Some(budget) = self.measure_budget()? else { return Ok(None) };
+        let builders = self.list_rational_builders();
+        let rational = if builders.is_empty() { None } else { Some((builders, self.calibrate_release(budget)?)) };
+        Ok(Some(GroupBeliefs { budget, rational }))
     }
 
     /// Returns `None` if the estimated budget makes all proofs of the group certain, and no payload is late.
