@@ -4,7 +4,7 @@ use crate::Variable;
 use anyhow::{Context, Result, bail, ensure};
 use slotsim_core::voting::list_rule_names;
 use slotsim_scenario::{
-    FaultKind, FaultSettings, FileCache, Overrides, Scenario, Settings, settings::RowOrder, units::Share,
+    FaultKind, FaultSettings, FileCache, NodeAction, Overrides, Scenario, Settings, settings::RowOrder, units::Share,
 };
 use slotsim_sweep::Dimension;
 use slotsim_types::MILLISECOND;
@@ -130,7 +130,8 @@ fn get_cut_inputs(settings: &Settings) -> impl PartialEq {
 }
 
 /// Returns whether the first slots differ from the later ones by something other than the last period's faults: by their
-/// rows, their overrides, a fork, or a backlog or a penalty that accumulates.
+/// rows, their overrides, a fork, a backlog or a penalty that accumulates, payloads that expire, or a repair that grows with
+/// the history.
 fn needs_every_slot(settings: &Settings) -> bool {
     (settings.workload.table.is_some() && settings.workload.order == RowOrder::Sequence)
         || !settings.payload.overrides.is_empty()
@@ -138,6 +139,12 @@ fn needs_every_slot(settings: &Settings) -> bool {
         || !settings.before.is_empty()
         || settings.transactions.is_some()
         || settings.protocol.noop_target.is_some()
+        || settings.protocol.custody_retention_slots.is_some_and(|slot_count| slot_count < settings.slots)
+        || settings
+            .faults
+            .iter()
+            .filter_map(FaultSettings::find_disk_mode)
+            .any(|mode| NodeAction::Restart(mode).is_disk_damage())
 }
 
 /// Returns whether `fault` has no `slots`, is drawn in most slots, and changes during an occurrence: it ends after a
@@ -235,6 +242,22 @@ mod tests {
             let faults = format!("faults=[{{kind={keys},validators='0-1',amount='25us'}}]");
             let space = create_space("standard", &[&faults], None, &[variable]);
             assert_eq!(space.unwrap().slot_count, expected, "{keys} {variable}");
+        }
+    }
+
+    #[test]
+    fn disk_damage_and_retention_prevent_the_cut() {
+        for (disk, variable, expected) in [
+            ("keep", "builders.count=2,3", 1000),
+            ("drop-unsynced", "builders.count=2,3", 1000),
+            ("empty", "builders.count=2,3", 50_000),
+            ("corrupt", "builders.count=2,3", 50_000),
+            ("keep", "faults.0.disk=keep,stale", 50_000),
+            ("keep", "protocol.custody_retention_slots=2000,3000", 50_000),
+        ] {
+            let faults = format!("faults=[{{kind='crash',validators='0-1',slots='10',every=1000,disk='{disk}'}}]");
+            let space = create_space("standard", &[&faults], None, &[variable]);
+            assert_eq!(space.unwrap().slot_count, expected, "{disk} {variable}");
         }
     }
 
