@@ -22,6 +22,7 @@ mod payloads;
 mod proofs;
 mod records;
 mod request_queue;
+mod response_times;
 mod retrieval;
 mod routes;
 mod server;

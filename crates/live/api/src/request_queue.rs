@@ -32,6 +32,10 @@ impl RequestQueue {
         }
     }
 
+    pub fn get_validator_count(&self) -> usize {
+        self.validators.len()
+    }
+
     /// Returns the oldest requests to the next validator. It discards those that are no longer `is_needed`.
     pub fn pop_batch(&mut self, config: &Config, is_needed: impl Fn(&ShardRequest) -> bool) -> Option<RequestBatch> {
         loop {

@@ -5,6 +5,7 @@ use crate::{
     handle::Shared,
     payload_cache::ShardJob,
     request_queue::{RequestBatch, RequestQueue},
+    response_times::ResponseTimes,
     shard_service::fetch_shards,
 };
 use slotsim_core::{RequestPolicy, ShardResponse, ShardScheduler};
@@ -47,7 +48,8 @@ struct ShardFetcher {
     jobs: HashMap<PayloadId, RunningJob>,
     queue: RequestQueue,
     tasks: JoinSet<Vec<ShardResponse>>,
-    connections: HashMap<task::Id, (RequestBatch, AbortHandle)>,
+    connections: HashMap<task::Id, (RequestBatch, AbortHandle, Instant)>,
+    response_times: ResponseTimes,
     max_connection_count: usize,
     /// The validators that the current faults leave up and reachable.
     sources: Bitmap,
@@ -66,6 +68,7 @@ pub(crate) async fn run_shard_fetcher(shared: Arc<Shared>, mut jobs: mpsc::Unbou
         queue: RequestQueue::default(),
         tasks: JoinSet::new(),
         connections: HashMap::new(),
+        response_times: ResponseTimes::new(Duration::from_nanos(POLICY.hedge_timeout as u64)),
         max_connection_count,
         sources: Bitmap::default(),
         addresses: Arc::default(),
@@ -78,7 +81,8 @@ pub(crate) async fn run_shard_fetcher(shared: Arc<Shared>, mut jobs: mpsc::Unbou
             Some(result) = fetcher.tasks.join_next_with_id() => {
                 // The scheduler has its own timeouts, and knows which requests were aborted.
                 let (id, responses) = result.unwrap_or_else(|error| (error.id(), Vec::new()));
-                let (batch, _) = fetcher.connections.remove(&id).expect("each task has a connection");
+                let (batch, _, opened_at) = fetcher.connections.remove(&id).expect("each task has a connection");
+                fetcher.response_times.record_connection(batch.validator, opened_at.elapsed(), !responses.is_empty());
                 for (payload, response) in batch.payloads.into_iter().zip(responses) {
                     fetcher.handle_response(batch.validator, payload, response);
                 }
@@ -98,14 +102,15 @@ impl ShardFetcher {
         self.remove_job(&payload);
         let (config, node) = (&self.shared.options.config, self.shared.options.node);
         // All jobs ask the same validators first, so that their requests share connections.
-        self.scheduler.start_collection(payload, iter_shard_holders(config, node, 0), POLICY);
+        let validators = self.response_times.sort_validators(iter_shard_holders(config, node, 0));
+        self.scheduler.start_collection(payload, validators.into_iter(), POLICY);
         self.jobs.insert(payload, RunningJob { job, blocked_since: None });
         self.refresh_jobs();
     }
 
     fn remove_job(&mut self, payload: &PayloadId) -> Option<ShardJob> {
         let RunningJob { job, .. } = self.jobs.remove(payload)?;
-        for (batch, handle) in self.connections.values() {
+        for (batch, handle, _) in self.connections.values() {
             if !batch.payloads.iter().any(|payload| self.jobs.contains_key(payload)) {
                 handle.abort();
             }
@@ -170,7 +175,11 @@ impl ShardFetcher {
                 let responses = fetch_shards(&shared, validator, address, &payloads);
                 timeout(Duration::from_nanos(duration as u64), responses).await.unwrap_or_default()
             });
-            self.connections.insert(handle.id(), (batch, handle));
+            self.connections.insert(handle.id(), (batch, handle, Instant::now()));
         }
+        // The scheduler repeats an aborted request after its timeout.
+        let connections = self.connections.values().map(|(_, handle, opened_at)| (opened_at.elapsed(), handle));
+        let evictions = self.response_times.select_evictions(connections.collect(), self.queue.get_validator_count());
+        evictions.into_iter().for_each(AbortHandle::abort);
     }
 }
