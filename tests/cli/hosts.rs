@@ -3,7 +3,8 @@
 use std::fs;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::PermissionsExt;
-use std::process::Output;
+use std::os::unix::process::CommandExt;
+use std::process::{Output, Stdio};
 
 use nix::sys::signal::Signal;
 use slotsim_node::PortReservation;
@@ -38,7 +39,9 @@ pub fn create_host_options() -> (String, PortReservation) {
 }
 
 pub fn spawn_host(workspace: &Workspace, index: usize) -> Process {
-    workspace.spawn(&format!("host out/bundle.json --index {index} --directory disks"))
+    let mut command = workspace.create_command(&format!("host out/bundle.json --index {index} --directory disks"));
+    // The kernel continues a stopped member of the test's own process group when the shell that has started that group exits.
+    workspace.spawn_command(command.process_group(0).stdout(Stdio::piped()).stderr(Stdio::piped()))
 }
 
 pub fn spawn_cluster(workspace: &Workspace, options: &str) -> (Process, [Process; 5]) {
