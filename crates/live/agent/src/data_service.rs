@@ -199,6 +199,7 @@ impl DataService {
                 Ok(answer_part_request(&self.parts, request, notify_supervisor)?)
             }
             Request::Join(Json(request)) => Ok(borsh::to_vec(&Json(self.answer_join(request)?))?),
+            Request::Probe(_) => Ok(Vec::new()),
             request => self.read_stores(request),
         }
     }

@@ -84,6 +84,8 @@ pub enum Request {
     Join(Json<JoinRequest>),
     /// Returns a `Bitmap` of the nodes in whose stores the host has found real damage.
     DamagedNodes,
+    /// Tests whether a request with this padding arrives. Returns `()`, and waits for no lock and no disk.
+    Probe(Vec<u8>),
 }
 
 #[derive(Serialize, Deserialize)]

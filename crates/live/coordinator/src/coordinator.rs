@@ -222,6 +222,9 @@ impl Coordinator<'_> {
             let report = EngineReport { is_complete: has_ended, wall_seconds, ..report };
             if is_abandoned { self.check.finish_abandoned(report) } else { self.check.finish(report) }
         });
+        // The final check may have lost a host.
+        let notifications = recovery.as_ref().map(|guard| std::mem::take(&mut guard.0.get_status().notifications));
+        notifications.into_iter().flatten().for_each(&mut *self.options.on_notification);
         if let Ok(Some(cause)) = take_stop_cause() {
             (self.options.on_notification)(Notification::Warning(format!(
                 "no host can rejoin the final check, because {cause}"

@@ -30,7 +30,7 @@ use slotsim_types::{Config, Nanos, ProtocolTime};
 use crate::fault_model::list_scheduled_faulty_validators;
 use crate::fault_socket::UnknownOutcome;
 use crate::options::Notification;
-use crate::remote::ClusterClient;
+use crate::remote::{ClusterClient, watch_path};
 use crate::replay::{CheckpointKeeper, ReplayGate};
 use crate::shard_audit::ShardAudit;
 use crate::shared_plan::SharedPlan;
@@ -146,6 +146,7 @@ impl Recovery {
             checkpoints,
             staged_logs: Mutex::default(),
         });
+        recovery.start_path_probes();
         let guard = RecoveryGuard(recovery.clone());
         thread::spawn(move || {
             if let Err(error) = recovery.follow_outputs(follower, outputs) {
@@ -155,6 +156,22 @@ impl Recovery {
             }
         });
         Ok(guard)
+    }
+
+    /// No nodes move on the wall clock, so it needs no probes.
+    fn start_path_probes(self: &Arc<Self>) {
+        let client = self.cluster_client.as_ref().filter(|_| self.plan.get_copy().clock != ClockMode::Wall);
+        let Some(client) = client else { return };
+        let recovery = Arc::downgrade(self);
+        client.spawn_for_each_host(move |client, host| {
+            watch_path(client, host, |is_present| {
+                let Some(recovery) = recovery.upgrade() else { return };
+                let name = client.get_plan().get_host_name(host);
+                let warning = format!("{name} receives only the coordinator's small packets, as behind a wrong MTU");
+                recovery.get_status().notifications.extend(is_present.then_some(Notification::Warning(warning)));
+                recovery.supervisor.send_input(Input::LargePacketLoss { host, is_present });
+            })
+        });
     }
 
     pub fn get_status(&self) -> MutexGuard<'_, RecoveryStatus> {
@@ -209,7 +226,7 @@ impl Recovery {
     }
 
     fn follow_outputs(self: &Arc<Self>, mut follower: LogFollower, outputs: Receiver<Output>) -> Result<()> {
-        let mut batch = Vec::new().into_iter();
+        let (mut batch, mut is_checkpoint_pending) = (Vec::new().into_iter(), false);
         loop {
             let Some((output, log)) = batch.next() else {
                 let Some(next_batch) = follower.receive_outputs(&outputs)? else { return Ok(()) };
@@ -239,8 +256,17 @@ impl Recovery {
                     let warning = Notification::Warning(format!("no nodes move for now, because {cause}"));
                     self.get_status().notifications.push(warning);
                 }
-                Output::TakeCheckpoint(plan) => self.checkpoints.request_checkpoint(plan, self.supervisor.clone()),
-                Output::CheckpointComplete(checkpoint) => self.checkpoints.record_completion(checkpoint.id),
+                Output::TakeCheckpoint(plan) => {
+                    // The copy of the coordinator's part may have failed.
+                    if std::mem::replace(&mut is_checkpoint_pending, true) {
+                        self.cluster_client.iter().for_each(|client| client.request_probes());
+                    }
+                    self.checkpoints.request_checkpoint(plan, self.supervisor.clone())
+                }
+                Output::CheckpointComplete(checkpoint) => {
+                    is_checkpoint_pending = false;
+                    self.checkpoints.record_completion(checkpoint.id)
+                }
                 Output::VerifyCheckpoint { generation, .. } => {
                     self.gate.close_before(generation);
                     // The coordinator has no service from which a host could fetch a part.

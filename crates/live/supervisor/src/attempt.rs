@@ -77,7 +77,7 @@ pub(crate) enum Abort {
     StaleStatus,
     /// The next attempt must stop every node.
     StopAllNodes,
-    /// The planned moves need a replay with every store intact. The next attempt recovers without them.
+    /// The moves are optional, and lack the replay or the intact stores that they need. The next attempt recovers without them.
     Unplanned,
 }
 
@@ -387,7 +387,7 @@ impl Attempt {
     }
 
     fn prepare_restart(&mut self, replica: &mut Replica, cause: RestartCause) -> Result<(), Abort> {
-        if self.placement.is_planned {
+        if self.placement.is_planned || self.placement.needs_replay {
             return Err(Abort::Unplanned);
         }
         if matches!(cause, RestartCause::ReplayDiffers(_) | RestartCause::ReplayFailed(_)) {

@@ -32,6 +32,8 @@ pub(crate) struct Coordinator {
     remaining_hosts: BTreeSet<HostIndex>,
     /// Those of them that have timed out.
     lost_hosts: BTreeSet<HostIndex>,
+    /// The hosts with an [`Input::LargePacketLoss`]. They count as lost until a failover fails, and then no longer.
+    unreachable_hosts: BTreeSet<HostIndex>,
     /// The hosts that have joined and answer, and were never members.
     spare_hosts: BTreeSet<HostIndex>,
     /// It stays while its generation runs.
@@ -65,6 +67,7 @@ impl Coordinator {
             detector: FailureDetector::default(),
             remaining_hosts: replica.settings.hosts.clone(),
             lost_hosts: BTreeSet::new(),
+            unreachable_hosts: BTreeSet::new(),
             spare_hosts: BTreeSet::new(),
             attempt: None,
             cut_off_processes: BTreeSet::new(),
@@ -84,6 +87,10 @@ impl Coordinator {
                 self.handle_status(replica, host, *status)
             }
             Input::StoreVersions(versions) => return replica.record_versions(&versions),
+            Input::LargePacketLoss { host, is_present } => {
+                self.unreachable_hosts.remove(&host);
+                return self.unreachable_hosts.extend(is_present.then_some(host));
+            }
             input => self.advance_attempt(replica, input),
         };
         replica.outputs.extend(result.err().map(Output::Stop));
@@ -260,6 +267,12 @@ impl Coordinator {
         }
         let timeout_ticks = convert_to_ticks(self.settings.failover_timeout);
         self.lost_hosts = self.detector.list_lost_hosts(&self.remaining_hosts, timeout_ticks, replica.tick);
+        let can_replay =
+            replica.state.get_generation().is_some_and(|it| it.build.is_some()) && replica.state.checkpoint.is_some();
+        let lost_hosts = &self.lost_hosts | &(&self.unreachable_hosts & &self.remaining_hosts);
+        if can_replay && lost_hosts != self.remaining_hosts {
+            self.lost_hosts = lost_hosts;
+        }
     }
 
     fn begin_attempt(
@@ -327,8 +340,9 @@ impl Coordinator {
         let cut_off_hosts = self.iter_statuses(replica).filter(|(host, _)| !members.contains_key(host));
         self.cut_off_processes = cut_off_hosts.map(|(_, status)| status.process).collect();
         self.unconfirmed_refusal = None;
-        let placement = planned_placement
+        let mut placement = planned_placement
             .unwrap_or_else(|| self.balancer.create_placement(&replica.settings, &members.keys().copied().collect()));
+        placement.needs_replay = !absent_hosts.is_disjoint(&self.unreachable_hosts);
         let absent_hosts = &absent_hosts | &departing_hosts;
         self.attempt = Some(Attempt::begin(
             replica,
@@ -369,6 +383,9 @@ impl Coordinator {
             return Ok(());
         };
         let was_planned = attempt.placement.is_planned;
+        if attempt.placement.needs_replay && matches!(abort, Abort::Unplanned) {
+            self.unreachable_hosts.clear();
+        }
         (self.attempt, self.next_attempt_at) = (None, replica.tick + if was_planned { 0 } else { BACKOFF_TICKS });
         match abort {
             Abort::Refused(Cause::TooFewShards { error, .. }) if was_planned => {
@@ -394,6 +411,7 @@ impl Coordinator {
 
     /// A `resume` that has heard every host fails at once. A running run gives the user time to restart a host.
     fn handle_refusal(&mut self, replica: &mut Replica, cause: Cause) -> Result<(), Cause> {
+        self.unreachable_hosts.clear();
         let is_resuming = !replica.has_had_generation() && !self.settings.is_standby;
         let is_silent = |host: &HostIndex| !self.detector.is_answering(*host, replica.tick);
         let awaits_spare =

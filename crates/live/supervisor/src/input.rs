@@ -90,6 +90,12 @@ pub enum Input {
     /// first [`Output::WriteLog`](crate::Output::WriteLog).
     DirectoryChanged(StoredState),
 
+    /// Coordinator: whether its large packets to `host`, which answers small ones, are lost. It causes a failover only if
+    /// that can replay.
+    LargePacketLoss {
+        host: HostIndex,
+        is_present: bool,
+    },
     /// Coordinator: answers [`Output::ListFaultyValidators`](crate::Output::ListFaultyValidators).
     FaultyValidators {
         generation: GenerationId,

@@ -17,6 +17,8 @@ pub(crate) struct Placement {
     pub weights: BTreeMap<HostIndex, f64>,
     /// Whether nodes move although their hosts answer.
     pub is_planned: bool,
+    /// The generation leaves out a host that could stay, so it must not restart from the disks.
+    pub needs_replay: bool,
     /// The number of planned generations that have just failed. Each halves the step, because faults may have destroyed shards.
     pub failure_count: u32,
     /// The members that hand over all their nodes. They stay until a checkpoint follows, because the nodes may have to return.

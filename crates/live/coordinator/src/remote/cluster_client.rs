@@ -61,6 +61,8 @@ pub struct HostContact {
     was_refused: bool,
     /// The error with which the host said that it exits.
     pub exit_cause: Option<String>,
+    /// A request that may be large has failed since the last probe of the path to the host.
+    pub is_probe_due: bool,
     /// Whether the host was lost when its events were last passed to the checker.
     was_lost_at_check: bool,
 }
@@ -239,6 +241,7 @@ impl ClusterClient {
         action: &str,
         error: &anyhow::Error,
     ) {
+        self.get_contact(host_index).is_probe_due = true;
         let plan = self.get_plan();
         let get_progress = |index| get_recovery_progress(&self.get_contact(index).report.state);
         let progress = plan.iter_remaining_hosts().map(get_progress).collect();
@@ -249,6 +252,11 @@ impl ClusterClient {
                 format!("{name} answers polls, but has failed to {action} for --host-timeout ({timeout:?}): {error:#}");
             _ = self.request_timeout.set(cause);
         }
+    }
+
+    /// Has the path to every host probed, after a failure that names none.
+    pub fn request_probes(&self) {
+        (0..self.get_host_count()).for_each(|index| self.get_contact(index).is_probe_due = true);
     }
 
     pub fn get_request_timeout(&self) -> Option<&str> {

@@ -11,6 +11,7 @@ mod failures;
 mod history;
 mod machine;
 mod nodes;
+mod packet_loss_scenarios;
 mod recovery_checker;
 mod replay_scenarios;
 mod scenarios;
