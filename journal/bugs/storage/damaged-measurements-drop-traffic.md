@@ -30,3 +30,6 @@ if the wall clock's check has taken a host's late events in a later slot.
 Both `damaged_measurements_are_derived_from_the_logs_of_hosts_*` failed without the second fix.
 `corrupt_log_from_which_measurements_would_be_derived_costs_no_host` guards the second read, and was not run without it.
 `damaged_measurements_without_their_inputs_lose_no_traffic` failed without the third fix. Since that fix, the tests of the logs damage both copies.
+
+**Ctrl-C during the second read.** By the code, an interruption or an unreachable host could end the read of the logs, and the run then recorded the file as damaged for good.
+A stopping run now leaves the measurements to the next `resume`. The test is `interrupted_check_does_not_abandon_the_measurements_that_it_could_not_derive`, which failed without the fix.

@@ -122,7 +122,8 @@ impl StreamingCheck {
         Ok(self.restore_measurements()? && self.events.follow_replays(&mut self.recorder)?)
     }
 
-    /// Derives the measurements that `resume` has found in no file from the event logs. Returns false during a replay.
+    /// Derives the measurements that `resume` has found in no file from the event logs. Returns false during a replay, and
+    /// if the stop of the run may have ended a read, which the next `resume` repeats.
     fn restore_measurements(&mut self) -> Result<bool> {
         let Some(first_slot) = self.recorder.get_first_unmeasured_slot() else { return Ok(true) };
         let Some(generation) = self.gate.get_open_generation() else { return Ok(false) };
@@ -132,7 +133,8 @@ impl StreamingCheck {
             |slot| (slot >= first_slot).then(|| self.events.read_checked_slot(&self.recorder, slot)).flatten();
         let mut recorder = resume_recorder_with_inputs(&self.directory, self.options.clone(), &mut read_inputs)?;
         self.events.reopen_logs(self.recorder.get_watermark())?;
-        if self.gate.get_open_generation() != Some(generation) {
+        let is_abandoned = recorder.get_first_unmeasured_slot().is_some() && self.gate.is_run_stopping();
+        if is_abandoned || self.gate.get_open_generation() != Some(generation) {
             return Ok(false);
         }
         if self.events.plan.get_copy().clock == ClockMode::Wall {
@@ -260,6 +262,9 @@ impl StreamingCheck {
     pub fn drain_logs(&mut self) -> Result<()> {
         while self.gate.wait_until_open().is_some() {
             if !self.follow_replays()? {
+                if self.recorder.get_first_unmeasured_slot().is_some() && self.gate.is_run_stopping() {
+                    break;
+                }
                 continue;
             }
             match self.events.collect_until(self.config.get_slot_start(self.get_open_slot() + 1))? {
@@ -357,6 +362,32 @@ mod tests {
                 assert_eq!(check.find_clock_limit(), expected, "slot {slot} with disk mode {disk_mode}");
                 check.recorder.advance([], genesis.config.get_slot_start(slot + 1), &mut audit).unwrap();
             }
+        }
+    }
+
+    #[test]
+    fn interrupted_check_does_not_abandon_the_measurements_that_it_could_not_derive() {
+        let (root, text) = (tempfile::tempdir().unwrap(), "slots = 9\nvalidators.count = 4\nbuilders.count = 1");
+        let directory = RunDirectory::create(Some(root.path()), "test", crate::ENGINE_NAME, text).unwrap();
+        let scenario = parse_scenario(text).unwrap();
+        let genesis = create_genesis(&scenario, Vec::new()).unwrap().0;
+        let options = create_recorder_options(&scenario, &genesis, scenario.create_shared_fault_schedule()).unwrap();
+        let plan = SharedPlan::new(Layout::new(root.path()).unwrap(), Plan::default());
+        let mut audit =
+            StoreAudit::new(&genesis.config, Arc::new(LocalStores::open(&genesis.config, |_| &plan.layout)));
+        let mut recorder = Recorder::create(&directory, options.clone()).unwrap();
+        recorder.advance([], genesis.config.get_slot_start(Slot(3)), &mut audit).unwrap();
+        drop(recorder);
+        (0..4)
+            .for_each(|index| std::fs::write(root.path().join(format!("measurements-{index}.bin")), "damage").unwrap());
+        for is_interrupted in [true, false] {
+            let recorder = resume_recorder(&directory, options.clone()).unwrap();
+            let mut check =
+                StreamingCheck::open(&directory, recorder, &plan, None, Arc::new(is_interrupted.into())).unwrap();
+            check.drain_logs().unwrap();
+            assert_eq!(check.recorder.get_first_unmeasured_slot(), is_interrupted.then_some(Slot::GENESIS));
+            let summary = check.finish(EngineReport::default()).unwrap();
+            assert_eq!(summary.to_string().contains("measurements-0.bin"), !is_interrupted, "{summary}");
         }
     }
 

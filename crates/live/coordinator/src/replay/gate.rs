@@ -87,6 +87,11 @@ impl ReplayGate {
         }
     }
 
+    /// Returns whether a read of the hosts can fail only because the run is stopping.
+    pub fn is_run_stopping(&self) -> bool {
+        self.has_run_ended() || self.cluster_client.as_ref().is_some_and(|client| client.is_unreachable())
+    }
+
     fn has_run_ended(&self) -> bool {
         self.interrupt.load(Ordering::Relaxed) || self.has_failed.load(Ordering::Relaxed)
     }
