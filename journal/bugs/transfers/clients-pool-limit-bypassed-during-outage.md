@@ -11,8 +11,15 @@ although the limit for them is 10,000. Each retry also added a copy to the input
 the earlier batch. A batch omits the transfers that are pending already, and those whose clients have left while they were queued.
 This also holds while the log has no majority, which counting the committed batches would not have covered.
 
-**Cost.** The first submission after a failed commit waits for one barrier. The transfers whose clients still wait when an outage ends
-were admitted before it, so they can exceed a limit by at most the number of open connections.
+**Cost.** The first submission after a failed commit waits for one barrier.
 
 **Test.** `builder_adds_nothing_to_the_input_log_while_an_earlier_batch_is_unacknowledged` failed without the fix. The omission of
 abandoned submissions has no test of its own.
+
+**Second fix.** The requests that still waited when an outage ended had been admitted against a pool that counted none of them, so they could exceed a limit by the number of open
+connections of all builders. A builder now applies the limits again to each batch, and counts the batch's earlier transfers once for each builder. What does not fit waits
+for the next batch and a barrier, or is refused if the pool is full. Near a limit, that costs more and smaller commits.
+`transfers_that_waited_during_an_outage_keep_to_the_limits` failed when a batch did not count its earlier transfers.
+
+**Limit.** A builder cannot see a batch that another one is committing. At a full pool each can therefore add one transfer, and a batch whose commit is delayed arrives
+after the others may have used its share. Excluding that needs a conditional entry of the input log, which was not built.

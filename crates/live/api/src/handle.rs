@@ -120,7 +120,9 @@ pub(crate) struct Progress {
 /// An admitted transfer on its way to the input log.
 pub(crate) struct Submission {
     pub transfer: Transfer,
-    pub is_committed: oneshot::Sender<bool>,
+    /// The slot of a state in which its nonce was unused.
+    pub unused_slot: Slot,
+    pub result: oneshot::Sender<ApiResult<()>>,
 }
 
 pub(crate) struct Shared {

@@ -1,42 +1,94 @@
 //! Commits the admitted transfers to the input log, in batches, and keeps the view of that log current.
 
-use crate::handle::{Shared, Submission};
-use slotsim_types::Transfer;
-use std::{collections::HashSet, sync::Arc, time::Instant};
+use crate::{
+    error::{ApiError, ErrorCode},
+    handle::{Shared, Submission},
+    transfer_pool::{AssumedCounts, MAX_PENDING_TRANSFERS},
+};
+use slotsim_types::{Snapshot, Transfer};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Instant,
+};
 use tokio::sync::mpsc;
 
 /// The most transfers in one call of [`crate::ApiOptions::commit_transfers`], and the most that wait for the next call.
 pub const MAX_BATCH_SIZE: usize = 2048;
 
+pub(crate) fn create_full_pool_error(transfer: &Transfer) -> ApiError {
+    let message = format!(
+        "the builder has reached its limit of {MAX_PENDING_TRANSFERS} pending transfers; submit any missing lower \
+         nonce of account {}, and then this transfer again",
+        transfer.from
+    );
+    ApiError::new(ErrorCode::Overloaded, message)
+}
+
+pub(crate) fn create_unconfirmed_error() -> ApiError {
+    let message = "the input log has not confirmed the transfer, which may still execute; submit it again";
+    ApiError::new(ErrorCode::NotReady, message)
+}
+
 /// Commits one batch at a time, so a slow commit makes the next batch larger.
 ///
 /// A batch whose commit has failed may be in the log without its acknowledgement, where no pending limit counts it. So no
-/// further batch follows until a read barrier has brought it into the pool.
+/// further batch follows until a read barrier has brought it into the pool. Deferred submissions also wait for a barrier, which
+/// brings in the other builders' batches.
 pub(crate) async fn commit_submissions(shared: Arc<Shared>, mut submissions: mpsc::Receiver<Submission>) {
-    let (mut batch, mut is_pool_current) = (Vec::new(), true);
-    while submissions.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
-        if is_pool_current || wait_for_read_barrier(shared.clone()).await {
-            let (transfers, shared) = (list_new_transfers(&shared, &batch), shared.clone());
-            let commit = move || transfers.is_empty() || (shared.options.commit_transfers)(&transfers);
-            is_pool_current = tokio::task::spawn_blocking(commit).await.expect("a commit does not panic");
+    let (mut waiting, mut is_pool_current) = (Vec::new(), true);
+    while !waiting.is_empty() || submissions.recv_many(&mut waiting, MAX_BATCH_SIZE).await > 0 {
+        is_pool_current = is_pool_current || wait_for_read_barrier(shared.clone()).await;
+        let Some(saved) = shared.get_published_state().filter(|_| is_pool_current) else {
+            // A send fails only if the client has left.
+            waiting.drain(..).for_each(|submission| _ = submission.result.send(Err(create_unconfirmed_error())));
+            continue;
+        };
+        let (batch, transfers) = take_batch(&shared, &saved, &mut waiting);
+        let committer = shared.clone();
+        let commit = move || transfers.is_empty() || (committer.options.commit_transfers)(&transfers);
+        let is_committed = tokio::task::spawn_blocking(commit).await.expect("a commit does not panic");
+        let saved = shared.get_published_state().filter(|_| is_committed);
+        for Submission { transfer, unused_slot, result } in batch {
+            // This host's copy of the log may not have the transfer yet.
+            let insert_transfer =
+                |saved| shared.lock_transfer_pool(saved).insert_transfer(transfer, unused_slot, saved);
+            _ = result.send(saved.as_ref().map(insert_transfer).ok_or_else(create_unconfirmed_error));
         }
-        for submission in batch.drain(..) {
-            // It fails only if the client has left.
-            let _ = submission.is_committed.send(is_pool_current);
-        }
+        is_pool_current = saved.is_some() && waiting.is_empty();
     }
 }
 
-/// Returns each transfer of `batch` once, unless it is pending already or its client has left. No limit counts a queued
-/// transfer, so clients that give up could otherwise fill the queue of every builder beyond the limits.
-fn list_new_transfers(shared: &Shared, batch: &[Submission]) -> Vec<Transfer> {
-    let pool = shared.get_published_state().map(|saved| shared.lock_transfer_pool(&saved));
-    let mut ids = HashSet::new();
-    let is_new = |transfer: &Transfer| {
-        let id = transfer.get_id();
-        ids.insert(id) && !pool.as_ref().is_some_and(|pool| pool.is_pending(&id))
-    };
-    batch.iter().filter(|it| !it.is_committed.is_closed()).map(|it| it.transfer).filter(is_new).collect()
+/// Removes the next batch from `waiting`, and returns it with its distinct transfers that are not pending already. It also refuses
+/// the submissions for which the pool is full, and drops those whose clients have left.
+///
+/// No limit has counted a waiting transfer, and after an outage every builder may have many. So a batch takes at most one
+/// builder's share of the remaining capacity, but at least one transfer (of each sender, for its reserve), and the others stay in `waiting`.
+fn take_batch(shared: &Shared, saved: &Snapshot, waiting: &mut Vec<Submission>) -> (Vec<Submission>, Vec<Transfer>) {
+    let (pool, builder_count) = (shared.lock_transfer_pool(saved), shared.options.config.builder_count as usize);
+    let (mut batch, mut transfers) = (Vec::new(), Vec::new());
+    let (mut ids, mut sender_counts) = (HashSet::new(), HashMap::<u32, usize>::new());
+    for submission in std::mem::take(waiting).into_iter().filter(|it| !it.result.is_closed()) {
+        let (transfer, id) = (submission.transfer, submission.transfer.get_id());
+        let sender_count = sender_counts.entry(transfer.from).or_default();
+        // Each builder may be committing as many transfers, including this one.
+        let assume_count = |count: usize| if count == 0 { 0 } else { (count + 1) * builder_count - 1 };
+        let assumed =
+            AssumedCounts { total_count: assume_count(transfers.len()), sender_count: assume_count(*sender_count) };
+        if ids.contains(&id) || pool.is_pending(&id) {
+            batch.push(submission);
+        } else if pool.has_capacity_after(&transfer, saved, assumed) {
+            *sender_count += 1;
+            ids.insert(id);
+            transfers.push(transfer);
+            batch.push(submission);
+        } else if transfers.is_empty() {
+            _ = submission.result.send(Err(create_full_pool_error(&transfer)));
+        } else {
+            waiting.push(submission);
+        }
+    }
+    (batch, transfers)
 }
 
 /// Returns true once this host has every transfer that was committed before the call. Concurrent calls share a barrier.

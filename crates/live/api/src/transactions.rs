@@ -6,8 +6,8 @@ use crate::{
     log_search::is_replaced_in_log,
     origin::check_post_headers,
     records::create_not_ready_error,
-    submissions::wait_for_read_barrier,
-    transfer_pool::{MAX_PENDING_TRANSFERS, PoolStatus},
+    submissions::{create_full_pool_error, create_unconfirmed_error, wait_for_read_barrier},
+    transfer_pool::PoolStatus,
 };
 use axum::{
     Json,
@@ -156,10 +156,7 @@ pub(crate) async fn submit_transfer(
         return Err(ApiError::new(ErrorCode::InsufficientBalance, message));
     }
     if admit_transfer(&shared, &transfer, &snapshot)? {
-        commit_transfer(&shared, transfer).await?;
-        // This host's copy of the log may not have the transfer yet.
-        let saved = get_saved_state(&shared)?;
-        shared.lock_transfer_pool(&saved).insert_transfer(transfer, snapshot.slot, &saved);
+        commit_transfer(&shared, transfer, snapshot.slot).await?;
     }
     Ok((StatusCode::ACCEPTED, ReceiptBody::new(id, None)))
 }
@@ -169,22 +166,16 @@ fn admit_transfer(shared: &Shared, transfer: &Transfer, saved: &Snapshot) -> Api
     let pool = shared.lock_transfer_pool(saved);
     let is_new = !pool.is_pending(&transfer.get_id());
     if is_new && !pool.has_capacity(transfer, saved) {
-        let message = format!(
-            "the builder has reached its limit of {MAX_PENDING_TRANSFERS} pending transfers; submit any missing lower \
-             nonce of account {}, and then this transfer again",
-            transfer.from
-        );
-        return Err(ApiError::new(ErrorCode::Overloaded, message));
+        return Err(create_full_pool_error(transfer));
     }
     shared.ledger.lock().add_submission(Instant::now()).map(|()| is_new)
 }
 
-async fn commit_transfer(shared: &Shared, transfer: Transfer) -> ApiResult<()> {
-    let (is_committed, receiver) = oneshot::channel();
-    (shared.submissions.try_send(Submission { transfer, is_committed }))
+async fn commit_transfer(shared: &Shared, transfer: Transfer, unused_slot: Slot) -> ApiResult<()> {
+    let (result, receiver) = oneshot::channel();
+    (shared.submissions.try_send(Submission { transfer, unused_slot, result }))
         .map_err(|_| ApiError::new(ErrorCode::Overloaded, "too many transfers wait for the input log"))?;
-    let message = "the input log has not confirmed the transfer, which may still execute; submit it again";
-    (receiver.await == Ok(true)).then_some(()).ok_or_else(|| ApiError::new(ErrorCode::NotReady, message))
+    receiver.await.unwrap_or_else(|_| Err(create_unconfirmed_error()))
 }
 
 /// Returns the saved slot that executed a transfer.

@@ -27,6 +27,14 @@ pub enum PoolStatus {
     Replaced,
 }
 
+/// Transfers that may reach the input log before another one, and that the pool does not have yet.
+#[derive(Clone, Copy, Default)]
+pub struct AssumedCounts {
+    pub total_count: usize,
+    /// Of the same sender.
+    pub sender_count: usize,
+}
+
 #[derive(Default)]
 pub struct TransferPool {
     senders: BTreeMap<u32, SenderQueue>,
@@ -137,13 +145,20 @@ impl SenderQueue {
 impl TransferPool {
     /// Returns whether the limits admit `transfer`. The pool must have been updated with `saved`.
     pub fn has_capacity(&self, transfer: &Transfer, saved: &Snapshot) -> bool {
+        self.has_capacity_after(transfer, saved, AssumedCounts::default())
+    }
+
+    /// Like [`Self::has_capacity`], if `assumed` further transfers count against each limit.
+    pub fn has_capacity_after(&self, transfer: &Transfer, saved: &Snapshot, assumed: AssumedCounts) -> bool {
+        let total_count = self.pending_ids.len() + assumed.total_count;
         let empty_queue = SenderQueue::new(saved.state.get_account(transfer.from).unwrap_or_default());
         let sender = self.senders.get(&transfer.from).unwrap_or(&empty_queue);
         if sender.find_available_balance(transfer.nonce) >= Some(transfer.amount) {
-            (self.executable_count < MAX_PENDING_TRANSFERS && self.pending_ids.len() < MAX_TOTAL_TRANSFERS)
-                || sender.executable_count < RESERVED_TRANSFERS_PER_SENDER
+            (self.executable_count + assumed.total_count < MAX_PENDING_TRANSFERS && total_count < MAX_TOTAL_TRANSFERS)
+                || sender.executable_count + assumed.sender_count < RESERVED_TRANSFERS_PER_SENDER
         } else {
-            self.pending_ids.len() < MAX_PENDING_TRANSFERS || sender.transfers.len() < RESERVED_TRANSFERS_PER_SENDER
+            total_count < MAX_PENDING_TRANSFERS
+                || sender.transfers.len() + assumed.sender_count < RESERVED_TRANSFERS_PER_SENDER
         }
     }
 

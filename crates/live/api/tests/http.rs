@@ -1225,3 +1225,55 @@ fn cached_payload_is_evicted_after_a_period_without_a_request() {
     assert!(node.api.evict_unused_payloads());
     node.wait_for_buffer_counts(0, 0);
 }
+
+#[test]
+fn transfers_that_waited_during_an_outage_keep_to_the_limits() {
+    const FREE_COUNT: u64 = 20;
+    for (builder_count, expected_first_batch_size) in [(1, 19), (4, 4)] {
+        let (is_log_available, barrier) = (Arc::new(AtomicBool::new(false)), Arc::new(std::sync::Barrier::new(2)));
+        let (state_read_count, commit_barrier) = (Arc::new(AtomicI64::new(0)), barrier.clone());
+        let node = TestNode::start_with(BUILDER, |options| {
+            options.config = Arc::new(Config { builder_count, ..(*options.config).clone() });
+            let record_commit = std::mem::replace(&mut options.commit_transfers, Box::new(|_| false));
+            options.commit_transfers = Box::new(move |batch| {
+                let is_recorded = record_commit(batch);
+                if !is_log_available.swap(true, Ordering::SeqCst) {
+                    commit_barrier.wait();
+                }
+                is_recorded
+            });
+            let read_count = state_read_count.clone();
+            options.get_published_slot = Box::new(move || {
+                read_count.fetch_add(1, Ordering::SeqCst);
+                Slot(u64::MAX)
+            });
+        });
+        node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+        node.publish_status(true, 0);
+        // No transfer can execute, because nonce 0 is missing.
+        let create_transfer = |nonce| Transfer { from: 3, to: 7, amount: 1, nonce };
+        node.logged_transfers
+            .send((1..=MAX_PENDING_TRANSFERS as u64 - FREE_COUNT).map(create_transfer).collect())
+            .unwrap();
+        let submit_transfer = |index: u64| {
+            node.send_request("POST", "/v1/transactions", "", &json!(create_transfer(20_000 + index)).to_string())
+        };
+        let mut clients = vec![submit_transfer(0)];
+        node.commits.recv_timeout(TIMEOUT).unwrap();
+        for index in 1..3 * FREE_COUNT {
+            // A request is queued in the same poll in which it reads the state.
+            let previous_count = state_read_count.load(Ordering::SeqCst);
+            clients.push(submit_transfer(index));
+            while state_read_count.load(Ordering::SeqCst) == previous_count {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        barrier.wait();
+        let responses = Vec::from_iter(clients.into_iter().map(read_json));
+        let accepted_count = responses.iter().filter(|response| response.0 == 202).count();
+        assert_eq!(accepted_count as u64, FREE_COUNT, "the pool exceeds its limit");
+        assert!(responses.iter().all(|response| response.0 == 202 || response.1["error"] == "overloaded"));
+        let batch_sizes = Vec::from_iter(node.commits.try_iter().map(|batch| batch.len() as u64));
+        assert_eq!((batch_sizes[0], batch_sizes.iter().sum()), (expected_first_batch_size, FREE_COUNT - 1));
+    }
+}
