@@ -25,4 +25,4 @@ by the slow search of every file. The time was not measured.
 
 **Tests.** The four tests of `crates/live/rebuild/tests/rebuild/moves.rs`. The first replaces the expected failure, whose cluster had no way to name a previous store; it
 keeps that count, and also compares the rebuilt files. All four were seen to fail with the previous stores, the second host and the wait taken out. `host_with_most_of_the_stake_is_lost_directly_after_a_join`
-runs real hosts.
+runs real hosts. With the program from before the fix it timed out while it waited for the failover, in 1 of 1 runs.

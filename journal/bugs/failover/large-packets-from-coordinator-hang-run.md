@@ -35,4 +35,4 @@ and `plan_that_never_reaches_a_host_that_answers_polls_stops_the_run` were seen 
 `counts_only_the_time_in_which_the_host_answers_and_no_recovery_advances` came with the timer. Under `wall`, the finder's script exits with 3 and names the host and the failed read, in 1 of 1.
 
 With the second fix the script exits with 0 under `paced`, and so does a variant with 150 slots in which the host is replaced in slot 49. The script of the slow uplink still passes in 12 s, without a lost host.
-`packet_loss_scenarios.rs` has the supervisor's side, and the tests of `path_probe.rs` have the probe. They do not compile without the fix, so they were not seen to fail. No test of the project drops real packets.
+`packet_loss_scenarios.rs` has the supervisor's side, and the tests of `path_probe.rs` have the probe. Two mutations of the supervisor make the former fail. The latter do not compile without the fix, so they were not seen to fail. No test of the project drops real packets.

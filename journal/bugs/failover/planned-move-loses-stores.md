@@ -37,16 +37,19 @@ A host skips a store whose log shows no finished replay, since that is an old co
 elsewhere: it had no earlier writes with which to compare that replay.
 
 **What remains.** A store whose rebuild cannot be finished counts as lost, as [the limits](../../../docs/internals/supervisor.md#limits) say. So does one whose node a failover moves to its previous host.
+`moved_stores_are_rebuilt_if_their_host_restarts_between_a_failed_replay_and_the_restart` is expected to fail. A new process has no rebuilder and may change no file until a generation admits it. A further replay would admit it,
+but would ignore a known difference, and could repeat for ever if the replay itself ends that host. That was not built.
 If the log of every host and of the coordinator is restored to before the entry, but later stores are kept, nodes can return to stores that lack the flushes up to the bound. That is a restore of most voters, and no test has it.
 
 **Tests.** `restart_after_a_planned_move_whose_replay_differs_loses_no_store`, `restart_after_a_departure_whose_replay_differs_loses_no_store` and
 `planned_move_whose_replay_differs_loses_no_store_if_a_previous_host_restarts` were expected to fail, and pass unchanged. The test with a lost new host, the one with an old copy
 and the one of the departure's checkpoint were seen to fail too. `moved_node_that_has_run_on_its_new_host_does_not_return` guards the other side. The three tests of
-`tests/cli/move_reversal.rs` run real hosts, and the one with a join was seen to fail without the first fix.
+`tests/cli/move_reversal.rs` run real hosts, and the one with a join was seen to fail without the first fix. With the program from before the second fix that one passes, and the other two time out
+while they wait for the return of the nodes.
 
 `replay_that_differs_after_moved_nodes_have_run_on_their_new_host_loses_no_store` and `planned_move_whose_replay_differs_loses_no_store_if_every_host_restarts` were expected to fail before the third fix, and pass unchanged.
 `moved_node_that_has_run_on_its_new_host_does_not_return` now makes the rebuild fail, because it would otherwise lose no store, and keeps its assertion. `moved_node_that_has_run_does_not_return_if_every_host_restarts`
-and `no_node_passes_the_replay_of_a_move_before_the_log_has_finalized_it` are new guards. `move_reversal.rs` has a test with real hosts for each of the two cases. The one with a later replay marks the rebuilt stores again, so
+and `no_node_passes_the_replay_of_a_move_before_the_log_has_finalized_it` are new guards. `move_reversal.rs` has a test with real hosts for each of the two cases. Both time out with the program from before the third fix, and passed 20 of 20 times with it under load. The one with a later replay marks the rebuilt stores again, so
 `rebuild_that_a_failed_replay_has_interrupted_ends_while_the_nodes_are_down` compares the contents.
 
 The simulation's checker now knows from the slots that it runs whether a node may return, and to which version. It allows half of the stake to move only from leaving hosts that keep no node,

@@ -304,6 +304,20 @@ fn planned_move_whose_replay_differs_loses_no_store_if_every_host_restarts() {
     assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "intact stores count as lost");
 }
 
+/// A process that no generation has admitted has no rebuilder.
+#[test]
+#[should_panic(expected = "the moved stores count as lost")]
+fn moved_stores_are_rebuilt_if_their_host_restarts_between_a_failed_replay_and_the_restart() {
+    let mut world = start_run_with_unrebuilt_move(None);
+    let published_count = world.checker.published_count;
+    run_until(&mut world, |world| world.checker.published_count > published_count);
+    world.defect = Some(Defect::ReplayDiffers(0));
+    world.start_process(1);
+    run_until(&mut world, |world| world.machines[0].process.as_ref().unwrap().has_replay_failed);
+    world.start_process(3);
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "the moved stores count as lost");
+}
+
 #[test]
 fn moved_node_that_has_run_does_not_return_if_every_host_restarts() {
     let mut world = start_run_with_unrebuilt_move(None);
