@@ -43,6 +43,7 @@ mod moved_directory;
 mod open_verdicts;
 mod other_build;
 mod power_loss;
+mod recorded_flushes;
 mod refused_resume;
 mod repair;
 mod replay;

@@ -15,13 +15,26 @@ has passed the validation.
 
 **Rejected.** Logging `DiskReplaced` at every restart of a host would have excused real rollbacks.
 
-**What remains.** A flush after the last batch is in no event that the checker has, so it causes no false verdict, but its loss is not
-counted. Preventing that needs a round trip before each signature, for which the wall clock cannot wait, and that was not built.
-`copy_that_lacks_a_flush_after_the_last_recorded_version_counts_as_lost` shows the limit, and is expected to fail. By the code, a resumed
-coordinator also drops the versions that arrive before its supervisor has started, and the next batch repeats them.
+**Second fix.** A flush after the last batch caused no false verdict, but its loss was not counted, although the node had signed. Now a node's flush task ends only
+once another host has written the store's version to its `supervisor.log`. The node and its agent meet in shared memory (`FlushRecordTable`). The agent sends the
+versions to the hosts of every other machine, and the first answer releases all flushes that it covers.
 
-**Cost.** One small file is read for each node and batch, ten times a second. The batch has a new field, so hosts and coordinator need
-the same version.
+With five hosts, a script copied a store, killed its host 15 ms after the next flush, and restored the copy. It passed as intact in 4 of 6 runs before the fix, and in none of 6 after it.
+
+**Rejected for that.** Counting every store as lost after a kill would exceed the third at each restart of a large host. Inode numbers and change times cannot tell an old
+copy from a complete one, and do not show a restored block device. A version in each message would not follow a signature through a relay.
+
+**What remains.** The wait ends after 200 ms, and later flushes do not wait until that record arrives. Waiting longer would stop the signatures of a host that has a quorum
+and no reachable peer, or whose agent is stopped. A copy that lacks only such flushes passes as intact, as it does on one machine, which has no other host. A record is not
+synced before its answer, so a power loss of every other host can erase it.
+
+**Cost.** The first fix reads one small file for each node and batch, ten times a second. The second adds a round trip to each flush. It was measured with 5 hosts and
+10 validators on 3 cores of a loaded machine, over loopback, in 3 runs of 30 slots of 500 ms each way. The median `time_to_save_p50_ms` was 26.6 to 28.9 ms with the fix, and 25.9 and 27.2 ms
+without it. The load stalled the third run without it (253 ms). The agents and the coordinator took 0.13 to 0.15 CPU seconds a slot instead of 0.11 to 0.12. No real network was measured.
+The hosts and the coordinator need the same version.
 
 **Tests.** `store_that_is_older_than_the_gathered_events_counts_as_lost` failed while the coordinator's supervisor ignored the versions.
 `batch_of_events_has_the_versions_of_the_stores` covers the host, and does not compile without the fix.
+`recorded_flushes::copy_from_just_before_a_vote_counts_as_lost_on_the_wall_clock` failed in 4 of 9 runs without the second fix.
+`copy_that_lacks_the_flush_before_a_signature_counts_as_lost` replaces the expected failure and keeps its assertions, but takes the recorded version from the other host.
+It, `flush_task_requests_a_record_of_its_position` and `confirmed_record_of_a_version_survives_a_kill` do not compile without the second fix.

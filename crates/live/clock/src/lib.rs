@@ -2,11 +2,12 @@
 //!
 //! A host's [`Scheduler`] knows the earliest unfinished input of each of its nodes, and the messages that wait for them.
 //! The [`Minima`] of all hosts, which [`Rounds`] combines, give the clock's next position. A node whose input is due then
-//! gets a [`Grant`] to run. Other processes read the clock, and limit it, through the [`ClockTable`]. Only that table
-//! involves I/O. On the guided [`Schedule`] a node also runs ahead of the clock, as far as it has every message that a
+//! gets a [`Grant`] to run. Other processes read the clock, and limit it, through the [`ClockTable`]. Only the tables
+//! involve I/O. On the guided [`Schedule`] a node also runs ahead of the clock, as far as it has every message that a
 //! virtual run has predicted. `docs/concepts/clock.md` is the manual.
 
 mod entry;
+mod flush_records;
 mod guide;
 mod inbox;
 mod minimum_tree;
@@ -15,6 +16,7 @@ mod scheduler;
 mod table;
 mod window;
 
+pub use flush_records::FlushRecordTable;
 pub use guide::Mismatch;
 pub use rounds::{RoundMessage, RoundResult, Rounds};
 pub use scheduler::{Grant, Scheduler};

@@ -201,6 +201,7 @@ impl Layout {
             genesis: self.get_genesis_path(),
             genesis_cache: None,
             publication_table: None,
+            flush_record_table: None,
             journal_table: None,
             clock_table: None,
             audited_slot_file: Some(self.get_audited_slot_path()),

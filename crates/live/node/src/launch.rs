@@ -12,7 +12,7 @@ use crate::event_log::EventLogError;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use slotsim_api::GenerationStart;
-use slotsim_clock::ClockTable;
+use slotsim_clock::{ClockTable, FlushRecordTable};
 use slotsim_journal::HostJournal;
 use slotsim_rebuild::RebuildClient;
 use slotsim_scenario::FaultCommand;
@@ -53,6 +53,9 @@ pub struct NodeArguments {
     /// On the wall clock, the host's table of what clients may see. Without it they see everything at once
     #[arg(long, hide = true, conflicts_with = "clock_table")]
     pub publication_table: Option<PathBuf>,
+    /// On the wall clock, the host's table through which a flush waits until another host has recorded it
+    #[arg(long, hide = true, conflicts_with = "clock_table")]
+    pub flush_record_table: Option<PathBuf>,
     /// The host's journal, to which flushes go instead of a sync
     #[arg(long, hide = true)]
     pub journal_table: Option<PathBuf>,
@@ -115,6 +118,11 @@ impl NodeArguments {
         }
     }
 
+    pub(crate) fn open_flush_record_table(&self) -> anyhow::Result<Option<Arc<FlushRecordTable>>> {
+        let open_table = |path| FlushRecordTable::open(path).map(Arc::new);
+        self.flush_record_table.as_deref().map(open_table).transpose().context("cannot open the table of flush records")
+    }
+
     pub(crate) fn open_journal(&self) -> anyhow::Result<Option<Arc<HostJournal>>> {
         let open_journal = |path| HostJournal::open(path, self.id as usize).map(Arc::new);
         self.journal_table.as_deref().map(open_journal).transpose().context("cannot open the host journal")
@@ -133,6 +141,7 @@ impl NodeArguments {
             ("--genesis-cache", &self.genesis_cache),
             ("--clock-table", &self.clock_table),
             ("--publication-table", &self.publication_table),
+            ("--flush-record-table", &self.flush_record_table),
             ("--journal-table", &self.journal_table),
             ("--input-log", &self.input_log),
             ("--audited-slot-file", &self.audited_slot_file),

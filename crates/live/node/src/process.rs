@@ -59,6 +59,8 @@ pub struct Process {
     pub api: Arc<ApiHandle>,
     pub notifier: Arc<Notifier>,
     pub journal: Option<Arc<HostJournal>>,
+    /// Set on the wall clock if the run has other hosts.
+    pub flush_record_table: Option<Arc<slotsim_clock::FlushRecordTable>>,
     pub log: EventLogWriter,
     /// Whether the node is one of the [`SYNCED_LOG_COUNT`].
     pub is_log_synced: bool,
@@ -158,6 +160,7 @@ impl Process {
             clock: clock.clone(),
             slot_reporter,
             arguments: arguments.clone(),
+            flush_record_table: arguments.open_flush_record_table()?,
             replayed_log: None,
             replay_end_time: ProtocolTime::MIN,
             incarnation: Incarnation::default(),

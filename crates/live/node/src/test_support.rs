@@ -22,6 +22,7 @@ pub fn create_arguments(directory: &Path, id: u32) -> NodeArguments {
     let (genesis_cache, clock_table, audited_slot_file, api_address) = Default::default();
     NodeArguments {
         publication_table: None,
+        flush_record_table: None,
         journal_table: None,
         generation: None,
         is_replay: false,

@@ -106,6 +106,7 @@ impl Cluster {
             genesis,
             genesis_cache: None,
             publication_table: None,
+            flush_record_table: None,
             journal_table: None,
             clock_table: None,
             audited_slot_file: None,

@@ -23,8 +23,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use slotsim_supervisor::{
-    CoordinatorSettings, HostIndex, Input, LossCause, Message, Output, ProcessId, Settings, StoreReport, StoredState,
-    Supervisor,
+    CoordinatorSettings, HostIndex, Input, LossCause, Message, Output, ProcessId, Settings, StoreReport, StoreVersions,
+    StoredState, Supervisor,
 };
 use slotsim_types::{NodeId, ProtocolTime};
 
@@ -37,6 +37,8 @@ use crate::worker::{Shared, Worker};
 
 /// The limit on the unacknowledged inputs of one process.
 pub const MAX_PENDING_INPUT_BYTES: usize = 4 << 20;
+const RECORD_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_VERSION_WAITER_COUNT: usize = 4096;
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub enum Transport {
@@ -155,8 +157,22 @@ impl SupervisorHandle {
         match postcard::from_bytes(request).context("invalid request to the supervisor")? {
             Request::Deliver(messages) => self.shared.queue_messages(&self.inputs, messages),
             Request::Collect(coordinator) => response = self.shared.mailboxes.wait_for_messages(coordinator),
+            Request::Record(versions) => self.record_versions(&versions)?,
         }
         Ok(postcard::to_stdvec(&response)?)
+    }
+
+    fn record_versions(&self, versions: &StoreVersions) -> Result<()> {
+        ensure!(self.shared.supervisor.lock().record_versions(versions), "the host lacks a generation of the versions");
+        let (sender, receiver) = mpsc::channel();
+        {
+            // A worker that is blocked on its disk or has ended takes no sender.
+            let mut waiters = self.shared.version_waiters.lock();
+            ensure!(waiters.len() < MAX_VERSION_WAITER_COUNT, "the host does not write its log");
+            waiters.push(sender);
+        }
+        _ = self.inputs.send(None);
+        receiver.recv_timeout(RECORD_TIMEOUT).context("the host has not written the versions yet")
     }
 
     /// Saves the recorded versions and ends the threads. It does not wait for a disk that hangs.
@@ -173,6 +189,11 @@ pub fn read_position_report(directory: &Path, node_count: usize, host: HostIndex
     let (_, stored) = LogFile::read_file(directory, node_count)?;
     let request = Message::create_position_report(host, &stored.log).map(|message| Request::Deliver(vec![message]));
     Ok(request.as_ref().map(postcard::to_stdvec).transpose()?)
+}
+
+/// Returns the request for [`SupervisorHandle::answer_request`] that succeeds once `versions` would survive a kill of the host.
+pub fn create_record_request(versions: StoreVersions) -> Result<Vec<u8>> {
+    Ok(postcard::to_stdvec(&Request::Record(versions))?)
 }
 
 fn start_worker(
@@ -193,6 +214,7 @@ fn start_worker(
         write_error: Default::default(),
         is_stop_requested: Default::default(),
         create_directory: Default::default(),
+        version_waiters: Default::default(),
     });
     let ((input_sender, inputs), (outputs, output_receiver)) = (mpsc::channel(), mpsc::channel());
     let (exit_guard, worker_exit) = mpsc::channel();

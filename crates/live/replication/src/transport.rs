@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
-use slotsim_supervisor::{HostIndex, Message, ProcessId, TICK_INTERVAL};
+use slotsim_supervisor::{HostIndex, Message, ProcessId, StoreVersions, TICK_INTERVAL};
 
 const MAX_QUEUED_MESSAGE_COUNT: usize = 256;
 const MAX_BATCH_MESSAGE_COUNT: usize = 8;
@@ -27,6 +27,8 @@ pub(crate) enum Request {
     Deliver(Vec<Message>),
     /// Waits for the messages to this coordinator.
     Collect(ProcessId),
+    /// Waits until the log's file has these versions.
+    Record(StoreVersions),
 }
 
 /// A host's messages for each coordinator, with the time at which the first was queued.

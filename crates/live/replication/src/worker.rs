@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub mailboxes: Mailboxes,
     pub queued_message_count: AtomicUsize,
     pub submissions: Mutex<Submissions>,
+    /// Each gets a message after the next write of the recorded versions.
+    pub version_waiters: Mutex<Vec<Sender<()>>>,
     pub write_count: AtomicU64,
     pub write_error: Mutex<Option<String>>,
     pub is_stop_requested: AtomicBool,
@@ -75,9 +77,12 @@ impl Worker {
                 inputs.push(Input::Tick);
             }
             let (writes, outputs) = self.handle_inputs(inputs);
-            if (is_tick_due || is_last_batch || !writes.is_empty()) && !self.write_with_retries(&writes) {
+            let version_waiters = std::mem::take(&mut *self.shared.version_waiters.lock());
+            let is_write_due = is_tick_due || is_last_batch || !writes.is_empty() || !version_waiters.is_empty();
+            if is_write_due && !self.write_with_retries(&writes) {
                 break;
             }
+            version_waiters.iter().for_each(|waiter| _ = waiter.send(()));
             outputs.into_iter().for_each(|output| self.execute_output(output));
             if is_last_batch {
                 break;

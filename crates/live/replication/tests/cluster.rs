@@ -12,9 +12,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use slotsim_replication::{ARCHIVE_FILE_NAME, LOG_FILE_NAME, MAX_PENDING_INPUT_BYTES, SupervisorHandle, Transport};
+use slotsim_replication::{
+    ARCHIVE_FILE_NAME, LOG_FILE_NAME, MAX_PENDING_INPUT_BYTES, SupervisorHandle, Transport, create_record_request,
+};
 use slotsim_supervisor::{
-    Cause, CoordinatorSettings, Input, Inventory, LossCause, Output, RestartCause, Settings, StoreReport, StoreVersion,
+    Cause, CoordinatorSettings, GenerationId, Input, Inventory, LossCause, Output, RestartCause, Settings, StoreReport,
+    StoreVersion,
 };
 use slotsim_types::{NodeId, ProtocolTime};
 use tempfile::TempDir;
@@ -252,6 +255,23 @@ fn refused_resume_changes_no_file() {
     );
     cluster.stop_processes();
     assert_eq!(read_files(&cluster), expected_files);
+}
+
+#[test]
+fn confirmed_record_of_a_version_survives_a_kill() {
+    let mut cluster = Cluster::start_run(2);
+    let send_record =
+        |version| cluster.get_host(1).answer_request(&create_record_request([(NodeId(0), version)].into())?);
+    let generation = GenerationId { number: 9, id: 9 };
+    send_record(StoreVersion { generation, ..Default::default() }).unwrap_err();
+    wait_until(|| send_record(StoreVersion { position: (0, 8), ..Default::default() }).is_ok());
+    let bytes_at_kill = fs::read(cluster.get_log_path(1)).unwrap();
+    cluster.stop_processes();
+    fs::write(cluster.get_log_path(1), bytes_at_kill).unwrap();
+
+    cluster.start_processes(7);
+    let Err(Cause::TooManyLosses { losses, .. }) = cluster.wait_for_start() else { panic!("the old store has passed") };
+    assert_eq!(losses, [(0, [(NodeId(0), LossCause::Outdated)].into())].into());
 }
 
 #[test]

@@ -68,6 +68,14 @@ struct Session {
     progress: (usize, u64),
 }
 
+impl crate::Supervisor {
+    /// Records the versions of another host's stores. Returns false if this process does not know one of their generations.
+    pub fn record_versions(&mut self, versions: &StoreVersions) -> bool {
+        self.replica.record_versions(versions);
+        versions.iter().all(|(node, version)| self.replica.recorded_versions.get(node) >= Some(version))
+    }
+}
+
 impl Replica {
     pub fn new(settings: Settings, address: Address, process: ProcessId, log: Log, versions: StoreVersions) -> Replica {
         Replica {

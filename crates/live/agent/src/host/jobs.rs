@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use rustix::process::{WaitOptions, waitpid};
 use slotsim_channel::Client;
 use slotsim_checkpoint::{PartEncoder, PartStore};
-use slotsim_clock::ClockTable;
+use slotsim_clock::{ClockTable, FlushRecordTable};
 use slotsim_control::bundle::Bundle;
 use slotsim_control::input_copies::MemoryCopy;
 use slotsim_control::layout::{Durability, Layout, create_directory, retry_step_while_full, write_number};
@@ -112,6 +112,8 @@ pub struct JobContext {
     /// That of the protocol clock, if the run has one. It also tells the nodes what clients may see.
     pub table: Arc<ClockTable>,
     pub stores: Arc<HostedStores>,
+    /// Set on the wall clock if the run has other hosts.
+    pub flush_record_table: Option<Arc<FlushRecordTable>>,
     pub parts: Arc<PartStore>,
     /// It has the verified hashes of the catalog's file up to the latest checkpoint.
     pub part_encoder: parking_lot::Mutex<Option<PartEncoder>>,
@@ -262,6 +264,7 @@ impl JobContext {
         arguments.input_log = Some(self.input_log.get_path());
         arguments.journal_table = self.clock.as_ref().map(|clock| clock.journal.get_table_path());
         arguments.publication_table = self.clock.is_none().then(|| self.table.get_path());
+        arguments.flush_record_table = self.flush_record_table.as_ref().map(|table| table.get_path());
         arguments.clock_table = self.clock.as_ref().map(|clock| clock.table.get_path());
         let _guard = slotsim_control::job_control::defer_suspension();
         (arguments.api_address, arguments.is_replay) = (api_address, is_replay);

@@ -27,6 +27,7 @@ use super::UnstampedData;
 use super::agent::AgentEvent;
 use super::directory::{check_directory_owner, has_other_run, lock_directory, remove_other_run};
 use super::exclusion::{Exclusion, watch_exclusion};
+use super::flush_records::start_flush_records;
 use super::join::{JoinAddress, has_admitted_host, join_run, send_join_requests};
 use super::join_record::{read_join_records, write_join_record};
 use super::migration::read_latest_proofs;
@@ -258,6 +259,7 @@ fn run_host(
     let supervisor = host.start_supervisor()?;
     service.set_supervisor(supervisor.clone());
     if plan.clock == ClockMode::Wall {
+        host.flush_record_table = start_flush_records(host.stores.clone(), cluster, host_index)?;
         let stores = host.stores.clone();
         service.set_version_reader(move || stores.read_versions());
     }

@@ -10,6 +10,7 @@ mod checkpoint_jobs;
 mod clock;
 mod directory;
 mod exclusion;
+mod flush_records;
 mod guide;
 mod inventory;
 mod io_errors;

@@ -12,7 +12,7 @@ use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use slotsim_channel::{Mesh, Peer, generate_random_bytes};
 use slotsim_checkpoint::PartStore;
-use slotsim_clock::ClockTable;
+use slotsim_clock::{ClockTable, FlushRecordTable};
 use slotsim_control::bundle::{Bundle, ClusterSettings};
 use slotsim_control::host_state::HostState;
 use slotsim_control::input_copies::MemoryCopy;
@@ -58,6 +58,7 @@ pub struct HostProcess {
     pub run_directory: Option<DirectoryIdentity>,
     /// On several machines, `layout` resolves through it.
     pub working_directory: Option<Arc<WorkingDirectory>>,
+    pub flush_record_table: Option<Arc<FlushRecordTable>>,
     heartbeat_mesh: Option<Arc<Mesh>>,
     input_log: MemoryCopy,
     read_barrier: Arc<ReadBarrier>,
@@ -107,6 +108,7 @@ impl HostProcess {
             table,
             run_directory: None,
             working_directory: None,
+            flush_record_table: None,
             layout,
             index,
             genesis,
@@ -192,6 +194,7 @@ impl HostProcess {
             table,
             run_directory,
             working_directory,
+            flush_record_table,
             heartbeat_mesh,
             event_sender,
             events,
@@ -218,6 +221,7 @@ impl HostProcess {
             table,
             heartbeat_mesh,
             working_directory,
+            flush_record_table,
         };
         let (report_sender, reports) = mpsc::channel();
         let reporter = Reporter { layout, genesis, host_index, published_report, write_step_count: Arc::default() };

@@ -193,7 +193,7 @@ impl HostedStores {
             let mut report = store.report.lock();
             let report = report.as_mut()?;
             // Otherwise the position may be that of an earlier incarnation.
-            if *report == known && !may_precede_loss {
+            if is_same_incarnation(report.version, known.version) && !may_precede_loss {
                 report.version.position = report.version.position.max(position.unwrap_or_default());
             }
             Some((node, report.version))
@@ -269,6 +269,7 @@ mod tests {
     use slotsim_types::{SafetyState, Write};
 
     use super::*;
+    use crate::host::flush_records::start_record_threads;
 
     const NODE: NodeId = NodeId(0);
     const GENERATION: GenerationId = GenerationId { number: 2, id: 77 };
@@ -344,16 +345,29 @@ mod tests {
         assert!(report.is_unrepaired && report.version < recorded_version, "{report:?}, {recorded_version:?}");
     }
 
-    /// The wall clock does not wait until another machine has recorded a flush.
     #[test]
-    #[should_panic(expected = "the copy passes as intact")]
-    fn copy_that_lacks_a_flush_after_the_last_recorded_version_counts_as_lost() {
+    fn copy_that_lacks_the_flush_before_a_signature_counts_as_lost() {
         let (_root, stores) = create_stores();
-        let recorded_version = stores.read_versions()[&NODE];
+        let (recorded_version, stores) = (Arc::new(Mutex::new(stores.read_versions()[&NODE])), Arc::new(stores));
+        // The first host never answers, and the second one fails its first request.
+        let senders = [u32::MAX, 1].map(|mut failure_count| {
+            let recorded_version = recorded_version.clone();
+            move |versions: StoreVersions| {
+                if failure_count > 0 {
+                    failure_count -= 1;
+                    anyhow::bail!("the host is down");
+                }
+                *recorded_version.lock() = versions[&NODE];
+                Ok(())
+            }
+        });
+        let table = start_record_threads(stores.clone(), senders).unwrap();
         let directories = [stores.get_directory(NODE), stores.layout.get_flush_position_directory()];
         let paths = directories.iter().flat_map(|it| fs::read_dir(it).unwrap()).map(|entry| entry.unwrap().path());
         let backup = Vec::from_iter(paths.filter(|path| path.is_file()).map(|path| (fs::read(&path).unwrap(), path)));
         flush_write(&stores, GENERATION);
+        assert!(table.wait_for_record(std::time::Duration::MAX));
+        let recorded_version = *recorded_version.lock();
         let flushed_version = stores.read_store(NODE).unwrap().unwrap().0.version;
 
         for directory in &directories {

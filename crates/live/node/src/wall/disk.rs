@@ -1,8 +1,13 @@
 //! The blocking work of a node on its disk: fsync, reads, and the reads, decoding and syncs of shard repair.
 
+use slotsim_clock::FlushRecordTable;
 use slotsim_store::{Store, StoreError};
 use slotsim_types::{Backend, BackgroundJob, BackgroundResult, Read, ReadPurpose, ReadResult};
 use std::sync::Arc;
+use std::time::Duration;
+
+/// A host that is silent for longer disturbs the run in any case.
+const RECORD_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub enum Completion {
     Flushed { flush_count: usize },
@@ -13,10 +18,16 @@ pub enum Completion {
 /// Work that any thread can do. Tasks of one kind must complete in the order of their creation.
 pub type DiskTask = Box<dyn FnOnce() -> Result<Completion, StoreError> + Send>;
 
-/// One fsync serves `flush_count` flushes.
-pub fn create_flush_task(store: &Store, flush_count: usize) -> DiskTask {
+/// One fsync serves `flush_count` flushes. With a `record_table` the task also waits until another host has recorded them.
+pub fn create_flush_task(store: &Store, flush_count: usize, record_table: Option<Arc<FlushRecordTable>>) -> DiskTask {
     let flusher = store.get_flusher();
-    Box::new(move || flusher.flush().map(|()| Completion::Flushed { flush_count }))
+    Box::new(move || {
+        flusher.flush()?;
+        if let Some(table) = record_table {
+            table.wait_for_record(RECORD_TIMEOUT);
+        }
+        Ok(Completion::Flushed { flush_count })
+    })
 }
 
 pub fn create_read_task(store: &Store, purpose: ReadPurpose, read: Read) -> DiskTask {
@@ -50,4 +61,30 @@ pub fn create_background_task(
             Box::new(move || sync.sync_files().map(|()| Completion::Background(BackgroundResult::ShardsStored(shards))))
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::Clock;
+    use crate::test_support::{create_arguments, create_process};
+    use slotsim_types::{SafetyState, Write};
+
+    #[test]
+    fn flush_task_requests_a_record_of_its_position() {
+        let directory = tempfile::tempdir().unwrap();
+        let (arguments, table) = (create_arguments(directory.path(), 0), Arc::new(FlushRecordTable::create().unwrap()));
+        let (_process, mut store) = create_process(&arguments, &Clock::Wall);
+        let (path, (sender, positions)) = (arguments.flush_position_file.unwrap(), std::sync::mpsc::channel());
+        let old_position = std::fs::read(&path).unwrap();
+        store.append(Write::Safety(SafetyState::default())).unwrap();
+        let task = create_flush_task(&store, 1, Some(table.clone()));
+        std::thread::spawn(move || {
+            let request = table.wait_for_request(0);
+            sender.send(std::fs::read(path).unwrap()).unwrap();
+            table.confirm_record(request);
+        });
+        assert!(matches!(task(), Ok(Completion::Flushed { flush_count: 1 })));
+        assert_ne!(positions.recv_timeout(Duration::from_secs(60)).expect("no record was requested"), old_position);
+    }
 }

@@ -13,7 +13,7 @@ impl Driver<'_> {
     pub fn take_flush_task(&mut self) -> Option<DiskTask> {
         let flush_count = std::mem::take(&mut self.jobs.unstarted_flush_count);
         self.process.api.get_counters().flushes.inc_by(flush_count as u64);
-        (flush_count > 0).then(|| create_flush_task(&self.store, flush_count))
+        (flush_count > 0).then(|| create_flush_task(&self.store, flush_count, self.process.flush_record_table.clone()))
     }
 
     /// Takes the result of a [`DiskTask`].
