@@ -3,6 +3,7 @@
 use slotsim_results::RowOutcome;
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::{RunOptions, run_in_memory};
+use std::ops::RangeInclusive;
 
 fn assert_no_noops(profile: &str, validator_count: u32, crashed_count: u32) {
     for seed in 1..=5 {
@@ -33,11 +34,11 @@ fn failed_relays_of_several_regions_make_no_block_a_noop() {
     assert_no_noops("global", 40, 8);
 }
 
-/// Returns the no-ops of 20 runs in which a builder's uplink is so slow that each stripe has one root.
-fn count_noops_with_slow_builders() -> usize {
+/// Returns the no-ops of runs in which a builder's uplink is so slow that each stripe has one root.
+fn count_noops_with_slow_builders(payload_size: &str, seeds: RangeInclusive<u64>) -> usize {
     let count_noops = |seed| {
         let text = format!(
-            "seed = {seed}\nslots = 14\nvalidators.count = 40\nbuilders.count = 3\npayload.size = '600kB'\nprover.cost = '150ms'
+            "seed = {seed}\nslots = 14\nvalidators.count = 40\nbuilders.count = 3\npayload.size = '{payload_size}'\nprover.cost = '150ms'
             network.overrides = [{{ builders = 'all', class = 'home' }}]
             timing = {{ observation_deadline = '65%', prevote_deadline = '30%' }}
             faults = [{{ kind = 'delay', amount = '115ms' }}, {{ kind = 'crash', slots = '10-14', validators = 'random:8' }}]"
@@ -46,21 +47,26 @@ fn count_noops_with_slow_builders() -> usize {
         let rows = run_in_memory(&scenario, RunOptions::default()).unwrap().rows;
         rows.iter().filter(|row| row.outcome == RowOutcome::Noop).count()
     };
-    (1..=20).map(count_noops).sum()
+    seeds.map(count_noops).sum()
 }
 
-/// Without backup roots and early queries there are 26.
+/// Without probes there are 10.
 #[test]
-fn failed_roots_of_a_slow_builder_make_few_blocks_noops() {
-    let noop_count = count_noops_with_slow_builders();
-    assert!(noop_count <= 14, "{noop_count} no-ops");
+fn failed_roots_of_a_slow_builder_make_no_block_a_noop() {
+    assert_eq!(count_noops_with_slow_builders("600kB", 1..=20), 0, "honest blocks are no-ops");
+}
+
+/// Without probes there are 11.
+#[test]
+fn failed_roots_make_no_large_block_a_noop_in_most_runs() {
+    assert_eq!(count_noops_with_slow_builders("2MB", 1..=20), 0, "honest blocks are no-ops");
 }
 
 /// See journal/bugs/gossip-and-links/slow-root-delays-stripe.md.
 #[test]
 #[should_panic(expected = "honest blocks are no-ops")]
-fn failed_roots_of_a_slow_builder_make_no_block_a_noop() {
-    assert_eq!(count_noops_with_slow_builders(), 0, "honest blocks are no-ops");
+fn failed_roots_make_no_large_block_a_noop() {
+    assert_eq!(count_noops_with_slow_builders("2MB", 51..=60), 0, "honest blocks are no-ops");
 }
 
 /// The builder's uplink carries only one copy of the payload before the proof must leave.

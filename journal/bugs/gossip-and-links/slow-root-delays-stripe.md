@@ -74,9 +74,37 @@ Each cell has the no-ops in 20 runs of 14 slots, and the mean megabytes of a run
 Direct requests ask two relays for each missing stripe without an offer, just over two hops before the deadline. They added up to 46% to the traffic of runs without a crash, and did not close the gap, so we did not keep them.
 The chosen fix changes that traffic by -14% to +21%, and only with such builders and hops. Over all six combinations of 90 and 115 ms with 200 kB, 600 kB and 2 MB, the no-ops fell from 75 to 34.
 
-**Open.** The largest region still needs the repair's four hops after the second root has the stripe. With hops near a third of the delay bound, that can miss the deadline. It happened once with a fast builder too, at 2 MB and 115 ms.
-A second tree in every slot would remove it, at twice the traffic. `failed_roots_of_a_slow_builder_make_no_block_a_noop` is expected to fail, and its twin bounds the count, which the program without the fix exceeds.
+The largest region still needed the repair's four hops after the second root had the stripe.
+
+**Sixth fix.** A node cannot tell a failed relay from a slow one by its missing chunks, but it can by a missing response. With its early queries it now probes its ancestors and the second root of each stripe.
+After a round trip it requests each stripe with a broken path, without an offer, from the relay above the break, the second root or the builder. That left 1 no-op of 10 at 600 kB, and 6 of 11 at 2 MB and 115 ms.
+In the traced one, both roots of two stripes had crashed, and the builder could not serve 30 validators in time. A builder that sends to second roots therefore probes its roots too, a hop earlier, and pushes to the children of a silent one.
+It also decides on second roots by the longest timeout of the repair, which had left them out at 2 MB and 90 ms.
+
+Each cell has the no-ops of all runs, and the mean megabytes of a run, in the setting of the fifth fix. The variants were chosen with seeds 1 to 20.
+
+| Builders, delay and payload | Seeds | Before | After |
+|---|---|---|---|
+| `home`, 115 ms, 200 kB | 21 to 60 | 11, 187 | 0, 195 |
+| `home`, 115 ms, 600 kB | 21 to 60 | 23, 502 | 0, 523 |
+| `home`, 90 ms, 2 MB | 21 to 60 | 25, 1,523 | 0, 1,414 |
+| `home`, 115 ms, 2 MB | 21 to 60 | 28, 1,555 | 5, 1,589 |
+| `home`, 125 ms, 600 kB | 1 to 20 | 12, 527 | 0, 587 |
+| `home`, 90 ms, 2 MB | 1 to 20 | 8, 1,566 | 1, 1,451 |
+| `home`, 60 ms, 2 MB | 1 to 20 | 4, 1,345 | 3, 1,346 |
+| Default, 115 ms, 600 kB | 1 to 40 | 3, 473 | 0, 470 |
+| Default, 115 ms, 2 MB | 1 to 40 | 3, 1,529 | 0, 1,522 |
+| `home`, 100 ms, 600 kB, 60 of 300 validators crashed | 1 to 6 | 7, 3,236 | 0, 3,149 |
+| `home`, 115 ms, 600 kB, none crashed | 1 to 20 | 0, 541 | 0, 570 |
+
+The traffic changes by -10% to +11%, and only where hops are that slow. Pushing only to the children that forward saved up to 3% of it, and left 3 no-ops at 125 ms.
+
+**Open.** Payloads of 2 MB from a builder on a `home` link can still be late. We did not trace the no-ops that remain. A repair has little time for them. If both roots of every stripe fail, the builder learns that 3 hops into the slot at the earliest.
+At 115 ms, that leaves 435 ms until the deadline. Direct copies for a quorum would take its uplink 864 ms, and the tree below a root has up to three more hops, which take 345 ms before any latency or transfer.
+Copies for more roots in every slot would make that rarer, at a multiple of the builder's traffic. A relay that responds to probes and does not forward still needs the whole repair.
+`failed_roots_make_no_large_block_a_noop` is expected to fail.
 
 **Tests.** The original case is `late-repair-finds-no-parent`. `slow_root_of_a_stripe_makes_no_honest_block_a_noop` has seed 161 of it, and `failed_sole_root_makes_no_block_a_noop` has the first two rows.
 `failed_relays_of_several_regions_make_no_block_a_noop` has the fourth, and failed before the fourth fix.
+`failed_roots_of_a_slow_builder_make_no_block_a_noop` was an expected failure until the sixth.
 The original case no longer needs the second fix, and since the fourth, neither does `late-repair-of-sole-stripe`. Its twin `late-repair-after-slow-hops` catches the mutant `late-subscription`.

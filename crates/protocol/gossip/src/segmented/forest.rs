@@ -80,8 +80,13 @@ impl Tree {
 
     /// Returns the length of the path from the publisher to `node`.
     pub fn count_hops(&self, node: NodeId) -> usize {
+        1 + self.iter_ancestors(node).count()
+    }
+
+    /// Iterates from the parent of `node` to the root.
+    pub fn iter_ancestors(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         let get_parent = |child: &NodeId| Some(self.parents[child.as_usize()]).filter(|&parent| parent != PUBLISHER);
-        std::iter::successors(Some(node), get_parent).count()
+        std::iter::successors(Some(node), get_parent).skip(1)
     }
 
     /// Returns the children of `parent`, which may be [`PUBLISHER`].

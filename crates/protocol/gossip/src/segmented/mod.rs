@@ -6,6 +6,7 @@
 //! nothing, it subscribes to the peer that served it, until the parent returns ([`subscriptions`]).
 
 mod forest;
+mod probes;
 mod repair;
 mod serving;
 mod stripes;
@@ -18,10 +19,11 @@ use crate::{
     router::{Entry, Strategy, get_repair_timer},
 };
 use forest::PUBLISHER;
+use probes::Probes;
 use repair::Repair;
 use serving::Serving;
 use slotsim_state::Saveable;
-use slotsim_types::{Context, GossipMessage, GossipTimer, Nanos, NodeId, NodeTime, Slot, StripeMask, Timer};
+use slotsim_types::{Context, GossipMessage, GossipTimer, Message, Nanos, NodeId, NodeTime, Slot, StripeMask, Timer};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use stripes::Stripes;
@@ -55,6 +57,8 @@ pub(crate) struct State {
     expected_at: NodeTime,
     /// Present from the first repair round.
     repair: Option<Box<Repair>>,
+    /// Present until [`GossipTimer::Overdue`].
+    probes: Option<Box<Probes>>,
     /// Present from the first query or request of a peer.
     serving: Option<Box<Serving>>,
 }
@@ -152,6 +156,9 @@ impl Strategy for Segmented {
                     Repair::new(context.config, self.stripes, builder, &entry.assembly, entry.last_received_at);
                 repair.send_early_queries(context, &self.forest, &entry.assembly, may_query_publisher);
                 entry.state.repair = Some(repair);
+                let hop_time = repair::limit_hop_time(context, &entry.assembly.id, self.hop_time);
+                entry.state.probes =
+                    Some(Probes::send_to_ancestors(context, &self.forest, entry.assembly.id, hop_time));
             }
         }
     }
@@ -172,6 +179,7 @@ impl Strategy for Segmented {
                     entry.assembly.send_chunk(context, root, index);
                 }
             }
+            entry.state.probes = Some(Probes::send_to_roots(context, &self.forest, entry.assembly.id));
         }
         if let Some(serving) = &mut entry.state.serving {
             serving.send_offers(context, StripeMask::MAX);
@@ -236,6 +244,12 @@ impl Strategy for Segmented {
                 }
             }
             (GossipMessage::Unsubscribe(stripe), _) => self.subscribers.remove(from, stripe.into()),
+            (GossipMessage::Query { payload, stripes: 0 }, _) => {
+                context.send(from, Message::Gossip(GossipMessage::Offer { payload, stripes: 0 }))
+            }
+            (GossipMessage::Offer { stripes: 0, .. }, Some(Entry { state, .. })) => {
+                state.probes.iter_mut().for_each(|probes| probes.record_response(from))
+            }
             (GossipMessage::Query { payload, stripes }, Some(Entry { assembly, state, .. })) => {
                 let serving = state.serving.get_or_insert_with(|| Serving::new(payload));
                 serving.handle_query(context, from, stripes, self.stripes.get_complete(assembly));
@@ -259,6 +273,14 @@ impl Strategy for Segmented {
     }
 
     fn handle_timer(&mut self, context: &mut Context, entries: &mut [Entry<State>], timer: GossipTimer) {
+        for entry in entries.iter_mut().filter(|entry| timer == GossipTimer::Overdue(entry.assembly.id.slot)) {
+            let Some(probes) = entry.state.probes.take() else { continue };
+            if entry.builder == Some(context.node) {
+                probes.bypass_silent_roots(context, &self.forest, &entry.assembly);
+            } else if let Some(repair) = &mut entry.state.repair {
+                repair.request_stripes_of_silent_ancestors(context, &self.forest, &entry.assembly, &probes);
+            }
+        }
         for entry in entries.iter_mut().filter(|entry| !entry.assembly.is_complete()) {
             if let Some(builder) = entry.builder
                 && get_repair_timer(&entry.assembly.id) == timer
@@ -277,7 +299,8 @@ impl Strategy for Segmented {
     }
 
     fn is_timer_obsolete(&self, entries: &[Entry<State>], timer: GossipTimer) -> bool {
-        entries.iter().all(|entry| entry.assembly.is_complete() || get_repair_timer(&entry.assembly.id) != timer)
+        !matches!(timer, GossipTimer::Overdue(_))
+            && entries.iter().all(|entry| entry.assembly.is_complete() || get_repair_timer(&entry.assembly.id) != timer)
     }
 
     fn handle_deadline(&mut self, context: &mut Context, entries: &mut [Entry<State>], slot: Slot) {

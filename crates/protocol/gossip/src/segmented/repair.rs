@@ -5,7 +5,9 @@
 //! delay that slows the push slows that exchange too, so it causes control messages but few duplicates.
 
 use super::{
+    MAX_PUSH_INTERVAL_COUNT,
     forest::{Forest, PUBLISHER},
+    probes::Probes,
     stripes::Stripes,
 };
 use crate::{
@@ -84,12 +86,12 @@ pub(super) fn get_interval(config: &Config, forest: &Forest, payload: &PayloadId
 }
 
 /// Returns whether the publisher sends a second copy to the backup roots, because a repair of a failed root would miss the deadline.
-/// That takes five hops after the timeout, and the block has just taken one.
+/// That takes five hops after the longest timeout, and the block has just taken one.
 pub(super) fn needs_backup_roots(context: &Context, forest: &Forest, payload: &PayloadId) -> bool {
     let config = context.config;
     let hop_time = context.now.signed_duration_since(config.get_slot_start(payload.slot));
     has_backup_roots(config, forest)
-        && context.now + get_interval(config, forest, payload) + 5 * hop_time
+        && context.now + MAX_PUSH_INTERVAL_COUNT * get_interval(config, forest, payload) + 5 * hop_time
             > config.get_payload_deadline(payload.slot)
 }
 
@@ -111,13 +113,18 @@ pub(super) fn plan_early_queries(
     hop_time: Nanos,
 ) -> Option<bool> {
     let config = context.config;
-    let hop_time = hop_time.min(context.now.signed_duration_since(config.get_slot_start(payload.slot)));
+    let hop_time = limit_hop_time(context, payload, hop_time);
     let deadline = config.get_payload_deadline(payload.slot);
     // Behind a slow publisher, `hop_time` includes its upload, which a repair among the relays does not repeat.
     let min_hop_count = if has_backup_roots(config, forest) { 3 } else { 4 };
     let is_builder_fast = config.get_upload_time(builder, PUBLISHER_QUERY_COUNT * payload.length as usize) <= hop_time;
     let is_useful = (context.now + min_hop_count * hop_time..context.now + 4 * hop_time + timeout).contains(&deadline);
     (is_useful && (is_builder_fast || has_backup_roots(config, forest))).then_some(is_builder_fast)
+}
+
+/// Returns `hop_time`, or the time that the block of `payload` has taken until now if that is shorter.
+pub(super) fn limit_hop_time(context: &Context, payload: &PayloadId, hop_time: Nanos) -> Nanos {
+    hop_time.min(context.now.signed_duration_since(context.config.get_slot_start(payload.slot)))
 }
 
 /// Returns the inactivity that ends a request: a round trip, and the transfer of one stripe by a typical relay.
@@ -247,6 +254,31 @@ impl Repair {
                 (download.peer, download.last_active_at) = (Some(self.builder), context.now);
                 (download.request_count, download.is_replaceable) = (1, true);
                 self.send_request(context, assembly, self.builder, stripe);
+            }
+        }
+    }
+
+    /// Requests each stripe of which no chunk has been pushed, and whose path from the publisher has a silent relay.
+    pub fn request_stripes_of_silent_ancestors(
+        &mut self,
+        context: &mut Context,
+        forest: &Forest,
+        assembly: &Assembly,
+        probes: &Probes,
+    ) {
+        for (stripe, tree) in (0..).zip(&forest.trees) {
+            let download = &mut self.downloads[stripe as usize];
+            if let Some(source) = probes.find_source(tree, context.node, self.builder)
+                && (download.push_started_at, download.request_count) == (None, 0)
+                && !self.stripes.is_complete(assembly, stripe)
+            {
+                (download.peer, download.last_active_at) = (Some(source), context.now);
+                (download.request_count, download.is_replaceable) = (1, true);
+                match self.peers.iter_mut().find(|peer| peer.node == source) {
+                    Some(peer) => peer.offered_stripes |= 1 << stripe,
+                    None => self.peers.push(Peer { node: source, offered_stripes: 1 << stripe, timeout_count: 0 }),
+                }
+                self.send_request(context, assembly, source, stripe);
             }
         }
     }
