@@ -130,18 +130,34 @@ impl BufferPool {
         let contents = Mutex::new(Contents::Memory(bytes.into()));
         let buffer = Arc::new(Buffer { contents, read_at: Mutex::new(Instant::now()) });
         if let Some(displaced) = self.memory.insert_buffer(&buffer) {
-            if let Some(evicted) = self.files.insert_buffer(&displaced) {
-                *evicted.contents.lock() = Contents::Evicted;
-            }
-            let directory = self.spill_directory.clone();
-            tokio::task::spawn_blocking(move || {
-                displaced.move_to_file(directory);
-                // The next holder of `permit` must not count a buffer that only this task refers to.
-                drop(displaced);
-                drop(permit);
-            });
+            self.spill_buffer(displaced, permit);
         }
         buffer
+    }
+
+    /// Returns once no buffer is in memory, unless one is inserted meanwhile.
+    pub async fn move_buffers_to_files(&self) {
+        loop {
+            let permit = self.acquire_copy_permit().await;
+            let Some(buffer) = self.memory.buffers.lock().pop() else { return };
+            if let Some(buffer) = buffer.upgrade() {
+                self.spill_buffer(buffer, permit);
+            }
+        }
+    }
+
+    /// Holds `permit` until `buffer` has left memory.
+    fn spill_buffer(&self, buffer: Arc<Buffer>, permit: OwnedSemaphorePermit) {
+        if let Some(evicted) = self.files.insert_buffer(&buffer) {
+            *evicted.contents.lock() = Contents::Evicted;
+        }
+        let directory = self.spill_directory.clone();
+        tokio::task::spawn_blocking(move || {
+            buffer.move_to_file(directory);
+            // The next holder of `permit` must not count a buffer that only this task refers to.
+            drop(buffer);
+            drop(permit);
+        });
     }
 
     /// Returns the numbers of buffers in memory and in files.

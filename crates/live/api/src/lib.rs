@@ -9,6 +9,7 @@
 mod buffers;
 mod client_socket;
 mod descriptors;
+mod download_lease;
 mod error;
 mod events;
 mod generations;
@@ -38,6 +39,7 @@ mod timeout;
 mod transactions;
 mod transfer_pool;
 
+pub use download_lease::DownloadLease;
 pub use handle::{ApiHandle, ApiOptions, Counters, GenerationStart};
 pub use server::start_server;
 pub use submissions::MAX_BATCH_SIZE;

@@ -123,6 +123,10 @@ impl PayloadCache {
         cached.push_front((retrieval.clone(), true));
     }
 
+    pub fn evict_cached(&self) {
+        self.cached.lock().clear();
+    }
+
     pub fn evict_unused(&self) -> bool {
         let mut cached = self.cached.lock();
         let previous_count = cached.len();

@@ -31,6 +31,7 @@ async fn retrieve_payload(
     state: &watch::Sender<RetrievalState>,
 ) -> ApiResult<Arc<Buffer>> {
     let (buffers, backend) = (&shared.payloads.buffers, &shared.options.backend);
+    let _lease = shared.lease_gate.wait_for_lease().await;
     // A payload that the node holds does not wait for retrievals that need other nodes.
     if let Some(payload) = find_held_payload(shared, id).await {
         let copy_permit = buffers.acquire_copy_permit().await;

@@ -3,6 +3,7 @@
 use crate::{
     client_socket::ClientSocket,
     descriptors::{MAX_REJECTED_CONNECTIONS, get_descriptor_shares},
+    download_lease::manage_lease,
     error::{ApiError, ErrorCode},
     events,
     handle::{ApiHandle, ApiOptions, Shared},
@@ -75,6 +76,10 @@ pub fn start_server(listener: std::net::TcpListener, options: ApiOptions) -> io:
     if shared.options.config.is_builder(shared.options.node) {
         runtime.spawn(commit_submissions(shared.clone(), submissions));
         runtime.spawn(follow_saved_slots(shared.clone()));
+    }
+    if let Some(lease) = shared.options.download_lease.clone() {
+        let (guard, shared) = (shared.lease_gate.close_gate(), shared.clone());
+        runtime.spawn(async move { manage_lease(&shared.lease_gate, guard, &*lease, &shared.payloads).await });
     }
     runtime.spawn(run_shard_fetcher(shared.clone(), jobs));
     let (stop_sender, stop_receiver) = oneshot::channel();

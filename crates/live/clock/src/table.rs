@@ -1,5 +1,6 @@
 //! The clock's reading and limits, in memory that the processes of a host share. Every access is sequentially consistent.
 
+use crate::DownloadLeases;
 use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use slotsim_types::{
@@ -36,6 +37,7 @@ struct Fields {
     lease_end: AtomicBootTime,
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
     slot_starts: [(AtomicU64, AtomicMonotonicTime); SLOT_HISTORY_LENGTH],
+    download_leases: DownloadLeases,
     /// Indexed by node.
     event_log_lengths: [AtomicU64; MAX_NODE_COUNT],
 }
@@ -232,6 +234,10 @@ impl ClockTable {
     pub fn has_lease(&self, now: BootTime) -> bool {
         let lease_end = self.get_fields().lease_end.load(SeqCst);
         lease_end == BootTime::ZERO || now < lease_end
+    }
+
+    pub fn get_download_leases(&self) -> &DownloadLeases {
+        &self.get_fields().download_leases
     }
 
     /// Records that the clock reached `slot` at the monotonic time `now`.

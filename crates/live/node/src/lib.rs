@@ -5,6 +5,7 @@
 mod api_addresses;
 mod clock;
 mod common_tables;
+mod download_lease;
 mod encoding;
 mod environment;
 mod event_log;
