@@ -16,17 +16,28 @@ and [the download cache](scale-download-cache-exceeds-preflight.md). A large run
 
 **Cost.** The memory estimate of a host with 32 or more nodes grows by 368 MB with 2 MB payloads, also in a run without clients.
 
-**Not covered.** Counting a download on every node would add 11 GB to `standard`, and refuse it on machines on which it runs. Clients that download from more than 32 nodes
-of a host within two slots therefore still exceed the estimate. `memory_estimate_covers_a_download_from_each_of_many_nodes` is expected to fail. A fix needs a limit on the downloads
-of a whole host, which was not built. Neither disk term was compared with a run.
+**Not covered.** Several downloads at once from each of many nodes still exceed the estimate. Neither disk term was compared with a run.
+
+**Downloads on more than 32 nodes.** Counting a download on every node would add 11 GB to `standard`, and refuse it on machines on which it runs. In a run of more than 32 nodes, a node
+now needs one of its host's 32 leases to retrieve a payload or keep one in memory. If another node waits, it ends the retrievals that have begun, drops its cache, moves the payloads of its
+unfinished responses to files, and returns the freed memory and the lease. The leases are in the clock's table and expire after 5 s, because a lock would stay with a stopped node.
+With one client on each of 96 validators and 2 MB payloads for 15 s, the run's `RssAnon` grew by 1,705 MB before and by 242 MB after the fix. The clients completed 1,669 and 880
+downloads, none failed, and the longest took 2.5 and 7.2 s (one run each, development build, three cores of a busy machine). 32 nodes whose retrievals hang make the others answer `overloaded`.
+`node_holds_payloads_in_memory_only_under_a_lease` tests one node. `memory_estimate_covers_a_download_from_each_of_many_nodes` asked for the memory of 100
+downloads, and now asks for that of as many as get a lease.
 
 **Byzantine and cut-off validators.** The estimate first left out their spare shards. It now takes the validators that a partition separates from a quorum in the middle of each slot,
-and those with a Byzantine fault in up to 2,000 slots of the run. The latter is an upper bound, because the fault model does not require their shards. Faults that only delay or lose
-messages, and builders that withhold, are still not counted. The tests are `estimate_includes_the_spare_shards_of_cut_off_validators` and
+and those with a Byzantine fault in up to 2,000 slots of the run. The latter is an upper bound, because the fault model does not require their shards.
+The tests are `estimate_includes_the_spare_shards_of_cut_off_validators` and
 `estimate_includes_the_spare_shards_of_byzantine_validators`, and both were seen to fail with the new terms disabled.
 
 **Tests.** `estimate_includes_the_spare_shards_of_a_crash_and_of_lost_disks`, `disk_estimate_without_hard_links_includes_each_chain_and_the_archives_before_a_disk_fault` and
 `memory_estimate_covers_the_measured_downloads_of_clients` came with the new terms, and were not run without them. No test has a file system without hard links.
 
-**Still open.** `estimate_includes_the_spare_shards_of_validators_with_unusable_links` has a `loss`, a `delay` and a `bandwidth` fault, and is expected to fail.
-Its expected size is that of the equivalent partition. A withholding builder has no test, because no run has measured the spare shards that it causes.
+**Unusable links and withholding builders.** A loss of 30%, a delay of a slot, or a downlink below a payload a slot now cuts a validator off, as a partition does. If no quorum has usable
+links, the estimate assumes that a bare quorum holds each payload. Milder faults and withholding builders add that case for 32 slots, within which it assumes that the validators repair
+their shards. These thresholds were not compared with a run. `estimate_includes_the_spare_shards_of_validators_with_unusable_links` failed without the fix.
+`estimate_includes_the_spare_shards_of_the_slots_before_a_repair` and `estimate_assumes_a_bare_quorum_if_no_group_has_usable_links` came with it.
+
+**The checkpoint interval.** The estimate of the undo data assumed the default `--checkpoint-interval`, and now uses a longer one if the run has it.
+`disk_estimate_counts_the_emptied_archives_of_a_long_checkpoint_interval` failed without that.

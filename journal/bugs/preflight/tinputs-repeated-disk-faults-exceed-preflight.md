@@ -13,10 +13,10 @@ converted to slots at the estimated speed. The values that `stale` and `corrupt`
 
 **Cost.** The estimate of that run is now 494 MB, so the preflight refuses such a run on a small disk. It assumes that each repair ends before the next fault, so it overestimates a run whose repairs are slower.
 
-**Not covered.** A `--checkpoint-interval` above the default, and a fast run that is faster than its estimate, keep more. With `corrupt`, that run grew by 120 MB, of which the new term explains only about 70; the estimate's other margins cover the rest.
+**Not covered.** A fast run that is faster than its estimate keeps more. With `corrupt`, that run grew by 120 MB, of which the new term explains only about 70; the estimate's other margins cover the rest.
 
 **Tests.** `disk_estimate_counts_the_emptied_archives_of_two_checkpoint_intervals` and `disk_estimate_counts_the_values_that_other_damage_leaves_in_the_files` came with the new terms,
 and were not run without them. The test of the copies without hard links now has a `stale` fault and the same bounds, because an `empty` one costs the same with links.
 
 `disk_estimate_without_hard_links_includes_the_emptied_archives` keeps those bounds for the `empty` fault.
-`disk_estimate_counts_the_emptied_archives_of_a_long_checkpoint_interval` shows that the estimate ignores `--checkpoint-interval`, and is expected to fail.
+`disk_estimate_counts_the_emptied_archives_of_a_long_checkpoint_interval` failed until the estimate used the run's `--checkpoint-interval`.

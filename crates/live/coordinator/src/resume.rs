@@ -194,10 +194,11 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         let time = HostState::read(&self.layout, 0).map_err(StartError::from)?.time.max(recorder.get_watermark());
         let (start_slot, root) = (config.get_slot_at(time) + 1, self.layout.get_root());
         let nodes = Vec::from_iter(iter_nodes(&config));
+        let (clock, checkpoint_interval) = (self.plan.clock, self.plan.checkpoint_interval);
         wait_for_disk_space("resume", || {
-            Ok(Preflight::estimate(&self.scenario, &nodes, self.plan.clock, start_slot, root)?.requirements)
+            Ok(Preflight::estimate(&self.scenario, &nodes, clock, checkpoint_interval, start_slot, root)?.requirements)
         });
-        check_local_host(&self.scenario, self.plan.clock, start_slot, root, self.plan.is_overload_allowed)
+        check_local_host(&self.scenario, clock, checkpoint_interval, start_slot, root, self.plan.is_overload_allowed)
             .map_err(StartError::from)?;
         restore_builder_states(self.directory, &self.layout, &self.genesis)?;
         let ports = match PortReservation::reclaim(&self.genesis.addresses) {

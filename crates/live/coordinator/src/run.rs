@@ -27,12 +27,13 @@ use crate::remote::{Launch, Launcher};
 pub fn check_local_host(
     scenario: &Scenario,
     clock: ClockMode,
+    checkpoint_interval: Option<Duration>,
     first_slot: Slot,
     directory: &Path,
     is_overload_allowed: bool,
 ) -> Result<Preflight> {
     let nodes: Vec<_> = iter_nodes(&create_unkeyed_config(scenario)).collect();
-    let preflight = Preflight::estimate(scenario, &nodes, clock, first_slot, directory)?;
+    let preflight = Preflight::estimate(scenario, &nodes, clock, checkpoint_interval, first_slot, directory)?;
     preflight.check_requirements(is_overload_allowed)?;
     Ok(preflight)
 }
@@ -61,6 +62,7 @@ impl PreparedRun {
             let preflight = check_local_host(
                 &scenario,
                 deployment.clock,
+                deployment.checkpoint_interval,
                 Slot::GENESIS,
                 output_directory,
                 deployment.is_overload_allowed,

@@ -8,7 +8,6 @@ use slotsim_live::{ClockMode, Deployment, PreparedRun};
 /// An interval of an hour outlasts the run, so the stores keep the archives of all 20 faults (30 MB) instead of the last
 /// four (11 MB). See journal/bugs/preflight/tinputs-repeated-disk-faults-exceed-preflight.md.
 #[test]
-#[should_panic(expected = "the estimate ignores the checkpoint interval")]
 fn disk_estimate_counts_the_emptied_archives_of_a_long_checkpoint_interval() {
     let directory = tempfile::tempdir().unwrap();
     let [default_bytes, long_interval_bytes] = [None, Some(Duration::from_secs(3600))].map(|checkpoint_interval| {

@@ -1,10 +1,12 @@
 //! Estimates what checkpoints add to a host. `journal/decisions/check-across-replays.md` has the measurements.
 
+use std::time::Duration;
+
 use slotsim_clock::ClockMode;
 use slotsim_results::estimate_result_bytes;
 use slotsim_scenario::{FaultKind, Scenario};
-use slotsim_supervisor::CheckpointSpacing;
-use slotsim_types::{Config, SECOND, SNAPSHOT_BYTES};
+use slotsim_supervisor::{CheckpointSpacing, DEFAULT_CHECKPOINT_INTERVAL};
+use slotsim_types::{Config, SNAPSHOT_BYTES};
 
 use crate::spare_shards::SpareEstimate;
 
@@ -22,19 +24,29 @@ const MAX_HELD_PART_COUNT: f64 = 3.0;
 const MEMORY_COPY_COUNT: f64 = 3.0;
 /// The chain entries from which a lost store is rebuilt.
 const CATALOG_BYTES_PER_SLOT: f64 = 1500.0;
-/// A store keeps what it deletes or loses for up to two checkpoint intervals.
-const UNDO_SECONDS: f64 = 40.0;
+
+/// Returns the nanoseconds of wall time for which a store keeps what it deletes or loses: up to two checkpoint intervals. A shorter
+/// interval than the default does not count, because a checkpoint also takes time to complete.
+fn get_undo_duration(checkpoint_interval: Option<Duration>) -> f64 {
+    2.0 * checkpoint_interval.unwrap_or_default().max(DEFAULT_CHECKPOINT_INTERVAL).as_nanos() as f64
+}
 
 /// Returns the number of slots for which a store keeps an undo directory. `fast_ratio` is the wall time of a slot on the fast
 /// clock, divided by the slot length.
-pub fn count_undo_slots(config: &Config, clock: ClockMode, fast_ratio: f64) -> u64 {
+pub fn count_undo_slots(
+    config: &Config,
+    clock: ClockMode,
+    checkpoint_interval: Option<Duration>,
+    fast_ratio: f64,
+) -> u64 {
     let time_ratio = match clock {
         ClockMode::Wall => return 0,
         ClockMode::Paced => 1.0,
         ClockMode::Fast => fast_ratio,
     };
     let max_duration = CheckpointSpacing::new(config).map_or(f64::MAX, |spacing| 2.0 * spacing.max_duration as f64);
-    ((UNDO_SECONDS * SECOND as f64 / time_ratio).min(max_duration) / config.timing.slot_duration as f64).ceil() as u64
+    ((get_undo_duration(checkpoint_interval) / time_ratio).min(max_duration) / config.timing.slot_duration as f64)
+        .ceil() as u64
 }
 
 #[derive(Default)]
@@ -49,7 +61,7 @@ impl CheckpointEstimate {
     /// The counts are those of the host, and `payload_bytes` is the mean.
     pub fn new(
         scenario: &Scenario,
-        (config, clock): (&Config, ClockMode),
+        (config, clock, checkpoint_interval): (&Config, ClockMode, Option<Duration>),
         [validator_count, builder_count]: [f64; 2],
         payload_bytes: f64,
         spare_shards: SpareEstimate,
@@ -64,7 +76,7 @@ impl CheckpointEstimate {
             config.custody_retention_slots.is_some() || scenario.get_fault_schedule().has_fault(FaultKind::Crash);
         let undo_duration = match CheckpointSpacing::new(config).map(|spacing| 2.0 * spacing.max_duration as f64) {
             Some(duration) if clock == ClockMode::Fast => duration,
-            duration => (UNDO_SECONDS * SECOND as f64).min(duration.unwrap_or(f64::MAX)),
+            duration => get_undo_duration(checkpoint_interval).min(duration.unwrap_or(f64::MAX)),
         };
         let undo_slot_count = slot_count.min(undo_duration / config.timing.slot_duration as f64);
         let undo_bytes = validator_count * undo_slot_count * f64::from(config.get_shard_length(payload_bytes as u32));
@@ -95,7 +107,7 @@ mod tests {
         let scenario = parse_scenario("slots = 900\nprotocol.custody_retention_slots = 191").unwrap();
         let config = create_unkeyed_config(&scenario);
         let [paced_bytes, fast_bytes] = [ClockMode::Paced, ClockMode::Fast].map(|clock| {
-            CheckpointEstimate::new(&scenario, (&config, clock), [1.0, 0.0], 2e6, Default::default()).disk_bytes
+            CheckpointEstimate::new(&scenario, (&config, clock, None), [1.0, 0.0], 2e6, Default::default()).disk_bytes
         });
         let slot_count = (fast_bytes - paced_bytes) / f64::from(config.get_shard_length(2_000_000));
         assert_eq!(slot_count.round(), 160.0 - 33.0);
@@ -109,7 +121,7 @@ mod tests {
             let config = create_unkeyed_config(&scenario);
             let estimate = CheckpointEstimate::new(
                 &scenario,
-                (&config, ClockMode::Fast),
+                (&config, ClockMode::Fast, None),
                 counts.map(f64::from),
                 2e6,
                 Default::default(),

@@ -3,6 +3,7 @@
 mod advice;
 mod cgroup;
 mod checkpoints;
+mod cut_offs;
 mod disk_faults;
 pub mod duration;
 mod hard_links;
@@ -14,6 +15,7 @@ mod usage;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -136,10 +138,11 @@ impl Preflight {
         scenario: &Scenario,
         nodes: &[NodeId],
         clock: ClockMode,
+        checkpoint_interval: Option<Duration>,
         first_slot: Slot,
         directory: &Path,
     ) -> Result<Preflight> {
-        Preflight::estimate_in_cluster(scenario, nodes, &[], clock, first_slot, directory)
+        Preflight::estimate_in_cluster(scenario, nodes, &[], clock, checkpoint_interval, first_slot, directory)
     }
 
     /// Like [`Self::estimate`], for one of several hosts. `other_hosts` has the nodes of each of the others.
@@ -148,6 +151,7 @@ impl Preflight {
         nodes: &[NodeId],
         other_hosts: &[Vec<NodeId>],
         clock: ClockMode,
+        checkpoint_interval: Option<Duration>,
         first_slot: Slot,
         directory: &Path,
     ) -> Result<Preflight> {
@@ -159,7 +163,7 @@ impl Preflight {
             workload.stored_bytes = measure_disk_bytes(layout.get_nodes_directory()) as f64;
             workload.recovery_bytes = measure_disk_bytes(layout.get_hosts_directory()) as f64;
         }
-        workload.directory = directory.into();
+        (workload.directory, workload.checkpoint_interval) = (directory.into(), checkpoint_interval);
         // The probe creates a file, so it runs only if its result matters.
         workload.has_hard_links =
             !workload.is_link_dependent(scenario) || read_file_system(directory, |path| Ok(has_hard_links(path)))?;
@@ -330,7 +334,7 @@ mod tests {
         let (scenario, directory) = (parse_scenario(text).unwrap(), tempfile::tempdir().unwrap());
         let estimate_bytes = |first_slot| {
             let preflight =
-                Preflight::estimate(&scenario, &[NodeId(0)], ClockMode::Wall, Slot(first_slot), directory.path());
+                Preflight::estimate(&scenario, &[NodeId(0)], ClockMode::Wall, None, Slot(first_slot), directory.path());
             preflight.unwrap().get_disk_bytes()
         };
         let total_bytes = estimate_bytes(0);
@@ -351,7 +355,8 @@ mod tests {
                     protocol.custody_retention_slots = 100";
         let (scenario, directory) = (parse_scenario(text).unwrap(), tempfile::tempdir().unwrap());
         let estimate_bytes = || {
-            let preflight = Preflight::estimate(&scenario, &[NodeId(0)], ClockMode::Fast, Slot(1), directory.path());
+            let preflight =
+                Preflight::estimate(&scenario, &[NodeId(0)], ClockMode::Fast, None, Slot(1), directory.path());
             preflight.unwrap().get_disk_bytes()
         };
         for (name, file_bytes) in [("hosts/0/journal", 1 << 20), ("hosts/0/checkpoints/part", 1 << 20)] {
@@ -371,9 +376,17 @@ mod tests {
         let estimate_added_bytes = |hosts: &[std::ops::Range<u32>]| {
             let hosts = Vec::from_iter(hosts.iter().map(|nodes| Vec::from_iter(nodes.clone().map(NodeId))));
             let estimate_bytes = |others| {
-                Preflight::estimate_in_cluster(&scenario, &hosts[0], others, ClockMode::Fast, Slot(0), directory.path())
-                    .unwrap()
-                    .get_disk_bytes()
+                Preflight::estimate_in_cluster(
+                    &scenario,
+                    &hosts[0],
+                    others,
+                    ClockMode::Fast,
+                    None,
+                    Slot(0),
+                    directory.path(),
+                )
+                .unwrap()
+                .get_disk_bytes()
             };
             estimate_bytes(&hosts[1..]) - estimate_bytes(&[])
         };

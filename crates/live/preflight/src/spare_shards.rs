@@ -1,12 +1,18 @@
 //! Estimates the spare shards that a host stores, as the checkpoints select them.
 
-use slotsim_scenario::{FaultKind, FaultSchedule, NodeAction, NodeActionCursor, Scenario};
+use slotsim_scenario::{FaultKind, NodeAction, NodeActionCursor, Scenario};
 use slotsim_types::{Bitmap, Config, NodeId, Slot};
+
+use crate::cut_offs::{CutOffs, LINK_FAULT_KINDS};
 
 /// A run on fewer hosts need not survive the loss of the one that has most of the stake.
 const MIN_REDUNDANT_HOST_COUNT: usize = 3;
 /// The Byzantine validators are listed in at most this many slots of a run, and assumed to be the same until the next one.
 const MAX_BYZANTINE_SAMPLE_COUNT: u64 = 2000;
+/// These faults of a builder can leave validators without their shards of a payload that is then proven.
+const WITHHOLDING_KINDS: [FaultKind; 3] = [FaultKind::WithholdPayload, FaultKind::WithholdShards, FaultKind::Vanish];
+/// Validators with usable links are assumed to repair a missed shard within this many slots.
+const REPAIR_SLOT_COUNT: f64 = 32.0;
 
 /// A *share* is the size of a slot's spare shards divided by that of its payload.
 #[derive(Clone, Copy, Default)]
@@ -17,6 +23,8 @@ pub struct SpareEstimate {
     max_fault_share: f64,
     /// The most that they add to the shares of all slots at one time.
     max_fault_total: f64,
+    /// The most that withheld, late or lost messages add to the share of a slot, until its shards are repaired.
+    unrepaired_share: f64,
 }
 
 impl SpareEstimate {
@@ -32,7 +40,14 @@ impl SpareEstimate {
         let mut estimate = SpareEstimate { share, ..SpareEstimate::default() };
         let kinds = [FaultKind::Crash, FaultKind::Pause, FaultKind::DiskFull];
         let schedule = scenario.get_fault_schedule();
-        let has_slot_faults = schedule.has_fault(FaultKind::Partition)
+        let dispensable_validators = list_dispensable_validators(config, &hosts);
+        let has_link_faults = LINK_FAULT_KINDS.into_iter().any(|kind| schedule.has_fault(kind));
+        if has_link_faults || WITHHOLDING_KINDS.into_iter().any(|kind| schedule.has_fault(kind)) {
+            estimate.unrepaired_share = compute_spare_share(config, &hosts, &dispensable_validators) - share;
+        }
+        let mut cut_offs = CutOffs::new(scenario, config, dispensable_validators);
+        let has_slot_faults = has_link_faults
+            || schedule.has_fault(FaultKind::Partition)
             || config.iter_validators().any(|node| schedule.is_byzantine_validator(node));
         if !has_slot_faults && !kinds.into_iter().any(|kind| schedule.has_fault(kind)) {
             return estimate;
@@ -64,7 +79,7 @@ impl SpareEstimate {
                 byzantine_validators = config.iter_validators().filter(is_byzantine).collect();
                 byzantine_share = compute_byzantine_share(&byzantine_validators);
             }
-            let mut absent_validators = list_cut_off_validators(config, schedule, slot + 1);
+            let mut absent_validators = cut_offs.list_validators(slot + 1);
             absent_validators.union_with(&down_validators);
             // Without a quorum no payload is added. The validators repair their shards once all are back.
             let has_quorum = config.get_total_stake() - config.sum_stake(&absent_validators) >= config.get_quorum();
@@ -114,30 +129,22 @@ impl SpareEstimate {
 
     /// Returns the peak size as a number of payloads, if the stores keep those of `slot_count` slots.
     pub fn count_payloads(&self, slot_count: f64) -> f64 {
-        self.share * slot_count + self.max_fault_total.min(self.max_fault_share * slot_count)
+        self.share * slot_count
+            + self.max_fault_total.min(self.max_fault_share * slot_count)
+            + self.unrepaired_share * slot_count.min(REPAIR_SLOT_COUNT)
     }
 }
 
-/// Returns the validators that a partition separates from a quorum in the middle of `slot`. Those are all if no group has one.
-fn list_cut_off_validators(config: &Config, schedule: &FaultSchedule, slot: Slot) -> Bitmap {
-    if !schedule.has_fault(FaultKind::Partition) {
-        return Bitmap::default();
-    }
-    let conditions = schedule.get_network_conditions(config.get_slot_start(slot) + config.timing.slot_duration / 2);
-    let mut visited_validators = Bitmap::default();
-    for member in config.iter_validators() {
-        if visited_validators.contains(member) {
-            continue;
-        }
-        let is_connected =
-            |&node: &NodeId| !conditions.is_partitioned(member, node) && !conditions.is_partitioned(node, member);
-        let group: Bitmap = config.iter_validators().filter(is_connected).collect();
-        if config.sum_stake(&group) >= config.get_quorum() {
-            return config.iter_validators().filter(|&node| !group.contains(node)).collect();
-        }
-        visited_validators.union_with(&group);
-    }
-    visited_validators
+/// Returns the validators that the voters of a payload can exclude, chosen so that the spare share is large: the stake beyond a quorum,
+/// taken from the smallest of the other hosts first.
+fn list_dispensable_validators(config: &Config, hosts: &[Bitmap]) -> Bitmap {
+    let mut other_hosts = Vec::from_iter(&hosts[1..]);
+    other_hosts.sort_by_key(|validators| config.sum_stake(validators));
+    let mut remaining_stake = config.get_total_stake() - config.get_quorum();
+    let take_stake = |&node: &NodeId| {
+        remaining_stake.checked_sub(config.get_stake(node)).map(|stake| remaining_stake = stake).is_some()
+    };
+    other_hosts.into_iter().flat_map(Bitmap::iter).filter(take_stake).collect()
 }
 
 /// Returns the share of the first of `hosts` for a payload whose shards `lacking_validators` do not hold.
@@ -222,7 +229,6 @@ mod tests {
     /// Each fault deprives four validators of nearly all shards of 100 slots. A partition with that effect counts as 40 payloads.
     /// See journal/bugs/preflight/preflight-omits-faults-links-and-clients.md.
     #[test]
-    #[should_panic(expected = "the estimate omits spare shards")]
     fn estimate_includes_the_spare_shards_of_validators_with_unusable_links() {
         let counts = [
             "kind = 'loss', amount = '100%', groups = [{ validators = '1,2,4,5' }]",
@@ -231,5 +237,21 @@ mod tests {
         ]
         .map(|keys| count_spare_payloads(&format!("{{ {keys}, slots = '101-200' }}"))[0]);
         assert!(counts.iter().all(|&count| count >= 35.0), "the estimate omits spare shards: {counts:?}");
+    }
+
+    #[test]
+    fn estimate_includes_the_spare_shards_of_the_slots_before_a_repair() {
+        for keys in [
+            "kind = 'withhold-payload', builders = 0, recipients = '0,3,6-12'",
+            "kind = 'withhold-shards', builders = 0, share = '30%'",
+            "kind = 'loss', amount = '5%'",
+        ] {
+            assert_eq!(count_spare_payloads(&format!("{{ {keys} }}")), [13.0, 13.0], "{keys}");
+        }
+    }
+
+    #[test]
+    fn estimate_assumes_a_bare_quorum_if_no_group_has_usable_links() {
+        assert_eq!(count_spare_payloads("{ kind = 'loss', amount = '50%', slots = '101-200' }")[0], 53.0);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use slotsim_clock::ClockMode;
 use slotsim_control::setup::create_unkeyed_config;
@@ -39,6 +40,8 @@ pub struct HostWorkload {
     validator_share: f64,
     builder_count: f64,
     clock: ClockMode,
+    /// `None` for the default.
+    pub checkpoint_interval: Option<Duration>,
     first_slot: Slot,
     /// The disk space that the host's nodes already use.
     pub stored_bytes: f64,
@@ -90,6 +93,7 @@ impl HostWorkload {
             builder_count,
             clock,
             first_slot,
+            checkpoint_interval: None,
             stored_bytes: 0.0,
             recovery_bytes: 0.0,
             directory: PathBuf::new(),
@@ -179,7 +183,13 @@ impl HostWorkload {
         };
         let checkpoints = match clock {
             ClockMode::Wall => CheckpointEstimate::default(),
-            _ => CheckpointEstimate::new(scenario, (&config, clock), counts, payload_bytes, self.spare_shards),
+            _ => CheckpointEstimate::new(
+                scenario,
+                (&config, clock, self.checkpoint_interval),
+                counts,
+                payload_bytes,
+                self.spare_shards,
+            ),
         };
         // What the stores have beyond their estimate may be undo data.
         let existing_recovery_bytes = self.recovery_bytes + (stored_bytes - existing_bytes).min(checkpoints.undo_bytes);
@@ -188,7 +198,12 @@ impl HostWorkload {
             &config,
             scenario.get_final_slot(),
             payload_bytes,
-            count_undo_slots(&config, clock, slot_work.estimate_time_ratio(pool_thread_count)),
+            count_undo_slots(
+                &config,
+                clock,
+                self.checkpoint_interval,
+                slot_work.estimate_time_ratio(pool_thread_count),
+            ),
             self.has_hard_links,
         );
         let disk_bytes = estimate_disk_bytes(scenario.get_final_slot()) - existing_bytes
@@ -288,14 +303,14 @@ mod tests {
         }
     }
 
-    /// Nothing limits the number of a host's nodes that serve a download at one time.
     #[test]
-    #[should_panic(expected = "the estimate omits downloads")]
     fn memory_estimate_covers_a_download_from_each_of_many_nodes() {
         let text = "validators.count = 98\nbuilders.count = 2\npayload = { size = '2MB', max_size = '2MB' }";
         let scenario = slotsim_control::setup::parse_scenario(text).unwrap();
         let memory = MemoryEstimate::new(&scenario, &create_unkeyed_config(&scenario), ClockMode::Wall);
-        assert!(memory.get_client_bytes(100.0) >= 100.0 * 10.5e6, "the estimate omits downloads");
+        let (leases, now) = (slotsim_clock::DownloadLeases::default(), slotsim_clock::get_monotonic_time());
+        let serving_count = (0..100).filter(|&node| leases.acquire_lease(NodeId(node), now)).count();
+        assert!(memory.get_client_bytes(100.0) >= serving_count as f64 * 10.5e6, "the estimate omits downloads");
     }
 
     #[test]

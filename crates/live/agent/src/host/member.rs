@@ -238,7 +238,15 @@ fn run_host(
     let other_indices = plan.iter_remaining_hosts().filter(|&index| index != host_index);
     let other_hosts = Vec::from_iter(other_indices.map(|index| plan.list_host_nodes(config, index)));
     let estimate_usage = || {
-        Preflight::estimate_in_cluster(&host.scenario, &nodes, &other_hosts, plan.clock, first_slot, layout.get_root())
+        Preflight::estimate_in_cluster(
+            &host.scenario,
+            &nodes,
+            &other_hosts,
+            plan.clock,
+            plan.checkpoint_interval,
+            first_slot,
+            layout.get_root(),
+        )
     };
     if plan.generation.number > 0 {
         wait_for_disk_space(&format!("host {host_index}"), || Ok(estimate_usage()?.requirements));
