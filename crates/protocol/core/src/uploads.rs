@@ -4,7 +4,7 @@
 //! together, those messages would keep a home uplink busy for longer than the delay bound, and the samples, observations
 //! and blocks that share their queue would wait behind them.
 
-use crate::proofs;
+use crate::{aggregation::FIRST_RETRY_TIMEOUT_COUNT, chain::BlockTree, proofs};
 use slotsim_state::Saveable;
 use slotsim_types::{
     Config, Context, GossipMessage, GossipMode, Message, Nanos, NodeId, NodeTime, Output, PACKET_BYTES, Priority, Slot,
@@ -32,18 +32,18 @@ pub struct UploadQueue {
 impl UploadQueue {
     /// Moves the paced messages that the uplink cannot take yet from the outputs after `first_index` to the queue.
     #[inline(always)]
-    pub fn pace_outputs(&mut self, context: &mut Context, first_index: usize) {
-        let (config, node) = (context.config, context.node);
-        let is_paced = |output| may_be_paced(config, output) && find_pacing_start(config, node, output).is_some();
+    pub fn pace_outputs(&mut self, context: &mut Context, tree: &BlockTree, first_index: usize) {
+        let is_paced =
+            |output| may_be_paced(context.config, output) && find_pacing_start(context, tree, output).is_some();
         if context.outputs[first_index..].iter().any(is_paced) {
-            self.move_paced_outputs(context, first_index);
+            self.move_paced_outputs(context, tree, first_index);
         }
     }
 
     #[inline(never)]
-    fn move_paced_outputs(&mut self, context: &mut Context, first_index: usize) {
+    fn move_paced_outputs(&mut self, context: &mut Context, tree: &BlockTree, first_index: usize) {
         for output in context.outputs.split_off(first_index) {
-            match (find_pacing_start(context.config, context.node, &output), output) {
+            match (find_pacing_start(context, tree, &output), output) {
                 (Some(pacing_start), Output::Send { to, message }) => {
                     self.send_or_enqueue(context, to, message, pacing_start)
                 }
@@ -132,8 +132,9 @@ fn may_be_paced(config: &Config, output: &Output) -> bool {
     config.is_builder(*to) || matches!(config.gossip.mode, GossipMode::Whole) || config.has_builder_majority()
 }
 
-/// Returns the time up to which `output` may wait on the uplink of `node` without pacing, or `None` if it is never paced.
-fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<NodeTime> {
+/// Returns the time up to which `output` may wait on this validator's uplink without pacing, or `None` if it is never paced.
+fn find_pacing_start(context: &Context, tree: &BlockTree, output: &Output) -> Option<NodeTime> {
+    let (config, node) = (context.config, context.node);
     let Output::Send { to, message } = output else { return None };
     if config.gossip.is_unpaced && matches!(message, Message::Gossip(_) | Message::ProofGossip(_)) {
         return None;
@@ -158,10 +159,16 @@ fn find_pacing_start(config: &Config, node: NodeId, output: &Output) -> Option<N
         return (config.has_builder_majority() && matches!(message, Message::Shard(_)) && *to != node)
             .then_some(NodeTime::MAX);
     };
+    if config.gossip.mode != GossipMode::Whole {
+        return None;
+    }
+    // If relays have failed, the proposer's retries of the block and their prevotes must not wait behind the block's own data.
+    if gossip.is_some() && tree.get_head().reference.slot < slot && context.now < config.get_prevote_deadline(slot) {
+        return Some(config.get_slot_start(slot) + FIRST_RETRY_TIMEOUT_COUNT * config.timing.relay_timeout);
+    }
     // A larger payload overloads the uplink whenever it is released, and that overload is what `whole` gossip models.
     let mesh_bytes = config.gossip.mesh_degree_high as usize * byte_count as usize;
-    (config.gossip.mode == GossipMode::Whole
-        && config.get_upload_time(node, mesh_bytes) <= config.timing.observation_deadline)
+    (config.get_upload_time(node, mesh_bytes) <= config.timing.observation_deadline)
         .then(|| config.get_observation_deadline(slot) - config.get_delay_bound())
 }
 

@@ -52,7 +52,6 @@ fn blocks_are_proven_soon_after_large_payloads_on_slow_links() {
 
 /// See journal/bugs/gossip-and-links/no-forward-under-whole-empties-slot.md.
 #[test]
-#[should_panic(expected = "have no block")]
 fn honest_proposer_has_a_block_beside_validators_that_forward_no_large_payload() {
     let text = include_str!("no-forward-under-whole-empties-slot.toml");
     assert_cases_pass(rayon::iter::once(("2 MB under `whole`".into(), text.into())));

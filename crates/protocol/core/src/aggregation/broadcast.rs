@@ -9,6 +9,9 @@ use std::{cmp::Reverse, sync::Arc};
 /// Each attempt uses this many times the relays of the one before, so that the third covers a group of 36.
 pub const RELAY_GROWTH_FACTOR: usize = 6;
 
+/// The timeouts after which a block is sent again to the groups whose relays have acknowledged it, if it lacks prevotes.
+pub const FIRST_RETRY_TIMEOUT_COUNT: i64 = 2;
+
 /// The timeouts that relays get to find the invalid signatures of their groups before more relays repeat that work.
 const BACKOFF_TIMEOUT_COUNT: i64 = 3;
 
@@ -111,7 +114,7 @@ impl Broadcast {
                 (None, Announcement::PrevoteCertificate(..)) => {
                     count >= 4 && count % 2 == 0 && (!has_progressed || count % 6 == 0)
                 }
-                (None, _) => count >= 2 && (!has_progressed || count % 3 == 0),
+                (None, _) => count >= FIRST_RETRY_TIMEOUT_COUNT && (!has_progressed || count % 3 == 0),
             };
         self.backoff_end = self.backoff_end.map(|end| if is_stalled { count + BACKOFF_TIMEOUT_COUNT } else { end });
         self.send_attempts(context, groups, attested, is_stalled);

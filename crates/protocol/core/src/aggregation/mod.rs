@@ -10,6 +10,6 @@ mod collector;
 mod groups;
 
 pub use batcher::Batcher;
-pub use broadcast::{Broadcast, RELAY_GROWTH_FACTOR};
+pub use broadcast::{Broadcast, FIRST_RETRY_TIMEOUT_COUNT, RELAY_GROWTH_FACTOR};
 pub use collector::Collector;
 pub use groups::Groups;

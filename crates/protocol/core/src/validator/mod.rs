@@ -315,7 +315,7 @@ impl Node for Validator {
             input => self.follower.handle_input(context, input),
         }
         self.follower.payloads.flow_control.filter_outputs(context, first_output_index);
-        self.uploads.pace_outputs(context, first_output_index);
+        self.uploads.pace_outputs(context, &self.follower.chain.tree, first_output_index);
     }
 
     fn prefetch_state(&self, input: &Input, stage: PrefetchStage) {
