@@ -249,7 +249,8 @@ fn assert_retrievals_succeed(scenario_text: &str) {
     assert!(messages.is_empty(), "retrievals fail: {messages:?} in {scenario_text}");
 }
 
-/// The link carries 2.4 MB in 8 slots. See journal/bugs/gossip-and-links/fuzz-retrieval-on-slow-downlink.md.
+/// The link carries 2.4 MB in 8 slots, and `retrieval_capacity.rs` shows that these requests exceed that.
+/// See journal/bugs/gossip-and-links/fuzz-retrieval-on-slow-downlink.md.
 #[test]
 #[should_panic(expected = "retrievals fail")]
 fn payloads_stay_available_on_a_downlink_that_could_carry_each_alone() {
@@ -263,14 +264,24 @@ fn payloads_stay_available_on_a_downlink_that_could_carry_each_alone() {
 }
 
 /// Every retrieval needs the shards of validator 0. See journal/bugs/gossip-and-links/tcore-parts-starve-holder-uplink.md.
+fn format_slow_holder_scenario(seed: u64, uplink: &str) -> String {
+    format!(
+        "seed = {seed}\nslots = 40\nextra_slots = 20\nvalidators = {{ count = 16, stakes = [80] }}\nbuilders.count = 4
+        payload.size = {{ uniform = ['1kB', '100kB'] }}
+        faults = [{{ kind = 'bandwidth', validators = '0', uplink = '{uplink}', slots = '11-40' }}]"
+    )
+}
+
+#[test]
+fn payloads_stay_available_if_a_needed_holder_has_a_slow_uplink() {
+    (1..=12).for_each(|seed| assert_retrievals_succeed(&format_slow_holder_scenario(seed, "100kbit/s")));
+}
+
+/// These seeds have bursts of requests, which the holder could serve in time in the order of their arrival.
 #[test]
 #[should_panic(expected = "retrievals fail")]
-fn payloads_stay_available_if_a_needed_holder_has_a_slow_uplink() {
-    for seed in 1..=12 {
-        assert_retrievals_succeed(&format!(
-            "seed = {seed}\nslots = 40\nextra_slots = 20\nvalidators = {{ count = 16, stakes = [80] }}\nbuilders.count = 4
-            payload.size = {{ uniform = ['1kB', '100kB'] }}
-            faults = [{{ kind = 'bandwidth', validators = '0', uplink = '100kbit/s', slots = '11-40' }}]"
-        ));
+fn payloads_stay_available_in_a_burst_of_requests_to_a_slow_holder() {
+    for seed in [37, 225, 230, 298, 376, 378] {
+        assert_retrievals_succeed(&format_slow_holder_scenario(seed, "100kbit/s"));
     }
 }

@@ -74,4 +74,20 @@ and `retries-outlast-large-payloads`. `slow_downlinks.rs` has each gossip mode. 
 Three tests changed. Those that drop shards or their requests now drop parts too, with the same assertions. `run_continues_until_a_long_sync_has_ended_or_has_stopped` needs a recovery of over 8 slots.
 Its recovery fell from 9 slots to 8, so its downlink now has 300 kbit/s instead of 500.
 
-**Still open.** `payloads_stay_available_on_a_downlink_that_could_carry_each_alone` has the payloads of 1 MB under `segmented`, and is expected to fail.
+**The third fix.** The oldest retrieval kept the window even if it could no longer finish, so the next ones timed out too. A retrieval that cannot finish at the
+measured rate, behind those that can, now gets only the window that they leave. If a second client requests it, it takes the position of that client's deadline.
+
+| Payloads, seeds 1 to 40 | Violations before | After | Traffic |
+|---|---|---|---|
+| 1 MB | 48 | 35 | Unchanged |
+| Uniform, 100 kB to 4 MB | 368 | 288 | 0.4% more |
+
+Allowing for a link that is 10% faster than measured left 37 in the first row. `retrieval_that_exceeds_the_downlink_makes_no_later_one_fail` fails without the fix.
+
+**The rest cannot be fixed.** The link carries 300 kB a slot. Headers take 15 kB of that, and blocks and certificates 5 kB. If requests for B bytes that the node lacks arrive within T slots,
+one of them must fail unless B is at most 280 kB x (T + 8). In seed 1, builder 0 is asked for three payloads of 1 MB within 2 slots, and its link carries 2.8 MB.
+`retrieval_fails_only_if_the_requested_payloads_exceed_the_downlink` records every request of seeds 1 to 10, and asserts this inequality for each failure.
+Only a node that stored whole payloads instead of its shard could do better. A node does not know its rate in advance, so a retrieval that needs nearly all of the
+link can still fail, and delay the next one until that is evident.
+
+`payloads_stay_available_on_a_downlink_that_could_carry_each_alone` has the same ten runs, and remains an expected failure, because the checker reports each of these as a violation.

@@ -24,4 +24,20 @@ Under `whole`, blocks share the queue of chunks, so parts still precede them.
 
 **Tests.** `parts_of_retrievals_cost_no_slot_on_a_slow_uplink` has the scenario, which the program without the fix fails. `votes_overtake_retrievals_with_priority_queues` tests the link alone.
 
-**Still open.** `payloads_stay_available_if_a_needed_holder_has_a_slow_uplink` has the 12 seeds of the table, and is expected to fail.
+**The second fix.** Each requester kept at least 32 KiB of parts outstanding. With four or more of them, the holder's queue exceeded a slot and dropped parts. A retrieval
+that lost a part then waited for a timeout of up to two slots, while younger ones used the link. A requester now starts with one part for each holder. While that holder's responses take
+over a quarter of a slot, it has one outstanding part for each slot of the retrieval's age, so the oldest retrievals get most of the link.
+
+| Runs with a failed retrieval, and failed retrievals | Before | After |
+|---|---|---|
+| The 12 seeds above | 3 and 6 | 0 |
+| Seeds 1 to 200, with which we chose the constants | 28 and 55 | 1 and 2 |
+| Seeds 201 to 400 | 27 and 68 | 5 and 13 |
+
+Traffic fell by 0.4%. An overdue retrieval takes one more round trip if it needs only a few holders. `payloads_stay_available_if_a_needed_holder_has_a_slow_uplink` has the 12 seeds, and was an expected failure.
+
+**Still open.** The holder has about 120 kB a slot beside its blocks, and the clients request about 100 kB on average. No protocol can serve a mean above the link's rate. In the six runs that fail, however,
+the holder could have served every request in time in the order of arrival. With ten requesters, one part for each already fills its queue.
+We also built a pause of four round trips after each slow part of a retrieval that is under four slots old. It left 5 of the 400 runs failing instead of 6, and 15 of 120 instead of 27 at 90 kbit/s.
+We did not keep it, because it would also idle a slow link that has only one retrieval. A holder that orders the requests itself would need acknowledgements to learn its rate, and was not built.
+`payloads_stay_available_in_a_burst_of_requests_to_a_slow_holder` has the six seeds, and is expected to fail.

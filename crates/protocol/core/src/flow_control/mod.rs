@@ -96,6 +96,11 @@ impl FlowControl {
         self.meter.get_slot_capacity(context).is_some()
     }
 
+    /// Returns the bytes that the downlink carries in a slot, if it is saturated.
+    pub fn get_slot_capacity(&self, context: &Context) -> Option<u64> {
+        self.meter.get_slot_capacity(context)
+    }
+
     pub fn is_reserved(&self) -> bool {
         self.reservation.is_some()
     }

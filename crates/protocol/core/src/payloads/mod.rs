@@ -249,7 +249,7 @@ impl Payloads {
         let holders = iter_holders(context, &payload).filter(|&holder| holder != node).collect();
         let is_first = self.overdue.is_none();
         let overdue = self.overdue.get_or_insert_with(|| OverdueRetrievals::new(context));
-        overdue.add_retrieval(payload, holders);
+        overdue.add_retrieval(context.now, payload, holders);
         if is_first {
             overdue.timer_id = start_timer(context, &mut self.timer_count, overdue.get_timer_delay(context));
         }
@@ -260,7 +260,15 @@ impl Payloads {
     fn request_parts(&mut self, context: &mut Context) {
         let Some(overdue) = &mut self.overdue else { return };
         overdue.retain_retrievals(|payload| has_client(&self.retrievals, payload));
-        self.rebuilds.iter().for_each(|rebuilds| overdue.send_requests(context, &rebuilds.scheduler));
+        let (slot_capacity, slot_duration) =
+            (self.flow_control.get_slot_capacity(context), context.config.timing.slot_duration);
+        let elapsed_time = self.aged_at.map_or(0, |aged_at| (context.now - aged_at).clamp(0, slot_duration));
+        let get_capacity = |payload: &PayloadId| {
+            let age_slots = self.retrievals.iter().find(|retrieval| retrieval.payload == *payload)?.client_age_slots?;
+            let remaining_time = Nanos::from(CLIENT_TIMEOUT_SLOTS + 1 - age_slots) * slot_duration - elapsed_time;
+            Some((u128::from(slot_capacity?) * remaining_time as u128 / slot_duration as u128) as u64)
+        };
+        self.rebuilds.iter().for_each(|rebuilds| overdue.send_requests(context, &rebuilds.scheduler, get_capacity));
         self.overdue.take_if(|overdue| overdue.is_empty());
         self.update_reservation(context);
     }
@@ -321,6 +329,7 @@ impl Payloads {
         let Retrieval { requesters, stage, client_age_slots, .. } = &mut self.retrievals[index];
         if requester == Requester::Client {
             *client_age_slots = Some(0);
+            self.overdue.iter_mut().for_each(|overdue| overdue.renew_retrieval(&payload));
         }
         let is_new = !requesters.contains(&requester);
         requesters.extend(is_new.then_some(requester));

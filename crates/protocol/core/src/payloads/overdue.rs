@@ -6,8 +6,8 @@
 use super::scheduler::ShardScheduler;
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Blob, Context, Fragment, MAX_CHUNK_BYTES, Message, Nanos, NodeId, NodeTime, PayloadId, RETRIEVAL_PART_BYTES,
-    ShardPart,
+    Bitmap, Blob, Config, Context, Fragment, MAX_CHUNK_BYTES, Message, Nanos, NodeId, NodeTime, PayloadId,
+    RETRIEVAL_PART_BYTES, ShardPart,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -20,6 +20,8 @@ const QUEUE_DELAY_DIVISOR: Nanos = 6;
 /// A holder that has sent parts is replaced after this many timeouts without another. One that has sent none, after one.
 const MAX_TIMEOUT_COUNT: Nanos = 4;
 const MAX_TIMEOUT_SLOTS: Nanos = 2;
+/// A holder counts as congested while its responses take longer than a slot divided by this.
+const CONGESTION_DIVISOR: Nanos = 4;
 
 #[derive(Clone, Copy, Saveable)]
 struct PartRequest {
@@ -47,6 +49,8 @@ struct Transfer {
     last_answered: Option<(NodeTime, u32)>,
     /// Nothing has arrived for a timeout. The parts may only be queued at the holder, so one at a time is requested again.
     is_probing: bool,
+    /// No part has arrived yet, or the latest exceeded the time of [`CONGESTION_DIVISOR`].
+    may_be_congested: bool,
 }
 
 impl Transfer {
@@ -63,6 +67,7 @@ impl Transfer {
             last_active_at: context.now,
             last_answered: None,
             is_probing: false,
+            may_be_congested: true,
         }
     }
 
@@ -84,9 +89,11 @@ impl Transfer {
         has_timeout
     }
 
-    /// Adds a request to the window and returns its part, unless every missing part has one or a probe is outstanding.
-    fn start_request(&mut self, now: NodeTime) -> Option<u32> {
-        if self.is_probing && !self.requests.is_empty() {
+    /// Adds a request to the window and returns its part, unless every missing part has one or the holder's limit is reached.
+    fn start_request(&mut self, now: NodeTime, congested_request_limit: usize) -> Option<u32> {
+        let request_count = self.requests.len();
+        if (self.is_probing && request_count > 0) || (self.may_be_congested && request_count >= congested_request_limit)
+        {
             return None;
         }
         let expired_index = self.expired_requests.pop_first().map(|(index, _)| index);
@@ -103,10 +110,21 @@ struct OverdueRetrieval {
     /// As many holders are asked, from the front, as shards are missing.
     holders: VecDeque<NodeId>,
     transfers: BTreeMap<NodeId, Transfer>,
+    started_at: NodeTime,
+    /// It will time out unless the downlink recovers, so it gets only the window that the others leave.
+    is_deferred: bool,
     last_part_at: Option<NodeTime>,
 }
 
 impl OverdueRetrieval {
+    /// Returns a lower bound on the bytes that must still arrive, given the shards of `holders`.
+    fn count_missing_bytes(&self, config: &Config, holders: &Bitmap) -> u64 {
+        let length = self.payload.length;
+        let shard_bytes = holders.iter().map(|holder| u64::from(config.get_validator_shard_length(length, holder)));
+        let part_bytes = self.transfers.values().map(|transfer| (transfer.parts.len() * transfer.part_bytes) as u64);
+        u64::from(length).saturating_sub(shard_bytes.chain(part_bytes).sum())
+    }
+
     fn has_recent_part(&self, context: &Context, timeout: Nanos) -> bool {
         self.last_part_at.is_some_and(|received_at| !context.has_timed_out(received_at, timeout))
     }
@@ -131,6 +149,9 @@ impl OverdueRetrieval {
     /// request that has timed out does not count, so the next holder is asked as well.
     fn send_requests(&mut self, context: &mut Context, holder_count: usize, free_bytes: &mut usize) {
         let payload = self.payload;
+        // Many nodes may share a holder's slow uplink. This limit keeps its queue short, and gives older retrievals a larger share.
+        let age_slots = (context.now - self.started_at) / context.config.timing.slot_duration;
+        let congested_request_limit = age_slots.max(1) as usize;
         for max_request_count in 1.. {
             let mut has_more_parts = false;
             let mut reliable_count = 0;
@@ -142,7 +163,7 @@ impl OverdueRetrieval {
                 reliable_count += usize::from(!transfer.is_retrying());
                 if transfer.requests.len() >= max_request_count {
                     has_more_parts = true;
-                } else if let Some(part_index) = transfer.start_request(context.now) {
+                } else if let Some(part_index) = transfer.start_request(context.now, congested_request_limit) {
                     context.send(holder, Message::RetrievalPartRequest { payload, part_index });
                     (*free_bytes, has_more_parts) = (free_bytes.saturating_sub(transfer.part_bytes), true);
                 }
@@ -186,10 +207,22 @@ impl OverdueRetrievals {
         self.retrievals.is_empty()
     }
 
-    pub fn add_retrieval(&mut self, payload: PayloadId, holders: VecDeque<NodeId>) {
+    pub fn add_retrieval(&mut self, now: NodeTime, payload: PayloadId, holders: VecDeque<NodeId>) {
         if self.retrievals.iter().all(|retrieval| retrieval.payload != payload) {
-            self.retrievals.push(OverdueRetrieval { payload, holders, transfers: BTreeMap::new(), last_part_at: None });
+            self.retrievals.push(OverdueRetrieval {
+                payload,
+                holders,
+                transfers: BTreeMap::new(),
+                started_at: now,
+                is_deferred: false,
+                last_part_at: None,
+            });
         }
+    }
+
+    /// Call when a further client requests `payload`. If the earlier clients cannot be served in time, the new deadline is the last.
+    pub fn renew_retrieval(&mut self, payload: &PayloadId) {
+        self.retrievals.sort_by_key(|retrieval| retrieval.is_deferred && retrieval.payload == *payload);
     }
 
     pub fn retain_retrievals(&mut self, is_needed: impl Fn(&PayloadId) -> bool) {
@@ -221,16 +254,33 @@ impl OverdueRetrievals {
     }
 
     /// Fills the window. `scheduler` has the shards that have arrived, whole or in parts.
-    pub fn send_requests(&mut self, context: &mut Context, scheduler: &ShardScheduler) {
+    /// `get_capacity` returns the bytes that a saturated downlink can carry until the retrieval of a payload times out.
+    pub fn send_requests(
+        &mut self,
+        context: &mut Context,
+        scheduler: &ShardScheduler,
+        get_capacity: impl Fn(&PayloadId) -> Option<u64>,
+    ) {
         let transfers = self.retrievals.iter().flat_map(|retrieval| retrieval.transfers.values());
         let used_bytes = transfers.map(|transfer| transfer.requests.len() * transfer.part_bytes).sum();
         let mut free_bytes = self.window_bytes.saturating_sub(used_bytes);
+        let (mut scheduled_bytes, mut deferred) = (0, Vec::new());
         for retrieval in &mut self.retrievals {
             let Some((holders, missing_count)) = scheduler.find_progress(context.config, &retrieval.payload) else {
                 continue;
             };
             retrieval.holders.retain(|&holder| !holders.contains(holder));
             retrieval.transfers.retain(|&holder, _| !holders.contains(holder));
+            let total_bytes = scheduled_bytes + retrieval.count_missing_bytes(context.config, holders);
+            retrieval.is_deferred = get_capacity(&retrieval.payload).is_some_and(|capacity| total_bytes > capacity);
+            if retrieval.is_deferred {
+                deferred.push((retrieval, missing_count));
+            } else {
+                scheduled_bytes = total_bytes;
+                retrieval.send_requests(context, missing_count, &mut free_bytes);
+            }
+        }
+        for (retrieval, missing_count) in deferred {
             retrieval.send_requests(context, missing_count, &mut free_bytes);
         }
     }
@@ -252,6 +302,8 @@ impl OverdueRetrievals {
             transfer.requests.append(&mut transfer.expired_requests);
         }
         if !request.is_repeated {
+            transfer.may_be_congested =
+                context.now - request.sent_at > context.config.timing.slot_duration / CONGESTION_DIVISOR;
             transfer.last_answered = transfer.last_answered.max(Some((request.sent_at, part_index)));
         }
         (transfer.last_active_at, retrieval.last_part_at) = (context.now, Some(context.now));
