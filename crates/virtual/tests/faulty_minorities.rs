@@ -45,14 +45,25 @@ fn large_proof_bypasses_small_validators_that_do_not_forward() {
     }
 }
 
-/// Returns the outcomes of four slots with 2 MB proofs, which only `home` links forward to 1,000 validators.
-fn list_outcomes_with_slow_backup_relays(proving_cost: &str) -> Vec<RowOutcome> {
+/// Returns the rows of four slots whose large proofs only `home` links forward to 1,000 validators.
+fn run_with_slow_backup_relays(seed: u64, proof_size: &str, proving_cost: &str) -> Vec<SlotRow> {
     let text = format!(
-        "slots = 4\nextra_slots = 2\npayload.size = '200kB'\nprover = {{ proof_wire_size = '2MB', cost = '{proving_cost}' }}
+        "seed = {seed}\nslots = 4\nextra_slots = 2\npayload.size = '200kB'
+        prover = {{ proof_wire_size = '{proof_size}', cost = '{proving_cost}' }}
         faults = [{{ kind = 'no-forward', validators = 'fastest:20%' }}]"
     );
     let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
-    run_in_memory(&scenario, RunOptions::default()).unwrap().rows.iter().map(|row| row.outcome).collect()
+    run_in_memory(&scenario, RunOptions::default()).unwrap().rows
+}
+
+fn list_outcomes_with_slow_backup_relays(proving_cost: &str) -> Vec<RowOutcome> {
+    run_with_slow_backup_relays(1, "2MB", proving_cost).iter().map(|row| row.outcome).collect()
+}
+
+/// Without a timely quorum, the outcome depends on the next proposer.
+fn assert_quorum_is_timely(rows: &[SlotRow]) {
+    let timely_counts = Vec::from_iter(rows.iter().map(|row| row.timely_count));
+    assert!(timely_counts.iter().all(|&count| count >= 667), "no quorum is timely: {timely_counts:?}");
 }
 
 #[test]
@@ -62,9 +73,19 @@ fn backup_relays_share_the_upload_of_a_large_proof() {
 
 /// See journal/bugs/protocol/tcore-no-forward-large-proofs.md.
 #[test]
-#[should_panic(expected = "honest blocks are lost")]
 fn large_proof_that_is_just_early_bypasses_the_fastest_validators() {
     assert_eq!(list_outcomes_with_slow_backup_relays("270ms"), [RowOutcome::Proven; 4], "honest blocks are lost");
+}
+
+#[test]
+fn members_pass_on_the_large_proof_of_a_slow_backup_relay() {
+    assert_quorum_is_timely(&run_with_slow_backup_relays(1, "1MB", "330ms"));
+}
+
+#[test]
+#[should_panic(expected = "no quorum is timely")]
+fn two_megabyte_proof_of_a_distant_builder_bypasses_the_fastest_validators() {
+    assert_quorum_is_timely(&run_with_slow_backup_relays(2, "2MB", "270ms"));
 }
 
 #[test]

@@ -18,8 +18,23 @@ served the members in the same order, so the first few got several copies and th
 
 Both reported cases now prove all 10 blocks.
 
-**Open.** Fewer than a quorum are timely in the first two rows, so the outcome depends on the next proposer. With seed 2, four of six blocks are no-ops in each. With 2 MB and 270 ms, which is still early without the fault, nearly all are lost.
-The backup relays ask at 600 ms, which leaves 300 ms. In that time the builder can send 187 copies of 2 MB, and a `home` link 9. Serving 667 validators therefore needs most recipients to forward at once, over two or three more hops
-that each start a TCP connection's slow start. That is no proof that no protocol could do it: chunks that are forwarded as they arrive, as payloads are, would use every uplink. We did not build that for relayed proofs.
+Fewer than a quorum were timely in the first two rows, so the outcome depended on the next proposer. With 2 MB and 270 ms, which is still early without the fault, nearly all blocks were lost.
 
-**Tests.** `backup_relays_share_the_upload_of_a_large_proof` has the first row, which the program without the fix fails. `large_proof_that_is_just_early_bypasses_the_fastest_validators` is expected to fail.
+**The second fix.** That had two causes. Only the backup relays uploaded, and a `home` link sends 9 copies of 2 MB in the 300 ms that remain. The members of a group now form binomial trees below its slow
+backup relays, which each member derives itself. And the builder refused most queries, because it allowed the proof relays 30 ms for each round of slow start. It now allows the network's mean round trip.
+
+| Seeds 1 to 3, 12 slots | Lost blocks before | After | Timely validators before | After | Traffic |
+|---|---|---|---|---|---|
+| 1 MB, 330 ms | 7 | 0 | 62 to 570 | 654 to 964 | 13.0 to 26.2 GB a run |
+| 2 MB, 172 ms | 5 | 0 | 208 to 463 | 379 to 738 | 28.8 to 35.7 GB |
+| 2 MB, 270 ms | 11 | 2 | 88 to 343 | 157 to 733 | 19.1 to 33.2 GB |
+
+Without the fault, those seeds have the same timely counts and traffic as before, with proofs of 2 MB at 400 and 520 ms, and of 300 kB at 450 ms. Such a run with 2 MB has 26.4 GB.
+
+**Open.** With 2 MB, most slots still have no timely quorum. The backup relays ask at 600 ms, because a healthy group can take that long. A new connection needs 7 round trips for 2 MB,
+so a relay in another region than the builder has its copy at about 750 ms. Each hop in its group takes 55 ms, and each further copy 32 ms, so its tree has about 7 members at 900 ms. A group of 32 has 2.4 such relays on average.
+That is no proof that no protocol could do it: chunks that are forwarded as they arrive would need fewer round trips on each connection. We did not build that for relayed proofs.
+
+**Tests.** `backup_relays_share_the_upload_of_a_large_proof` fails without the first fix. `large_proof_that_is_just_early_bypasses_the_fastest_validators` was an expected failure until the second.
+The program without that fix has 426 to 570 timely validators in the scenario of `members_pass_on_the_large_proof_of_a_slow_backup_relay`, which requires 667.
+`two_megabyte_proof_of_a_distant_builder_bypasses_the_fastest_validators` is expected to fail.

@@ -7,7 +7,7 @@
 use crate::aggregation::Groups;
 use crate::chain::Entry;
 use slotsim_spec::draws;
-use slotsim_types::{Announcement, BroadcastId, Config, Context, Message, NodeId, NodeTime};
+use slotsim_types::{Announcement, BroadcastId, Config, Context, Message, Nanos, NodeId, NodeTime};
 
 /// The mean number of backup relays in a group. With a third of each group's stake faulty, 2% of the groups have no honest one.
 const RELAYS_PER_GROUP: usize = 6;
@@ -35,6 +35,34 @@ pub fn find_first_recipient_index(context: &Context, groups: &Groups, entry: &En
     let relays = members.iter().filter(|&&member| is_backup_relay(config, entry, member));
     let rank = relays.clone().position(|&relay| relay == context.node);
     rank.map_or(0, |rank| rank * members.len() / relays.count())
+}
+
+/// Returns the members to which this validator passes the large proof of `entry` that `source` has sent, in that order.
+///
+/// If one slow uplink cannot serve the group in time, the members form binomial trees below its slow backup relays. The fastest
+/// members are the last leaves, because the proof relays that have failed are among them.
+pub fn list_tree_children(context: &Context, groups: &Groups, entry: &Entry, source: NodeId) -> Vec<NodeId> {
+    let (config, group) = (context.config, groups.get_group(context.node));
+    let deadline = config.get_observation_deadline(entry.reference.slot);
+    if config.has_small_proofs() || !(deadline - config.get_delay_bound()..deadline).contains(&context.now) {
+        return Vec::new();
+    }
+    let get_group_upload_time =
+        |node| config.get_upload_time(node, group.members.len() * config.proof_wire_bytes as usize);
+    let max_upload_time = get_group_upload_time(group.get_proof_relay()).max(config.get_delay_bound() / 2);
+    let is_slow = |node| get_group_upload_time(node) > max_upload_time;
+    if !is_slow(source) {
+        return Vec::new();
+    }
+    let (mut members, others): (Vec<_>, Vec<_>) =
+        group.members.iter().rev().partition(|&&member| is_slow(member) && is_backup_relay(config, entry, member));
+    let root_count = members.len();
+    members.extend(others);
+    let Some(index) = members.iter().position(|&member| member == context.node).filter(|_| root_count > 0) else {
+        return Vec::new();
+    };
+    let holder_counts = std::iter::successors(Some(root_count), |count| Some(2 * count));
+    holder_counts.skip_while(|&count| count <= index).map_while(|count| members.get(index + count).copied()).collect()
 }
 
 /// Asks the builder of `entry` for its proof, if this validator is a backup relay.
@@ -69,7 +97,11 @@ fn is_forward_overdue(context: &Context, groups: &Groups, entry: &Entry, peer: N
     let mut acknowledgements = entry.forwarding.acknowledgements.iter();
     acknowledgements.rfind(|&&(relay, _)| groups.are_in_one_group(relay, peer)).is_some_and(
         |&(relay, acknowledged_at)| {
-            let transfer_time = context.config.get_proof_transfer_time(relay, groups.get_group(peer).members.len() - 1);
+            let (config, copy_count) = (context.config, groups.get_group(peer).members.len() - 1);
+            // A group is within a region, so its round trips are mostly below the network's mean.
+            let round_count = config.transport.count_slow_start_rounds(config.proof_wire_bytes.into());
+            let transfer_time = config.get_upload_time(relay, copy_count * config.proof_wire_bytes as usize)
+                + Nanos::from(round_count) * config.gossip.round_trip_time.min(config.timing.relay_timeout / 2);
             acknowledged_at >= published_at && acknowledged_at + transfer_time <= context.now
         },
     )

@@ -69,7 +69,10 @@ pub fn relay_published_proof(
     let entry =
         chain.tree.find_entry(&block).filter(|_| find_relay_index(context, groups, chain, block.slot).is_none());
     let first_index = entry.map_or(0, |entry| backup_relays::find_first_recipient_index(context, groups, entry));
-    send_to_group(context, groups, &proof, &Bitmap::default(), first_index);
+    let children =
+        entry.map_or(Vec::new(), |entry| backup_relays::list_tree_children(context, groups, entry, context.node));
+    send_proof(context, &children, &proof);
+    send_to_group(context, groups, &proof, &children.into_iter().collect(), first_index);
     chain.import_proof(context, proof.clone(), received_at);
     let Some(entry) = find_matching_entry(context.config, chain, &proof) else { return };
     entry.forwarding.relayed_systems |= proof.get_system_mask();
@@ -109,7 +112,8 @@ pub fn receive_proof(
     chain.import_proof(context, proof.clone(), received_at);
     let Some(entry) = find_matching_entry(context.config, chain, &proof) else { return };
     let is_from_validator = from != context.node && context.config.is_validator(from);
-    if is_from_validator && groups.are_in_one_group(from, context.node) {
+    let is_from_group = is_from_validator && groups.are_in_one_group(from, context.node);
+    if is_from_group {
         entry.forwarding.group_systems |= proof.get_system_mask();
     }
     if entry.proof.is_none() {
@@ -124,6 +128,10 @@ pub fn receive_proof(
             context.set_timer(deadline.max(context.now), Timer::Proof(ProofTimer::Forward, block.slot));
         }
         return;
+    }
+    if let Some(proof) = entry.get_proof().filter(|_| !was_held && is_from_group) {
+        let children = backup_relays::list_tree_children(context, groups, entry, from);
+        send_proof(context, &children, proof);
     }
     entry.forwarding.is_received_from_group =
         meets_proof_threshold(context.config, entry.forwarding.group_systems.count_ones() as usize);
@@ -167,6 +175,12 @@ pub fn list_relays(groups: &Groups, chain: &Chain, group_index: usize, slot: Slo
 fn find_relay_index(context: &Context, groups: &Groups, chain: &Chain, slot: Slot) -> Option<usize> {
     let relays = list_relays(groups, chain, groups.get_group_index(context.node)?, slot);
     relays.iter().position(|&relay| relay == context.node)
+}
+
+fn send_proof(context: &mut Context, recipients: &[NodeId], proof: &Arc<Proof>) {
+    for &recipient in recipients {
+        context.send(recipient, Message::Announcement(Announcement::Proof(proof.clone())));
+    }
 }
 
 fn send_to_group(context: &mut Context, groups: &Groups, proof: &Arc<Proof>, holders: &Bitmap, first_index: usize) {
