@@ -5,7 +5,7 @@ use slotsim_spec::blocks::validate_snapshot_certificate;
 use slotsim_state::Saveable;
 use slotsim_types::{
     Config, Context, Digest, ExecutionState, MAX_SNAPSHOT_PAGE_COUNT, MIN_SNAPSHOT_PAGE_COUNT, Message, NodeId,
-    PayloadId, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot, Snapshot, SnapshotCertificate, derive_index,
+    PayloadId, SNAPSHOT_DOWNLOADS_PER_SLOT, Slot, Snapshot, SnapshotCertificate,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -122,9 +122,9 @@ impl SnapshotSearch {
         }
         for rank in 0..CERTIFICATE_SOURCE_COUNT {
             let counters = [node.0.into(), slot.0, rank];
-            let index = derive_index(config.seed, "certificate source", &counters, config.validator_count as usize);
-            self.sources.push(NodeId(index as u32));
-            context.send(NodeId(index as u32), Message::SnapshotCertificateRequest);
+            let source = config.draw_validator_by_stake("certificate source", &counters);
+            self.sources.push(source);
+            context.send(source, Message::SnapshotCertificateRequest);
         }
     }
 

@@ -302,14 +302,15 @@ fn is_vote_outstanding(follower: &Follower, slot: Slot) -> bool {
     follower.chain.get_tip_slot() < slot && !follower.chain.tree.get_slot_entries(slot).is_empty()
 }
 
+/// The draw is by stake, because nearly all validators may be faulty by count.
 /// Later attempts also depend on the slot, so that a batch is not bound to validators that stay down.
 fn draw_rebuilder(context: &Context, batch: Batch, attempt: u64) -> NodeId {
     let counters = [batch.0, attempt, if attempt < MAX_ATTEMPTS / 2 { 0 } else { context.get_slot().0 }];
     let (config, stream) = (context.config, derive_random(context.config.seed, "repair", &counters));
     let candidates = (0..if attempt == 0 { FIRST_CANDIDATE_COUNT } else { 1 })
-        .map(|index| derive_index(stream, "candidate", &[index], config.validator_count as usize));
-    let fastest = candidates.max_by_key(|&index| config.placements[index].uplink_bits_per_second);
-    NodeId(fastest.expect("there is a candidate") as u32)
+        .map(|index| config.find_stake_owner(derive_index(stream, "candidate", &[index], config.get_total_stake())));
+    let fastest = candidates.max_by_key(|node| config.placements[node.as_usize()].uplink_bits_per_second);
+    fastest.expect("there is a candidate")
 }
 
 fn draw_probe_start(context: &Context, first: u64, last: u64) -> u64 {
