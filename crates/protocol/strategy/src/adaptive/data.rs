@@ -79,8 +79,11 @@ fn count_bidders_without_payload(parent: &ParentStatus) -> usize {
 /// Returns whether half of the validators had the parent's data at the previous deadline. Those observations replace
 /// the arrivals of a proposer on a slow link. They count for one slot only, so false ones cost at most that slot.
 pub fn is_half_timely(parent: &ParentStatus) -> bool {
-    parent.block.slot + 1 == parent.slot
-        && 2 * parent.config.sum_stake(&parent.timely_observers) >= parent.config.get_total_stake()
+    parent.block.slot + 1 == parent.slot && has_half_timely_observers(parent)
+}
+
+pub fn has_half_timely_observers(parent: &ParentStatus) -> bool {
+    2 * parent.config.sum_stake(&parent.timely_observers) >= parent.config.get_total_stake()
 }
 
 /// Returns whether the `timely` observations would be conclusive if the proposer were `timely` too.

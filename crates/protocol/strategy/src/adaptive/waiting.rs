@@ -1,6 +1,9 @@
 //! A4: how long into its slot a proposer waits for a better bid or for evidence.
 
-use super::data::{can_quorum_have_proof, can_quorum_have_shards, is_conclusive_with_own_view, is_half_timely};
+use super::data::{
+    can_quorum_have_proof, can_quorum_have_shards, has_half_timely_observers, is_conclusive_with_own_view,
+    is_half_timely,
+};
 use super::{fallback::can_fall_back, ranking::Support};
 use crate::proposer::ParentStatus;
 use slotsim_spec::auction::list_timeouts;
@@ -20,6 +23,12 @@ pub fn get_waiting_time(parent: &ParentStatus, support: Support) -> Nanos {
             // Without a source of shards, liars may have completed this evidence, and `late` evidence may follow.
             let has_source = can_quorum_have_shards(parent) || !parent.proven_bidders.is_empty();
             if has_source || parent.config.builder_count == 1 { 0 } else { evidence_timeout }
+        }
+        // Validators accept `proven` without evidence here. A committee with absent members may never form any.
+        Support::OwnView
+            if can_fall_back(parent) && parent.own_view == View::Timely && has_half_timely_observers(parent) =>
+        {
+            0
         }
         // No bid that the evidence favours may come, and a block after `bid_timeout` can miss the prevote deadline.
         _ if can_fall_back(parent) => evidence_timeout,
