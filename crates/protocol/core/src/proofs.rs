@@ -312,11 +312,15 @@ pub fn query_large_proof(context: &mut Context, groups: &Groups, chain: &Chain, 
     }
 }
 
-/// F5: call when a block of `slot` has arrived. After its deadline, the next block can still use the proof.
+/// F3 and F5: call when a block of `slot` has arrived, to send the queries whose time it has missed. After its deadline, the
+/// next block can still use the proof.
 #[inline]
 pub fn query_proof_of_late_block(context: &mut Context, groups: &Groups, chain: &Chain, slot: Slot) {
     let config = context.config;
-    if (config.get_observation_deadline(slot)..config.get_prevote_deadline(slot + 1)).contains(&context.now) {
+    let deadline = config.get_observation_deadline(slot);
+    if (deadline - config.get_delay_bound()..deadline).contains(&context.now) {
+        query_next_group(context, groups, chain, slot);
+    } else if (deadline..config.get_prevote_deadline(slot + 1)).contains(&context.now) {
         query_large_proof(context, groups, chain, slot);
     }
 }

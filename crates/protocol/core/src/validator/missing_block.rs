@@ -30,6 +30,13 @@ fn find_data_slot(message: &Message) -> Option<Slot> {
     }
 }
 
+/// The data of `slot` can precede its start on a clock that is behind the proposer's, and no more of it may follow.
+fn is_current_or_imminent(context: &Context, slot: Slot) -> bool {
+    let current_slot = context.get_slot();
+    slot == current_slot
+        || (slot == current_slot + 1 && context.now > context.config.get_observation_deadline(current_slot))
+}
+
 impl MissingBlock {
     /// Call for every message. Until the prevote deadline, the proposer's retries may deliver the block.
     #[inline]
@@ -37,7 +44,7 @@ impl MissingBlock {
         if let Some(slot) = find_data_slot(message)
             && slot > tree.get_highest_slot()
             && slot != self.slot
-            && slot == context.get_slot()
+            && is_current_or_imminent(context, slot)
         {
             (self.slot, self.source) = (slot, Some(from));
             context.set_timer(context.config.get_prevote_deadline(slot).max(context.now), Timer::BlockRequest(slot));
