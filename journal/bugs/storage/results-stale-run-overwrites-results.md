@@ -28,6 +28,9 @@ The host exits once another directory has the path. It also locks the directory'
 On one machine, processes that SIGSTOP had suspended still wrote to a directory that was emptied and used again. Their working directory is now a subdirectory,
 which emptying unlinks. `..` still resolves in a deleted directory, so each path first looks up a name in it: `probe/../../nodes`.
 
+Twenty repetitions of the process test under load then showed one more writer: the coordinator's disk probe left its empty file in the second run. It now verifies the directory too.
+`probe_writes_no_file_to_the_next_run_in_its_directory` covers that, and does not compile without the change.
+
 **Limits.** The coordinator's check and its write are two system calls. A backup that is copied over the files of a running run keeps both inodes, and counts as an edit of
 those files. So does one that is copied into the emptied directory of one of several hosts, while that host is suspended.
 

@@ -1,12 +1,15 @@
 //! Detects a disk that hangs while the coordinator has no progress to measure, as during the start and the final check.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::PathBuf;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
+
+use anyhow::Result;
+use slotsim_results::DirectoryIdentity;
 
 use super::ExitTimer;
 
@@ -22,17 +25,14 @@ impl DiskProbe {
         let ((_stop_sender, stop_receiver), _timer) = (mpsc::channel(), Arc::new(timer));
         let timer = Arc::downgrade(&_timer);
         let reset_timeout = move |timeout| Weak::upgrade(&timer).iter().for_each(|timer| timer.reset_timeout(timeout));
-        let write_file = move || -> io::Result<()> {
-            let mut file = File::create(&path)?;
-            fs::remove_file(&path)?;
-            file.write_all(&[0])?;
-            file.sync_data()
-        };
         thread::spawn(move || {
+            reset_timeout(timeout);
+            let directory = read_parent_identity(&path).ok();
+            reset_timeout(Duration::MAX);
             while stop_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
                 reset_timeout(timeout);
                 // A disk that returns an error does not hang, and the writers of the results report it.
-                let _ = write_file();
+                let _ = write_probe(&path, directory.as_ref());
                 reset_timeout(Duration::MAX);
             }
         });
@@ -40,11 +40,41 @@ impl DiskProbe {
     }
 }
 
+fn read_parent_identity(path: &Path) -> Result<DirectoryIdentity> {
+    let directory = DirectoryIdentity::read(&path.with_file_name("."))?;
+    // The first verification records the lock file.
+    directory.verify_path()?;
+    Ok(directory)
+}
+
+/// Writes nothing if another run has taken the path of `directory`.
+fn write_probe(path: &Path, directory: Option<&DirectoryIdentity>) -> Result<()> {
+    directory.map_or(Ok(()), DirectoryIdentity::verify_path)?;
+    let mut file = File::create(path)?;
+    fs::remove_file(path)?;
+    file.write_all(&[0])?;
+    Ok(file.sync_data()?)
+}
+
 #[cfg(test)]
 mod tests {
     use nix::sys::stat::Mode;
 
     use super::*;
+
+    #[test]
+    fn probe_writes_no_file_to_the_next_run_in_its_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let (path, _lock) = (root.path().join("disk-probe"), slotsim_results::lock_directory(root.path()).unwrap());
+        let directory = read_parent_identity(&path).unwrap();
+        write_probe(&path, Some(&directory)).unwrap();
+
+        fs::remove_file(root.path().join(slotsim_results::LOCK_FILE)).unwrap();
+        let _next_lock = slotsim_results::lock_directory(root.path()).unwrap();
+        fs::write(&path, "next").unwrap();
+        write_probe(&path, Some(&directory)).unwrap_err();
+        assert_eq!(fs::read_to_string(path).unwrap(), "next");
+    }
 
     #[test]
     fn blocked_write_fires_the_timer() {
