@@ -50,6 +50,25 @@ fn suspended_host_changes_no_file_of_the_directory_that_takes_its_path() {
 }
 
 #[test]
+#[ignore = "needs many processes"]
+fn suspended_coordinator_of_hosts_changes_no_file_of_the_directory_that_takes_its_path() {
+    let (workspace, (options, _ports)) = (Workspace::new(400, ""), create_host_options());
+    let (run, _hosts) = spawn_cluster(&workspace, &options);
+    workspace.wait_for_saved_slot(0, 2);
+    run.send_signal(Signal::SIGSTOP);
+    wait_until("the coordinator is stopped", || get_process_state(run.get_pid()) == Some('T'));
+    let path = workspace.get_path("out");
+    fs::rename(&path, workspace.get_path("moved")).unwrap();
+    (0..5).for_each(|index| fs::create_dir_all(path.join(format!("hosts/{index}"))).unwrap());
+    run.send_signal(Signal::SIGCONT);
+    let output = run.wait_for_output();
+    let files = read_files(&path);
+    assert!(files.is_empty(), "the coordinator has written {:?}", files.keys());
+    // A write that the signal has interrupted fails with another message.
+    assert_output(&output, 3, "");
+}
+
+#[test]
 #[ignore = "runs in real time"]
 fn suspended_run_changes_no_file_of_the_next_run_at_its_path() {
     let cases = [Signal::SIGTSTP, Signal::SIGSTOP].map(|signal| [(true, signal), (false, signal)]);

@@ -30,8 +30,10 @@ which emptying unlinks. `..` still resolves in a deleted directory, so each path
 
 Twenty repetitions of the process test under load then showed one more writer: the coordinator's disk probe left its empty file in the second run. It now verifies the directory too.
 `probe_writes_no_file_to_the_next_run_in_its_directory` covers that, and does not compile without the change.
+The coordinator of several hosts likewise wrote their states, samples and endpoints without a verification.
+`moved_directory::suspended_coordinator_of_hosts_changes_no_file_of_the_directory_that_takes_its_path` failed in 4 of 4 runs before that was added.
 
-**Limits.** The coordinator's check and its write are two system calls. A backup that is copied over the files of a running run keeps both inodes, and counts as an edit of
+**Limits.** The coordinator's check and its write are two system calls. By the code, its checkpoints, the compaction of its log and `audited-slot.json` rely on the other checks to end the run first. A backup that is copied over the files of a running run keeps both inodes, and counts as an edit of
 those files. So does one that is copied into the emptied directory of one of several hosts, while that host is suspended.
 
 **Test.** `replaced_directory` of `slotsim-results`, whose three tests of a second run failed without the fix, and

@@ -127,6 +127,7 @@ impl ClusterHosts {
         // Exits decide the exit status, and this copy may be their only one.
         let durability = if state.unexpected_exits.is_empty() { Durability::Unsynced } else { Durability::Synced };
         let state = HostState { time: self.stored_times[index], ..state.clone() };
+        self.cluster_client.plan.verify_directory()?;
         write_checked_json(&self.layout.get_host_state_path(index), &state, durability)
     }
 
@@ -179,6 +180,7 @@ impl ClusterHosts {
     }
 
     fn update_files(&mut self, states: &[HostState], plan: &Plan) -> Result<()> {
+        self.cluster_client.plan.verify_directory()?;
         for (index, state) in states.iter().enumerate() {
             if state.generation.is_some() && state.time > self.stored_times[index] {
                 self.store_state(index, state)?;

@@ -96,7 +96,7 @@ pub struct ClusterClient {
     /// Gives the times of [`HostContact`].
     pub stopwatch: ProcessStopwatch,
     config: Arc<Config>,
-    plan: Arc<SharedPlan>,
+    pub plan: Arc<SharedPlan>,
     /// How far the protocol clock may run. It goes to the hosts with each request for events.
     checker_limit: Mutex<ProtocolTime>,
     limit_change: Condvar,
