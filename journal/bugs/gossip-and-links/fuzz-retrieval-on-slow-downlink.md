@@ -80,7 +80,7 @@ measured rate, behind those that can, now gets only the window that they leave. 
 | Payloads, seeds 1 to 40 | Violations before | After | Traffic |
 |---|---|---|---|
 | 1 MB | 48 | 35 | Unchanged |
-| Uniform, 100 kB to 4 MB | 368 | 288 | 0.4% more |
+| Uniform, 100 kB to 4 MB | 368 | 290 | 0.4% more |
 
 Allowing for a link that is 10% faster than measured left 37 in the first row. `retrieval_that_exceeds_the_downlink_makes_no_later_one_fail` fails without the fix.
 
