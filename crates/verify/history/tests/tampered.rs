@@ -335,15 +335,36 @@ fn audit_of_the_last_session_covers_earlier_sessions() {
     assert_eq!(check_default(&entries).get_exit_status(), 0);
 }
 
+const LAGGING_STATUS: Response =
+    Response::Status { is_caught_up: false, ready: false, slot: 12, run_time_ms: None, saved_slot: 3 };
+
+fn create_history_without_status(node: u32) -> Vec<Entry> {
+    let mut entries = create_history();
+    entries.retain(|entry| !matches!(entry, Entry::Operation(it) if it.node == node && it.request == Request::Status));
+    entries
+}
+
+#[test]
+fn lagging_node_violates_recovery_only_five_saved_slots_after_its_outage() {
+    // The node is down in `outage_slot`, and lags in slot 18, when another has saved `saved_slot`.
+    for (outage_slot, saved_slot, expected_count) in
+        [(12, LAST_SLOT + 4, 0), (12, LAST_SLOT + 5, 1), (19, LAST_SLOT, 1)]
+    {
+        let mut entries = create_history_without_status(2);
+        let status = Response::Status { is_caught_up: true, ready: true, slot: 17, run_time_ms: None, saved_slot };
+        let mut operations = [(outage_slot, 2, Response::Disconnected), (17, 0, status), (18, 2, LAGGING_STATUS)];
+        operations.sort_by_key(|operation| operation.0);
+        entries
+            .extend(operations.map(|(slot, node, response)| create_operation(slot, node, Request::Status, response)));
+        let report = check_default(&entries);
+        assert_eq!(report.verdicts[&Recovery].violation_count, expected_count, "{outage_slot} {saved_slot}: {report}");
+    }
+}
+
 #[test]
 fn lagging_node_violates_recovery_only_in_the_session_of_the_audit() {
     for (is_in_audit_session, expected_status) in [(true, 1), (false, 3)] {
-        let mut entries = edit_operations(|operation| {
-            if operation.node == 2 && operation.request == Request::Status {
-                operation.response = Response::Disconnected;
-            }
-        });
-        let status = Response::Status { is_caught_up: false, ready: false, slot: 12, run_time_ms: None, saved_slot: 3 };
+        let (mut entries, status) = (create_history_without_status(2), LAGGING_STATUS);
         let index = entries.len() + usize::from(!is_in_audit_session);
         entries.push(entries[0].clone());
         entries.insert(index, create_operation(12, 2, Request::Status, status));

@@ -139,11 +139,23 @@ pub fn check_recovery(history: &History, verdict: &mut Verdict) {
             caught_up_nodes.insert(operation.node);
         }
     }
-    // A node that is merely behind is a violation only once it has had this many saved slots in which to catch up.
+    // A node that is merely behind is a violation only once it has had this many saved slots since its latest outage.
     const CATCH_UP_SLOTS: u64 = 5;
-    let deadline_us = iter_operations(history.entries)
-        .find(|operation| get_reported_slot(operation) >= final_slot.saturating_add(CATCH_UP_SLOTS))
-        .map_or(u64::MAX, |operation| operation.end_us);
+    // For each node, the slot that any node had reported when that one last failed to answer a status request.
+    let (mut reported_slots, mut outage_slots) = (RunningMaximum::default(), HashMap::<u32, RunningMaximum>::new());
+    for operation in iter_operations(history.entries) {
+        if let (Request::Status, Response::Disconnected | Response::TimedOut) =
+            (&operation.request, &operation.response)
+        {
+            let slot = reported_slots.get_before_request(operation);
+            outage_slots.entry(operation.node).or_default().add_response(operation, slot);
+        }
+        reported_slots.add_response(operation, get_reported_slot(operation));
+    }
+    let is_late = |operation: &Operation| {
+        let outage_slot = outage_slots.get(&operation.node).map_or(0, |slots| slots.get_before_request(operation));
+        reported_slots.get_before_request(operation) >= final_slot.max(outage_slot).saturating_add(CATCH_UP_SLOTS)
+    };
     // Only its own answer shows that. The run may have ended before the node was asked again.
     let is_lagging = |operation: &&Operation| match (&operation.response, operation.get_error_code()) {
         (status @ Response::Status { .. }, _) => status.get_caught_up_slot() < Some(final_slot),
@@ -157,8 +169,7 @@ pub fn check_recovery(history: &History, verdict: &mut Verdict) {
         operation.get_error_code() != Some("disk_error")
             && catch_up_times_us.get(&operation.node).is_some_and(|&time_us| operation.start_us < time_us)
     };
-    let late_operations =
-        iter_operations(entries).filter(|operation| operation.start_us > deadline_us && !is_outdated(operation));
+    let late_operations = iter_operations(entries).filter(|operation| is_late(operation) && !is_outdated(operation));
     let lagging_nodes: HashSet<u32> = late_operations.filter(is_lagging).map(|operation| operation.node).collect();
     for node in 0..history.genesis.validator_count + history.genesis.builder_count {
         let (served_count, is_caught_up) =

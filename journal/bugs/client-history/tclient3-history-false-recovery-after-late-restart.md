@@ -1,0 +1,14 @@
+# `slotsim-history` accused a node that had just restarted
+
+**Found by.** An independent test of the clients, by a model.
+
+**Symptom.** A node was down until more than five slots after the final slot, and the recording ended before it had caught up. The checker reported a violation of recovery instead of missing data.
+
+**Cause.** All nodes had one deadline, five saved slots after the final slot, also if they were down during those.
+
+**Fix.** A node's five slots start no earlier than the slot that was reported at its latest unanswered status request.
+
+**Test.** `lagging_node_violates_recovery_only_five_saved_slots_after_its_outage` failed without the fix. Its other cases are the twins: a node that still lags five slots after its outage, and one that lagged before it.
+`lagging_node_violates_recovery_only_in_the_session_of_the_audit` hid the node's healthy answers by turning them into outages, which was this false violation. It now removes them, and has the same assertions.
+
+**Cost.** None.
