@@ -47,6 +47,9 @@ pub struct Manifest {
     /// For each point, whether its scenario gives no cause for bursts of events; empty before format version 5.
     #[serde(default)]
     pub independent_slots: Vec<bool>,
+    /// For each point, the seeds from which the faults of its first run select random nodes; empty before format version 6.
+    #[serde(default)]
+    pub selection_seeds: Vec<BTreeSet<u64>>,
 }
 
 /// A varied key and the labels of its values.
@@ -88,6 +91,12 @@ impl Manifest {
         let last_seed = self.first_seed.saturating_add(self.seed_count - 1);
         ensure!(last_seed <= i64::MAX as u64, "the last seed is {last_seed}; expected at most {}", i64::MAX);
         Ok(())
+    }
+
+    /// Returns whether each of two points has a random selection of faulty nodes that the other lacks.
+    pub(crate) fn are_faults_redrawn(&self, point_index: usize, baseline_index: usize) -> bool {
+        let seeds = self.selection_seeds.get(point_index).zip(self.selection_seeds.get(baseline_index));
+        seeds.is_some_and(|(left, right)| !left.is_subset(right) && !right.is_subset(left))
     }
 
     pub fn get_point_count(&self) -> usize {
@@ -163,6 +172,7 @@ impl Grid {
             scenario_digest: Digest::default(),
             point_digests: Vec::new(),
             independent_slots: Vec::new(),
+            selection_seeds: Vec::new(),
         };
         manifest.check_size()?;
         let (mut point_settings, files) = (Vec::new(), FileCache::default());
@@ -180,6 +190,7 @@ impl Grid {
             point_settings.first().map_or(Ok(()), |first| settings.require_speedup(first))?;
             point_settings.last().inspect(|previous| settings.share_data_files(previous));
             manifest.independent_slots.push(settings.has_independent_slots());
+            manifest.selection_seeds.push(scenario.get_fault_schedule().iter_selection_seeds().collect());
             point_settings.push(settings);
         }
         manifest.check_size()?;

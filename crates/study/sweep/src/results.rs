@@ -53,6 +53,8 @@ pub(crate) fn list_violations(summary: &Summary) -> Vec<Violation> {
 /// The pairs of runs of a point and its baseline along one varied key.
 struct Comparison {
     baseline_index: usize,
+    /// Whether the two points select other faulty nodes with one seed. Only the variation between seeds includes that.
+    are_faults_redrawn: bool,
     /// For each of [`METRICS`], a sample of each seed at which both points have a value.
     samples: Vec<Vec<PairSample>>,
     /// The same in real-world time; empty for a metric that is not a time.
@@ -80,7 +82,11 @@ impl Comparison {
     }
 
     fn estimate_differences(self) -> Vec<Option<Difference>> {
-        self.samples.iter().map(|samples| estimate_difference(samples)).collect()
+        let mut differences = Vec::from_iter(self.samples.iter().map(|samples| estimate_difference(samples)));
+        for difference in differences.iter_mut().flatten().filter(|_| self.are_faults_redrawn) {
+            difference.estimate.interval = difference.all_seeds_interval;
+        }
+        differences
     }
 }
 
@@ -121,6 +127,7 @@ impl SweepResults {
             let baseline_index = manifest.get_baseline_index(point_index, axis_index)?;
             Some(Comparison {
                 baseline_index,
+                are_faults_redrawn: manifest.are_faults_redrawn(point_index, baseline_index),
                 samples: vec![Vec::new(); METRICS.len()],
                 scaled_samples: vec![Vec::new(); METRICS.len()],
             })

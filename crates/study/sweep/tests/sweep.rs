@@ -249,6 +249,24 @@ fn varied_quantities_are_numbers_in_parquet() {
 }
 
 #[test]
+fn difference_between_other_random_faulty_nodes_has_only_the_interval_of_all_seeds() {
+    for (selector, dimension, has_interval) in [
+        ("random:2", "faults.0.kind=crash,pause", false),
+        ("random:2", "faults.0.slots=1-8,2-8", false),
+        ("random:2", "faults.0.slots=1-8,1-6", true),
+        ("random:2", "faults.0.validators=random:1,random:2", true),
+        ("2", "faults.0.kind=crash,pause", true),
+    ] {
+        let faults = format!("faults=[{{kind='crash',validators='{selector}',slots='1-8'}}]");
+        let output = tempfile::tempdir().unwrap();
+        execute_sweep(&create_grid(&[dimension], &[&faults], 1).unwrap(), output.path(), VirtualRunner::default());
+        let differences = write_and_read_table(output.path(), "differences.csv");
+        let row = differences.iter().find(|row| row["metric"] == "lost_percent").unwrap();
+        assert_eq!(!row["ci_low"].is_empty(), has_interval, "{selector} {dimension}");
+    }
+}
+
+#[test]
 fn differences_pair_each_point_with_the_first_value_of_each_key() {
     let output = tempfile::tempdir().unwrap();
     execute_sweep(

@@ -111,6 +111,13 @@ impl FaultEntry {
         }
     }
 
+    /// Returns whether the fault's own seed selects its nodes. A coalition's does not.
+    pub fn has_random_nodes(&self) -> bool {
+        let FaultSettings { validators, builders, groups, .. } = &*self.settings;
+        self.scope != Scope::Coalition
+            && (NodeGroup::new(validators, builders).is_random() || groups.iter().flatten().any(NodeGroup::is_random))
+    }
+
     /// Returns the counter from which the fault's nodes in `slot` are drawn.
     pub fn get_draw_index(&self, slot: Slot) -> u64 {
         if self.is_resolved_per_slot() {

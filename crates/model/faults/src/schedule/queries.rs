@@ -64,6 +64,11 @@ impl FaultSchedule {
         Ok(schedule)
     }
 
+    /// Returns the seeds of the faults that select random nodes.
+    pub fn iter_selection_seeds(&self) -> impl Iterator<Item = u64> {
+        self.faults.iter().filter(|fault| fault.has_random_nodes()).map(|fault| fault.timing.seed)
+    }
+
     /// Makes this schedule equal `earlier` before `slot`.
     fn prepend_schedule(&mut self, slot: Slot, earlier: &FaultSchedule) {
         let mut removed_faults = earlier.faults.clone();
