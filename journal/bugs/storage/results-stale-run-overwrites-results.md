@@ -32,6 +32,8 @@ Twenty repetitions of the process test under load then showed one more writer: t
 `probe_writes_no_file_to_the_next_run_in_its_directory` covers that, and does not compile without the change.
 The coordinator of several hosts likewise wrote their states, samples and endpoints without a verification.
 `moved_directory::suspended_coordinator_of_hosts_changes_no_file_of_the_directory_that_takes_its_path` failed in 4 of 4 runs before that was added.
+One of its 20 repetitions then showed that the coordinator restored its `inputs.bin` in the other directory. `InputCopies` now verifies the directory first, which
+`file_of_a_run_that_has_taken_the_path_is_not_replaced` covers. That test was not run without the change.
 
 **Limits.** The coordinator's check and its write are two system calls. By the code, its checkpoints, the compaction of its log and `audited-slot.json` rely on the other checks to end the run first. A backup that is copied over the files of a running run keeps both inodes, and counts as an edit of
 those files. So does one that is copied into the emptied directory of one of several hosts, while that host is suspended.

@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use slotsim_files::{Durability, replace_file};
 use slotsim_input_log::{FILE_NAME, InputEntry, InputLogWriter};
+use slotsim_results::DirectoryIdentity;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// The interval between two comparisons of the copies is at least this multiple of the time that one takes.
@@ -35,6 +36,7 @@ impl MemoryCopy {
 pub(crate) struct InputCopies {
     memory: MemoryCopy,
     directory: PathBuf,
+    identity: DirectoryIdentity,
     memory_writer: InputLogWriter,
     file_writer: InputLogWriter,
     next_check_at: Instant,
@@ -46,10 +48,12 @@ impl InputCopies {
         let mut memory_writer = InputLogWriter::initialize(&memory.get_path())?;
         // A reader holds the entries of one append at a time.
         entries.chunks(1).try_for_each(|entry| memory_writer.append_entries(entry))?;
-        let file_writer = restore_file(&memory, directory)?;
+        let identity = DirectoryIdentity::read(directory)?;
+        let file_writer = restore_file(&memory, directory, &identity)?;
         Ok(InputCopies {
             memory,
             directory: directory.into(),
+            identity,
             memory_writer,
             file_writer,
             next_check_at: Instant::now(),
@@ -65,14 +69,16 @@ impl InputCopies {
             let is_intact = fs::read(self.directory.join(FILE_NAME)).ok() == Some(fs::read(self.memory.get_path())?);
             self.next_check_at = started_at + MIN_CHECK_INTERVAL.max(CHECK_INTERVAL_FACTOR * started_at.elapsed());
             if !is_intact {
-                self.file_writer = restore_file(&self.memory, &self.directory)?;
+                self.file_writer = restore_file(&self.memory, &self.directory, &self.identity)?;
             }
         }
         Ok(())
     }
 }
 
-fn restore_file(memory: &MemoryCopy, directory: &Path) -> Result<InputLogWriter> {
+/// Fails if `directory` no longer has `identity`, because its file is then that of another run.
+fn restore_file(memory: &MemoryCopy, directory: &Path, identity: &DirectoryIdentity) -> Result<InputLogWriter> {
+    identity.verify_path()?;
     let path = directory.join(FILE_NAME);
     replace_file(&path, &fs::read(memory.get_path())?, Durability::Synced)
         .with_context(|| format!("cannot write {}", path.display()))?;
@@ -84,6 +90,18 @@ mod tests {
     use super::*;
     use slotsim_input_log::{InputLog, InputLogReader, LoggedInput};
     use slotsim_types::ProtocolTime;
+
+    #[test]
+    fn file_of_a_run_that_has_taken_the_path_is_not_replaced() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join("run");
+        fs::create_dir(&directory).unwrap();
+        let mut copies = InputCopies::create(MemoryCopy::create().unwrap(), &directory, &[]).unwrap();
+        fs::rename(&directory, parent.path().join("moved")).and_then(|()| fs::create_dir(&directory)).unwrap();
+        fs::write(directory.join(FILE_NAME), "other").unwrap();
+        copies.append_entries(&[]).unwrap_err();
+        assert_eq!(fs::read(directory.join(FILE_NAME)).unwrap(), b"other");
+    }
 
     #[test]
     fn damage_to_the_file_reaches_no_builder_and_is_repaired() {
