@@ -403,10 +403,9 @@ fn node_that_gave_no_answer_after_its_time_to_catch_up_is_missing_data() {
         (12, Request::Status, create_status(false), 1),
         (12, range, create_error(503, "disk_error"), 1),
     ] {
-        let mut entries = edit_operations(|operation| {
-            if operation.node == 2 && matches!(operation.request, Request::Status | Request::Range { .. }) {
-                operation.response = Response::Disconnected;
-            }
+        let mut entries = create_history_without_status(2);
+        entries.retain(|entry| {
+            !matches!(entry, Entry::Operation(Operation { node: 2, request: Request::Range { .. }, .. }))
         });
         entries.push(create_operation(slot, 2, request, response));
         let report = check_default(&entries);
@@ -463,10 +462,9 @@ fn node_that_catches_up_as_the_run_ends_is_missing_data() {
         (vec![&caught_up, &create_refusal("not_ready"), &caught_up], 1),
         (vec![&create_refusal("disk_error"), &caught_up], 1),
     ] {
-        let mut entries = edit_operations(|operation| {
-            if operation.node == 2 && matches!(operation.request, Request::Status | Request::Range { .. }) {
-                operation.response = Response::Disconnected;
-            }
+        let mut entries = create_history_without_status(2);
+        entries.retain(|entry| {
+            !matches!(entry, Entry::Operation(Operation { node: 2, request: Request::Range { .. }, .. }))
         });
         for (slot, (request, response)) in (12..).zip(&answers) {
             entries.push(create_operation(slot, 2, request.clone(), response.clone()));
