@@ -21,3 +21,4 @@
 - [`slotsim-history` accepted records that nobody had signed](clients-history-unsigned-chain.md)
 - [The history checker judged a failed download by interpolated slots](history-interpolates-slots.md)
 - [One refused status request excused a hung download](refused-status-excuses-download.md)
+- [`slotsim-history` accused a node that had just restarted](tclient3-history-false-recovery-after-late-restart.md)

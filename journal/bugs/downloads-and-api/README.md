@@ -35,6 +35,7 @@
 - [Readers of certificates slow downloads, and do not starve them](lead-certificate-readers-starve-downloads.md)
 - [One slow validator fails a retrieval without any fault](one-slow-validator-fails-retrieval.md)
 - [Samples on overloaded uplinks made retrievals fail](samples-starve-retrieval.md)
+- [Downloads timed out while a third of 1,000 validators were silent](tclient3-silent-third-times-out-downloads.md)
 - [The reported time decreased at the start of a replay](time-decreases-at-a-replay.md)
 - [A builder that waited for its prover lost a client's notification](unreleased-lost-client-notification.md)
 - [On the wall clock, an intact record seemed to be of another history](wall-clock-generation-looks-like-another-history.md)

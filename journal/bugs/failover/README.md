@@ -86,5 +86,7 @@
 - [A stalled second coordinator found no majority among intact hosts](stalled-coordinator-finds-no-majority.md)
 - [A standby took restarted hosts for silent](standby-ignores-restarted-hosts.md)
 - [A standby took over a run that was complete](standby-takes-over-a-complete-run.md)
+- [A test interrupted a standby before its takeover was recorded](standby-test-interrupts-the-takeover.md)
 - [A node that could not start disturbed the run](storage-deleted-cache-file-disturbs-run.md)
+- [A test failed because the kernel continued its stopped host](test-host-continued-by-the-kernel.md)
 - [The supervisor's padding saturated a slow link, and stopped a run without a fault](tlast-padding-saturates-slow-link.md)

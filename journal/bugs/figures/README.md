@@ -2,7 +2,7 @@
 
 - [Bids collapsed for blocks that were always proven](bids-collapse-for-proven-blocks.md)
 - [A `clock-offset` counted as a delay](clock-offset-counted-as-delay.md)
-- [A builder that wins more often than its pilots did can bid far above its chance](congested-builder-overbids.md)
+- [A builder that won more often than in its pilots bid far above its chance](congested-builder-overbids.md)
 - [With late whole payloads, the proving budget was the whole slot](core-pilot-budget-exceeds-deadline.md)
 - [Under `whole` gossip, the estimated delivery of a proof had no latency](core-rational-whole-gossip-no-latency.md)
 - [A crash of every node hid the time to save of the waiting block](core-restart-hides-time-to-save.md)

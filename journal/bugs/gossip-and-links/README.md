@@ -18,7 +18,7 @@
 - [One dropped round stopped a connection under BBR](link-bbr-zero-sample-stalls-connection.md)
 - [A mesh lost some honest blocks if nine validators in ten did not forward](mesh-keeps-peers-that-do-not-forward.md)
 - [A third of the stake down cut builders off from the mesh](model-mesh-isolates-builder.md)
-- [Under `whole`, a third that forwards no 2 MB payload empties an honest proposer's slot](no-forward-under-whole-empties-slot.md)
+- [Under `whole`, a third that forwards no 2 MB payload emptied an honest proposer's slot](no-forward-under-whole-empties-slot.md)
 - [Under `whole` gossip, a retrieval in parts stalled if the holders were congested too](protocol-whole-retrieval-regresses.md)
 - [With 1,000 builders, 17 of 40 slots without a fault were no-ops](publisher-serves-every-builder.md)
 - [A backlog of pushed chunks did not start the backoff](pushed-backlog-starts-no-backoff.md)
@@ -30,7 +30,7 @@
 - [Retrieval parts filled a holder's slow uplink ahead of its blocks](tcore-parts-starve-holder-uplink.md)
 - [A reserved retrieval crawled on an idle downlink](tcore-reserved-retrieval-idles-link.md)
 - [The copies for backup roots delayed a slow builder's large proof](tcore2-backup-roots-delay-large-proof.md)
-- [A builder's congested uplink stays congested](tcore2-builder-uplink-congestion-persists.md)
+- [A builder's congested uplink stayed congested](tcore2-builder-uplink-congestion-persists.md)
 - [Backup relays overloaded a builder's limited uplink](tproto-backup-relays-overload-builder.md)
 - [Under `whole`, a downlink kept the rate of a `bandwidth` fault for many slots after its end](tproto-fair-queue-outlasts-bandwidth-fault.md)
 - [Runs on a real network had invalid timing](unreleased-real-network-timing.md)

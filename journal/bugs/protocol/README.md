@@ -41,13 +41,16 @@
 - [Leads about faults and results that needed no change of the code](leads-of-faults-and-results.md)
 - [Builders on lossy links delayed the recovery of the others](lossy-builders-delay-recovery.md)
 - [A proven payload was lost, because its shards were no codeword](miscoded-payload-proven.md)
+- [A validator behind a failed relay missed the block or its proof](missed-block-lacks-proof.md)
 - [`no-forward` on the fastest fifth of the validators made every honest block a no-op](model-no-forward-makes-noops.md)
 - [Snapshots got no certificate while many small validators were down](model-snapshot-collector-ignores-stake.md)
 - [Under a weaker rule, `omit-proof` can empty six slots of honest proposers in a row](omit-proof-empties-every-second-slot.md)
 - [A healthy validator skipped a snapshot and was no longer ready](overlapping-snapshot-windows.md)
 - [A Byzantine observation hid an accepted late proof](paused-equivocator-restores-view.md)
+- [Proposers waited in every slot for evidence that a committee could not form](proposer-waits-for-absent-committee.md)
 - [The chain halted under `frozen-only` after every node had evicted the head's payload](proven-bids-for-evicted-payload.md)
 - [Under `sampling`, a withheld payload emptied the next slot of three validators](pushed-shard-misses-prevote.md)
+- [Repair drew its rebuilders by count instead of by stake](repair-draws-rebuilders-by-count.md)
 - [A restarted validator took no part in the open snapshot](restart-forgets-open-snapshot.md)
 - [Old certificates made a wiped node with a slow clock caught up](rules-caught-up-by-old-certificates.md)
 - [A lower bid won while a higher `noop` bid was held](rules-held-noop-bids-let-late-proof-win.md)

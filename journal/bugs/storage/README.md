@@ -49,5 +49,5 @@
 - [The scrub read the page cache and not the disk](storage-scrub-reads-page-cache.md)
 - [A node ignored the second chain corruption that its API found](storage-second-corruption-not-repaired.md)
 - [A wall-clock host whose disk had stalled counted as replaced](storage-stalled-disk-counts-as-replaced.md)
-- [A live run stopped because a store's directory vanished while its outage was recorded](store-vanishes-while-its-outage-is-recorded.md)
+- [A live run stopped because a file vanished while its store was synced](store-vanishes-while-its-outage-is-recorded.md)
 - [After a kill, a trace was verified only up to the last checkpoint](trace-is-unverified-after-a-kill.md)
