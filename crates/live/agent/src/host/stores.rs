@@ -81,8 +81,9 @@ impl HostedStores {
         }
     }
 
+    /// A temporary file, which a kill during the first stamp leaves, does not count.
     fn has_files(&self, node: NodeId) -> Result<bool> {
-        Ok(!self.list_entries(node)?.is_empty())
+        Ok(self.list_entries(node)?.iter().any(|entry| entry.path().extension() != Some("tmp".as_ref())))
     }
 
     /// The name has the generation's number, so that a restore over a later timeline leaves the stamp of that in place,
@@ -298,6 +299,15 @@ mod tests {
         stores.adopt_store(NODE, GENERATION, false).unwrap();
         flush_write(&stores, GENERATION);
         (root, stores)
+    }
+
+    #[test]
+    fn store_whose_first_stamp_was_interrupted_is_absent() {
+        let (_root, stores) = create_stores();
+        let node = NodeId(1);
+        fs::create_dir_all(stores.get_directory(node)).unwrap();
+        fs::write(stores.get_stamp_path(node, 1).with_added_extension("tmp"), "{").unwrap();
+        assert_eq!(stores.read_store(node).unwrap(), None);
     }
 
     #[test]
