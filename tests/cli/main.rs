@@ -30,6 +30,7 @@ mod host_restart;
 mod hosts;
 mod input;
 mod inspect;
+mod interrupted_resume;
 mod interruption;
 mod io_errors;
 mod lagging_checker;

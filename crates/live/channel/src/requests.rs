@@ -1,6 +1,6 @@
 //! Blocking requests and responses. A message is a 32-bit length and a Borsh body.
 
-use std::io::{Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::{ClientConnection, ServerConfig, ServerConnection, StreamOwned};
 
 use crate::ServiceKey;
-use crate::greeting::REQUEST_GREETING;
+use crate::greeting::{Greeting, REQUEST_GREETING};
 use crate::handshakes::HandshakePermit;
 use crate::tls::build_client_config;
 
@@ -20,6 +20,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit on each read and write of a client, and on those of a service until the handshake is complete.
 const IO_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// [`Client::has_other_version`] tries the earlier protocol versions, and this many later ones.
+const LATER_VERSION_COUNT: u8 = 8;
 
 type ClientStream = StreamOwned<ClientConnection, TcpStream>;
 
@@ -45,18 +47,36 @@ impl Client {
         Client { response_timeout, stream: None, ..self }
     }
 
-    fn open_stream(&self) -> Result<Box<ClientStream>> {
+    fn open_stream(&self, greeting: Greeting) -> Result<Box<ClientStream>> {
         let mut socket = TcpStream::connect_timeout(&self.address, CONNECT_TIMEOUT)?;
         configure_socket(&socket)?;
-        socket.write_all(&REQUEST_GREETING)?;
+        socket.write_all(&greeting)?;
         let mut connection = ClientConnection::new(build_client_config(self.key), self.address.ip().into())?;
         connection.complete_io(&mut socket).context(HANDSHAKE_ERROR)?;
         socket.set_read_timeout(Some(self.response_timeout))?;
         Ok(Box::new(StreamOwned::new(connection, socket)))
     }
 
+    /// Returns whether a request has failed with `error` because the service, which has the key, has another protocol version.
+    /// A service closes a connection of another version without an answer, so this tries the handshake of each.
+    pub fn has_other_version(&self, error: &anyhow::Error) -> bool {
+        let is_closed = |error: &anyhow::Error| {
+            let kind = error.downcast_ref().map(io::Error::kind);
+            matches!(kind, Some(ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe))
+        };
+        let [magic @ .., own_version] = REQUEST_GREETING;
+        let try_version = |version| {
+            let mut greeting = [version; 8];
+            greeting[..magic.len()].copy_from_slice(&magic);
+            self.open_stream(greeting)
+        };
+        let versions = (1..=own_version + LATER_VERSION_COUNT).filter(|&version| version != own_version);
+        is_closed(error)
+            && versions.map(try_version).find(|it| !it.as_ref().is_err_and(is_closed)).is_some_and(|it| it.is_ok())
+    }
+
     pub fn send_request<T: BorshDeserialize>(&mut self, request: &impl BorshSerialize) -> Result<T> {
-        let mut stream = self.stream.take().map_or_else(|| self.open_stream(), Ok)?;
+        let mut stream = self.stream.take().map_or_else(|| self.open_stream(REQUEST_GREETING), Ok)?;
         send_message(&mut stream, request, MAX_REQUEST_BYTES)?;
         let response: Result<Vec<u8>, String> = receive_message(&mut stream, MAX_RESPONSE_BYTES)?;
         self.stream = Some(stream);

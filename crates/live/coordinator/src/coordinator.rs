@@ -35,6 +35,7 @@ use crate::options::{Notification, RunOptions, StartError};
 use crate::recovery::Recovery;
 use crate::remote::{ClusterClient, Launch};
 use crate::shared_plan::SharedPlan;
+use crate::start_files::StartFiles;
 use crate::supervision::{Monitor, Reaction, StallMonitor, WallMonitor};
 use crate::unstamped_run::RecordedRun;
 
@@ -55,6 +56,8 @@ pub struct OpenRun<'a> {
     /// Whether some hosts still run, so that the wait for the others has a timeout.
     pub has_running_hosts: bool,
     pub declared_lost_hosts: BTreeSet<HostIndex>,
+    /// Whether an earlier process has started the recording.
+    pub is_resumed: bool,
     pub started_at: Instant,
 }
 
@@ -69,6 +72,7 @@ struct Coordinator<'a> {
     cluster_client: Option<Arc<ClusterClient>>,
     options: RunOptions<'a>,
     started_at: Instant,
+    is_resumed: bool,
     are_disks_checked: bool,
     /// `None` if the run has had a generation.
     recorded_run: Option<RecordedRun>,
@@ -144,6 +148,7 @@ impl OpenRun<'_> {
             cluster_client,
             options,
             started_at,
+            is_resumed: self.is_resumed,
             are_disks_checked: false,
             recorded_run,
         }
@@ -197,7 +202,14 @@ impl Coordinator<'_> {
         if let Some(error) = result.as_ref().err().filter(|_| is_abandoned) {
             (self.options.on_notification)(Notification::Warning(error.root_cause().to_string()));
         }
+        let is_resume_canceled = self.is_resumed && self.is_interrupted() && !shared_plan.get_copy().is_admitted();
         let result = (if is_abandoned { Ok(false) } else { result }).and_then(|has_ended| {
+            // Results would raise the format version of a run that only its earlier release may be able to continue.
+            if is_resume_canceled {
+                bail!(
+                    "interrupted before the hosts' data was accepted, so the run keeps its previous results and options"
+                );
+            }
             // Several hosts may have run for longer than any coordinator.
             let get_duration = |state: &HostState| {
                 if plan.clock == ClockMode::Wall { state.time.as_nanos() } else { state.measured_wall_duration }
@@ -255,6 +267,9 @@ impl Coordinator<'_> {
     fn run_hosts(&mut self, recovery: &Arc<Recovery>, hosts: &mut ObservedHosts) -> Result<bool> {
         let shared_plan = self.plan.clone();
         let is_admitted = self.wait_for_start(hosts, Some(recovery), |plan, _, _| plan.is_admitted())?;
+        if is_admitted {
+            StartFiles::remove_backup(&self.layout)?;
+        }
         if is_admitted && shared_plan.get_copy().clock != ClockMode::Wall {
             let cluster = self.cluster_client.as_ref().map(|client| &client.cluster);
             self.check.start_checkpoints(&shared_plan.get_copy(), cluster)?;

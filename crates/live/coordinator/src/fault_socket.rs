@@ -109,9 +109,13 @@ pub fn serve_requests<T: DeserializeOwned>(
 pub fn send_request(directory: &Path, request: &impl Serialize) -> Result<Option<String>> {
     let stream = connect_socket(directory)
         .with_context(|| format!("no live cluster is listening in {}", directory.display()))?;
-    write_message(&stream, request)
-        .and_then(|()| read_message::<()>(&stream, Some(TIMEOUT)))
+    let offer: serde_json::Value = write_message(&stream, request)
+        .and_then(|()| read_message(&stream, Some(TIMEOUT)))
         .context("the coordinator has not taken the command, which has no effect")?;
+    ensure!(
+        offer.is_null(),
+        "the coordinator runs another release of slotsim, so the command has no effect; use its binary"
+    );
     match write_message(&stream, &()).and_then(|()| read_message::<Result<String, String>>(&stream, None)) {
         Ok(response) => response.map(Some).map_err(anyhow::Error::msg),
         Err(_) => Ok(None),
@@ -159,6 +163,22 @@ mod tests {
         let handle_request = |_: u32| Err(anyhow::anyhow!("no majority")).context(UnknownOutcome);
         let _server = serve_requests(directory.path(), handle_request).unwrap();
         assert_eq!(send_request(directory.path(), &1).unwrap(), None);
+    }
+
+    #[test]
+    fn offer_of_an_earlier_release_is_not_confirmed() {
+        let directory = tempfile::tempdir().unwrap();
+        let socket_directory = SocketDirectory::create(directory.path()).unwrap();
+        let listener = UnixListener::bind(socket_directory.get_socket_path(SOCKET_NAME)).unwrap();
+        let server = thread::spawn(move || {
+            let stream = listener.accept()?.0;
+            read_message::<u32>(&stream, None)?;
+            write_message(&stream, &0)?;
+            read_message::<()>(&stream, None)
+        });
+        let error = send_request(directory.path(), &1).unwrap_err();
+        assert!(error.to_string().contains("another release"), "{error:#}");
+        assert_eq!(server.join().unwrap().unwrap_err().to_string(), "the connection was closed");
     }
 
     #[test]

@@ -67,13 +67,19 @@ pub fn resume(
         ))
         .into());
     }
-    let mut plan = Plan::read(&layout).map_err(StartError::from)?;
-    changes.update_plan(&mut plan);
+    let read_plan = || -> Result<Plan, StartError> {
+        let mut plan = Plan::read(&layout)?;
+        changes.update_plan(&mut plan);
+        Ok(plan)
+    };
+    let plan = read_plan()?;
     let _disk_probe = start_disk_probe(&layout, plan.host_timeout);
     drop(read_timer);
     if plan.clock != ClockMode::Wall {
         slotsim_files::enable_full_disk_wait();
     }
+    StartFiles::restore_backup(&layout).map_err(StartError::from)?;
+    let plan = read_plan()?;
     if plan.is_setup_pending && !layout.get_host_directory(0).exists() {
         return prepare_unstarted_run(directory, &plan, Deployment::default())
             .map_err(StartError::from)?
@@ -84,10 +90,14 @@ pub fn resume(
     let scenario = parse_scenario(&genesis.get_effective_scenario()).map_err(StartError::from)?;
     let declared_lost_hosts = changes.lost_hosts.iter().copied().collect();
     let run = InterruptedRun { declared_lost_hosts, directory, layout, scenario, genesis, plan, options, started_at };
-    let start_files = StartFiles::read_files(&run.layout, &run.plan).map_err(StartError::from)?;
-    let result = if run.plan.hosts.is_empty() { run.resume_locally() } else { run.resume_on_hosts(&changes) };
+    let layout = run.layout.clone();
+    let start_files = StartFiles::read_files(&layout, &run.plan).map_err(StartError::from)?;
+    let result = match run.plan.hosts.is_empty() {
+        true => run.resume_locally(&start_files),
+        false => run.resume_on_hosts(&changes, &start_files),
+    };
     if result.is_err()
-        && let Err(error) = start_files.restore_files()
+        && let Err(error) = start_files.restore_files(&layout)
     {
         eprintln!("warning: {error:#}");
     }
@@ -182,7 +192,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         }
     }
 
-    fn resume_locally(mut self) -> Result<Summary> {
+    fn resume_locally(mut self, start_files: &StartFiles) -> Result<Summary> {
         self.check_lost_hosts()?;
         let config = self.genesis.config.clone();
         let get_path = |node| self.layout.get_node_arguments(&config, node).secrets;
@@ -200,6 +210,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         });
         check_local_host(&self.scenario, clock, checkpoint_interval, start_slot, root, self.plan.is_overload_allowed)
             .map_err(StartError::from)?;
+        start_files.write_backup(&self.layout)?;
         restore_builder_states(self.directory, &self.layout, &self.genesis)?;
         let ports = match PortReservation::reclaim(&self.genesis.addresses) {
             Some(ports) => ports,
@@ -217,7 +228,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         run.run_to_end(options)
     }
 
-    fn resume_on_hosts(mut self, changes: &DeploymentChanges) -> Result<Summary> {
+    fn resume_on_hosts(mut self, changes: &DeploymentChanges, start_files: &StartFiles) -> Result<Summary> {
         let mut bundle = Bundle::read_file(&self.layout.get_bundle_path()).map_err(StartError::from)?;
         merge_joined_hosts(&mut self.plan.joined_hosts, &bundle.plan.joined_hosts);
         bundle.cluster.learn_hosts(&self.plan.joined_hosts);
@@ -225,7 +236,8 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         let launcher = Launcher::select(&self.layout, &self.plan, changes);
         self.follow_relocated_hosts(&mut bundle, changes)?;
         self.wait_for_silent_hosts(&bundle, changes);
-        let (hosts, has_launcher) = (list_admitted_hosts(&bundle.cluster), matches!(launcher, Ok(Some(_))));
+        let hosts = list_admitted_hosts(&bundle.cluster).map_err(StartError::from)?;
+        let has_launcher = matches!(launcher, Ok(Some(_)));
         // Before the start time is chosen, the hosts of the previous launcher may not all have started.
         let has_running_hosts = hosts.iter().any(|host| host.genesis_monotonic_time.is_some() || !has_launcher)
             && !hosts.iter().any(|host| host.is_exiting);
@@ -246,6 +258,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
         } else {
             let launcher = launcher.map_err(StartError::from)?;
             release_hosts(&bundle.cluster, |host| host.is_admitted || host.is_stop_requested || has_launcher)?;
+            start_files.write_backup(&self.layout)?;
             let assignment = Some(self.prepare_launch(&mut bundle, changes, launcher.as_ref())?);
             launcher.map(|launcher| Launch { launcher, assignment })
         };
@@ -300,6 +313,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
             && relocate_hosts(&mut relocated, &mut plan, &machines, changes.first_port).is_ok()
             && relocated.cluster.host_addresses != bundle.cluster.host_addresses
             && list_admitted_hosts(&relocated.cluster)
+                .map_err(StartError::from)?
                 .iter()
                 .any(|host| host.host_addresses == relocated.cluster.host_addresses)
         {
@@ -373,6 +387,7 @@ impl<'a, 'b> InterruptedRun<'a, 'b> {
                 launcher,
                 has_running_hosts,
                 declared_lost_hosts,
+                is_resumed: true,
                 started_at,
             },
             options,

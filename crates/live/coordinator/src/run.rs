@@ -154,6 +154,7 @@ impl PreparedRun {
             launcher,
             has_running_hosts,
             declared_lost_hosts,
+            is_resumed: false,
             started_at,
         }
         .run_to_end(options)

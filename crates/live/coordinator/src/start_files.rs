@@ -1,74 +1,147 @@
-//! Takes back what `resume` has written to start the hosts, if it then refuses their data.
+//! Takes back what `resume` has written to start the hosts, unless a generation admits it.
 
 use std::fs;
-use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use nix::unistd::Uid;
-use slotsim_control::layout::{Durability, Layout, read_optional_file};
-use slotsim_control::plan::Plan;
+use serde::{Deserialize, Serialize};
+use slotsim_control::bundle::Bundle;
+use slotsim_control::layout::{Durability, Layout, read_json, read_optional_file};
+use slotsim_control::plan::{Plan, merge_joined_hosts};
 use slotsim_files::replace_file_with_mode;
 use slotsim_supervisor::GenerationId;
 
+use crate::remote::{Launcher, is_extracted, list_admitted_hosts, release_hosts};
 use crate::takeover::add_joined_hosts;
 
-/// The contents and the metadata of a file; `None` if it is absent.
-type FileCopy = Option<(Vec<u8>, fs::Metadata)>;
+/// It exists from the first change of a start file until the admission or the restore.
+const BACKUP_FILE: &str = "start-files.json";
+/// The backup has the keys of `bundle.json`.
+const BACKUP_MODE: u32 = 0o600;
+
+#[derive(Serialize, Deserialize)]
+enum FileCopy {
+    Absent,
+    /// It is not restored, because the launcher command of another user must not become that of this one.
+    Foreign,
+    Present {
+        hex_bytes: String,
+        mode: u32,
+    },
+}
 
 /// The files from which hosts start, as they were before `resume`.
+#[derive(Serialize, Deserialize)]
 pub struct StartFiles {
-    layout: Layout,
     generation: GenerationId,
-    copies: Vec<(PathBuf, FileCopy)>,
+    /// In the order of [`list_paths`].
+    copies: [FileCopy; 5],
+}
+
+/// The files are restored in this order, which is the reverse of their writes.
+fn list_paths(layout: &Layout) -> [PathBuf; 5] {
+    [
+        layout.get_plan_path(),
+        layout.get_launcher_path(),
+        layout.get_endpoints_path(),
+        layout.get_genesis_path(),
+        layout.get_bundle_path(),
+    ]
 }
 
 impl StartFiles {
     pub fn read_files(layout: &Layout, plan: &Plan) -> Result<StartFiles> {
-        let mut copies = Vec::new();
-        // They are restored in the reverse order of their writes.
-        for path in [
-            layout.get_plan_path(),
-            layout.get_launcher_path(),
-            layout.get_endpoints_path(),
-            layout.get_genesis_path(),
-            layout.get_bundle_path(),
-        ] {
-            let copy = read_copy(&path)?;
-            copies.push((path, copy));
+        let [first, second, third, fourth, fifth] = list_paths(layout).map(|path| read_copy(&path));
+        Ok(StartFiles { generation: plan.generation, copies: [first?, second?, third?, fourth?, fifth?] })
+    }
+
+    /// Stores the copies for [`StartFiles::restore_backup`].
+    pub fn write_backup(&self, layout: &Layout) -> Result<()> {
+        let path = layout.get_root().join(BACKUP_FILE);
+        replace_file_with_mode(&path, &serde_json::to_vec(self)?, Durability::Synced, BACKUP_MODE)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn remove_backup(layout: &Layout) -> Result<()> {
+        remove_file(&layout.get_root().join(BACKUP_FILE))
+    }
+
+    /// Takes back the changes of a `resume` that was killed before its admission.
+    pub fn restore_backup(layout: &Layout) -> Result<()> {
+        let path = layout.get_root().join(BACKUP_FILE);
+        let Some(mut files) = read_json::<StartFiles>(&path)? else { return Ok(()) };
+        let metadata = fs::symlink_metadata(&path)?;
+        if !is_own_file(&metadata) || is_extracted(&metadata)? {
+            let copies = list_paths(layout).into_iter().zip(&mut files.copies);
+            copies.filter(|(path, _)| *path == layout.get_launcher_path()).for_each(|it| *it.1 = FileCopy::Foreign);
         }
-        Ok(StartFiles { layout: layout.clone(), generation: plan.generation, copies })
+        let mut launched_cluster = None;
+        if layout.get_bundle_path().exists() && Plan::read(layout)?.generation == files.generation {
+            let cluster = Bundle::read_file(&layout.get_bundle_path())?.cluster;
+            // The hosts can learn of the admission first, and only the current files have their addresses.
+            if !list_admitted_hosts(&cluster)?.is_empty() {
+                return StartFiles::remove_backup(layout);
+            }
+            launched_cluster = read_json::<Launcher>(&layout.get_launcher_path())?.map(|_| cluster);
+        }
+        // The hosts that the killed process has launched may have ports that the restored files assign to others.
+        launched_cluster.iter().try_for_each(|cluster| release_hosts(cluster, |host| !host.is_admitted))?;
+        files.restore_files(layout)
     }
 
     /// Restores the files, unless the hosts' data was accepted, after which they may have started nodes. The bundle keeps the
     /// hosts that the logs have named, so that the next `resume` can start them or declare them lost.
-    pub fn restore_files(&self) -> Result<()> {
-        let plan = Plan::read(&self.layout)?;
-        if plan.generation == self.generation {
-            for (path, copy) in &self.copies {
+    pub fn restore_files(&self, layout: &Layout) -> Result<()> {
+        let Plan { generation, mut joined_hosts, .. } = Plan::read(layout)?;
+        if generation == self.generation {
+            // `resume --bundle` adds hosts to the bundle before it restores a backup.
+            if let Ok(bundle) = Bundle::read_file(&layout.get_bundle_path()) {
+                merge_joined_hosts(&mut joined_hosts, &bundle.plan.joined_hosts);
+            }
+            for (path, copy) in list_paths(layout).iter().zip(&self.copies) {
                 restore_copy(path, copy).with_context(|| format!("cannot restore {}", path.display()))?;
             }
-            if plan.joined_hosts.len() > Plan::read(&self.layout)?.joined_hosts.len() {
-                add_joined_hosts(&self.layout, &plan.joined_hosts)?;
+            if joined_hosts.len() > Plan::read(layout)?.joined_hosts.len() {
+                add_joined_hosts(layout, &joined_hosts)?;
             }
         }
-        Ok(())
+        StartFiles::remove_backup(layout)
     }
+}
+
+fn is_own_file(metadata: &fs::Metadata) -> bool {
+    metadata.is_file() && metadata.uid() == Uid::effective().as_raw()
 }
 
 fn read_copy(path: &Path) -> Result<FileCopy> {
-    let Some(bytes) = read_optional_file(path)? else { return Ok(None) };
-    Ok(Some((bytes, fs::symlink_metadata(path).with_context(|| format!("cannot read {}", path.display()))?)))
+    let Some(bytes) = read_optional_file(path)? else { return Ok(FileCopy::Absent) };
+    let metadata = fs::symlink_metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(match is_own_file(&metadata) {
+        true => FileCopy::Present { hex_bytes: hex::encode(bytes), mode: metadata.mode() },
+        false => FileCopy::Foreign,
+    })
 }
 
-fn restore_copy(path: &Path, copy: &FileCopy) -> io::Result<()> {
+fn restore_copy(path: &Path, copy: &FileCopy) -> Result<()> {
     match copy {
-        // The launcher command of another user must not become that of this one.
-        Some((bytes, metadata)) if metadata.is_file() && metadata.uid() == Uid::effective().as_raw() => {
-            replace_file_with_mode(path, bytes, Durability::Synced, metadata.mode())
+        FileCopy::Present { hex_bytes, mode } => {
+            let bytes = hex::decode(hex_bytes)?;
+            // A write would hide that `launcher.json` is from an archive.
+            if read_optional_file(path)?.as_ref() != Some(&bytes) {
+                replace_file_with_mode(path, &bytes, Durability::Synced, *mode)?;
+            }
+            Ok(())
         }
-        None if path.exists() => fs::remove_file(path),
-        _ => Ok(()),
+        FileCopy::Absent => remove_file(path),
+        FileCopy::Foreign => Ok(()),
     }
+}
+
+fn remove_file(path: &Path) -> Result<()> {
+    if path.exists() {
+        fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    Ok(())
 }

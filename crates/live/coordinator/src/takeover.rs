@@ -100,7 +100,7 @@ impl BundledRun {
         let (mut plan, log_directory) = (self.0.plan.clone(), tempfile::tempdir()?);
         changes.update_plan(&mut plan);
         let cluster = &self.0.cluster;
-        check_builds(&plan, &list_admitted_hosts(cluster))?;
+        check_builds(&plan, &list_admitted_hosts(cluster)?)?;
         plan.coordinator_id = u64::from_le_bytes(generate_random_bytes()?).max(1);
         plan.build_id = Some(slotsim_results::get_build_id()?);
         plan.joined_hosts = cluster.list_joined_hosts();
@@ -128,7 +128,10 @@ impl BundledRun {
                     _ if completions.try_recv().is_ok() => return Ok(StandbyOutcome::RunComplete),
                     Ok(Output::LearnHosts(hosts)) => cluster.learn_hosts(&hosts),
                     Ok(Output::TakeOver) => return Ok(StandbyOutcome::CoordinatorLost),
-                    Ok(Output::Stop(Cause::SilentHosts(_))) => return Ok(StandbyOutcome::HostsExited),
+                    Ok(Output::Stop(Cause::SilentHosts(_))) => {
+                        // Hosts of another release that have started meanwhile are silent too.
+                        return list_admitted_hosts(cluster).map(|_| StandbyOutcome::HostsExited);
+                    }
                     Ok(Output::Stop(Cause::RunComplete(_))) => return Ok(StandbyOutcome::RunComplete),
                     Ok(Output::Stop(cause)) => return Err(cause.into()),
                     Ok(_) | Err(RecvTimeoutError::Timeout) => {}

@@ -37,7 +37,7 @@ use super::working_directory::WorkingDirectory;
 use crate::data_service::{DataService, bind_listener};
 use crate::host_part::remove_checkpoints;
 use crate::messages::HostReport;
-use crate::requests::report_failure;
+use crate::requests::{report_failure, request_status};
 use slotsim_types::ProtocolTime;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -105,14 +105,18 @@ pub fn run_cluster_host(
     if listener.is_some() {
         eprintln!("host {host_index}: it has joined the run");
     }
+    let mut has_listened = false;
     open_host_directory(parent_directory, host_index)
         .and_then(|directory| {
-            run_host(&bundle, (host_index, listener), &directory, linger_time)
+            run_host(&bundle, (host_index, listener), &directory, linger_time, &mut has_listened)
                 .map_err(|error| directory.layout.expand_error(error))
         })
         .inspect_err(|error| {
-            // The index of an excluded host may belong to another one.
-            if !error.is::<Exclusion>() {
+            if !has_listened && request_status(&mut bundle.cluster.create_client(host_index)).is_ok() {
+                // Another process is this host, as after the launch by a killed `resume`. The children may be the other hosts.
+                children.iter_mut().for_each(|child| _ = child.wait());
+            } else if !error.is::<Exclusion>() {
+                // The index of an excluded host may belong to another one.
                 report_failure(&bundle.cluster, host_index, error);
             }
         })
@@ -182,6 +186,7 @@ fn run_host(
     (host_index, listener): (usize, Option<TcpListener>),
     directory: &Arc<WorkingDirectory>,
     linger_time: Duration,
+    has_listened: &mut bool,
 ) -> Result<()> {
     let Bundle { cluster, genesis, .. } = &**bundle;
     let (config, address) = (&genesis.config, cluster.list_host_addresses()[host_index]);
@@ -208,6 +213,7 @@ fn run_host(
         host.get_mesh(),
         host.parts.clone(),
     )?;
+    *has_listened = true;
 
     if host_index >= cluster.host_addresses.len() && !has_other_run(&layout, genesis, host_index)? {
         let report = read_position_report(&layout.get_host_directory(host_index), config.get_node_count(), host_index)?;

@@ -264,6 +264,12 @@ impl Hosts for ClusterHosts {
             let verb = if silent_hosts.len() == 1 { "has" } else { "have" };
             bail!("{} {verb} not answered within --host-timeout: {cause}", silent_hosts.join(", "));
         }
+        // The launcher's processes exit if those of a killed `resume` have become the hosts.
+        let is_answering = |index| {
+            let contact = self.cluster_client.get_contact(index);
+            contact.answer_count > 0 && !contact.has_failed_last()
+        };
+        let launcher_status = launcher_status.filter(|_| !plan.iter_members().all(is_answering));
         launcher_status.map_or(Ok(()), |status| bail!("the launcher ended before the run started ({status})"))
     }
 

@@ -63,7 +63,7 @@ impl RecordedLauncher {
 
 /// Returns whether the modification time of a file is outside its lifetime. An archive can set only that time, and an
 /// extracted run directory can get the inode number that its `launcher.json` names.
-fn is_extracted(metadata: &fs::Metadata) -> Result<bool> {
+pub fn is_extracted(metadata: &fs::Metadata) -> Result<bool> {
     let modified_at = metadata.modified()?;
     Ok(metadata.created().is_ok_and(|created_at| modified_at < created_at) || metadata.mtime() > metadata.ctime())
 }

@@ -24,7 +24,7 @@ pub use cluster_client::ClusterClient;
 pub use events::RemoteEvents;
 pub use failure_service::serve_failures;
 pub use launched_hosts::Launch;
-pub use launcher::Launcher;
+pub use launcher::{Launcher, is_extracted};
 pub use path_probe::watch_path;
 pub use relocation::{describe_assignment, list_current_machines, relocate_hosts};
 pub use survey::{are_hosts_silent, check_builds, introduce_standby, list_admitted_hosts, release_hosts};

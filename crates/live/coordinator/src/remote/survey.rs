@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use slotsim_agent::messages::{HostStatus, Json, Request};
 use slotsim_agent::requests::{call_hosts, request_status};
 use slotsim_clock::ClockMode;
@@ -16,10 +16,19 @@ use slotsim_supervisor::ProcessId;
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Returns the status of each host that has been in a generation.
-pub fn list_admitted_hosts(cluster: &ClusterSettings) -> Vec<HostStatus> {
-    let statuses = call_hosts(cluster, |mut client| request_status(&mut client));
-    statuses.into_iter().flatten().filter(|status| status.is_admitted).collect()
+/// Returns the status of each host that has been in a generation. Fails if there is none, and a host of another release runs.
+pub fn list_admitted_hosts(cluster: &ClusterSettings) -> Result<Vec<HostStatus>> {
+    let responses =
+        call_hosts(cluster, |mut client| request_status(&mut client).map_err(|error| client.has_other_version(&error)));
+    let other_host = responses.iter().position(|response| matches!(response, Err(true)));
+    let hosts = Vec::from_iter(responses.into_iter().flatten().filter(|status| status.is_admitted));
+    if let Some(index) = other_host.filter(|_| hosts.is_empty()) {
+        bail!(
+            "host {index} ({}) runs another release of slotsim; use its binary, or stop the run's hosts first",
+            cluster.list_host_addresses()[index].ip()
+        );
+    }
+    Ok(hosts)
 }
 
 /// Fails if this process could share no checkpoint with the running `hosts`.
@@ -88,4 +97,48 @@ pub fn introduce_standby(cluster: &ClusterSettings, plan: &Plan, waiting_process
     *waiting_processes = waiting_hosts.clone().map(|status| status.process_id).collect();
     // A host that joins a running generation can have seen the end of a timeline that a restore has discarded.
     statuses.iter().any(|status| status.is_admitted) || !waiting_hosts.any(|status| status.was_run_complete)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{SocketAddr, TcpListener, TcpStream};
+    use std::thread;
+
+    use slotsim_channel::{ServiceKey, serve_requests};
+
+    use super::*;
+
+    /// Returns the address of a proxy that accepts only the greeting of release 0.6.0, for a service with `key`.
+    fn start_earlier_service(key: ServiceKey) -> SocketAddr {
+        let [proxy, listener] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let (proxy_address, service_address) = (proxy.local_addr().unwrap(), listener.local_addr().unwrap());
+        serve_requests(listener, key, None, |()| Ok(Vec::new()));
+        thread::spawn(move || -> io::Result<()> {
+            let mut current_greeting = None;
+            loop {
+                let (mut client, mut greeting) = (proxy.accept()?.0, [0; 8]);
+                client.read_exact(&mut greeting)?;
+                let current_greeting = current_greeting.get_or_insert(greeting);
+                if greeting == *b"slothst\x05" {
+                    let mut service = TcpStream::connect(service_address)?;
+                    service.write_all(current_greeting)?;
+                    for (mut from, mut to) in [(client.try_clone()?, service.try_clone()?), (service, client)] {
+                        thread::spawn(move || io::copy(&mut from, &mut to));
+                    }
+                }
+            }
+        });
+        proxy_address
+    }
+
+    #[test]
+    fn host_of_another_release_is_an_error_unless_it_belongs_to_another_run() {
+        let [key, other_key] = [(); 2].map(|()| ServiceKey::generate().unwrap());
+        let count_hosts =
+            |address| list_admitted_hosts(&ClusterSettings::new(key, address, vec![address])).map(|it| it.len());
+        let error = count_hosts(start_earlier_service(key)).unwrap_err();
+        assert!(error.to_string().contains("host 0 (127.0.0.1) runs another release"), "{error}");
+        assert_eq!(count_hosts(start_earlier_service(other_key)).unwrap(), 0);
+    }
 }
