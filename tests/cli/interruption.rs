@@ -113,7 +113,8 @@ fn disk_mode_is_applied_once_if_the_host_is_killed_before_it_records_that() {
     // Leaves the files of a kill just before the record, and returns whether the store has changed.
     let read_store = || {
         let mut files = read_files(&directory.join("data"));
-        files.retain(|path, _| !path.to_string_lossy().contains("/generation-"));
+        // A restart deletes the undo directory, and the next one has the logged shards of the damaged store.
+        files.retain(|path, _| !["/generation-", "/undo-"].iter().any(|name| path.to_string_lossy().contains(name)));
         files
     };
     let resume_until_record = || {
