@@ -7,7 +7,7 @@ use std::process::Output;
 use nix::sys::signal::Signal;
 
 use crate::cluster::{Workspace, assert_output, wait_until};
-use crate::hosts::{create_host_options, spawn_cluster, spawn_host};
+use crate::hosts::{create_host_options, kill_process, spawn_cluster, spawn_host};
 use crate::resume::read_json;
 use crate::store_damage::OPTIONS;
 
@@ -61,4 +61,30 @@ fn second_process_of_a_host_does_not_end_the_start() {
     assert_output(&spawn_host(&workspace, 0).wait_for_output(), 2, "in use");
     let _hosts = [1, 2, 3, 4].map(|index| spawn_host(&workspace, index));
     workspace.assert_run_is_undisturbed(&run.wait_for_output());
+}
+
+#[test]
+fn directory_whose_creation_from_a_bundle_was_interrupted_is_created_again() {
+    let (workspace, (options, _ports)) = (Workspace::new(3, ""), create_host_options());
+    let run = workspace.spawn(&format!("run small.toml --output out {OPTIONS} {options}"));
+    wait_until("the plan exists", || workspace.get_path("out/plan.json").exists());
+    kill_process(run);
+    // The option is refused once the directory is complete.
+    let execute_resume = || workspace.execute("resume other --bundle out/bundle.json --lost-hosts 5");
+    let get_path = |name: &str| workspace.get_path(&format!("other/{name}"));
+    assert_output(&execute_resume(), 2, "--lost-hosts names host 5");
+    for names in
+        ["lock", "lock scenario.toml", "lock scenario.toml manifest.json evidence.bin slots.csv bundle.json plan.json"]
+    {
+        for entry in fs::read_dir(get_path("")).unwrap().map(Result::unwrap) {
+            if names.split(' ').all(|name| entry.file_name() != name) {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
+        fs::write(get_path("notes.txt"), "").unwrap();
+        assert_eq!(execute_resume().status.code(), Some(2));
+        assert!(get_path("notes.txt").exists() && !get_path("genesis.json").exists());
+        fs::remove_file(get_path("notes.txt")).unwrap();
+        assert_output(&execute_resume(), 2, "--lost-hosts names host 5");
+    }
 }

@@ -1,6 +1,7 @@
 //! `slotsim resume --bundle`: continues a run on several hosts whose run directory is lost.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -11,14 +12,14 @@ use slotsim_agent::requests::create_transport;
 use slotsim_channel::generate_random_bytes;
 use slotsim_clock::ClockMode;
 use slotsim_control::bundle::Bundle;
-use slotsim_control::layout::Layout;
+use slotsim_control::layout::{Layout, read_optional_file};
 use slotsim_control::plan::{Plan, merge_joined_hosts};
 use slotsim_control::setup::parse_scenario;
 use slotsim_files::{Durability, replace_file};
 use slotsim_node::Genesis;
 use slotsim_preflight::{check_coordinator_disk, estimate_coordinator_disk, wait_for_disk_space};
 use slotsim_replication::SupervisorHandle;
-use slotsim_results::{MANIFEST_FILE, Recorder, RunDirectory};
+use slotsim_results::{INITIAL_FILES, LOCK_FILE, MANIFEST_FILE, Recorder, RunDirectory, SCENARIO_FILE, lock_directory};
 use slotsim_scenario::{LATENCY_FILE, WORKLOAD_FILE};
 use slotsim_supervisor::{Cause, CoordinatorSettings, JoinedHost, Output};
 use slotsim_types::Slot;
@@ -46,6 +47,9 @@ impl BundledRun {
     /// Fails unless `path` is absent, empty or a directory of the run of the bundle at `bundle_path`.
     pub fn open(bundle_path: &Path, path: &Path) -> Result<BundledRun> {
         let bundle = Bundle::read_file(bundle_path)?;
+        if list_partial_files(&bundle, path)?.is_some() {
+            return Ok(BundledRun(bundle));
+        }
         if path.join(MANIFEST_FILE).exists() {
             let genesis = Genesis::read_file(&Layout::new(path)?.get_genesis_path());
             ensure!(
@@ -72,7 +76,8 @@ impl BundledRun {
     pub fn create_directory(&mut self, path: &Path) -> Result<()> {
         self.0.plan.joined_hosts = self.0.cluster.list_joined_hosts();
         let Bundle { genesis, plan, manifest, data_files, .. } = &self.0;
-        let Some(manifest) = manifest.as_ref().filter(|_| !path.join(MANIFEST_FILE).exists()) else {
+        let is_incomplete = !path.join(MANIFEST_FILE).exists() || list_partial_files(&self.0, path)?.is_some();
+        let Some(manifest) = manifest.as_ref().filter(|_| is_incomplete) else {
             return add_joined_hosts(&Layout::new(path)?, &plan.joined_hosts);
         };
         let scenario = parse_scenario(&genesis.get_effective_scenario())?;
@@ -82,6 +87,14 @@ impl BundledRun {
         wait_for_disk_space("resume", || Ok([estimate_coordinator_disk(&scenario, Slot::GENESIS, path)?]));
         check_coordinator_disk(&scenario, Slot::GENESIS, path)?;
         let options = create_recorder_options(&scenario, genesis, scenario.create_shared_fault_schedule())?;
+        // It precedes the lock file, so that a directory with other files stays unchanged.
+        if list_partial_files(&self.0, path)?.is_none() {
+            slotsim_results::create_output_directory(Some(path), &manifest.scenario)?;
+        }
+        let _lock = lock_directory(path)?;
+        for path in list_partial_files(&self.0, path)?.into_iter().flatten() {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
         let directory = RunDirectory::create_with_manifest(Some(path), manifest, &genesis.scenario)?;
         let layout = Layout::new(path)?;
         for name in [WORKLOAD_FILE, LATENCY_FILE].into_iter().filter(|&name| data_files.contains_key(name)) {
@@ -92,7 +105,7 @@ impl BundledRun {
         Recorder::create(&directory, options)?;
         self.0.write_file(&layout)?;
         Plan { is_from_bundle: true, ..plan.clone() }.write(&layout)?;
-        // This file comes last, so that `open` refuses a directory whose creation was cut short.
+        // This file comes last, so that its absence marks a directory whose creation was cut short.
         genesis.write_file(&layout.get_genesis_path())
     }
 
@@ -144,6 +157,32 @@ impl BundledRun {
         supervisor.stop();
         result
     }
+}
+
+/// Returns the files to remove, in order; `None` unless `path` holds only what an interrupted [`BundledRun::create_directory`]
+/// has written for `bundle`.
+fn list_partial_files(bundle: &Bundle, path: &Path) -> Result<Option<Vec<PathBuf>>> {
+    let Some(manifest) = bundle.manifest.as_ref().filter(|_| path.join(LOCK_FILE).exists()) else { return Ok(None) };
+    let layout = Layout::new(path)?;
+    let get_path = |name: &str| layout.get_root().join(name);
+    let scenario_bytes = read_optional_file(&get_path(SCENARIO_FILE))?.unwrap_or_default();
+    let mut expected_paths = vec![get_path(MANIFEST_FILE), get_path(SCENARIO_FILE)];
+    match read_optional_file(&get_path(MANIFEST_FILE))? {
+        Some(bytes) if bytes != serde_json::to_vec_pretty(manifest)? => return Ok(None),
+        Some(_) => {
+            let paths =
+                INITIAL_FILES.map(get_path).into_iter().chain([layout.get_bundle_path(), layout.get_plan_path()]);
+            expected_paths.splice(..0, paths);
+        }
+        None => {}
+    }
+    let temporary_paths = expected_paths.iter().cloned().chain([layout.get_genesis_path()]);
+    let mut paths = Vec::from_iter(temporary_paths.map(|path| path.with_added_extension("tmp")));
+    paths.extend(expected_paths);
+    paths.retain(|path| path.exists());
+    // The further entry is the lock file.
+    let is_partial = path.read_dir()?.count() == paths.len() + 1;
+    Ok((is_partial && bundle.genesis.scenario.as_bytes().starts_with(&scenario_bytes)).then_some(paths))
 }
 
 /// Adds `hosts` to the bundle of a run directory, whose own hosts may all have left.
