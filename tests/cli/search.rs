@@ -69,6 +69,14 @@ fn value_at_which_no_slot_is_saved_fails_the_constraint() {
 }
 
 #[test]
+fn metric_without_a_value_is_not_reported_as_exceeding_the_threshold() {
+    let output = Workspace::new(12, "faults = [{ kind = 'delay', amount = '1ms' }]")
+        .execute("search small.toml --maximize faults.0.amount=1ms,2ms --subject-to fault_free_noop_percent<30");
+    assert_output(&output, 3, "No faults.0.amount in the range is confirmed to satisfy");
+    assert_output(&output, 3, "fault_free_noop_percent has no value at faults.0.amount=1ms");
+}
+
+#[test]
 fn exploration_that_ends_inside_a_fault_does_not_fail_the_value() {
     let faults = "faults = [{ kind = 'slow-disk', validators = 'all', slots = '99-100', amount = '12s' }]";
     let output = Workspace::new(300, faults)

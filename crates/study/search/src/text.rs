@@ -24,6 +24,7 @@ pub fn format_limit(space: &Space, plan: LimitPlan, direction: Direction, limit:
         lines.push(vec![get_label(index).clone(), runs, estimate, result.verdict.to_string()]);
     }
     let subject = format!("The {} {key} with {constraint}", get_superlative(direction));
+    let has_no_value = |index: &usize| limit.confirmations[index].run_count == 0;
     let conclusion = match (limit.get_failed_index().map(get_label), limit.get_satisfied_index().map(get_label)) {
         (Some(failed), Some(satisfied)) => {
             let interval = match direction {
@@ -36,12 +37,19 @@ pub fn format_limit(space: &Space, plan: LimitPlan, direction: Direction, limit:
             "{key}={satisfied} satisfies {constraint}, with 95% confidence. No value is confirmed to fail it, so the limit \
              may be outside the range."
         ),
-        (_, None) if limit.get_failed_index() == Some(plan.value_count - 1) => {
+        (_, None) if limit.get_failed_index().filter(|index| !has_no_value(index)) == Some(plan.value_count - 1) => {
             format!("No {key} in the range satisfies {constraint}: even {} fails it.", get_label(plan.value_count - 1))
         }
         (_, None) => format!("No {key} in the range is confirmed to satisfy {constraint}."),
     };
     let mut text = format!("{}\n{conclusion}\n", align_columns(&lines));
+    if let Some(index) = limit.get_failed_index().filter(has_no_value) {
+        text += &format!(
+            "{} has no value at {key}={}, which counts as failed. Those runs had nothing that it measures, or one was incomplete.\n",
+            constraint.metric.name,
+            get_label(index)
+        );
+    }
     let has_mean = |index| limit.confirmations[&index].estimate.is_some();
     if !limit.iter_indices(Verdict::Undecided).all(has_mean) {
         text += "An unknown percentile falls among missing arrivals, so only its lower limit is known. A lower threshold can decide more values.\n";
