@@ -44,7 +44,8 @@ A second model, which had written neither the code nor the tests, compared the t
 - Nine assert the checker's verdicts and the behaviour in the table. The test of the snapshot has no checker, and asserts what is listed above.
 - The five fuzz cases had lost their requirement of progress after the faults, so a chain that halted there would have passed the four of false observers.
   `limits.rs` now requires the last seven slots to be proven, every validator to vote in the last one, and every node to be ready. All cases pass.
-- Those cases still omit the fuzzer's checks of the other slots during the faults, of the last retrievals, and of a second run under a weaker rule.
+- Those cases had also lost the fuzzer's checks of the other slots during the faults, of the last retrievals, and of a second run under a weaker rule.
+  `cases_pass_every_check_of_the_fuzzer_outside_the_slot_of_their_limit` has restored them.
 - After a later change of the protocol, the seed of `evidence-follows-proposal.toml` loses no slot. Its test still checks the promises and the controls
   with that seed, and shows the limit with the first of seeds 0 to 99 that loses the slot.
 

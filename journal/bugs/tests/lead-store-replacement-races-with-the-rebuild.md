@@ -6,4 +6,4 @@
 **Suspected cause.** After the failed deletion, the directory held only a newly written `chain-0000000000`. So the agent probably rebuilds the archives while the test replaces the store.
 The timeout was not traced.
 
-**State.** Open. The next step is to copy beside the store, and to exchange the two directories atomically.
+**Fix.** Since 3d59ec5c, the tests copy beside the store and then rename both directories. The timeout remains unexplained.

@@ -1,6 +1,6 @@
 //! Fuzz cases that lose a slot where the manual promises no progress. See journal/decisions/limits-and-findings.md.
 
-use slotsim_fuzz::{check_completeness, find_contradiction};
+use slotsim_fuzz::{check_case, check_completeness, find_contradiction};
 use slotsim_results::{LossCause, PromiseStatus, Reason, RowOutcome, SlotRow};
 use slotsim_scenario::{Overrides, Scenario};
 use slotsim_virtual::{RunOptions, RunOutcome, run_in_memory};
@@ -75,4 +75,36 @@ fn highest_bidder_that_omits_proofs_empties_every_second_slot_under_the_publishe
         assert_eq!(rows.iter().map(|row| row.slot).collect::<Vec<_>>(), expected_slots, "{rule}");
         assert!(rows.iter().all(|row| row.loss_cause == Some(LossCause::NoEvidence)), "{rows:?}");
     }
+}
+
+/// Returns the case in `text` with the requirement of each interval split into the parts before and after `slot`.
+fn remove_slot_from_requirements(text: &str, slot: u64) -> String {
+    let split_comment = |line: &str| {
+        let Some(comment) = line.strip_prefix("#fuzz ") else { return vec![line.to_string()] };
+        let requirement: toml::Value = comment.parse().unwrap();
+        let [first_slot, last_slot] =
+            ["first_slot", "last_slot"].map(|key| requirement[key].as_integer().unwrap() as u64);
+        let parts = [(first_slot, last_slot.min(slot - 1)), (first_slot.max(slot + 1), last_slot)];
+        let format_part = |(first_slot, last_slot): (u64, u64)| {
+            let mut part = requirement.clone();
+            (part["first_slot"], part["last_slot"]) = ((first_slot as i64).into(), (last_slot as i64).into());
+            format!("#fuzz {part}")
+        };
+        parts.into_iter().filter(|(first_slot, last_slot)| first_slot <= last_slot).map(format_part).collect()
+    };
+    text.lines().flat_map(split_comment).collect::<Vec<_>>().join("\n")
+}
+
+#[test]
+fn cases_pass_every_check_of_the_fuzzer_outside_the_slot_of_their_limit() {
+    let cases = [
+        (include_str!("evidence-follows-proposal.toml"), 16),
+        (include_str!("evidence-follows-proposal-sampling.toml"), 12),
+        (include_str!("timely-evidence-follows-wait.toml"), 18),
+        (include_str!("timely-evidence-follows-wait-committee.toml"), 13),
+        // The parts of this interval are too short for a stall. The previous test asserts each of its slots.
+        (include_str!("omit-proof-empties-every-second-slot.toml"), 130),
+    ];
+    let failures = cases.map(|(text, slot)| check_case(&remove_slot_from_requirements(text, slot)).err());
+    assert!(failures.iter().all(Option::is_none), "{failures:?}");
 }
