@@ -103,3 +103,30 @@ fn fast_clock_does_not_hide_the_missing_payload_of_a_clock_with_a_lower_offset()
     let slot_count = rows.iter().filter(|row| row.payload_delay_ms > Some(500.0)).count();
     assert!(slot_count >= 20, "the payload is delayed in {slot_count} slots");
 }
+
+/// Returns the `payload_delay_ms` of slot 10 under `sampling`. The clock of validator 0 is behind by `amount` from slot 6 on,
+/// and is corrected after `duration`.
+fn measure_delay_at_correction(amount: &str, duration: &str, other_fault: &str) -> f64 {
+    let keys = format!("validators = '0-0'\namount = '-{amount}'\nduration = '{duration}'");
+    let offset = format_fault("clock-offset", "6-10", &keys);
+    let settings = format!("[protocol]\navailability = 'sampling'\nsample_count = 4\n{offset}{other_fault}");
+    let rows = slotsim_virtual::run_in_memory(&create_scenario(1, 10, &settings), Default::default()).unwrap().rows;
+    rows[9].payload_delay_ms.unwrap()
+}
+
+#[test]
+fn correction_of_a_slow_clock_is_no_delay_of_samples() {
+    // The step skips the whole time for the samples of slot 10, or its first part.
+    for duration in ["500%", "450%"] {
+        let delay_ms = measure_delay_at_correction("100%", duration, "");
+        assert!(delay_ms < 150.0, "duration = {duration}: {delay_ms} ms");
+    }
+}
+
+#[test]
+fn correction_of_a_slow_clock_hides_no_delay_of_samples() {
+    // The samples are missing for the 660 ms that the step leaves of the 900 ms until the deadline.
+    let delay = format_fault("delay", "10", "groups = [{ validators = '0-0' }]\namount = '400ms'");
+    let delay_ms = measure_delay_at_correction("20%", "430%", &delay);
+    assert!((600.0..=660.0).contains(&delay_ms), "{delay_ms} ms");
+}

@@ -66,3 +66,28 @@ fn summary_has_the_speedup() {
         [10.0, 4.0]
     );
 }
+
+#[test]
+fn option_is_exercised_only_on_a_proof_that_was_computed() {
+    let run_fault = |fault: &str| {
+        run_scenario(&format!(
+            "slots = 30\nprover.cost = '50%'\nbuilders.strategies = [{{ builders = 'all', strategy = 'rational' }}]
+             economics = {{ value_volatility = '300%', proving_budget = {{ mean = '70%', deviation = '1%' }} }}
+             faults = [{fault}]"
+        ))
+        .1
+    };
+    let slot = run_fault("").iter().find(|row| row.slot > 3 && row.option_exercised == Some(true)).unwrap().slot;
+    for (keys, expected) in [
+        ("kind = 'slow-builder', factor = 1.8", false),
+        ("kind = 'slow-builder', factor = 6", false),
+        ("kind = 'prover-outage'", false),
+        ("kind = 'crash', builders = 'all', offset = '30%'", false),
+        ("kind = 'slow-builder', factor = 1.2", true),
+        ("kind = 'crash', builders = 'all', offset = '80%'", true),
+        ("kind = 'clock-offset', builders = 'all', offset = '30%', amount = '30%'", true),
+    ] {
+        let row = &run_fault(&format!("{{ {keys}, slots = '{slot}' }}"))[slot as usize - 1];
+        assert_eq!(row.option_exercised, Some(expected), "{keys}: {row:?}");
+    }
+}

@@ -283,7 +283,8 @@ impl Analysis {
         }
         let block = activity.find_main_block(block_id).unwrap_or(&inactive_block);
         let backlog_bytes = self.statistics.transactions.as_ref().map(|queue| queue.get_backlog_bytes(slot));
-        let data = SlotData { run, slot, record, terms, activity: &activity, block, backlog_bytes };
+        let clock_steps = &self.activities.clock_steps;
+        let data = SlotData { run, slot, record, terms, activity: &activity, block, backlog_bytes, clock_steps };
         let (explanation, deliveries) =
             (explain_outcome(&data, verdict, &self.activities), Deliveries::new(&data, &self.attacks));
         let (row, missing_receivers) = (SlotRow::new(&data, &explanation, &deliveries), deliveries.missing_receivers);

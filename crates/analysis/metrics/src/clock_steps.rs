@@ -62,6 +62,24 @@ impl ClockSteps {
         !has_builder || (!config.is_quorum(&synchronized.into_iter().collect()) && !unsynchronized.is_empty())
     }
 
+    /// Returns whether an injected offset had put the clock of `node` ahead at the true time `time`.
+    pub fn is_ahead(&self, node: NodeId, time: ProtocolTime) -> bool {
+        let step = self.steps.get(&node).into_iter().flatten().rfind(|step| step.time <= time);
+        step.is_some_and(|step| step.new_offset > 0)
+    }
+
+    /// Yields each validator whose clock was behind and stepped over a part of the time from the start of `slot` to its
+    /// observation deadline, with the length of that part.
+    pub fn iter_skipped_times(&self, config: &Config, slot: Slot) -> impl Iterator<Item = (NodeId, Nanos)> {
+        let slot_start = config.get_slot_start(slot);
+        let get_reading = move |time: ProtocolTime| (time - slot_start).clamp(0, config.timing.observation_deadline);
+        let get_skipped_time = move |step: &ClockStep| {
+            (get_reading(step.time + step.new_offset.min(0)) - get_reading(step.time + step.old_offset)).max(0)
+        };
+        let times = self.steps.iter().map(move |(&node, steps)| (node, steps.iter().map(get_skipped_time).sum()));
+        times.filter(|&(node, time)| time > 0 && config.is_validator(node))
+    }
+
     /// Returns the offset with which the clock of `node` first showed `slot`. Returns `None` if a step of at least the
     /// prevote deadline interrupted or skipped the time from the slot's bids to its prevotes.
     fn find_slot_offset(&self, config: &Config, slot: Slot, node: NodeId) -> Option<Nanos> {

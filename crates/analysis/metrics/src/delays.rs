@@ -61,21 +61,28 @@ impl<'a> Deliveries<'a> {
     }
 
     pub fn get_payload_delay_ms(&self) -> Option<f64> {
-        let (SlotData { run, activity, .. }, kind) = (self.data, SampleKind::PayloadArrival);
+        let (SlotData { run, slot, activity, clock_steps, .. }, kind) = (self.data, SampleKind::PayloadArrival);
         let (timing, host_delay) = (&run.config.timing, self.data.get_percentile(SampleKind::PayloadHostDelay, 0, 99));
         // A validator that samples reports arrivals only until its own deadline, which a fast clock reaches early.
+        // The correction of a slow clock shortens that time too.
+        let mut early_clocks = activity.fast_clocks.clone();
+        let mut lead_times = BTreeMap::from_iter(activity.max_clock_offsets.iter().copied());
+        for (validator, skipped_time) in clock_steps.iter_skipped_times(&run.config, slot) {
+            early_clocks.insert(validator);
+            *lead_times.entry(validator).or_default() += skipped_time;
+        }
         let (missing_count, report_end) = match run.config.availability {
             Availability::Full => (self.count_missing(kind), timing.slot_duration),
-            _ => (self.count_missing_outside(kind, &activity.fast_clocks), timing.observation_deadline),
+            _ => (self.count_missing_outside(kind, &early_clocks), timing.observation_deadline),
         };
         // The limit is the latest of those deadlines at which the p99 arrival was still missing.
         let is_missing_at = |&offset: &Nanos| {
-            let faster_clocks = activity.max_clock_offsets.iter().filter(|it| it.1 > offset).map(|it| it.0).collect();
+            let faster_clocks = lead_times.iter().filter(|it| *it.1 > offset).map(|it| *it.0).collect();
             let count = self.count_missing_outside(kind, &faster_clocks);
             count > missing_count && self.get_delay_end(kind, count, 99).is_none()
         };
-        let offsets = activity.max_clock_offsets.iter().filter(|_| missing_count < self.count_missing(kind));
-        let offset = BTreeSet::from_iter(offsets.map(|it| it.1)).into_iter().find(is_missing_at);
+        let offsets = lead_times.values().filter(|_| missing_count < self.count_missing(kind));
+        let offset = BTreeSet::from_iter(offsets.copied()).into_iter().find(is_missing_at);
         let early_deadline = offset.map(|offset| timing.observation_deadline.saturating_sub(offset));
         let early_limit =
             compute_delay_ms(self.payload_start, early_deadline, host_delay).filter(|&delay| self.exceeds_bound(delay));

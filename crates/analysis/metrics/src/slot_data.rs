@@ -2,6 +2,7 @@
 
 use crate::{
     activity::{BlockActivity, SlotActivity},
+    clock_steps::ClockSteps,
     reason::RowOutcome,
 };
 use slotsim_checker::{BlockTerms, RunHistory};
@@ -21,6 +22,7 @@ pub(crate) struct SlotData<'a> {
     pub block: &'a BlockActivity,
     /// `None` without arriving transactions.
     pub backlog_bytes: Option<u64>,
+    pub clock_steps: &'a ClockSteps,
 }
 
 impl SlotData<'_> {
@@ -96,7 +98,22 @@ impl SlotData<'_> {
 
     pub fn is_option_exercised(&self) -> Option<bool> {
         let is_withheld = self.get_outcome() == RowOutcome::Noop
-            && self.block.get_milestone_time(MilestoneKind::ProofPublished).is_none();
+            && self.block.get_milestone_time(MilestoneKind::ProofPublished).is_none()
+            && self.was_proof_computed();
         Some(self.get_economics()?.is_option_exercised(self.record?.builder?)? && is_withheld)
+    }
+
+    /// Returns whether the builder had a complete proof by the observation deadline, which it could release or withhold.
+    fn was_proof_computed(&self) -> bool {
+        let finished_count =
+            self.get_count(CounterKind::EndedProvers).saturating_sub(self.get_count(CounterKind::KilledProvers));
+        // A node of version 0.6.0 or earlier reported only the CPU time of its provers.
+        let is_uncounted =
+            self.get_count(CounterKind::StartedProvers) == 0 && self.get_count(CounterKind::ProverCpu) > 0;
+        // A builder whose clock is ahead reports an overdue proof before the deadline.
+        let is_overdue = self.block.get_milestone_time(MilestoneKind::ProofOverdue).is_some_and(|time| {
+            !self.block.proposal.is_some_and(|(builder, _)| self.clock_steps.is_ahead(builder, time))
+        });
+        !is_overdue && (is_uncounted || finished_count >= self.run.config.get_proof_threshold() as u64)
     }
 }

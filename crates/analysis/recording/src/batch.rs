@@ -276,10 +276,12 @@ pub enum CounterKind {
     /// The provers of the slot's blocks that have started, and those that have reported their CPU time.
     StartedProvers,
     EndedProvers,
+    /// Those of the ended provers that a stop of their builder killed.
+    KilledProvers,
 }
 
 impl CounterKind {
-    pub const COUNT: usize = 13;
+    pub const COUNT: usize = 14;
 }
 
 /// The delay that the host added during a slot.

@@ -135,7 +135,8 @@ impl ClockHistory {
             let offset_time = self.steps.get(&validator).and_then(|_| find_offset_time());
             let (time, offset) = offset_time.unwrap_or((received_at.to_protocol_time(skew), 0));
             // A validator requests its samples only when the slot has begun on its own clock.
-            let request_time = slot_start - offset - skew;
+            let first_time = self.find_first_time(validator, slot_start).unwrap_or(ProtocolTime::MIN);
+            let request_time = (slot_start - offset - skew).max(first_time.min(time));
             let wait_time =
                 released_at.filter(|_| is_sampled).map_or(0, |released_at| (request_time - released_at).max(0));
             time.saturating_sub(wait_time).signed_duration_since(slot_start)
@@ -194,6 +195,12 @@ impl ClockHistory {
             Some(reading.to_protocol_time(step.error)).filter(|time| (step.start.max(min_time)..end).contains(time))
         });
         times.next().unwrap_or(min_time)
+    }
+
+    /// Returns the first true time at which a clock with an injected offset showed `reading`, or had stepped over it.
+    fn find_first_time(&self, validator: NodeId, reading: ProtocolTime) -> Option<ProtocolTime> {
+        self.iter_intervals(validator)
+            .find_map(|(step, end)| Some(step.start.max(reading - step.error)).filter(|&time| time < end))
     }
 
     /// Yields each step of a clock with the time of the next one.
