@@ -64,10 +64,30 @@ The manual states each. An asterisk marks a statement that this entry has added.
 | A disk that fills in the first second of `resume` ends it. | On one machine, it was full for 3 s from 0.02, 0.05, 0.1, 0.2 and 0.8 s on. All five runs exited with 0. By the code, a separate host begins to wait only once its clock has started. That was not tried. |
 | The launcher starts no host during the final check. | That is so by the code. A host that was killed as the nodes stopped cost a failover in 3 of 3 runs, which exited with 0. A kill during the audit itself was not tried. |
 
+## Undecided
+
+| Lead | Verdict |
+|---|---|
+| A run of 3,000 validators was still stopping after a minute. | Read. No logs remain, so the cause is unknown. It shows no hang, because the machines were destroyed before the coordinator's limit: `wait_for_stop` ends with an error after `--host-timeout` plus 12 s, by default 132 s. |
+| A cluster once did not start within 60 s. | Read. Its log is lost. It happened at a load average of 200 to 400, and over 120 later starts passed. |
+| A recovery at 10,000 validators takes over 60 s. | Read. It is a missed target of speed, and stays open. [The manual](../../docs/reference/performance.md#several-machines) has the measured times. One machine cannot repeat that run. |
+
+## Leads of a test of the figures
+
+An independent test by a model left these leads. Another model ran each on the virtual engine, with a release build of b7260940.
+
+| Lead | Verdict |
+|---|---|
+| `option_exercised` is true for a proof that was never ready. | [Fixed](../bugs/figures/option-exercised-without-a-proof.md) |
+| `payload_delay_ms` includes a clock offset under `sampling`. | [Fixed](../bugs/figures/corrected-slow-clock-counts-as-delay.md) |
+| `search` says that a value fails although the metric has none. | [Fixed](../bugs/figures/search-fails-metric-without-value.md) |
+| `timely_count` was 15 where the trace has 16 `timely` views. | Reproduced, and no bug. A validator was paused from just before the deadline of slot 20 until slot 31, and only then froze its view. The slot was saved in slot 21, so that view took no part in the outcome. The manual now says that a row can lack it. |
+| `whole` gossip with small chunks is slow. | It is bounded. With 50 validators, 16 MB payloads and 4 KiB chunks, runs of 30, 60 and 240 slots took 58, 92 and 414 s of CPU time on a loaded machine, and 431, 447 and 523 MiB. |
+| Clocks that step back and forth in every slot leave no blocks. | Reproduced, and no promise covers it. Of 148 runs with such steps, 10 had more than eight empty slots, all with steps of a slot or more. In those, every slot from the third after the fault on was proven. All five promises held in all 148. [The conditions of progress](../../docs/concepts/promises.md#fault-model) now name this case. |
+
 ## Not examined
 
-- A run of 3,000 validators that took over a minute to stop, and a cluster that once did not start. No logs remain.
-- The time of pilot runs under overload, and the target of 60 s for a recovery at 10,000 validators. [The measured times](../../docs/reference/performance.md#several-machines) miss that target.
+- The time of pilot runs under overload.
 - The preflight's terms for copies of checkpoints, and the memory that builders never return.
 - A machine that joined and was lost five times under a lasting cut between two hosts.
 - The lock of shared chain files on NFS, and compaction of the log on several hosts under failures.
@@ -83,12 +103,27 @@ The manual states each. An asterisk marks a statement that this entry has added.
 | Tests hold the clock. | Read. [The hold](clock-hold.md) lowers a limit that a lagging checker lowers too, and removes no assertion. A late test meets idle nodes, so under load it covers less. No run has forced every test to its hold. |
 | Three timeouts are unexplained. | Read. All came at a load average of 400, and the output of two is lost. They remain unexplained. |
 | The limit on a failover rose from 15 or 20 s to 60 s. | Read. It is weaker, and equals the design's target. No test notices a failover that becomes slower within it. The old limit was not restored, because it measured the machine's load. |
-| Ten expected failures became limits. | Read, in [their entry](limits-and-findings.md). Each keeps its faults and seed. The five fuzz cases still omit the fuzzer's checks of the other slots and of the last retrievals, which was not restored. |
-| Some replacements are narrower. | Read, in [their entry](replaced-tests-of-replay.md). The tests of marked slots went with that mechanism. No test copies a store during a repair, and the many seeds of restarts under loss were not restored. |
+| Ten expected failures became limits. | Read, in [their entry](limits-and-findings.md). Each keeps its faults and seed. The five fuzz cases had lost the fuzzer's other checks, which [are restored](#check-against-the-tests-code). |
+| Some replacements are narrower. | Read, in [their entry](replaced-tests-of-replay.md). The tests of marked slots went with that mechanism. No test with processes copies a store during a repair, and the many seeds of restarts under loss were not restored. |
 | Six fixes have an inferred cause. | Read. Each has a test of its mechanism, and none of its race, reused process id or collapse at thousands of nodes. Those causes remain inferred. |
 | The fuzzer accepts a backlog of two slots under packet loss. | From [its entry](../bugs/tests/final-status-under-packet-loss.md): that applies only with `network.packet_loss`, and to no generated case. The old check failed without any fault. The replacement is sound. |
 | The live fuzzer kills only nodes. | Since 728c13a9 it also suspends and kills the coordinator. Its draws of scenarios are unchanged. |
 | Five old scripts no longer reach their cases. | Read. `full_pool_refuses_transfers_and_executes_every_accepted_one`, `client_that_disconnects_after_a_half_close_cancels_its_retrieval` (for both scripts of abandoned downloads), `attacks_in_marked_slots_are_not_counted` and `old_host_data_is_refused_before_the_results_are_removed` cover them. |
+
+### Check against the tests' code
+
+The verdicts above that say *Read* relied on the journal. A third model compared five of them with the tests themselves.
+
+| Doubt | Verdict |
+|---|---|
+| Tests hold the clock. | Confirmed. Both `random_failures_*` tests have 450 slots, and 11 and 14 failures. The hold lets each failure come up to halfway to the next one. Each must still be followed by two saved slots and ready nodes, and every model column must equal the virtual run's. |
+| Three timeouts are unexplained. | They remain so. `run_directory_and_store_of_another_timeline_*` still asserts the renamed store and both refusals. It now replaces the store by renaming, which removed its other failure. |
+| The limit on a failover rose to 60 s. | Confirmed as weaker. Only the program `slotsim-unplanned` applies it, and no test does. It is a limit on wall time, so no deterministic test can restore it. The timeouts of 10 and 60 s in the two membership tests are options of the product, and no limits of an assertion. |
+| Ten expected failures became limits. | Restored. `cases_pass_every_check_of_the_fuzzer_outside_the_slot_of_their_limit` passes the five cases through `check_case` with their own seeds, and exempts one slot of each. In the case of the published rule, that leaves no check for a stall during the fault, where another test asserts every slot. |
+| Restarts under loss run one seed. | Sound. The old tests needed many seeds to find a changed outcome. The new one compares every model column with a run without the kill, which a restart from disk changes under any seed. |
+| No test copies a store during a repair. | Too strong. `unrepaired_store_is_behind_its_recorded_version_only_if_it_lacks_a_flush` does that to a real store, and came with the fix. Only the test with processes lost it, because a replay now hides that repair. It was not restored on the wall clock, where it would be a timed test. |
+| Lost saves compare only times to save. | Confirmed. They compare the three percentiles of every row with an undisturbed run, and those are the figures that a lost save changes. |
+| Six fixes have an inferred cause. | `record_whose_flush_was_not_durable_*` recreates the state that its race leaves. The test of the socket names a live process that serves another directory, which is what a reused process id gives. The tests of the slow recovery and of the work past the bound build their triggers. The unlisted stall has a test of only the monitor's half, and the starved replay only of its count of threads. Those two causes remain inferred. |
 
 ### The supervisor's simulation
 
