@@ -75,6 +75,38 @@ fn moved_stores_are_rebuilt_for_the_restart_if_a_later_replay_differs() {
     assert_no_store_is_lost(&workspace, run);
 }
 
+#[test]
+#[ignore = "needs many processes"]
+fn moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference() {
+    let (workspace, _ports, run, _hosts) = start_run();
+    let joined_host = spawn_joining_host(&workspace, "out/bundle.json", 4);
+    wait_for_hosts(&workspace, &[0, 1, 2]);
+    let (endpoints, generation) = (workspace.read_endpoints(), workspace.read_generation());
+    let stores = endpoints.iter().map(|it| workspace.get_path("").join(&it.data_directory));
+    let stores = stores.filter(|path| path.to_string_lossy().contains("host-2/"));
+    let markers = Vec::from_iter(stores.map(|path| path.join("unrebuilt")));
+    assert!(markers.len() >= 2, "{markers:?}");
+    wait_until("the stores are rebuilt", || !markers.iter().any(|path| path.exists()));
+
+    hold_replay(&workspace);
+    kill(Pid::from_raw(endpoints[8].pid.unwrap()), Signal::SIGKILL).unwrap();
+    wait_until("the replay has begun", || workspace.read_generation() > generation);
+    // No recovery begins between the difference and the restart of the host.
+    run.send_signal(Signal::SIGSTOP);
+    let _fifo = make_replay_differ(&workspace);
+    let state_path = workspace.get_path("disks/host-0/hosts/0/state.json");
+    wait_until("the replay has differed", || fs::read_to_string(&state_path).unwrap().contains("replay differs"));
+    kill_process(joined_host);
+    markers.iter().for_each(|path| fs::write(path, "").unwrap());
+    let _joined_host = spawn_host(&workspace, 2);
+    run.send_signal(Signal::SIGCONT);
+
+    wait_until("the nodes have restarted", || workspace.read_generation() >= generation + 3);
+    wait_for_hosts(&workspace, &[0, 1, 2]);
+    assert!(!markers.iter().any(|path| path.exists()), "a store is not rebuilt");
+    assert_no_store_is_lost(&workspace, run);
+}
+
 const CRASHED_NODE_DIRECTORY: &str = "disks/host-0/nodes/validator-0";
 
 /// Starts two hosts, with validator 0 down.

@@ -36,9 +36,19 @@ A host skips a store whose log shows no finished replay, since that is an old co
 **Not chosen for it.** A file on each host that says that its replay is unfinished: the restore of that one host would return nodes that have run. Trusting a new store that has finished a replay which differs
 elsewhere: it had no earlier writes with which to compare that replay.
 
+**The fourth fix.** A host that restarted between the failed replay and the recovery had no rebuilder, served no shards, and may change no file until a generation admits it.
+Such a generation now comes first: a replay whose `Start` lists the failure. Its hosts only prepare it, and the coordinator begins the restart once all have. The log keeps the failure,
+so the difference outlasts a restart of every process. At most three follow each other, since the preparation may be what ends the host.
+It discards, moves and adopts no store. If any store is absent, older than recorded or without the checkpoint, or if too few shards remain, the restart follows at once, as before.
+It costs one more generation, and no format changed.
+
+`moved_stores_are_rebuilt_if_their_host_restarts_between_a_failed_replay_and_the_restart` was expected to fail, and passes with its assertion unchanged. Three new scenarios guard the failure's
+survival, the bound and the old copy. The simulation's checker takes an admission as the reason for the restart, and requires a failed replay before it and no real replay after it.
+`move_reversal::moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference` runs real hosts.
+
 **What remains.** A store whose rebuild cannot be finished counts as lost, as [the limits](../../../docs/internals/supervisor.md#limits) say. So does one whose node a failover moves to its previous host.
-`moved_stores_are_rebuilt_if_their_host_restarts_between_a_failed_replay_and_the_restart` is expected to fail. A new process has no rebuilder and may change no file until a generation admits it. A further replay would admit it,
-but would ignore a known difference, and could repeat for ever if the replay itself ends that host. That was not built.
+So does one on a restarted host while another store is lost, because an admission would make that loss final before the restart has been allowed.
+`moved_stores_are_rebuilt_if_their_host_restarts_and_another_store_is_lost` is expected to fail.
 If the log of every host and of the coordinator is restored to before the entry, but later stores are kept, nodes can return to stores that lack the flushes up to the bound. That is a restore of most voters, and no test has it.
 
 **Tests.** `restart_after_a_planned_move_whose_replay_differs_loses_no_store`, `restart_after_a_departure_whose_replay_differs_loses_no_store` and

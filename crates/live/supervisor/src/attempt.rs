@@ -45,6 +45,8 @@ pub(crate) struct Attempt {
     /// The nodes whose rebuild each host has not answered for yet, and the cause of the restart that follows.
     pending_rebuilds: BTreeMap<HostIndex, BTreeSet<NodeId>>,
     restart_cause: RestartCause,
+    /// Set while the attempt plans an admission-only generation: the cause of the restart that it otherwise falls back to.
+    deferred_restart: Option<RestartCause>,
     /// The latest that the coordinator had seen before the seal.
     seen_position: Option<CommitPosition>,
     sealed_at: u64,
@@ -109,6 +111,7 @@ impl Attempt {
             verifications: BTreeMap::new(),
             pending_rebuilds: BTreeMap::new(),
             restart_cause: RestartCause::FirstStart,
+            deferred_restart: None,
             seen_position,
             sealed_at: 0,
             requested_at: 0,
@@ -195,9 +198,13 @@ impl Attempt {
             (Input::ShardsChecked { generation, result }, Phase::CheckingShards)
                 if generation == replica.generation =>
             {
-                let losses = self.assessment.losses.clone();
-                result.map_err(|error| Abort::Refused(Cause::TooFewShards { error, losses }))?;
-                self.phase = Phase::AwaitingLeaseExpiry;
+                if let Some(cause) = self.deferred_restart.take_if(|_| result.is_err()) {
+                    self.prepare_restart(replica, cause)?;
+                } else {
+                    let losses = self.assessment.losses.clone();
+                    result.map_err(|error| Abort::Refused(Cause::TooFewShards { error, losses }))?;
+                    self.phase = Phase::AwaitingLeaseExpiry;
+                }
             }
             _ => {}
         }
@@ -343,7 +350,13 @@ impl Attempt {
             return Err(Abort::Refused(Cause::LostEntries));
         }
         self.assessment.move_orphans(&replica.settings, &self.placement);
-        match self.assessment.select_checkpoint(&state, settings) {
+        let checkpoint = self.assessment.select_checkpoint(&state, settings).or_else(|cause| {
+            let is_optional = self.placement.needs_replay || self.placement.is_planned;
+            let checkpoint = self.assessment.select_admission_checkpoint(&state, &cause).filter(|_| !is_optional);
+            self.deferred_restart = checkpoint.as_ref().map(|_| cause.clone());
+            checkpoint.ok_or(cause)
+        });
+        match checkpoint {
             Ok(checkpoint) => {
                 self.assessment.check_timeline(&replica.settings).map_err(Abort::Refused)?;
                 self.checkpoint.clone_from(&checkpoint);
@@ -367,8 +380,12 @@ impl Attempt {
         {
             return Err(Abort::Unplanned);
         }
+        if let Some(cause) = self.deferred_restart.take_if(|_| has_mismatch) {
+            return self.prepare_restart(replica, cause);
+        }
         let Some(sources) = self.assessment.plan_replay(&self.checkpoint, &self.verifications, settings) else {
-            return self.prepare_restart(replica, RestartCause::PartLost);
+            let cause = self.deferred_restart.take().unwrap_or(RestartCause::PartLost);
+            return self.prepare_restart(replica, cause);
         };
         self.phase = Phase::AwaitingLeaseExpiry;
         let lost_nodes = self.assessment.list_nodes_to_rebuild();

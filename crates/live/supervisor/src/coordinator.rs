@@ -119,6 +119,7 @@ impl Coordinator {
         self.advance_attempt(replica, Input::Tick)?;
         if let Some(settings) = self.settings.replay.as_ref().filter(|_| self.is_running(replica)) {
             finalize_moves(replica, &self.statuses);
+            replica.needs_recovery |= is_admission_finished(replica, &self.statuses);
             self.checkpointer.is_urgent = self.balancer.needs_checkpoint();
             self.checkpointer.handle_tick(replica, settings, &self.statuses);
         }
@@ -484,4 +485,11 @@ impl Coordinator {
         };
         Survey::new(replica.process, own_log, hosts.map(get_log))
     }
+}
+
+/// Returns whether every member of an admission-only generation has prepared its replay.
+fn is_admission_finished(replica: &Replica, statuses: &BTreeMap<HostIndex, HostStatus>) -> bool {
+    let has_finished = |host| statuses.get(host).is_some_and(|it| it.finished_replay == Some(replica.generation));
+    replica.state.lineage.is_admission_only()
+        && replica.state.get_generation().is_some_and(|generation| generation.members.keys().all(has_finished))
 }

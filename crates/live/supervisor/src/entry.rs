@@ -89,6 +89,12 @@ impl Start {
         if let StartMode::Replay(replay) = &self.mode { Some(replay) } else { None }
     }
 
+    /// Returns whether it follows a failed replay, and only admits restarted hosts for the rebuild that precedes the restart.
+    /// The hosts prepare its replay, but no node runs it.
+    pub fn is_admission_only(&self) -> bool {
+        self.get_replay().is_some() && self.failures.iter().any(Failure::excludes_replay)
+    }
+
     /// Iterates over the moves that leave an intact store on the previous host.
     pub fn iter_planned_moves(&self) -> impl Iterator<Item = &NodeMove> {
         self.moves.iter().filter(|it| self.losses.get(&it.node) == Some(&LossCause::Moved))

@@ -34,6 +34,12 @@ pub enum Failure {
     NodeFailed(NodeId),
 }
 
+impl Failure {
+    pub fn excludes_replay(&self) -> bool {
+        matches!(self, Failure::ReplayDiffers(_) | Failure::ReplayFailed(_))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct FailureRecord {
     /// Those since the last start of a generation.

@@ -105,7 +105,9 @@ impl Host {
 
     /// Lets the driver leave a finished replay once no move can be reversed. Call it after the committed entries are applied.
     pub fn release_replay(&mut self, replica: &mut Replica) {
-        let may_end = |it: &mut _| *it == replica.generation && !replica.state.has_reversible_moves();
+        let Replica { generation, state, .. } = &*replica;
+        let may_end =
+            |it: &mut _| *it == *generation && !state.has_reversible_moves() && !state.lineage.is_admission_only();
         let generation = self.finished_replay.take_if(may_end);
         replica.outputs.extend(generation.map(Output::EndReplay));
     }

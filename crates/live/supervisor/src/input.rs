@@ -67,6 +67,7 @@ pub enum Input {
         inventory: Inventory,
     },
     /// Host: its replayed stores are durable. [`Output::EndReplay`](crate::Output::EndReplay) follows unless a fence does.
+    /// In an [admission-only](crate::Start::is_admission_only) generation it has only prepared the replay, and a fence follows.
     ReplayFinished(GenerationId),
     /// Host: answers [`Output::FinishRebuild`](crate::Output::FinishRebuild) with the nodes whose stores are complete.
     RebuildFinished {

@@ -46,6 +46,16 @@ impl Lineage {
         }))
     }
 
+    /// Iterates backwards over the starts at the end that are [admission-only](Start::is_admission_only).
+    pub fn iter_trailing_admissions(&self) -> impl Iterator<Item = &Start> {
+        self.generations.iter().rev().map(|(_, start)| &**start).take_while(|start| start.is_admission_only())
+    }
+
+    /// Returns whether the current generation is [admission-only](Start::is_admission_only).
+    pub fn is_admission_only(&self) -> bool {
+        self.iter_trailing_admissions().next().is_some()
+    }
+
     /// Iterates over the starts that have followed a [`Failure::ScheduleMismatch`].
     pub fn iter_mismatches(&self) -> impl Iterator<Item = &Start> {
         let starts = self.generations.iter().map(|(_, start)| &**start);

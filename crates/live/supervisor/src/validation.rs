@@ -18,6 +18,9 @@ use crate::settings::{CoordinatorSettings, HostIndex, ReplaySettings, Settings};
 use crate::state::LogState;
 use crate::store::{PreviousStore, StoreReport, StoreVersions};
 
+/// The most admission-only generations in a row, because the admission itself may end a host each time.
+const MAX_ADMISSION_COUNT: usize = 3;
+
 /// Returns why the `store` of `node` counts as lost, if it does.
 pub(crate) fn validate_store(
     state: &LogState,
@@ -64,6 +67,8 @@ pub(crate) struct Assessment {
     rebuilding_nodes: BTreeSet<NodeId>,
     /// By host, the nodes whose stores are current, and lack only archives that their running host can rebuild.
     pub finishable_rebuilds: BTreeMap<HostIndex, BTreeSet<NodeId>>,
+    /// Whether such a rebuild involves a process that no generation has admitted. That neither writes nor serves shards.
+    needs_admission: bool,
     /// If no node runs: those whose stores have neither the last block that a store or the log shows as committed, nor
     /// a lock on it.
     lagging_nodes: BTreeSet<NodeId>,
@@ -94,12 +99,12 @@ impl Assessment {
         &CoordinatorSettings { reached_time: recording_time, ref declared_lost_hosts, ref replay, .. }: &CoordinatorSettings,
     ) -> Result<Assessment, Cause> {
         let is_common = |build: &String| hosts.values().flat_map(|host| &host.inventory.build).all(|it| it == build);
-        let failures: BTreeSet<_> =
-            hosts.values().flat_map(|host| &host.failures).chain(&failure_record.failures).cloned().collect();
+        let logged_failures = state.lineage.iter_trailing_admissions().flat_map(|start| &start.failures);
+        let failures = hosts.values().flat_map(|host| &host.failures).chain(&failure_record.failures);
+        let failures = BTreeSet::from_iter(failures.chain(logged_failures.filter(|it| it.excludes_replay())).cloned());
         let all_records = Vec::from_iter(hosts.values().map(|host| &host.recorded_versions).chain([own_records]));
         let previous_stores = list_previous_stores(state, hosts);
-        let is_replay_excluded =
-            failures.iter().any(|it| matches!(it, Failure::ReplayDiffers(_) | Failure::ReplayFailed(_)));
+        let is_replay_excluded = failures.iter().any(Failure::excludes_replay);
         let reverse_moves = || reverse_planned_moves(state, hosts, &previous_stores, &all_records, validate_store);
         let (moves, reversed_state) = is_replay_excluded.then(reverse_moves).unzip();
         let occupied_ports = hosts.iter().map(|(&index, it)| (index, it.inventory.occupied_ports.clone())).collect();
@@ -152,8 +157,11 @@ impl Assessment {
             if let Some(store) = store.filter(|_| validate_store(state, &[], node, store).is_none()) {
                 let lacks_flushes = state.is_store_incomplete(node, store.checkpoint_time);
                 assessment.incomplete_nodes.extend((store.is_rebuilding || lacks_flushes).then_some(node));
-                if store.is_rebuilding && !lacks_flushes && loss.is_none() && host.has_started {
-                    assessment.finishable_rebuilds.entry(host_index).or_default().insert(node);
+                if store.is_rebuilding && !lacks_flushes && loss.is_none() {
+                    assessment.needs_admission |= hosts.values().any(|host| !host.has_started);
+                    if host.has_started {
+                        assessment.finishable_rebuilds.entry(host_index).or_default().insert(node);
+                    }
                 }
                 valid_stores.push((node, store));
                 let versions = all_records.iter().filter_map(|versions| versions.get(&node).copied());
@@ -295,6 +303,18 @@ impl Assessment {
             }
         }
         state.checkpoint.clone().ok_or(RestartCause::NoCheckpoint)
+    }
+
+    /// Returns the checkpoint of an [admission-only](Start::is_admission_only) generation, if one should precede the restart for
+    /// `cause`. Such a generation discards and moves no store, because the restart may still be refused.
+    pub fn select_admission_checkpoint(&self, state: &LogState, cause: &RestartCause) -> Option<Checkpoint> {
+        let is_needed =
+            self.needs_admission && matches!(cause, RestartCause::ReplayDiffers(_) | RestartCause::ReplayFailed(_));
+        let is_allowed = self.losses.is_empty()
+            && self.moves.is_empty()
+            && !state.has_reversible_moves()
+            && state.lineage.iter_trailing_admissions().count() < MAX_ADMISSION_COUNT;
+        state.checkpoint.clone().filter(|_| is_needed && is_allowed)
     }
 
     /// Fails if a third of the validators have run in unknown generations. Every log may then be an old copy, and a replay

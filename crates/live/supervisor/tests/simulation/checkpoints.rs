@@ -16,6 +16,12 @@ pub fn run_background_work(world: &mut World, index: usize) {
         return;
     };
     match process.replay.clone() {
+        Some(_) if process.is_admission_only => {
+            let process = world.get_process(index);
+            if !std::mem::replace(&mut process.is_replay_finished, true) {
+                process.inputs.extend(process.generation.as_ref().map(|it| Input::ReplayFinished(it.id)));
+            }
+        }
         Some(replay) if process.state.is_none() => load_checkpoint(world, index, &replay),
         Some(_) if process.is_replay_finished => {}
         Some(_) if Some(process.time) > world.checker.published_time => finish_replay(world, index),

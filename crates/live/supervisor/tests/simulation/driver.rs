@@ -196,7 +196,10 @@ fn execute_outputs(world: &mut World, index: usize) -> bool {
                 let input = verify_checkpoint(world, index, generation, &checkpoint, nodes);
                 world.schedule_input(index, id, input);
             }
-            Output::EndReplay(_) => process.replay = None,
+            Output::EndReplay(_) => {
+                assert!(!process.is_admission_only, "the nodes continue after a failed replay");
+                process.replay = None;
+            }
             Output::FinishRebuild { generation, nodes } => {
                 let input = finish_rebuild(world, index, generation, nodes);
                 world.schedule_input(index, id, input);
@@ -296,6 +299,7 @@ fn start_nodes(world: &mut World, index: usize, lineage: &Lineage) {
     (process.replay, process.node_count) = (replay.cloned().map(Rc::new), nodes.len());
     (process.time, process.state) =
         checkpoint.map_or((restart.time, Some(restart.time.as_nanos() as u64)), |id| (id.time, None));
+    process.is_admission_only = restart.is_admission_only();
     process.running_nodes.retain(|node| nodes.contains(node));
     let part_owners = lineage.list_node_hosts_at(checkpoint.unwrap_or_default());
     for node in nodes {

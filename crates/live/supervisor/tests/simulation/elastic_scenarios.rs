@@ -306,8 +306,13 @@ fn planned_move_whose_replay_differs_loses_no_store_if_every_host_restarts() {
 
 /// A process that no generation has admitted has no rebuilder.
 #[test]
-#[should_panic(expected = "the moved stores count as lost")]
 fn moved_stores_are_rebuilt_if_their_host_restarts_between_a_failed_replay_and_the_restart() {
+    let mut world = start_run_that_needs_an_admission();
+    assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "the moved stores count as lost");
+}
+
+/// Returns a run in which a replay has differed after a move, and host 3 has restarted since.
+fn start_run_that_needs_an_admission() -> World {
     let mut world = start_run_with_unrebuilt_move(None);
     let published_count = world.checker.published_count;
     run_until(&mut world, |world| world.checker.published_count > published_count);
@@ -315,7 +320,44 @@ fn moved_stores_are_rebuilt_if_their_host_restarts_between_a_failed_replay_and_t
     world.start_process(1);
     run_until(&mut world, |world| world.machines[0].process.as_ref().unwrap().has_replay_failed);
     world.start_process(3);
-    assert_eq!(assert_running(&mut world).losses, BTreeMap::new(), "the moved stores count as lost");
+    world
+}
+
+/// An admission would make the other loss final, although the restart may still be refused.
+#[test]
+#[should_panic(expected = "the moved stores count as lost")]
+fn moved_stores_are_rebuilt_if_their_host_restarts_and_another_store_is_lost() {
+    let mut world = start_run_that_needs_an_admission();
+    let node = world.machines[3].disk.stores.pop_last().unwrap().0;
+    assert!(assert_running(&mut world).losses.keys().eq([&node]), "the moved stores count as lost");
+}
+
+#[test]
+fn difference_outlasts_an_admission_and_the_restart_of_every_process() {
+    let mut world = start_run_that_needs_an_admission();
+    run_until(&mut world, |world| world.checker.lineage.is_admission_only());
+    world.defect = None;
+    restart_machines(&mut world, 0..=4);
+    let start = assert_running(&mut world);
+    assert_eq!((start.get_replay(), start.losses.len()), (None, 0));
+}
+
+#[test]
+fn host_that_ends_at_each_admission_delays_the_restart_three_times() {
+    let mut world = start_run_that_needs_an_admission();
+    for count in 1..=3 {
+        run_until(&mut world, |world| world.checker.lineage.iter_trailing_admissions().count() == count);
+        world.start_process(3);
+    }
+    assert_eq!(assert_running(&mut world).losses.len(), 6);
+}
+
+#[test]
+fn old_copy_of_a_moved_store_gets_no_admission_and_counts_as_lost() {
+    let mut world = start_run_that_needs_an_admission();
+    world.machines[3].disk.stores.values_mut().for_each(|store| store.report.version = Default::default());
+    assert_eq!(assert_running(&mut world).losses.len(), 6);
+    assert!(world.checker.lineage.generations.iter().all(|(_, start)| !start.is_admission_only()));
 }
 
 #[test]

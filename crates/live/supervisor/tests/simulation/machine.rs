@@ -136,6 +136,8 @@ pub struct Process {
     pub replay: Option<Rc<Replay>>,
     /// The replayed stores are durable, and the replay waits for the supervisor.
     pub is_replay_finished: bool,
+    /// The nodes do not run the replay of this generation.
+    pub is_admission_only: bool,
     /// A defect has ended the replay of the last generation that has started here.
     pub has_replay_failed: bool,
     /// The slot in which a node of this process has last crashed.
@@ -180,6 +182,7 @@ impl Process {
             state: None,
             replay: None,
             is_replay_finished: false,
+            is_admission_only: false,
             has_replay_failed: false,
             crash_time: None,
             plan: None,

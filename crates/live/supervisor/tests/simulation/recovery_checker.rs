@@ -113,7 +113,16 @@ impl RecoveryChecker {
         assert_eq!(start.placement.occupied_ports, expected_ports.collect(), "a moved node may get an occupied port");
         let builds = BTreeSet::from_iter(attempt.iter_snapshots().map(|it| it.build));
         let has_other_build = (&builds | &self.builds).len() > 1;
-        let is_replay_excluded = has_other_build || attempt.iter_snapshots().any(|it| it.has_replay_failed);
+        // No node has run since the failed replay that an admission follows.
+        let has_replay_failed = lineage.is_admission_only() || attempt.iter_snapshots().any(|it| it.has_replay_failed);
+        let is_replay_excluded = has_other_build || has_replay_failed;
+        if start.is_admission_only() {
+            assert!(has_replay_failed, "an admission follows no failed replay");
+            assert!(start.losses.is_empty() && start.moves.is_empty(), "an admission discards or moves a store");
+            assert!(start.get_replay().unwrap().outdated_nodes.is_empty(), "an admission adopts an old copy");
+        } else {
+            assert!(!lineage.is_admission_only() || start.get_replay().is_none(), "a known difference is ignored");
+        }
         let mut is_excessive = false;
         if let Some(replay) = start.get_replay() {
             assert!(!has_other_build, "another build replays the run");

@@ -118,6 +118,10 @@ impl Agent {
         replay.phase = ReplayPhase::Running;
         match preparation {
             _ if self.is_halted => {}
+            Preparation::Ready(..) if self.plan.log.as_ref().is_some_and(|log| log.lineage.is_admission_only()) => {
+                self.context.supervisor.send_input(Input::ReplayFinished(replay.generation));
+                self.halt_clock();
+            }
             Preparation::Ready(mut parts, guide_state) => {
                 let log = self.plan.log.clone().expect("the host is admitted");
                 let is_unverified = log.lineage.iter_mismatches().any(|start| start.time > replay.start_time);
