@@ -318,13 +318,21 @@ impl Stores for LocalStores {
     fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {
         let stored_slots = self.audited_slot_paths.iter().filter_map(|path| read_number(path).ok()??.try_into().ok());
         let (slot, released_slot) = (stored_slots.map(Slot).fold(audited_slot, Slot::max), self.get_released_slot());
-        let write_files = |path: &PathBuf| {
+        let write_files = |path: &Path| {
             if released_slot > slot {
                 write_number(&path.with_file_name(RELEASE_BOUND_FILE), released_slot.0 as i64, Durability::Synced)?;
             }
             write_number(path, slot.0 as i64, Durability::Synced)
         };
-        self.audited_slot_paths.iter().try_for_each(write_files).map_err(|error| io::Error::other(format!("{error:#}")))
+        self.audited_slot_paths.iter().try_for_each(|path| {
+            let write_pinned_files = || {
+                let directory = slotsim_files::PinnedDirectory::open(&path.with_file_name("."))?;
+                write_files(&directory.get_path().join(path.file_name().unwrap_or_default()))
+            };
+            let describe_error =
+                |error: anyhow::Error| format!("cannot write {}: {}", path.display(), error.root_cause());
+            write_pinned_files().map_err(|error| io::Error::other(describe_error(error)))
+        })
     }
 
     fn get_released_slot(&self) -> Slot {

@@ -131,6 +131,8 @@ impl Recovery {
             plan.coordinator_id,
             transport,
         )?;
+        let directory_plan = shared_plan.clone();
+        supervisor.set_directory_creator(move || directory_plan.verify_directory());
         gate.supervisor.get_or_init(|| supervisor.clone());
         let (config, plan, faults) = (config.clone(), shared_plan.clone(), faults.clone());
         let recovery = Arc::new(Recovery {

@@ -53,7 +53,7 @@ impl Index {
 }
 
 pub(crate) struct Archive {
-    path: PathBuf,
+    pub path: PathBuf,
     /// The frames of all inputs.
     bytes: Vec<u8>,
     index: Index,

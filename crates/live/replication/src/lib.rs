@@ -203,10 +203,15 @@ fn start_worker(
     connector: Connector,
     create_supervisor: impl FnOnce(StoredState) -> Supervisor,
 ) -> Result<(SupervisorHandle, Receiver<Output>)> {
-    let (file, stored) = LogFile::read_file(directory, node_count)?;
+    let (mut file, stored) = LogFile::read_file(directory, node_count)?;
+    let supervisor = create_supervisor(stored);
+    // The directory of a host may still appear, and its paths resolve through its working directory.
+    if supervisor.get_address().get_host().is_none() && directory.exists() {
+        file.pin_directory()?;
+    }
     let shared = Arc::new(Shared {
         process,
-        supervisor: Mutex::new(create_supervisor(stored)),
+        supervisor: Mutex::new(supervisor),
         mailboxes: Default::default(),
         queued_message_count: Default::default(),
         submissions: Default::default(),

@@ -10,10 +10,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use slotsim_files::{Durability, replace_file, sync_parent_directory};
+use slotsim_files::{Durability, PinnedDirectory, replace_file, sync_parent_directory};
 use slotsim_supervisor::{Log, LogWrite, StoreVersions, StoredState};
 
-use crate::archive::Archive;
+use crate::archive::{ARCHIVE_FILE_NAME, Archive};
 use crate::frame::{decode_frame, encode_frame};
 
 pub const LOG_FILE_NAME: &str = "supervisor.log";
@@ -25,6 +25,8 @@ const MAX_VERSION_BYTES: usize = 50;
 pub(crate) struct LogFile {
     pub path: PathBuf,
     pub archive: Archive,
+    /// If it is set, `path` and the archive's path resolve through it.
+    pinned_directory: Option<PinnedDirectory>,
     node_count: usize,
     region_bytes: usize,
     /// `None` until the first write.
@@ -87,6 +89,7 @@ impl LogFile {
         let file = LogFile {
             path,
             archive,
+            pinned_directory: None,
             node_count,
             region_bytes,
             file: None,
@@ -98,6 +101,15 @@ impl LogFile {
             are_versions_unsynced: false,
         };
         Ok((file, stored))
+    }
+
+    /// Keeps every later write in the directory that has the file's path now, which must exist.
+    pub fn pin_directory(&mut self) -> Result<()> {
+        let path = self.path.with_file_name(".");
+        let directory = PinnedDirectory::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        let root = self.pinned_directory.insert(directory).get_path();
+        (self.path, self.archive.path) = (root.join(LOG_FILE_NAME), root.join(ARCHIVE_FILE_NAME));
+        Ok(())
     }
 
     /// Returns whether another file has appeared at the path before the first write.
@@ -244,6 +256,22 @@ mod tests {
             fs::write(&file.path, bytes).unwrap();
             assert_eq!(open_file().1.log.is_damaged(), is_synced);
         }
+    }
+
+    #[test]
+    fn compaction_writes_no_file_to_a_directory_that_has_replaced_the_pinned_one() {
+        let (parent, versions) = (tempfile::tempdir().unwrap(), StoreVersions::new());
+        let [path, moved_path] = ["run", "moved"].map(|name| parent.path().join(name));
+        fs::create_dir(&path).unwrap();
+        let mut file = LogFile::read_file(&path, NODE_COUNT).unwrap().0;
+        file.pin_directory().unwrap();
+        fs::rename(&path, &moved_path).and_then(|()| fs::create_dir(&path)).unwrap();
+        file.write_changes(&[list_writes().remove(0).1], &versions).unwrap();
+        file.replace_contents(&[], &versions).unwrap();
+        assert!(moved_path.join(LOG_FILE_NAME).exists());
+        fs::remove_dir_all(&moved_path).unwrap();
+        file.replace_contents(&[], &versions).unwrap_err();
+        assert_eq!(fs::read_dir(&path).unwrap().count(), 0, "the log is in the directory of another run");
     }
 
     #[test]

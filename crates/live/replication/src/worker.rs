@@ -14,7 +14,7 @@ use slotsim_supervisor::{
     Address, HostIndex, Input, LogWrite, Message, Output, ProcessId, StoreVersions, Supervisor, TICK_INTERVAL,
 };
 
-use crate::log_file::LogFile;
+use crate::log_file::{LOG_FILE_NAME, LogFile};
 use crate::submissions::Submissions;
 use crate::transport::{Connector, Mailboxes, start_collector, start_sender};
 
@@ -133,7 +133,7 @@ impl Worker {
     fn write_changes(&mut self, writes: &[LogWrite], versions: &StoreVersions) -> Result<()> {
         self.shared.create_directory.get().filter(|_| !writes.is_empty()).map_or(Ok(()), |create| create())?;
         let result = self.file.write_changes(writes, versions);
-        result.with_context(|| format!("cannot write {}", self.file.path.display()))
+        result.with_context(|| format!("cannot write {}", self.directory.join(LOG_FILE_NAME).display()))
     }
 
     fn connect_host(&mut self, host: HostIndex, is_coordinator: bool) {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
@@ -14,6 +14,7 @@ use slotsim_checkpoint::{
     CHECKPOINT_DIRECTORY, CheckpointReader, CheckpointWriter, FilePrefix, PartEncoder, PartStore,
 };
 use slotsim_control::bundle::ClusterSettings;
+use slotsim_files::PinnedDirectory;
 use slotsim_replication::SupervisorHandle;
 use slotsim_results::{InputReader, Recorder, RecorderOptions, RunDirectory};
 use slotsim_state::{Environment, SavedState, Saver, Section};
@@ -53,21 +54,27 @@ impl CheckpointKeeper {
         recorder: &Recorder,
         cluster: Option<ClusterSettings>,
     ) -> Result<()> {
-        let (root, identity) = (directory.get_path(), compute_identity(&recorder.get_options().config)?);
+        let (pinned_directory, directory) = (Arc::new(pin_directory(directory)?), directory.clone());
+        let (root, identity) = (&pinned_directory.get_path(), compute_identity(&recorder.get_options().config)?);
         let mut writer = CheckpointWriter::new(root, identity, get_open_slot(recorder).0, 0);
         let (mut encoder, (sender, requests)) = (PartEncoder::new(root, identity), mpsc::channel());
         *self.copied_slot.lock() = cluster.is_some().then_some(Slot::GENESIS);
         let thread = thread::Builder::new().name("checkpoints".into()).spawn(move || {
             for WriteRequest { slot, state, files, part } in requests {
-                let result = writer.write_checkpoint(slot.0, state.clone(), files.clone());
+                // The pinned directory may have been emptied for another run.
+                let result = directory.verify_identity().map_err(std::io::Error::other);
+                let result = result.and_then(|()| writer.write_checkpoint(slot.0, state.clone(), files.clone()));
                 let Some((plan, supervisor)) = part else { continue };
                 let id = create_part_id(plan.id, Party::Coordinator);
                 let copied_files =
                     files.into_iter().filter(|_| cluster.is_some()).map(|file| (file.name, file.length)).collect();
                 let (part, cluster) =
                     (result.and_then(|()| encoder.encode_part(id, state, copied_files)), cluster.clone());
+                let pinned_directory = pinned_directory.clone();
                 // A host that does not answer must not delay the next checkpoint, or the end of the run.
                 thread::spawn(move || {
+                    // The part's files are read through it.
+                    let _pinned_directory = pinned_directory;
                     let result = part.map_err(anyhow::Error::from).and_then(|part| {
                         let holders = &plan.holders[&Party::Coordinator];
                         let mut clients = cluster.iter().flat_map(|cluster| iter_clients(cluster, holders));
@@ -134,6 +141,13 @@ impl CheckpointKeeper {
     }
 }
 
+fn pin_directory(directory: &RunDirectory) -> Result<PinnedDirectory> {
+    let path = directory.get_path();
+    let pinned_directory = PinnedDirectory::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    directory.verify_identity()?;
+    Ok(pinned_directory)
+}
+
 fn get_open_slot(recorder: &Recorder) -> Slot {
     recorder.get_options().config.get_slot_at(recorder.get_watermark())
 }
@@ -175,7 +189,8 @@ pub fn fetch_checkpoint(
     cluster: &ClusterSettings,
     replay: &Replay,
 ) -> Result<bool> {
-    let (root, identity) = (directory.get_path(), compute_identity(&options.config)?);
+    let pinned_directory = pin_directory(directory)?;
+    let (root, identity) = (&pinned_directory.get_path(), compute_identity(&options.config)?);
     let (store, id) = (
         PartStore::new(&root.join(FETCH_DIRECTORY), identity),
         create_part_id(replay.checkpoint.id, Party::Coordinator),
@@ -183,6 +198,7 @@ pub fn fetch_checkpoint(
     let mut result = Ok(false);
     for mut client in iter_clients(cluster, replay.sources.get(&Party::Coordinator).into_iter().flatten()) {
         result = fetch_part(&mut client, id, &store).map(|()| true);
+        directory.verify_identity()?;
         if result.is_ok() {
             let state = store.read_state(id)?;
             let (slot, files, _): SavedRecorder = state.load_root(&Environment::default())?;
@@ -197,6 +213,7 @@ pub fn fetch_checkpoint(
 
 /// Nothing reads the checkpoints of a complete live run.
 pub fn remove_checkpoints(directory: &RunDirectory) -> Result<()> {
+    directory.verify_identity()?;
     remove_directory(&directory.get_path().join(CHECKPOINT_DIRECTORY))
 }
 

@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_REPLAY_OVERRUN: Nanos = 1000;
 
 pub struct ReplayGate {
-    plan: Arc<SharedPlan>,
+    pub(super) plan: Arc<SharedPlan>,
     /// `None` on one machine.
     cluster_client: Option<Arc<ClusterClient>>,
     /// The latest generation that may replay, and whether the gate has been closed since.

@@ -69,6 +69,7 @@ impl Stores for GatedStores {
     }
 
     fn release_shards(&self, audited_slot: Slot) -> io::Result<()> {
+        self.gate.plan.verify_directory().map_err(io::Error::other)?;
         self.stores.release_shards(self.checkpoints.limit_released_slot(audited_slot))
     }
 

@@ -129,6 +129,37 @@ fn drain_after_a_replay_takes_each_event_once_and_reports_a_changed_one() {
     }
 }
 
+#[test]
+fn checkpoints_and_audited_slot_stay_out_of_the_next_run_at_the_same_path() {
+    for is_renamed in [true, false] {
+        let parent = tempfile::tempdir().unwrap();
+        let root = parent.path().join("run");
+        let (directory, options, plan) = create_run(&root);
+        let _lock = slotsim_results::lock_directory(&root).unwrap();
+        let recorder = Recorder::create(&directory, options.clone()).unwrap();
+        let keeper = Arc::<CheckpointKeeper>::default();
+        let stores = Arc::new(slotsim_agent::audit::LocalStores::open(&options.config, |_| &plan.layout));
+        let stores = GatedStores::new(stores, ReplayGate::new(plan.clone(), None, Arc::default()), keeper.clone());
+        stores.release_shards(Slot(1)).unwrap();
+        keeper.start_writer(&directory, &recorder, None).unwrap();
+
+        std::fs::rename(&root, parent.path().join("moved")).unwrap();
+        if !is_renamed {
+            std::fs::remove_dir_all(parent.path().join("moved")).unwrap();
+        }
+        let (next_directory, next_options, _) = create_run(&root);
+        let checkpoint_path = root.join(slotsim_checkpoint::CHECKPOINT_DIRECTORY);
+        std::fs::create_dir_all(&checkpoint_path).unwrap();
+        // It stands for a request that was queued before the move, which the first recorder would refuse now.
+        keeper.save_local_checkpoint(&mut Recorder::create(&next_directory, next_options).unwrap()).unwrap();
+        keeper.stop_writer();
+        let results = [stores.release_shards(Slot(2)).is_ok(), remove_checkpoints(&directory).is_ok()];
+        assert_eq!(results, [false; 2]);
+        assert!(!plan.layout.get_audited_slot_path().exists());
+        assert_eq!(checkpoint_path.read_dir().unwrap().count(), 0, "the checkpoint is in the next run");
+    }
+}
+
 /// Its first read is overlapped by a replay, during which it finds nothing and fails.
 struct ReplayedStores {
     gate: Arc<ReplayGate>,
