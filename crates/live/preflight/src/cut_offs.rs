@@ -1,5 +1,7 @@
 //! Finds the validators that network faults keep from their shards, and from repairing them.
 
+use std::collections::HashSet;
+
 use slotsim_link::{NetworkConditions, NetworkEffect};
 use slotsim_scenario::{FaultKind, Scenario};
 use slotsim_types::{Bitmap, Config, NodeId, Slot};
@@ -13,7 +15,7 @@ pub struct CutOffs<'a> {
     config: &'a Config,
     /// Assumed to be cut off if no quorum has usable links, because payloads may then still be proven.
     dispensable_validators: Bitmap,
-    /// The latest conditions, their slow validators and their result, which takes time quadratic in the number of validators.
+    /// The latest conditions, their slow validators and their result, which consecutive slots mostly share.
     cached: (NetworkConditions, Bitmap, Bitmap),
 }
 
@@ -45,8 +47,12 @@ impl<'a> CutOffs<'a> {
             let is_usable = |from, to| {
                 is_connected(from, to) && !slow_validators.contains(to) && !is_impaired(config, &conditions, from, to)
             };
-            let validators = find_excluded_validators(config, is_usable)
-                .or_else(|| find_excluded_validators(config, is_connected).map(|_| self.dispensable_validators.clone()))
+            let members = list_representatives(config, &conditions, &slow_validators);
+            let validators = find_excluded_validators(config, &members, is_usable)
+                .or_else(|| {
+                    find_excluded_validators(config, &members, is_connected)
+                        .map(|_| self.dispensable_validators.clone())
+                })
                 .unwrap_or_else(|| config.iter_validators().collect());
             self.cached = (conditions, slow_validators, validators);
         }
@@ -67,10 +73,25 @@ fn is_impaired(config: &Config, conditions: &NetworkConditions, from: NodeId, to
     delay >= config.timing.slot_duration || delivered_share <= 1.0 - MIN_UNUSABLE_LOSS
 }
 
-/// Returns the validators outside a group that has a quorum, and whose links to and from one validator are `is_usable`.
-fn find_excluded_validators(config: &Config, is_usable: impl Fn(NodeId, NodeId) -> bool) -> Option<Bitmap> {
+/// Returns the first validator of each class whose links the faults treat alike.
+fn list_representatives(config: &Config, conditions: &NetworkConditions, slow_validators: &Bitmap) -> Vec<NodeId> {
+    let mut classes = HashSet::new();
+    let is_first = |&node: &NodeId| {
+        let groups = conditions.rules.iter().flat_map(|rule| &rule.node_groups).map(|groups| groups[node.as_usize()]);
+        let flags = [&conditions.unpartitioned_nodes, slow_validators].map(|nodes| nodes.contains(node));
+        classes.insert((Vec::from_iter(groups), flags))
+    };
+    config.iter_validators().filter(is_first).collect()
+}
+
+/// Returns the validators outside a group that has a quorum, and whose links to and from one of `members` are `is_usable`.
+fn find_excluded_validators(
+    config: &Config,
+    members: &[NodeId],
+    is_usable: impl Fn(NodeId, NodeId) -> bool,
+) -> Option<Bitmap> {
     let mut visited_validators = Bitmap::default();
-    for member in config.iter_validators() {
+    for &member in members {
         if visited_validators.contains(member) {
             continue;
         }
@@ -82,4 +103,30 @@ fn find_excluded_validators(config: &Config, is_usable: impl Fn(NodeId, NodeId) 
         visited_validators.union_with(&group);
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use slotsim_link::NetworkRule;
+
+    use super::*;
+
+    #[test]
+    fn search_without_a_usable_link_tests_each_validator_once_for_each_class() {
+        let config = Config::new_uniform(1000, 1);
+        let effect = NetworkEffect::Loss { parts_per_billion: 500_000_000 };
+        let halves = (0..1001).map(|index| u8::from(index >= 500)).collect();
+        let rules = [None, Some(halves)].map(|node_groups| NetworkRule { effect, node_groups, one_way: false });
+        let conditions = NetworkConditions { rules: rules.into(), ..NetworkConditions::default() };
+        let members = list_representatives(&config, &conditions, &Bitmap::from_iter([NodeId(7)]));
+        assert_eq!(members, [0, 7, 500].map(NodeId));
+        let link_count = Cell::new(0);
+        let is_usable = |from, to| {
+            link_count.set(link_count.get() + 1);
+            !is_impaired(&config, &conditions, from, to)
+        };
+        assert_eq!((find_excluded_validators(&config, &members, is_usable), link_count.get()), (None, 3000));
+    }
 }
