@@ -16,15 +16,22 @@ and [the download cache](scale-download-cache-exceeds-preflight.md). A large run
 
 **Cost.** The memory estimate of a host with 32 or more nodes grows by 368 MB with 2 MB payloads, also in a run without clients.
 
-**Not covered.** Several downloads at once from each of many nodes still exceed the estimate. Neither disk term was compared with a run.
+**Not covered.** Neither disk term was compared with a run.
 
 **Downloads on more than 32 nodes.** Counting a download on every node would add 11 GB to `standard`, and refuse it on machines on which it runs. In a run of more than 32 nodes, a node
 now needs one of its host's 32 leases to retrieve a payload or keep one in memory. If another node waits, it ends the retrievals that have begun, drops its cache, moves the payloads of its
 unfinished responses to files, and returns the freed memory and the lease. The leases are in the clock's table and expire after 5 s, because a lock would stay with a stopped node.
 With one client on each of 96 validators and 2 MB payloads for 15 s, the run's `RssAnon` grew by 1,705 MB before and by 242 MB after the fix. The clients completed 1,669 and 880
-downloads, none failed, and the longest took 2.5 and 7.2 s (one run each, development build, three cores of a busy machine). 32 nodes whose retrievals hang make the others answer `overloaded`.
+downloads, none failed, and the longest took 2.5 and 7.2 s (one run each, development build, three cores of a busy machine).
 `node_holds_payloads_in_memory_only_under_a_lease` tests one node. `memory_estimate_covers_a_download_from_each_of_many_nodes` asked for the memory of 100
 downloads, and now asks for that of as many as get a lease.
+
+**Several downloads on each node.** A node's limits allowed about 57 payloads, and counting them on 32 nodes would add 3.6 GB with 2 MB payloads and 29 GB with 16 MB. A node now has one
+retrieval and two buffers, which count as nine payloads, unless it holds one of its host's concurrency leases. Those fit in 300 MB, and the estimate counts both. With eight clients on each of
+16 validators and 2 MB payloads for 12 s, their `RssAnon` grew by 761 MB before and by 348 MB after the fix, against an estimate of 600 MB. A node without a lease added up to 18 MB, and one with it up to 54 MB.
+The clients completed 1,899 and 1,548 downloads (one run each, development build, a busy machine). The estimate of a host with 32 or more nodes grows by 544 MB with 2 MB payloads, and by 2.8 GB with 16 MB.
+The tests are `node_retrieves_several_payloads_only_under_a_concurrency_lease` and `restricted_pool_has_one_retrieval_and_one_rebuild`, which do not compile without the fix.
+`memory_estimate_covers_the_measured_downloads_of_clients` now has this measurement instead of that of single downloads.
 
 **Byzantine and cut-off validators.** The estimate first left out their spare shards. It now takes the validators that a partition separates from a quorum in the middle of each slot,
 and those with a Byzantine fault in up to 2,000 slots of the run. The latter is an upper bound, because the fault model does not require their shards.

@@ -21,5 +21,9 @@ connections of all builders. A builder now applies the limits again to each batc
 for the next batch and a barrier, or is refused if the pool is full. Near a limit, that costs more and smaller commits.
 `transfers_that_waited_during_an_outage_keep_to_the_limits` failed when a batch did not count its earlier transfers.
 
-**Limit.** A builder cannot see a batch that another one is committing. At a full pool each can therefore add one transfer, and a batch whose commit is delayed arrives
-after the others may have used its share. Excluding that needs a conditional entry of the input log, which was not built.
+**Third fix.** A builder cannot see a batch that another one is committing, and its copy of the log could lag for any number of its own batches. So the excess grew with the number of builders.
+A builder now commits at most 10,000 divided by the number of builders after each read barrier, and begins with one. Once the log is at a limit, every later barrier shows that, so all builders
+together add at most 10,000 more. With 40 builders that costs each one barrier for 250 transfers.
+
+The preflight counts 56,000 transfers for each builder: the total limit, the reserves of 1,000 senders and that excess. Its 320 bytes a transfer are computed from the types, and were not measured.
+`builder_commits_only_its_share_of_the_unseen_transfers_after_each_barrier` is the test. In the test of the first fix, the outage now begins after the first barrier.

@@ -7,7 +7,7 @@ use tokio::{
     time::sleep,
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One node's claim on a lease of its host.
 pub trait DownloadLease: Send + Sync {
@@ -23,6 +23,8 @@ pub(crate) struct LeaseGate {
     /// Each retrieval holds it for reading. It is locked for writing while the node has no lease.
     lock: Arc<RwLock<()>>,
     request: Notify,
+    /// Each retrieval that waits for the lease holds a clone.
+    waiter_token: Arc<()>,
 }
 
 impl LeaseGate {
@@ -33,15 +35,21 @@ impl LeaseGate {
 
     /// The node keeps its lease until the result is dropped.
     pub async fn wait_for_lease(&self) -> RwLockReadGuard<'_, ()> {
+        let _token = self.waiter_token.clone();
         self.request.notify_one();
         self.lock.read().await
+    }
+
+    /// Returns whether the node waits for the end of its retrievals to release its lease. The caller must hold the lease.
+    pub fn is_closing(&self) -> bool {
+        self.lock.try_read().is_err()
     }
 }
 
 /// Opens `gate`, which `guard` keeps closed, while the node has `lease`.
 ///
-/// The node keeps the lease until it holds no payload in memory. If another node waits, it ends the retrievals that have begun,
-/// and moves the payloads of its unfinished responses to files.
+/// The node keeps the lease until it holds no payload in memory. If another node waits, it waits until the retrievals that
+/// have begun end or are [preempted](crate::preemption), and moves the payloads of its unfinished responses to files.
 pub(crate) async fn manage_lease(
     gate: &LeaseGate,
     mut guard: OwnedRwLockWriteGuard<()>,
@@ -49,7 +57,7 @@ pub(crate) async fn manage_lease(
     payloads: &PayloadCache,
 ) {
     loop {
-        while payloads.count_queued_retrievals() == 0 {
+        while Arc::strong_count(&gate.waiter_token) == 1 {
             gate.request.notified().await;
         }
         if !lease.acquire() {

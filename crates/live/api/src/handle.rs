@@ -91,6 +91,8 @@ pub struct ApiOptions {
     pub get_latest_generation: Box<dyn Fn() -> u64 + Send + Sync>,
     /// `None` if the node may serve downloads whatever the other nodes of its host do.
     pub download_lease: Option<Arc<dyn DownloadLease>>,
+    /// Without it the node retrieves one payload at a time. `None` if the node needs no such lease.
+    pub concurrency_lease: Option<Arc<dyn DownloadLease>>,
     /// Makes the node call [`ApiHandle::answer_lookups`] soon, also while the run's clock waits.
     pub wake_node: Box<dyn Fn() + Send + Sync>,
 }

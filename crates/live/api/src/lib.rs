@@ -8,6 +8,7 @@
 
 mod buffers;
 mod client_socket;
+mod concurrency_lease;
 mod descriptors;
 mod download_lease;
 mod error;
@@ -20,6 +21,7 @@ mod metrics;
 mod origin;
 mod payload_cache;
 mod payloads;
+mod preemption;
 mod proofs;
 mod records;
 mod request_queue;
@@ -39,8 +41,9 @@ mod timeout;
 mod transactions;
 mod transfer_pool;
 
+pub use buffers::{MAX_CONCURRENT_PAYLOAD_COUNT, MAX_RESTRICTED_PAYLOAD_COUNT};
 pub use download_lease::DownloadLease;
 pub use handle::{ApiHandle, ApiOptions, Counters, GenerationStart};
 pub use server::start_server;
 pub use submissions::MAX_BATCH_SIZE;
-pub use transfer_pool::MAX_PENDING_TRANSFERS;
+pub use transfer_pool::{MAX_PENDING_TRANSFERS, MAX_POOLED_TRANSFERS};

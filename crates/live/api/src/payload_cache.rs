@@ -11,7 +11,10 @@ use slotsim_types::{Config, Payload, PayloadId};
 use std::{
     collections::{HashMap, VecDeque},
     path::PathBuf,
-    sync::{Arc, Weak, atomic::AtomicU64},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, AtomicUsize},
+    },
     time::Duration,
 };
 use tokio::sync::{mpsc, oneshot, watch};
@@ -39,6 +42,8 @@ pub(crate) struct ShardJob {
     pub timeout: Duration,
     /// Whether a shard counts only if it matches the commitment of `payload`.
     pub verifies_shards: bool,
+    /// Counts the shards that have arrived.
+    pub shard_count: Arc<AtomicUsize>,
     pub result: oneshot::Sender<CollectionResult>,
 }
 

@@ -3,7 +3,7 @@
 use crate::{
     error::{ApiError, ErrorCode},
     handle::{Shared, Submission},
-    transfer_pool::{AssumedCounts, MAX_PENDING_TRANSFERS},
+    transfer_pool::{AssumedCounts, MAX_PENDING_TRANSFERS, MAX_UNSEEN_TRANSFERS},
 };
 use slotsim_types::{Snapshot, Transfer};
 use std::{
@@ -35,16 +35,24 @@ pub(crate) fn create_unconfirmed_error() -> ApiError {
 /// A batch whose commit has failed may be in the log without its acknowledgement, where no pending limit counts it. So no
 /// further batch follows until a read barrier has brought it into the pool. Deferred submissions also wait for a barrier, which
 /// brings in the other builders' batches.
+///
+/// After each barrier a builder commits at most its share of [`MAX_UNSEEN_TRANSFERS`]. Once the log has reached a limit, every
+/// later barrier shows that, so all builders together exceed the limit by at most that constant.
 pub(crate) async fn commit_submissions(shared: Arc<Shared>, mut submissions: mpsc::Receiver<Submission>) {
-    let (mut waiting, mut is_pool_current) = (Vec::new(), true);
+    let share_count = (MAX_UNSEEN_TRANSFERS / shared.options.config.builder_count as usize).max(1);
+    // The transfers that may be committed before the next barrier. An earlier process may have left an unacknowledged batch.
+    let (mut waiting, mut allowed_count) = (Vec::new(), 0);
     while !waiting.is_empty() || submissions.recv_many(&mut waiting, MAX_BATCH_SIZE).await > 0 {
-        is_pool_current = is_pool_current || wait_for_read_barrier(shared.clone()).await;
-        let Some(saved) = shared.get_published_state().filter(|_| is_pool_current) else {
+        if allowed_count == 0 && wait_for_read_barrier(shared.clone()).await {
+            allowed_count = share_count;
+        }
+        let Some(saved) = shared.get_published_state().filter(|_| allowed_count > 0) else {
             // A send fails only if the client has left.
             waiting.drain(..).for_each(|submission| _ = submission.result.send(Err(create_unconfirmed_error())));
             continue;
         };
-        let (batch, transfers) = take_batch(&shared, &saved, &mut waiting);
+        let (batch, transfers) = take_batch(&shared, &saved, &mut waiting, allowed_count);
+        allowed_count -= transfers.len();
         let committer = shared.clone();
         let commit = move || transfers.is_empty() || (committer.options.commit_transfers)(&transfers);
         let is_committed = tokio::task::spawn_blocking(commit).await.expect("a commit does not panic");
@@ -55,16 +63,23 @@ pub(crate) async fn commit_submissions(shared: Arc<Shared>, mut submissions: mps
                 |saved| shared.lock_transfer_pool(saved).insert_transfer(transfer, unused_slot, saved);
             _ = result.send(saved.as_ref().map(insert_transfer).ok_or_else(create_unconfirmed_error));
         }
-        is_pool_current = saved.is_some() && waiting.is_empty();
+        if saved.is_none() || !waiting.is_empty() {
+            allowed_count = 0;
+        }
     }
 }
 
-/// Removes the next batch from `waiting`, and returns it with its distinct transfers that are not pending already. It also refuses
-/// the submissions for which the pool is full, and drops those whose clients have left.
+/// Removes the next batch from `waiting`, and returns it with up to `max_count` distinct transfers that are not pending already.
+/// It also refuses the submissions for which the pool is full, and drops those whose clients have left.
 ///
 /// No limit has counted a waiting transfer, and after an outage every builder may have many. So a batch takes at most one
 /// builder's share of the remaining capacity, but at least one transfer (of each sender, for its reserve), and the others stay in `waiting`.
-fn take_batch(shared: &Shared, saved: &Snapshot, waiting: &mut Vec<Submission>) -> (Vec<Submission>, Vec<Transfer>) {
+fn take_batch(
+    shared: &Shared,
+    saved: &Snapshot,
+    waiting: &mut Vec<Submission>,
+    max_count: usize,
+) -> (Vec<Submission>, Vec<Transfer>) {
     let (pool, builder_count) = (shared.lock_transfer_pool(saved), shared.options.config.builder_count as usize);
     let (mut batch, mut transfers) = (Vec::new(), Vec::new());
     let (mut ids, mut sender_counts) = (HashSet::new(), HashMap::<u32, usize>::new());
@@ -77,7 +92,7 @@ fn take_batch(shared: &Shared, saved: &Snapshot, waiting: &mut Vec<Submission>) 
             AssumedCounts { total_count: assume_count(transfers.len()), sender_count: assume_count(*sender_count) };
         if ids.contains(&id) || pool.is_pending(&id) {
             batch.push(submission);
-        } else if pool.has_capacity_after(&transfer, saved, assumed) {
+        } else if transfers.len() < max_count && pool.has_capacity_after(&transfer, saved, assumed) {
             *sender_count += 1;
             ids.insert(id);
             transfers.push(transfer);

@@ -4,6 +4,7 @@
 //! unused nonce below it. All others are *blocked*. A full pool admits no further transfers, and never drops a logged one, and
 //! blocked transfers do not count against executable ones. Several transfers with one nonce can all be executable.
 
+use slotsim_backend::CLIENT_ACCOUNT_COUNT;
 use slotsim_types::{Account, Digest, Slot, Snapshot, Transfer};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -16,6 +17,11 @@ pub const MAX_PENDING_TRANSFERS: usize = 10_000;
 const MAX_TOTAL_TRANSFERS: usize = 3 * MAX_PENDING_TRANSFERS;
 /// Every sender may have this many transfers even in a full pool, so that no sender can exclude another.
 const RESERVED_TRANSFERS_PER_SENDER: usize = 16;
+/// The most by which the batches of all builders together exceed a limit, because none sees the others' latest ones.
+pub const MAX_UNSEEN_TRANSFERS: usize = 10_000;
+/// The most pending transfers, with every sender's reserve and the unseen batches.
+pub const MAX_POOLED_TRANSFERS: usize =
+    MAX_TOTAL_TRANSFERS + CLIENT_ACCOUNT_COUNT as usize * RESERVED_TRANSFERS_PER_SENDER + MAX_UNSEEN_TRANSFERS;
 /// Earlier ones are found in the input log.
 const MAX_REPLACED_TRANSFERS: usize = 65_536;
 

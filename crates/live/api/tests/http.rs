@@ -98,6 +98,7 @@ impl TestNode {
             get_latest_generation: Box::new(|| 0),
             get_published_slot: Box::new(|| Slot(u64::MAX)),
             download_lease: None,
+            concurrency_lease: None,
             wake_node: Box::new(|| {}),
         };
         edit_options(&mut options);
@@ -1040,7 +1041,10 @@ fn builder_adds_nothing_to_the_input_log_while_an_earlier_batch_is_unacknowledge
         });
         options.read_logged_transfers =
             Box::new(move || read_flag.load(Ordering::SeqCst).then(|| log_reader.lock().try_recv().ok())?);
-        options.synchronize_log = Box::new(move || barrier_flag.load(Ordering::SeqCst));
+        // The outage begins after the barrier that precedes the first batch.
+        let is_first = AtomicBool::new(true);
+        options.synchronize_log =
+            Box::new(move || is_first.swap(false, Ordering::SeqCst) || barrier_flag.load(Ordering::SeqCst));
     });
     node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
     node.publish_status(true, 0);
@@ -1281,6 +1285,73 @@ fn node_holds_payloads_in_memory_only_under_a_lease() {
     lease.wait_for_release();
     assert_eq!(node.read_metric("http_memory_payloads"), 0);
     clients.into_iter().zip(&node.large_payloads).for_each(|(client, payload)| node.assert_download(client, payload));
+}
+
+#[test]
+fn node_retrieves_several_payloads_only_under_a_concurrency_lease() {
+    let lease = Arc::new(MockLease::default());
+    let node = TestNode::start_with(NodeId(0), |options| options.concurrency_lease = Some(lease.clone()));
+    let clients = node.start_stalled_downloads();
+    node.wait_for_buffer_counts(2, clients.len() as u64 - 2);
+    clients.into_iter().zip(&node.large_payloads).for_each(|(client, payload)| node.assert_download(client, payload));
+
+    // A retrieval whose shards never arrive gives way to the next one.
+    node.publish_status(true, 40);
+    let blocked_clients = node.start_blocked_retrievals(1);
+    node.release_shards(&node.payload);
+    node.assert_download(node.request_payload(&node.payload), &node.payload);
+    drop(blocked_clients);
+
+    lease.is_available.store(true, Ordering::SeqCst);
+    let clients = node.start_stalled_downloads();
+    assert!(lease.is_held.load(Ordering::SeqCst) && node.read_metric("http_memory_payloads") > 2);
+    drop(clients);
+    lease.wait_for_release();
+}
+
+#[test]
+fn retrieval_without_progress_releases_the_lease_for_a_waiting_node_and_continues_later() {
+    for is_cut_off in [true, false] {
+        let (lease, is_healed) = (Arc::new(MockLease::default()), Arc::new(AtomicBool::new(!is_cut_off)));
+        let node = TestNode::start_with(NodeId(0), |options| {
+            options.download_lease = Some(lease.clone());
+            let list_sources = std::mem::replace(&mut options.list_shard_sources, Box::new(|_| Default::default()));
+            let is_healed = is_healed.clone();
+            options.list_shard_sources =
+                Box::new(
+                    move |time| if is_healed.load(Ordering::SeqCst) { list_sources(time) } else { Default::default() },
+                );
+        });
+        node.publish_status(true, 30);
+        node.validators.set_responses(node.payload.id, |_| MockResponse::Disconnect);
+        lease.is_available.store(true, Ordering::SeqCst);
+        let client = node.request_payload(&node.payload);
+        node.wait_for_metric("payload_retrievals_total", 1);
+        lease.is_available.store(false, Ordering::SeqCst);
+        lease.has_waiting_node.store(true, Ordering::SeqCst);
+        lease.wait_for_release();
+
+        node.release_shards(&node.payload);
+        lease.has_waiting_node.store(false, Ordering::SeqCst);
+        [&*is_healed, &lease.is_available].iter().for_each(|flag| flag.store(true, Ordering::SeqCst));
+        node.assert_download(client, &node.payload);
+    }
+}
+
+#[test]
+fn builder_commits_only_its_share_of_the_unseen_transfers_after_each_barrier() {
+    let barrier_count = Arc::new(AtomicI64::new(0));
+    let node = TestNode::start_with(BUILDER, |options| {
+        options.config = Arc::new(Config { builder_count: 2500, ..(*options.config).clone() });
+        let barrier_count = barrier_count.clone();
+        options.synchronize_log = Box::new(move || barrier_count.fetch_add(1, Ordering::SeqCst) < 2);
+    });
+    node.api.publish_saved_state(Snapshot { slot: Slot(0), state: node.backend.create_genesis_state() });
+    node.publish_status(true, 0);
+    // The pool never shows a transfer of another builder.
+    let get_status = |nonce| node.post_transfer(&json!(Transfer { from: 3, to: 7, amount: 1, nonce })).0;
+    assert_eq!(Vec::from_iter((0..10).map(get_status)), [[202; 8].as_slice(), &[503; 2]].concat());
+    assert_eq!(node.commits.try_iter().flatten().count(), 8);
 }
 
 #[test]

@@ -32,10 +32,15 @@ fn is_holder(lease: u64, node: NodeId) -> bool {
 impl DownloadLeases {
     /// Renews the lease of `node`, or takes a free one. Returns false if there is none.
     pub fn acquire_lease(&self, node: NodeId, now: MonotonicTime) -> bool {
-        let now = to_milliseconds(now);
+        self.acquire_limited_lease(node, now, DOWNLOAD_LEASE_COUNT)
+    }
+
+    /// Like [`Self::acquire_lease`], if only `lease_count` leases exist. Every node must pass the same count.
+    pub fn acquire_limited_lease(&self, node: NodeId, now: MonotonicTime, lease_count: usize) -> bool {
+        let (now, leases) = (to_milliseconds(now), &self.leases[..lease_count]);
         let new_lease = (now + LEASE_MILLISECONDS) * NODE_ID_COUNT + u64::from(node.0);
-        let has_lease = self.replace_lease(|lease| is_holder(lease, node), new_lease)
-            || self.replace_lease(|lease| lease / NODE_ID_COUNT <= now, new_lease);
+        let has_lease = replace_lease(leases, |lease| is_holder(lease, node), new_lease)
+            || replace_lease(leases, |lease| lease / NODE_ID_COUNT <= now, new_lease);
         if !has_lease {
             self.wait_end.fetch_max(now + WAIT_MILLISECONDS, SeqCst);
         }
@@ -43,18 +48,18 @@ impl DownloadLeases {
     }
 
     pub fn release_lease(&self, node: NodeId) {
-        self.replace_lease(|lease| is_holder(lease, node), 0);
+        replace_lease(&self.leases, |lease| is_holder(lease, node), 0);
     }
 
     pub fn has_waiting_node(&self, now: MonotonicTime) -> bool {
         to_milliseconds(now) < self.wait_end.load(SeqCst)
     }
+}
 
-    /// Replaces the first lease that `is_replaceable` accepts, and returns whether there was one.
-    fn replace_lease(&self, is_replaceable: impl Fn(u64) -> bool, new_lease: u64) -> bool {
-        let replace = |lease| is_replaceable(lease).then_some(new_lease);
-        self.leases.iter().any(|lease| lease.fetch_update(SeqCst, SeqCst, replace).is_ok())
-    }
+/// Replaces the first of `leases` that `is_replaceable` accepts, and returns whether there was one.
+fn replace_lease(leases: &[AtomicU64], is_replaceable: impl Fn(u64) -> bool, new_lease: u64) -> bool {
+    let replace = |lease| is_replaceable(lease).then_some(new_lease);
+    leases.iter().any(|lease| lease.fetch_update(SeqCst, SeqCst, replace).is_ok())
 }
 
 #[cfg(test)]

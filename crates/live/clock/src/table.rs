@@ -38,6 +38,7 @@ struct Fields {
     /// Pairs of a slot and the monotonic time of its start, indexed by the slot modulo their number.
     slot_starts: [(AtomicU64, AtomicMonotonicTime); SLOT_HISTORY_LENGTH],
     download_leases: DownloadLeases,
+    concurrency_leases: DownloadLeases,
     /// Indexed by node.
     event_log_lengths: [AtomicU64; MAX_NODE_COUNT],
 }
@@ -238,6 +239,11 @@ impl ClockTable {
 
     pub fn get_download_leases(&self) -> &DownloadLeases {
         &self.get_fields().download_leases
+    }
+
+    /// Returns the leases that let a node retrieve several payloads at a time.
+    pub fn get_concurrency_leases(&self) -> &DownloadLeases {
+        &self.get_fields().concurrency_leases
     }
 
     /// Records that the clock reached `slot` at the monotonic time `now`.

@@ -33,6 +33,7 @@ mod wall;
 
 pub use api_addresses::write_api_addresses;
 pub use common_tables::CommonTables;
+pub use download_lease::count_concurrency_leases;
 pub use event_log::{EventLogError, EventLogReader, EventLogWriter, LogEntry, LogItem, remove_uncommitted_events};
 pub use genesis::{
     Genesis, Secrets, TransportKey, parse_versioned, read_secret_file, serialize_versioned, write_secret_file,
@@ -46,7 +47,9 @@ pub use ports::{NodeAddress, PortReservation, wait_for_ports};
 pub use recovery::{
     NodePart, Replay, ReplayOutcome, finish_replay, save_running_nodes, save_stopped_node, start_replay,
 };
-pub use slotsim_api::GenerationStart;
+pub use slotsim_api::{
+    GenerationStart, MAX_CONCURRENT_PAYLOAD_COUNT, MAX_POOLED_TRANSFERS, MAX_RESTRICTED_PAYLOAD_COUNT,
+};
 pub use startup::{BUFFERED_PAYLOAD_COUNT, run_forked_node, run_node};
 pub use sys::release_freed_memory;
 pub use template::{NodeTemplate, serve_forks};

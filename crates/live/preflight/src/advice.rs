@@ -109,7 +109,7 @@ mod tests {
             // The chain and the event logs alone exceed this, and retention deletes neither.
             ("standard", Limit::DiskBytes, 18e9, &[slots]),
             ("standard", Limit::DiskBytes, 1e6, &[]),
-            ("gossip-overload", Limit::MemoryBytes, 9e9, &[validators]),
+            ("gossip-overload", Limit::MemoryBytes, 13e9, &[validators]),
             ("gossip-overload", Limit::MemoryBytes, 1e9, &[]),
         ] {
             let load_scenario = |overrides| Scenario::load(name, &overrides, &list_rule_names()).unwrap();

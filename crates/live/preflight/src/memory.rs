@@ -3,7 +3,10 @@
 use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 use slotsim_clock::ClockMode;
 use slotsim_control::layout::iter_nodes;
-use slotsim_node::BUFFERED_PAYLOAD_COUNT;
+use slotsim_node::{
+    BUFFERED_PAYLOAD_COUNT, MAX_CONCURRENT_PAYLOAD_COUNT, MAX_POOLED_TRANSFERS, MAX_RESTRICTED_PAYLOAD_COUNT,
+    count_concurrency_leases,
+};
 use slotsim_scenario::{FaultKind, Scenario, remove_workload_tables};
 use slotsim_types::{Availability, Config, GossipMode, GossipsubLibrary};
 
@@ -45,9 +48,10 @@ const OVERLOAD_PAYLOAD_COUNT: f64 = 0.5;
 const CODING_VALIDATOR_COUNT: f64 = 64.0;
 /// What each host's guiding run holds for each node of the whole run.
 const GUIDE_BYTES_PER_NODE: f64 = 40e3;
-/// What one download adds to its node until the next deadlines: a fixed part, and a multiple of the payload.
+/// What downloads add to their node besides the payloads and their shards.
 const DOWNLOAD_BASE_BYTES: f64 = 1.5e6;
-const DOWNLOAD_PAYLOAD_COUNT: f64 = 5.0;
+/// What a pending transfer adds to each builder: the entries of three half-full B-trees, and two copies in lists.
+const PENDING_TRANSFER_BYTES: f64 = 320.0;
 /// The memory of the largest node divided by the mean of its role.
 const MAX_TO_MEAN_RATIO: f64 = 2.5;
 /// The mappings of the executable and its libraries.
@@ -69,6 +73,7 @@ pub struct MemoryEstimate {
     replay_bytes: f64,
     /// What each of [`CODING_VALIDATOR_COUNT`] validators adds to `validator_bytes`.
     coding_bytes: f64,
+    concurrency_lease_count: f64,
 }
 
 impl MemoryEstimate {
@@ -119,6 +124,7 @@ impl MemoryEstimate {
             payload_bytes,
             replay_bytes,
             coding_bytes: 0.0,
+            concurrency_lease_count: count_concurrency_leases(config) as f64,
         };
         if clock == ClockMode::Wall {
             return estimate;
@@ -151,9 +157,12 @@ impl MemoryEstimate {
             + (resume_bytes - builder_count * self.replay_bytes).max(0.0)
     }
 
-    /// Returns what clients add with one download from each of [`MAX_SERVING_NODE_COUNT`] of the host's nodes.
+    /// Returns what clients add with the most downloads that the leases of the host allow.
     pub fn get_client_bytes(&self, node_count: f64) -> f64 {
-        node_count.min(MAX_SERVING_NODE_COUNT) * (DOWNLOAD_BASE_BYTES + DOWNLOAD_PAYLOAD_COUNT * self.payload_bytes)
+        let [restricted_bytes, concurrent_bytes] =
+            [MAX_RESTRICTED_PAYLOAD_COUNT, MAX_CONCURRENT_PAYLOAD_COUNT].map(|count| count as f64 * self.payload_bytes);
+        node_count.min(MAX_SERVING_NODE_COUNT) * (DOWNLOAD_BASE_BYTES + restricted_bytes)
+            + node_count.min(self.concurrency_lease_count) * (concurrent_bytes - restricted_bytes)
     }
 
     /// Returns the address space of the largest process, which has up to `thread_count` threads.
@@ -162,6 +171,11 @@ impl MemoryEstimate {
         let heap_bytes = agent_bytes.max(MAX_TO_MEAN_RATIO * self.validator_bytes.max(self.builder_bytes));
         (PROGRAM_BYTES + thread_count * THREAD_STACK_BYTES + heap_bytes) / (1.0 - MAX_ARENA_SHARE)
     }
+}
+
+/// Returns what the most pending transfers add to the `builder_count` builders of a host.
+pub fn estimate_transfer_bytes(builder_count: f64) -> f64 {
+    builder_count * MAX_POOLED_TRANSFERS as f64 * PENDING_TRANSFER_BYTES
 }
 
 /// Returns the mean bytes that a node holds for `whole` gossip's messages that have not reached their modelled arrival.

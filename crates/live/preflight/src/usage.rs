@@ -11,7 +11,7 @@ use slotsim_scenario::Scenario;
 use slotsim_types::{Availability, Config, GossipMode, NodeId, SECOND, Slot, Workload};
 
 use super::Limit;
-use super::memory::MemoryEstimate;
+use super::memory::{MemoryEstimate, estimate_transfer_bytes};
 use crate::checkpoints::{CheckpointEstimate, count_undo_slots};
 use crate::disk_faults::DiskFaults;
 use crate::duration::SlotWork;
@@ -217,6 +217,7 @@ impl HostWorkload {
             cores,
             memory_bytes: memory.get_total_bytes(validator_count, builder_count)
                 + memory.get_client_bytes(node_count)
+                + estimate_transfer_bytes(builder_count)
                 + checkpoints.memory_bytes
                 + file_memory_bytes,
             address_space_bytes: memory.get_address_space_bytes(node_count, threads.agent_count),
@@ -290,16 +291,18 @@ mod tests {
 
     #[test]
     fn memory_estimate_covers_the_measured_downloads_of_clients() {
-        for (size, measured_bytes) in [("20kB", 1.3e6), ("2MB", 10.5e6)] {
+        // With 2 MB, the sum of the nodes' peaks under eight clients each.
+        for (size, measured_bytes) in [("20kB", 16.0 * 1.3e6), ("2MB", 414e6)] {
             let text = format!(
-                "validators.count = 24\nbuilders.count = 2\npayload = {{ size = '{size}', max_size = '{size}' }}"
+                "validators.count = 14\nbuilders.count = 2\npayload = {{ size = '{size}', max_size = '{size}' }}"
             );
             let scenario = slotsim_control::setup::parse_scenario(&text).unwrap();
-            let (config, nodes) = (create_unkeyed_config(&scenario), Vec::from_iter((0..26).map(NodeId)));
+            let (config, nodes) = (create_unkeyed_config(&scenario), Vec::from_iter((0..16).map(NodeId)));
             let workload = HostWorkload::new(&scenario, &nodes, ClockMode::Wall, Slot::GENESIS).unwrap();
-            let node_bytes = MemoryEstimate::new(&scenario, &config, ClockMode::Wall).get_total_bytes(24.0, 2.0);
-            let client_bytes = (workload.estimate_usage(&scenario).memory_bytes - node_bytes) / 26.0;
-            assert!((measured_bytes..1.5 * measured_bytes).contains(&client_bytes), "{size}: {client_bytes}");
+            let node_bytes = MemoryEstimate::new(&scenario, &config, ClockMode::Wall).get_total_bytes(14.0, 2.0)
+                + estimate_transfer_bytes(2.0);
+            let client_bytes = workload.estimate_usage(&scenario).memory_bytes - node_bytes;
+            assert!((measured_bytes..2.1 * measured_bytes).contains(&client_bytes), "{size}: {client_bytes}");
         }
     }
 
