@@ -10,7 +10,7 @@ use slotsim_values::selection::{
     NodeGroup, NodeLabels, NodeOrder, NodeSelection, NodeSet, Recipients, SelectionScope, SelectionSize,
 };
 use slotsim_values::units::{Amount, Duration, Share, SlotTime};
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{cell::Cell, collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 const FACTOR_RANGE: RangeInclusive<f64> = 0.001..=1000.0;
 const MAX_GROUP_COUNT: usize = u8::MAX as usize;
@@ -39,6 +39,8 @@ pub struct Resolver<'a> {
     pub consecutive_slot_count: u64,
     /// The clock offset from which those slots continue, if a fork has changed the fault while it applied.
     pub inherited_clock_offset: Nanos,
+    /// Whether the fault has drawn its recipients from `seed`.
+    pub(crate) has_random_recipients: Cell<bool>,
     pub(crate) kind_name: &'static str,
     pub(crate) parameters: &'a BTreeMap<String, toml::Value>,
     /// The entry's `validators` and `builders`.
@@ -103,7 +105,12 @@ impl Resolver<'_> {
             group.check_rounding(self.scope).map_err(|error| SettingError::new(key.name, error.message))?;
         }
         let default_selection = NodeSelection::Ranked(NodeOrder::Random, SelectionSize::Share(default_share));
-        recipients.unwrap_or(Recipients(default_selection)).select_validators(self.scope, self.seed)
+        let recipients = recipients.unwrap_or(Recipients(default_selection));
+        let selected = recipients.select_validators(self.scope, self.seed)?;
+        if matches!(recipients.0, NodeSelection::Ranked(NodeOrder::Random, _)) && !selected.is_empty() {
+            self.has_random_recipients.set(true);
+        }
+        Ok(selected)
     }
 
     /// Selects the entry's `validators` and `builders`. Equal random selections give equal members in all entries, so that

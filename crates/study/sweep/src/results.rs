@@ -78,11 +78,15 @@ impl Comparison {
     }
 
     fn estimate_scaled_differences(&self) -> Vec<Option<Difference>> {
-        self.scaled_samples.iter().map(|samples| estimate_difference(samples)).collect()
+        self.estimate_metric_differences(&self.scaled_samples)
     }
 
     fn estimate_differences(self) -> Vec<Option<Difference>> {
-        let mut differences = Vec::from_iter(self.samples.iter().map(|samples| estimate_difference(samples)));
+        self.estimate_metric_differences(&self.samples)
+    }
+
+    fn estimate_metric_differences(&self, metric_samples: &[Vec<PairSample>]) -> Vec<Option<Difference>> {
+        let mut differences = Vec::from_iter(metric_samples.iter().map(|samples| estimate_difference(samples)));
         for difference in differences.iter_mut().flatten().filter(|_| self.are_faults_redrawn) {
             difference.estimate.interval = difference.all_seeds_interval;
         }

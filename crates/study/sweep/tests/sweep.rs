@@ -267,6 +267,24 @@ fn difference_between_other_random_faulty_nodes_has_only_the_interval_of_all_see
 }
 
 #[test]
+fn difference_between_other_random_recipients_has_only_the_interval_of_all_seeds() {
+    for (keys, has_interval) in [
+        ("kind='split-view',recipients='random:2'", false),
+        ("kind='split-view'", false),
+        ("kind='withhold-certificate',validators='0'", false),
+        ("kind='split-view',recipients='0-1'", true),
+        ("kind='withhold-proof'", true),
+    ] {
+        let (faults, output) = (format!("faults=[{{{keys},slots='1-8'}}]"), tempfile::tempdir().unwrap());
+        let grid = create_grid(&["faults.0.slots=1-8,2-8"], &[&faults], 1).unwrap();
+        execute_sweep(&grid, output.path(), VirtualRunner::default());
+        let differences = write_and_read_table(output.path(), "differences.csv");
+        let row = differences.iter().find(|row| row["metric"] == "lost_percent").unwrap();
+        assert_eq!(!row["ci_low"].is_empty(), has_interval, "{keys}");
+    }
+}
+
+#[test]
 fn differences_pair_each_point_with_the_first_value_of_each_key() {
     let output = tempfile::tempdir().unwrap();
     execute_sweep(

@@ -41,6 +41,7 @@ impl Fault for WithholdCertificate {
         let recipients = if resolver.get_value(&RECIPIENTS)?.is_some() {
             resolver.select_recipients(&RECIPIENTS, Share::ZERO)?
         } else {
+            resolver.has_random_recipients.set(true);
             let candidates = resolver.config.iter_validators().filter(|&node| !coalition.contains(node));
             candidates
                 .min_by_key(|node| derive_random(resolver.seed, "recipient", &[node.0.into()]))

@@ -20,6 +20,7 @@ pub(super) struct FaultEntry {
     is_redrawn: bool,
     /// False for a selection such as `random:0` or a `loss` of 0%, with which the fault does nothing.
     pub has_nodes: bool,
+    has_random_recipients: bool,
     /// [`FaultContext::median_cost`] of the settings that list the fault, which a fork may change.
     median_cost: f64,
     /// The offset that a `clock-drift` had reached when a fork replaced it with this entry.
@@ -32,6 +33,7 @@ pub(super) struct Effect {
     pub fault: Arc<dyn Fault>,
     /// `None` for a network fault, and for a builder fault that applies to every builder.
     pub nodes: Option<NodeSet>,
+    has_random_recipients: bool,
 }
 
 impl Effect {
@@ -70,10 +72,12 @@ impl FaultEntry {
             settings,
             is_redrawn,
             has_nodes: true,
+            has_random_recipients: false,
             median_cost,
             inherited_clock_offset: 0,
         };
         let effect = entry.resolve_effect(context, 0)?;
+        entry.has_random_recipients = effect.has_random_recipients;
         entry.has_nodes = match effect.fault.get_network_rule() {
             Some(NetworkRule { effect: NetworkEffect::Loss { parts_per_billion: 0 }, .. }) => false,
             Some(NetworkRule { node_groups: Some(groups), .. }) if !entry.timing.is_per_slot => {
@@ -111,11 +115,12 @@ impl FaultEntry {
         }
     }
 
-    /// Returns whether the fault's own seed selects its nodes. A coalition's does not.
+    /// Returns whether the fault's own seed selects its nodes or recipients. It does not select the members of a coalition.
     pub fn has_random_nodes(&self) -> bool {
         let FaultSettings { validators, builders, groups, .. } = &*self.settings;
-        self.scope != Scope::Coalition
-            && (NodeGroup::new(validators, builders).is_random() || groups.iter().flatten().any(NodeGroup::is_random))
+        let has_random_selection =
+            NodeGroup::new(validators, builders).is_random() || groups.iter().flatten().any(NodeGroup::is_random);
+        self.has_random_recipients || (self.scope != Scope::Coalition && has_random_selection)
     }
 
     /// Returns the counter from which the fault's nodes in `slot` are drawn.
@@ -150,6 +155,7 @@ impl FaultEntry {
                 true => self.inherited_clock_offset,
                 false => 0,
             },
+            has_random_recipients: false.into(),
             kind_name: self.kind.into(),
             parameters: &settings.parameters.0,
             nodes: NodeGroup::new(&settings.validators, &settings.builders),
@@ -168,7 +174,8 @@ impl FaultEntry {
             Scope::Network | Scope::Coalition => None,
         };
         let members = fault.get_coalition().map(|coalition| coalition.members.clone());
-        Ok(Effect { fault, nodes: seed.map(|seed| resolver.select_nodes(seed)).transpose()?.or(members) })
+        let nodes = seed.map(|seed| resolver.select_nodes(seed)).transpose()?.or(members);
+        Ok(Effect { fault, nodes, has_random_recipients: resolver.has_random_recipients.get() })
     }
 
     /// Continues the offset of the one of `earlier_drifts` that this `clock-drift` replaces at its fork, and removes that one.
