@@ -223,6 +223,7 @@ impl Payloads {
     }
 
     /// Reserves a congested downlink for the clients' retrievals that have precedence, and releases it when they have ended.
+    /// A reservation leaves them only their parts, so it also ends while those underuse the downlink.
     fn update_reservation(&mut self, context: &mut Context) {
         let has_precedence = |retrieval: &Retrieval| retrieval.client_age_slots >= Some(CLIENT_PRECEDENCE_SLOTS);
         // The reservation itself removes the signs of congestion.
@@ -230,7 +231,8 @@ impl Payloads {
             || self.flow_control.is_saturated(context)
             || self.gossip.is_congested(context);
         let is_needed = self.retrievals.iter().any(has_precedence);
-        self.flow_control.set_reserved(context, is_congested && is_needed);
+        let is_underused = self.overdue.as_ref().is_some_and(|overdue| overdue.is_downlink_underused);
+        self.flow_control.set_reserved(context, is_congested && is_needed && !is_underused);
     }
 
     /// Sets the timer at which the rebuild `index`, for which a client has begun to wait, is overdue.
@@ -262,6 +264,7 @@ impl Payloads {
         overdue.retain_retrievals(|payload| has_client(&self.retrievals, payload));
         let (slot_capacity, slot_duration) =
             (self.flow_control.get_slot_capacity(context), context.config.timing.slot_duration);
+        overdue.update_utilization(context, slot_capacity);
         let elapsed_time = self.aged_at.map_or(0, |aged_at| (context.now - aged_at).clamp(0, slot_duration));
         let get_capacity = |payload: &PayloadId| {
             let age_slots = self.retrievals.iter().find(|retrieval| retrieval.payload == *payload)?.client_age_slots?;
@@ -441,7 +444,8 @@ impl Payloads {
         let mut retrievals = self.retrievals.iter().filter(|retrieval| matches!(retrieval.stage, Stage::Rebuild));
         let first = retrievals.clone().min_by_key(|retrieval| retrieval.client_age_slots.is_none());
         let only_retrieval = first.filter(|_| self.gossip.is_congested(context));
-        let overdue = self.overdue.as_ref().filter(|_| self.flow_control.is_saturated(context));
+        let overdue =
+            self.overdue.as_ref().filter(|it| !it.is_downlink_underused && self.flow_control.is_saturated(context));
         let progressing_payloads = overdue.map(|overdue| overdue.list_progressing(context)).unwrap_or_default();
         rebuilds.send_requests(
             context,

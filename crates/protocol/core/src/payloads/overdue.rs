@@ -22,6 +22,10 @@ const MAX_TIMEOUT_COUNT: Nanos = 4;
 const MAX_TIMEOUT_SLOTS: Nanos = 2;
 /// A holder counts as congested while its responses take longer than a slot divided by this.
 const CONGESTION_DIVISOR: Nanos = 4;
+/// A congested holder gets enough requests to send its shard by this age of the retrieval, at its shortest round trip.
+const TARGET_AGE_SLOTS: Nanos = 6;
+/// The parts underuse a downlink if they arrive at less than its rate divided by this.
+const UNDERUSE_DIVISOR: Nanos = 4;
 
 #[derive(Clone, Copy, Saveable)]
 struct PartRequest {
@@ -51,6 +55,7 @@ struct Transfer {
     is_probing: bool,
     /// No part has arrived yet, or the latest exceeded the time of [`CONGESTION_DIVISOR`].
     may_be_congested: bool,
+    min_round_trip_time: Option<Nanos>,
 }
 
 impl Transfer {
@@ -68,6 +73,7 @@ impl Transfer {
             last_answered: None,
             is_probing: false,
             may_be_congested: true,
+            min_round_trip_time: None,
         }
     }
 
@@ -87,6 +93,15 @@ impl Transfer {
         let has_timeout = self.expired_requests.len() > expired_count;
         self.is_probing |= has_timeout && is_silent;
         has_timeout
+    }
+
+    /// Returns the limit on outstanding requests while the holder may be congested. Many nodes may share its slow uplink, so
+    /// the limit keeps its queue short and gives older retrievals a larger share. A long round trip alone must not cause a timeout.
+    fn get_congested_request_limit(&self, age_slots: Nanos, slot_duration: Nanos) -> usize {
+        let missing_count = Nanos::from(self.part_count) - self.parts.len() as Nanos;
+        let remaining_time = (TARGET_AGE_SLOTS - age_slots).max(1) * slot_duration;
+        let required_count = missing_count * self.min_round_trip_time.unwrap_or(0) / remaining_time;
+        age_slots.max(required_count).max(1) as usize
     }
 
     /// Adds a request to the window and returns its part, unless every missing part has one or the holder's limit is reached.
@@ -149,9 +164,8 @@ impl OverdueRetrieval {
     /// request that has timed out does not count, so the next holder is asked as well.
     fn send_requests(&mut self, context: &mut Context, holder_count: usize, free_bytes: &mut usize) {
         let payload = self.payload;
-        // Many nodes may share a holder's slow uplink. This limit keeps its queue short, and gives older retrievals a larger share.
-        let age_slots = (context.now - self.started_at) / context.config.timing.slot_duration;
-        let congested_request_limit = age_slots.max(1) as usize;
+        let slot_duration = context.config.timing.slot_duration;
+        let age_slots = (context.now - self.started_at) / slot_duration;
         for max_request_count in 1.. {
             let mut has_more_parts = false;
             let mut reliable_count = 0;
@@ -161,6 +175,7 @@ impl OverdueRetrieval {
                 }
                 let transfer = self.transfers.entry(holder).or_insert_with(|| Transfer::new(context, payload, holder));
                 reliable_count += usize::from(!transfer.is_retrying());
+                let congested_request_limit = transfer.get_congested_request_limit(age_slots, slot_duration);
                 if transfer.requests.len() >= max_request_count {
                     has_more_parts = true;
                 } else if let Some(part_index) = transfer.start_request(context.now, congested_request_limit) {
@@ -186,6 +201,10 @@ pub struct OverdueRetrievals {
     /// Of each holder that has sent a part.
     min_round_trip_times: BTreeMap<NodeId, Nanos>,
     timeout: Nanos,
+    /// The start of the current measurement of the parts' rate, and the bytes that have arrived since.
+    measurement: (NodeTime, u64),
+    /// The latest measurement found that the parts underuse the downlink. Round trips or holders limit them then.
+    pub is_downlink_underused: bool,
     /// The id of the only timer that counts.
     pub timer_id: u64,
 }
@@ -199,6 +218,8 @@ impl OverdueRetrievals {
             min_round_trip_time: Nanos::MAX,
             min_round_trip_times: BTreeMap::new(),
             timeout: timing.round_to_tick(timing.slot_duration / 6),
+            measurement: (context.now, 0),
+            is_downlink_underused: false,
             timer_id: 0,
         })
     }
@@ -253,6 +274,22 @@ impl OverdueRetrievals {
         self.retrievals.extend(stalled);
     }
 
+    /// Ends a measurement of the parts' rate that has lasted a slot. `slot_capacity` is that of a saturated downlink, in bytes.
+    pub fn update_utilization(&mut self, context: &Context, slot_capacity: Option<u64>) {
+        let ((started_at, byte_count), slot_duration) = (self.measurement, context.config.timing.slot_duration);
+        if context.has_timed_out(started_at, slot_duration) {
+            let busy_time = match slot_capacity {
+                Some(capacity) => {
+                    (u128::from(byte_count) * slot_duration as u128 / u128::from(capacity.max(1))) as Nanos
+                }
+                None => context.config.get_download_time(context.node, byte_count as usize),
+            };
+            // Without any part, the downlink may be dropping them or their requests.
+            self.is_downlink_underused = byte_count > 0 && busy_time < (context.now - started_at) / UNDERUSE_DIVISOR;
+            self.measurement = (context.now, 0);
+        }
+    }
+
     /// Fills the window. `scheduler` has the shards that have arrived, whole or in parts.
     /// `get_capacity` returns the bytes that a saturated downlink can carry until the retrieval of a payload times out.
     pub fn send_requests(
@@ -298,12 +335,17 @@ impl OverdueRetrievals {
         let request =
             transfer.requests.remove(&part_index).or_else(|| transfer.expired_requests.remove(&part_index))?;
         transfer.parts.insert(part_index, data);
+        self.measurement.1 += transfer.part_bytes as u64;
         if std::mem::take(&mut transfer.is_probing) {
             transfer.requests.append(&mut transfer.expired_requests);
         }
         if !request.is_repeated {
-            transfer.may_be_congested =
-                context.now - request.sent_at > context.config.timing.slot_duration / CONGESTION_DIVISOR;
+            let round_trip_time = context.now - request.sent_at;
+            transfer.may_be_congested = round_trip_time > context.config.timing.slot_duration / CONGESTION_DIVISOR;
+            if round_trip_time > 0 {
+                transfer.min_round_trip_time =
+                    Some(round_trip_time.min(transfer.min_round_trip_time.unwrap_or(Nanos::MAX)));
+            }
             transfer.last_answered = transfer.last_answered.max(Some((request.sent_at, part_index)));
         }
         (transfer.last_active_at, retrieval.last_part_at) = (context.now, Some(context.now));

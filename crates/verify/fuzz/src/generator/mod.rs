@@ -3,6 +3,7 @@
 mod bounded;
 mod coalition;
 mod faults;
+mod large_payloads;
 mod random;
 mod replacement;
 mod settings;
@@ -28,6 +29,11 @@ pub fn generate_case(seed: u64) -> String {
     let is_bounded = random.fork("bounded attacks").draw_boolean(20);
     // A scenario's seed has 63 bits.
     let scenario_seed = seed & i64::MAX as u64;
+    let mut large_random = random.fork("large payloads");
+    if large_random.draw_boolean(2) {
+        let case = large_payloads::draw_case(&mut large_random);
+        return format!("# Drawn from fuzz seed {seed}.\nseed = {scenario_seed}\n{case}");
+    }
     let settings = Settings::draw(&mut random, scenario_seed, is_bounded);
     let can_be_faulty = settings.has_validator_within(settings.get_max_faulty_stake());
     let mut schedule =
