@@ -211,9 +211,25 @@ fn violation_says_whether_the_downlink_could_not_carry_the_payload_alone() {
         let violation = run.summary.promises.availability.first_violation.expect("availability holds");
         let capacity = violation.message.split_once("it lacked 2000000 bytes, and its downlink could carry only ");
         let capacity = capacity.map(|(_, rest)| rest.split(' ').next().unwrap().parse::<u64>().unwrap());
-        assert_eq!(violation.message.contains("could carry only"), is_impossible, "{}", violation.message);
+        assert_eq!(violation.message.contains("in that time"), is_impossible, "{}", violation.message);
         assert_eq!(capacity.is_some_and(|it| (1_200_000..=1_350_000).contains(&it)), is_impossible, "{capacity:?}");
     }
+}
+
+/// The link carries 150 kB a slot, so one payload fits in a timeout. Two fit only if their requests are over 5 slots apart.
+#[test]
+fn violation_says_that_the_downlink_could_not_carry_the_payloads_together() {
+    let run = run_scenario(
+        "slots = 45\nvalidators.count = 7\nbuilders.count = 3\nprover.cost = '10%'\npayload.size = '1MB'
+        faults = [{ kind = 'bandwidth', slots = '10-45', builders = '0', downlink = '100kbit/s' }]",
+    );
+    let violations = run.summary.promises.availability.violations;
+    let clause =
+        "it lacked 2000000 bytes of this payload and of 1 more that it returned, and its downlink could carry only ";
+    let parse_capacity = |message: &str| message.split_once(clause)?.1.split(' ').next()?.parse::<u64>().ok();
+    let capacities = Vec::from_iter(violations.iter().filter_map(|violation| parse_capacity(&violation.message)));
+    assert!(!capacities.is_empty(), "{violations:?}");
+    assert!(capacities.iter().all(|capacity| (1_100_000..2_000_000).contains(capacity)), "{violations:?}");
 }
 
 /// Every retrieval needs the shards of validator 0, which also proposes most blocks.
@@ -245,7 +261,7 @@ fn large_payloads_stay_available_over_long_round_trips() {
 fn assert_retrievals_succeed(scenario_text: &str) {
     let violations = run_scenario(scenario_text).summary.promises.availability.violations;
     let messages = Vec::from_iter(violations.into_iter().map(|violation| violation.message));
-    assert!(!messages.iter().any(|it| it.contains("could carry only")), "a payload exceeds its link: {messages:?}");
+    assert!(!messages.iter().any(|it| it.contains("in that time")), "a payload exceeds its link: {messages:?}");
     assert!(messages.is_empty(), "retrievals fail: {messages:?} in {scenario_text}");
 }
 
@@ -283,5 +299,40 @@ fn payloads_stay_available_if_a_needed_holder_has_a_slow_uplink() {
 fn payloads_stay_available_in_a_burst_of_requests_to_a_slow_holder() {
     for seed in [37, 225, 230, 298, 376, 378] {
         assert_retrievals_succeed(&format_slow_holder_scenario(seed, "100kbit/s"));
+    }
+}
+
+/// The round trips differ by more than `relay_timeout`, or exceed a quarter of a slot, so the parts leave the downlink idle.
+#[test]
+fn large_payloads_stay_available_on_short_slots() {
+    for settings in [
+        "validators.count = 12\ntiming = { slot = '2s', speedup = 1 }\npayload.max_size = '16MB'",
+        "validators.count = 40\ntiming = { slot = '1200ms', speedup = 1 }\npayload = { max_size = '4MB', size = '4MB' }
+        prover.cost = '10%'",
+    ] {
+        for seed in 1..=6 {
+            assert_retrievals_succeed(&format!(
+                "seed = {seed}\nslots = 80\nbuilders.count = 3\n{settings}
+                economics.proving_budget = {{ mean = '100%', deviation = '0%' }}
+                faults = [{{ kind = 'crash', validators = '0' }}]"
+            ));
+        }
+    }
+}
+
+/// Every round trip exceeds a quarter of a slot, and two holders must each send 1 MB.
+#[test]
+fn payloads_stay_available_on_a_slow_downlink_under_a_delay() {
+    for (delay, downlink) in [("160ms", "4Mbit/s"), ("300ms", "4Mbit/s"), ("160ms", "1500kbit/s")] {
+        for seed in 1..=6 {
+            assert_retrievals_succeed(&format!(
+                "seed = {seed}\nslots = 40\nextra_slots = 12\nvalidators.count = 4\nbuilders.count = 3\npayload.size = '2MB'
+                economics.proving_budget = {{ mean = '100%', deviation = '0%' }}
+                faults = [
+                    {{ kind = 'delay', amount = '{delay}', slots = '15-40' }},
+                    {{ kind = 'bandwidth', validators = '3', downlink = '{downlink}', slots = '6-40' }},
+                ]"
+            ));
+        }
     }
 }

@@ -39,6 +39,7 @@ In the last row, the failed retrievals fell from 215 to 22 under `segmented`, an
 **What no protocol can do.** A link of 200 kbit/s carries 300 kB in a slot of 12 s, and 2.4 MB in 8 slots. No node can return a larger payload, or two of 2 MB that are requested together.
 The failure that we traced in the last two rows under `segmented` was of the second kind: parts filled over 90% of the link throughout. The checker still reports these as violations.
 If the link could not carry the payload even alone, the violation says so with both sizes (`violation_says_whether_the_downlink_could_not_carry_the_payload_alone`).
+It also does [for several payloads together](../verdicts/violation-omits-concurrent-retrievals.md).
 
 **The second fix, for `whole`.** A downlink that carried about one payload a slot or less still failed retrievals. Pausing the builders' shards too, renewing every pause in each slot, and pausing
 newly grafted peers did not suffice. Peers write many slots of chunks to their connections before a pause reaches them. Parts shared those connections,

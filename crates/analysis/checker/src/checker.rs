@@ -93,6 +93,7 @@ impl Checker {
             }
             Entry::Retrieval(audit) => availability.check_failed_retrieval(run, audit),
             Entry::DownlinkCapacity(byte_count) => availability.set_downlink_capacity(*byte_count),
+            Entry::DownlinkExcess(excess) => availability.set_downlink_excess(*excess),
             Entry::Custody(audit) => self.apply_custody_audit(audit),
             Entry::State(audit) => recovery.check_state_audit(run, audit, Occasion::End),
             Entry::UnreadState(unread) => recovery.add_unread_state(run, unread),

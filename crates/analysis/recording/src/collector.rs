@@ -3,8 +3,9 @@
 use crate::{
     arrivals::{Arrival, ArrivalKey},
     batch::{Action, CounterKind, FailureReport, Milestone, MilestoneKind, SampleKind, ViewReport},
+    entry::SlowRetrieval,
     histogram::BinScale,
-    input::Measurement,
+    input::{Measurement, RetrievalResult},
     open_batch::OpenBatch,
     rule_objection::find_rule_objection,
 };
@@ -250,6 +251,9 @@ impl EventCollector {
             Measurement::Retrieval { node, slot, result, requested_at } => {
                 batch.retrievals.push((node, slot, result));
                 batch.failed_retrievals.extend(result.is_failure().then_some((node, slot, requested_at, time)));
+                if result == RetrievalResult::Correct && time - requested_at > self.config.timing.slot_duration / 2 {
+                    batch.slow_retrievals.push(SlowRetrieval { node, slot, requested_at, returned_at: time });
+                }
             }
             Measurement::PendingRetrievals { node, is_pending } => {
                 batch.add_action(node, Action::PendingRetrievals { is_pending }, 0)

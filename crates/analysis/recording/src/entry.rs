@@ -96,6 +96,30 @@ pub enum Entry {
     ChangedFile(String),
     /// The bytes that the node's downlink could carry during the next `Retrieval`, if they are fewer than the payload has.
     DownlinkCapacity(u64),
+    /// Those that succeeded during the next batch, unless there are none. Only the recorder reads it.
+    SlowRetrievals(Vec<SlowRetrieval>),
+    /// That of the next `Retrieval`.
+    DownlinkExcess(DownlinkExcess),
+}
+
+/// A successful retrieval of the payload of `slot` that took so long that `node` cannot have had the payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Saveable)]
+pub struct SlowRetrieval {
+    pub node: NodeId,
+    pub slot: Slot,
+    pub requested_at: ProtocolTime,
+    pub returned_at: ProtocolTime,
+}
+
+/// A failed retrieval and successful ones of the same node, which together exceed its downlink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Saveable)]
+pub struct DownlinkExcess {
+    /// The other payloads, which the node returned.
+    pub returned_count: u32,
+    /// The bytes of all these payloads, without the node's own shards.
+    pub missing_bytes: u64,
+    /// The bytes that the downlink could carry from the first request to the last timeout.
+    pub capacity_bytes: u64,
 }
 
 /// A retrieval of the payload of `slot` by `node` that has failed and is yet to be audited.

@@ -4,6 +4,7 @@ use crate::{
     arrivals::{Arrival, ArrivalGroup, ArrivalKey, Arrivals, TrueTimes},
     batch::{Action, CounterKind, FailureReport, History, HostDelay, Milestone, SampleKind, SlotBatch},
     clocks::ClockHistory,
+    entry::SlowRetrieval,
     histogram::{Histogram, get_percentile_rank},
     input::RetrievalResult,
 };
@@ -48,6 +49,7 @@ pub struct OpenBatch {
     pub retrievals: Vec<(NodeId, Slot, RetrievalResult)>,
     /// The asked node, the payload's slot, and the times of the request and of its failure.
     pub failed_retrievals: Vec<(NodeId, Slot, ProtocolTime, ProtocolTime)>,
+    pub slow_retrievals: Vec<SlowRetrieval>,
     /// The holders of a shard, by the payload's slot and the time of a failed retrieval.
     pub holders_at_failure: BTreeMap<(Slot, ProtocolTime), Bitmap>,
     /// By the payload's slot, the validators that repaired their shard.
@@ -162,6 +164,7 @@ impl OpenBatch {
         self.milestones.extend(other.milestones);
         self.retrievals.extend(other.retrievals);
         self.failed_retrievals.extend(other.failed_retrievals);
+        self.slow_retrievals.extend(other.slow_retrievals);
         merge_bitmaps(&mut self.repairs, other.repairs);
         self.last_repair_times.extend(other.last_repair_times);
         self.disk_loss_times.extend(other.disk_loss_times);

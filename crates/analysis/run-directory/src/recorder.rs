@@ -2,6 +2,7 @@
 
 mod audits;
 mod batches;
+mod downlink_excess;
 mod integrity;
 mod replays;
 mod resume;
@@ -22,7 +23,7 @@ use crate::{
 use slotsim_checker::{Audit, Auditor, CustodyAuditor, DiskTime};
 use slotsim_checkpoint::FilePrefix;
 use slotsim_metrics::{Analysis, Findings, Outcomes, Progress, SlotRow, Summary};
-use slotsim_recording::{EngineReport, Entry, EventCollector, FailedRetrieval, ScheduleReader};
+use slotsim_recording::{EngineReport, Entry, EventCollector, FailedRetrieval, ScheduleReader, SlowRetrieval};
 use slotsim_scenario::ScenarioWorkload;
 use slotsim_state::ChunkedVec;
 use slotsim_types::{ProtocolTime, Slot};
@@ -58,6 +59,8 @@ pub struct Recorder {
     next_failures: Vec<FailedRetrieval>,
     /// Those of the latest batch that have no audit yet.
     unaudited_failures: Vec<FailedRetrieval>,
+    /// Those that can overlap a later failure, in the order of their recording.
+    slow_retrievals: Vec<SlowRetrieval>,
     checkpoint_time: Instant,
     checkpoint_slot: Slot,
     is_wall_clock: bool,
@@ -95,6 +98,7 @@ impl Recorder {
             may_lack_audits: false,
             next_failures: Vec::new(),
             unaudited_failures: Vec::new(),
+            slow_retrievals: Vec::new(),
             checkpoint_time: Instant::now(),
             checkpoint_slot: Slot::GENESIS,
             is_wall_clock: false,

@@ -4,7 +4,7 @@
 //! the time of its reads show those.
 
 use crate::run_history::RunHistory;
-use slotsim_recording::{RetrievalAudit, ShardWrites};
+use slotsim_recording::{DownlinkExcess, RetrievalAudit, ShardWrites};
 use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, NodeId, Slot};
 
@@ -29,7 +29,12 @@ pub(super) struct AuditedFailure {
 
 impl AuditedFailure {
     /// `audit` is that of a failure in the current batch of `run`.
-    pub fn new(run: &RunHistory, audit: &RetrievalAudit, downlink_capacity: Option<u64>) -> AuditedFailure {
+    pub fn new(
+        run: &RunHistory,
+        audit: &RetrievalAudit,
+        downlink_capacity: Option<u64>,
+        downlink_excess: Option<DownlinkExcess>,
+    ) -> AuditedFailure {
         let is_cut_off = |node: NodeId| run.timeline.nodes[node.as_usize()].was_cut_off_since(audit.first_slot);
         let is_reachable = |holder: NodeId| {
             holder == audit.node
@@ -48,6 +53,7 @@ impl AuditedFailure {
                 .list_validators(|node, state| is_reachable(node) && !state.has_lost_disk_since(audit.slot)),
             description: describe_failure(run, audit.node),
             overload_description: describe_insufficient_downlink(run, audit, downlink_capacity)
+                .or_else(|| downlink_excess.map(describe_downlink_excess))
                 .unwrap_or_else(|| run.timeline.describe_overload(audit.first_slot)),
         }
     }
@@ -107,6 +113,16 @@ fn describe_insufficient_downlink(run: &RunHistory, audit: &RetrievalAudit, capa
             "; it lacked {missing_bytes} bytes, and its downlink could carry only {capacity} in that time, even if it carried nothing else"
         )
     })
+}
+
+/// Returns the clause that a failure gains if only another failure could have prevented it. It excuses nothing.
+fn describe_downlink_excess(
+    DownlinkExcess { returned_count, missing_bytes, capacity_bytes }: DownlinkExcess,
+) -> String {
+    format!(
+        "; it lacked {missing_bytes} bytes of this payload and of {returned_count} more that it returned, and its downlink could \
+         carry only {capacity_bytes} from the first request to the last timeout, even if it carried nothing else"
+    )
 }
 
 /// Describes a failure of `node` in the current batch.

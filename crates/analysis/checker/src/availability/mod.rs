@@ -9,7 +9,9 @@ use crate::{occasion::Occasion, run_history::RunHistory, verdict::PromiseResult,
 use late_audits::LateAudits;
 use outages::count_shards_after_outage;
 use retrievals::Retrievals;
-use slotsim_recording::{CustodyAudit, EngineReport, PayloadAudit, RetrievalAudit, ShardWrites, SlotBatch};
+use slotsim_recording::{
+    CustodyAudit, DownlinkExcess, EngineReport, PayloadAudit, RetrievalAudit, ShardWrites, SlotBatch,
+};
 use slotsim_state::Saveable;
 use slotsim_types::{Bitmap, PayloadId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,6 +80,10 @@ impl AvailabilityChecker {
 
     pub(crate) fn set_downlink_capacity(&mut self, byte_count: u64) {
         self.retrievals.downlink_capacity = Some(byte_count);
+    }
+
+    pub(crate) fn set_downlink_excess(&mut self, excess: DownlinkExcess) {
+        self.retrievals.downlink_excess = Some(excess);
     }
 
     pub(crate) fn check_unaudited_retrievals(&mut self, run: &RunHistory) {

@@ -5,7 +5,7 @@
 
 use super::failed_retrieval::{AuditedFailure, describe_failure};
 use crate::{run_history::RunHistory, timeline::node::NodeState, verdict::PromiseResult, violation::ViolationKind};
-use slotsim_recording::{CounterKind, RetrievalAudit, RetrievalResult, ShardWrites, SlotBatch};
+use slotsim_recording::{CounterKind, DownlinkExcess, RetrievalAudit, RetrievalResult, ShardWrites, SlotBatch};
 use slotsim_state::Saveable;
 use slotsim_types::{NodeId, Slot};
 
@@ -26,6 +26,8 @@ pub(super) struct Retrievals {
     postponed_failures: Vec<AuditedFailure>,
     /// The `Entry::DownlinkCapacity` of the next audit.
     pub downlink_capacity: Option<u64>,
+    /// The `Entry::DownlinkExcess` of the next audit.
+    pub downlink_excess: Option<DownlinkExcess>,
     /// The recording has [`ShardWrites`].
     are_disks_ahead: bool,
     /// The last slot with a fault that drops or holds messages.
@@ -125,10 +127,11 @@ impl Retrievals {
     }
 
     pub fn check_failed_retrieval(&mut self, run: &RunHistory, verdict: &mut PromiseResult, audit: &RetrievalAudit) {
+        let downlink_excess = self.downlink_excess.take();
         let (failures, downlink_capacity) = (&mut self.pending_failures, self.downlink_capacity.take());
         let Some(index) = failures.iter().position(|&failure| failure == (audit.node, audit.slot)) else { return };
         failures.remove(index);
-        let failure = AuditedFailure::new(run, audit, downlink_capacity);
+        let failure = AuditedFailure::new(run, audit, downlink_capacity, downlink_excess);
         // A released node is paused in effect. It may be the asked one, or one that has no part in the failure.
         let is_undecidable = self.forced_release_slot >= Some(audit.first_slot);
         if !self.is_retrievable(run, audit.slot) || failure.describe_violation(run).is_none() {

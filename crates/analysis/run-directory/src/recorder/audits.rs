@@ -1,19 +1,23 @@
 //! Records what the audits find on the nodes' disks, after each batch and at the end of the run.
 
-use super::Recorder;
+use super::{
+    Recorder,
+    downlink_excess::{PayloadRequest, find_downlink_excess},
+};
 use crate::{
     directory::RECORDING_FILE,
     error::{Result, WithPath},
 };
 use slotsim_checker::{Audit, Auditor, list_decidable_losses, map_payloads, read_certified_blocks};
-use slotsim_recording::{Entry, FailedRetrieval, FailureKind, ReplayedFailure, RetrievalAudit};
-use slotsim_types::{Bitmap, NodeId, ProtocolTime, Slot};
+use slotsim_recording::{DownlinkExcess, Entry, FailedRetrieval, FailureKind, ReplayedFailure, RetrievalAudit};
+use slotsim_types::{Bitmap, NodeId, PayloadId, ProtocolTime, Slot};
 use std::{collections::BTreeMap, ops::Range};
 
 /// The disks that are tried in one batch when the first cannot supply the committed blocks.
 const MAX_CHAIN_SOURCE_COUNT: usize = 8;
 /// A node has at least this long to return a payload.
 const RETRIEVAL_TIMEOUT_SLOTS: i64 = 8;
+const SLOW_RETRIEVAL_RETENTION_SLOTS: u64 = 64;
 const HOLDINGS_PER_ENTRY: usize = 1024;
 
 impl Recorder {
@@ -79,7 +83,12 @@ impl Recorder {
     pub(super) fn apply_retrieval_entry(&mut self, entry: &Entry) {
         match entry {
             Entry::FailedRetrievals(failures) => self.next_failures.clone_from(failures),
-            Entry::Batch(_) => self.unaudited_failures = std::mem::take(&mut self.next_failures),
+            Entry::SlowRetrievals(retrievals) => self.slow_retrievals.extend(retrievals),
+            Entry::Batch(batch) => {
+                self.unaudited_failures = std::mem::take(&mut self.next_failures);
+                let min_time = self.options.config.get_slot_start(batch.slot - SLOW_RETRIEVAL_RETENTION_SLOTS);
+                self.slow_retrievals.retain(|retrieval| retrieval.returned_at >= min_time);
+            }
             Entry::Retrieval(audit) => {
                 let failures = &mut self.unaudited_failures;
                 if let Some(index) = failures.iter().position(|it| (it.node, it.slot) == (audit.node, audit.slot)) {
@@ -97,15 +106,37 @@ impl Recorder {
             let Some(payload) = self.analysis.checker.run.chain.get_proven_payload(slot) else { continue };
             let holders = holders.unwrap_or_else(|| audit.get_shard_holders(payload));
             let retrieval = self.audit_retrieval(node, slot, requested_at..failed_at + 1, holders);
-            // A node that gives up early had the whole timeout.
-            let end = failed_at.max(requested_at + RETRIEVAL_TIMEOUT_SLOTS * self.options.config.timing.slot_duration);
-            let capacity = self.schedule.compute_downlink_capacity(node, requested_at..end);
+            let request = self.create_request(node, payload, requested_at..failed_at);
+            let capacity = self.schedule.compute_downlink_capacity(node, request.times.clone());
             if let Some(byte_count) = capacity.filter(|&byte_count| byte_count < payload.length.into()) {
                 self.add_audit_entry(Entry::DownlinkCapacity(byte_count), audit)?;
+            }
+            if let Some(excess) = self.audit_downlink(node, &request) {
+                self.add_audit_entry(Entry::DownlinkExcess(excess), audit)?;
             }
             self.add_audit_entry(Entry::Retrieval(retrieval), audit)?;
         }
         Ok(())
+    }
+
+    /// `times` is from the request to the answer of `node`.
+    fn create_request(&self, node: NodeId, payload: PayloadId, times: Range<ProtocolTime>) -> PayloadRequest {
+        let config = &self.options.config;
+        let held_bytes =
+            if config.is_validator(node) { config.get_validator_shard_length(payload.length, node) } else { 0 };
+        // A node that answers early had the whole timeout.
+        let end = times.end.max(times.start + RETRIEVAL_TIMEOUT_SLOTS * config.timing.slot_duration);
+        let missing_bytes = payload.length.saturating_sub(held_bytes).into();
+        PayloadRequest { slot: payload.slot, times: times.start..end, missing_bytes }
+    }
+
+    /// Returns `None` unless `failed` and the payloads that `node` has returned exceed its downlink.
+    fn audit_downlink(&self, node: NodeId, failed: &PayloadRequest) -> Option<DownlinkExcess> {
+        let returned = self.slow_retrievals.iter().filter(|it| it.node == node).filter_map(|it| {
+            let payload = self.analysis.checker.run.chain.get_proven_payload(it.slot)?;
+            Some(self.create_request(node, payload, it.requested_at..it.returned_at))
+        });
+        find_downlink_excess(failed, returned.collect(), |times| self.schedule.compute_downlink_capacity(node, times))
     }
 
     pub(super) fn audit_final_disks(&mut self, audit: &mut dyn Audit) -> Result<()> {

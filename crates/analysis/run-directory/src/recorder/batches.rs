@@ -26,6 +26,8 @@ impl Recorder {
         let bid_bases = std::mem::take(&mut open_batch.bid_bases);
         let mut failed_retrievals = std::mem::take(&mut open_batch.failed_retrievals);
         failed_retrievals.sort();
+        let mut slow_retrievals = std::mem::take(&mut open_batch.slow_retrievals);
+        slow_retrievals.sort();
         let holders_at_failure = std::mem::take(&mut open_batch.holders_at_failure);
         let (reports, repairs) = (open_batch.take_failure_reports(), std::mem::take(&mut open_batch.repairs));
         if let DiskTime::Ahead(time) = audit.get_disk_time() {
@@ -75,6 +77,9 @@ impl Recorder {
         self.add_entry(Entry::Arrivals(arrivals))?;
         if !reports.is_empty() || self.analysis.needs_crashed_nodes() {
             self.add_entry(Entry::Failures(BatchFailures { reports, crashed: self.schedule.list_crashed_nodes() }))?;
+        }
+        if !slow_retrievals.is_empty() {
+            self.add_entry(Entry::SlowRetrievals(slow_retrievals))?;
         }
         self.record_failed_retrievals(failed_retrievals, &holders_at_failure, audit)?;
         // A live run continues after its last batch, so the trace must be durable and verifiable up to each one.

@@ -35,6 +35,7 @@ impl Recorder {
             is_wall_clock,
             event_digests,
             generation_number,
+            slow_retrievals,
             options: _,
             workload: _,
             unopened_files: _,
@@ -47,6 +48,7 @@ impl Recorder {
         saver.create_section_with(|saver| {
             saver.save_value(&(nodes, *checkpoint_slot, *is_wall_clock, *generation_number));
             saver.save_value(event_digests);
+            saver.save_value(slow_retrievals);
             saver.save_value(pending_arrivals);
             saver.save_value(pending);
             saver.save_value(analysis);
@@ -66,7 +68,7 @@ impl Recorder {
         (
             (nodes, self.checkpoint_slot, self.is_wall_clock, self.generation_number),
             self.event_digests,
-            self.pending_arrivals,
+            (self.slow_retrievals, self.pending_arrivals),
             (self.pending, self.analysis, self.auditor, self.custody_auditor, self.schedule),
         ) = saved.create_loader(&environment).load_section(section)?;
         let unopened_table = self.unopened_files.as_mut().map(|files| &mut files.nodes);
