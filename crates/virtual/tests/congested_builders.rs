@@ -58,6 +58,26 @@ fn repair_of_lost_messages_does_not_congest_a_builder() {
     assert!(noop_count <= 20, "{noop_count} no-ops");
 }
 
+/// See journal/bugs/gossip-and-links/tproto-deferred-repair-waits-behind-proof.md.
+#[test]
+fn repair_of_a_lost_chunk_does_not_wait_behind_a_large_proof() {
+    for seed in 1..=9 {
+        let text = format!(
+            "seed = {seed}\nslots = 20\nextra_slots = 3\nvalidators.count = 16\nbuilders.count = 2\npayload.size = '2MB'
+            prover = {{ cost = '25%', proof_wire_size = '1MB' }}
+            economics.proving_budget = {{ mean = '100%', deviation = '0%' }}
+            network.classes = [
+                {{ name = 'home', share = '70%', uplink = '50Mbit/s', downlink = '100Mbit/s' }},
+                {{ name = 'hosted', share = '30%', uplink = '1Gbit/s', downlink = '1Gbit/s' }},
+                {{ name = 'builder', share = '0%', uplink = '14Mbit/s', downlink = '1Gbit/s' }},
+            ]
+            network.overrides = [{{ builders = 'all', class = 'builder' }}]\nfaults = [{{ kind = 'loss', amount = '1%' }}]"
+        );
+        let scenario = Scenario::parse("test", &text, &Overrides::default(), &["view-merge"]).unwrap();
+        assert_eq!(count_noops(&run_in_memory(&scenario, RunOptions::default()).unwrap().rows), 0, "seed {seed}");
+    }
+}
+
 /// See journal/bugs/figures/congested-builder-overbids.md.
 #[test]
 fn builder_that_wins_every_slot_bids_by_its_chance() {

@@ -6,7 +6,7 @@
 use crate::{flow_control, uploads::get_upload_time};
 use slotsim_state::Saveable;
 use slotsim_types::{
-    Config, Context, GossipMessage, Input, Message, Nanos, NodeId, NodeTime, Output, Priority, Slot, Timer,
+    Config, Context, GossipMessage, Input, Message, Nanos, NodeId, NodeTime, Output, PayloadId, Priority, Slot, Timer,
 };
 use std::collections::VecDeque;
 
@@ -22,6 +22,17 @@ pub struct Uplink {
     deferred_requests: VecDeque<(NodeId, Message)>,
     /// The time of the latest [`Timer::Uploads`].
     timer_time: NodeTime,
+    latest_payload: Option<SentPayload>,
+}
+
+/// A request for a chunk that has left the uplink shows a loss, and the builder may be the only source of that chunk.
+#[derive(Saveable)]
+struct SentPayload {
+    id: PayloadId,
+    /// When the chunks that were written together with the first have left the uplink.
+    sent_at: NodeTime,
+    /// The upload time that remains for responses that do not wait.
+    repair_budget: Nanos,
 }
 
 impl Uplink {
@@ -42,7 +53,8 @@ impl Uplink {
         match input {
             Input::Message { from, message, .. }
                 if find_request_slot(context.config, &message).is_some()
-                    && (self.get_excess_backlog(context) > 0 || !self.deferred_requests.is_empty()) =>
+                    && (self.get_excess_backlog(context) > 0 || !self.deferred_requests.is_empty())
+                    && !self.reserve_repair_time(context, &message) =>
             {
                 if self.deferred_requests.len() < MAX_DEFERRED_REQUEST_COUNT {
                     self.deferred_requests.push_back((from, message));
@@ -51,6 +63,21 @@ impl Uplink {
             }
             input => Some(input),
         }
+    }
+
+    /// Returns whether `message` requests chunks that have left the uplink, and takes their upload time from the repair budget.
+    fn reserve_repair_time(&mut self, context: &Context, message: &Message) -> bool {
+        let Message::Gossip(GossipMessage::Request { payload, first_index, chunks }) = message else { return false };
+        let config = context.config;
+        let byte_count = chunks.count_ones() as usize * config.get_chunk_length(payload.length, *first_index) as usize;
+        let upload_time = config.get_upload_time(context.node, byte_count);
+        let Some(sent) = self.latest_payload.as_mut().filter(|sent| sent.id == *payload) else { return false };
+        let is_admitted = (sent.sent_at..config.get_observation_deadline(payload.slot)).contains(&context.now)
+            && upload_time <= sent.repair_budget;
+        if is_admitted {
+            sent.repair_budget -= upload_time;
+        }
+        is_admitted
     }
 
     /// Returns the oldest deferred request if the uplink has room for the response, and otherwise sets a timer for it.
@@ -83,6 +110,7 @@ impl Uplink {
         let config = context.config;
         let has_waiting_proof = !config.has_small_proofs() && self.get_excess_backlog(context) > 0;
         let mut outputs = std::mem::take(context.outputs);
+        let previous_payload = self.latest_payload.as_ref().map(|sent| sent.id);
         let is_removed = |output: &mut Output| {
             match output {
                 Output::Send { to, message }
@@ -98,6 +126,13 @@ impl Uplink {
                     }
                     // By default, a link drops a message that would wait for longer than a slot.
                     (self.updated_at, self.backlog) = (context.now, backlog.min(config.timing.slot_duration));
+                    if let Message::Gossip(GossipMessage::Chunk(chunk)) = message
+                        && previous_payload.is_none_or(|id| id.slot < chunk.payload.slot)
+                        && context.now < config.get_observation_deadline(chunk.payload.slot)
+                    {
+                        let (sent_at, repair_budget) = (context.now + backlog, config.timing.relay_timeout);
+                        self.latest_payload = Some(SentPayload { id: chunk.payload, sent_at, repair_budget });
+                    }
                 }
                 Output::SetTimer { at, timer: Timer::Broadcast(_) } if has_waiting_proof => {
                     *at = (context.now + self.get_backlog(context) + config.timing.relay_timeout).max(*at);
@@ -114,6 +149,7 @@ impl Uplink {
         if self.get_backlog(context) == 0 {
             (self.updated_at, self.backlog) = (NodeTime::ZERO, 0);
         }
+        self.latest_payload.take_if(|sent| context.now >= context.config.get_observation_deadline(sent.id.slot));
         if self.timer_time <= context.now {
             self.timer_time = NodeTime::ZERO;
         }
