@@ -9,6 +9,7 @@ use crate::honest_blocks::check_honest_blocks;
 use crate::other_strategy::check_other_strategy;
 use crate::reload::find_reload_difference;
 use crate::requirement::Requirement;
+use crate::takeovers::assign_takeovers;
 use crate::weaker_rules::check_weaker_rule;
 use slotsim_results::{SlotRow, Summary};
 
@@ -31,7 +32,7 @@ pub fn check_results(text: &str, summary: &Summary, rows: &[SlotRow]) -> Result<
     // Validity alone needs clocks that are not behind, so only a late proof may follow from W such clocks.
     check_promises(summary, |finding| is_due_to_slow_clocks(summary, rows, finding))?;
     for requirement in &requirements {
-        check_progress(requirement, rows, summary.validator_count)?;
+        check_progress(requirement, &assign_takeovers(text, requirement, rows)?, summary.validator_count)?;
         check_honest_blocks(text, requirement, rows)?;
     }
     find_contradiction(summary, rows).map(Failure::Contradiction).map_or(Ok(()), Err)

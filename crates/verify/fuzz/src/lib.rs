@@ -17,6 +17,7 @@ mod process_kills;
 mod reload;
 mod requirement;
 mod shrink;
+mod takeovers;
 mod transfers;
 mod weaker_rules;
 

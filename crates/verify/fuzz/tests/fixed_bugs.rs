@@ -18,3 +18,15 @@ fn crash_after_an_equivocating_vote_is_no_rollback() {
 fn no_node_has_a_lasting_backlog_under_packet_loss() {
     slotsim_fuzz::check_case(include_str!("builders-replay-under-heavier-loss.toml")).unwrap();
 }
+
+/// Validator 4 withholds slot 37, and validator 3 takes slot 38. See journal/bugs/tests/fuzz-byzantine-candidate-takes-slot.md.
+#[test]
+fn takeover_excuses_a_slot_only_if_its_first_candidate_and_the_previous_proposer_are_byzantine() {
+    let text = include_str!("byzantine-candidate-takes-slot.toml");
+    slotsim_fuzz::check_case(text).unwrap();
+    for excluded in ["[0, 1, 2, 4, 5, 6]", "[0, 1, 2, 3, 5, 6]"] {
+        let text = text.replace("[0, 1, 2, 3, 4, 5, 6]", excluded).replace("first_slot = 1,", "first_slot = 38,");
+        let result = slotsim_fuzz::check_case(&text);
+        assert!(matches!(result, Err(slotsim_fuzz::Failure::Stall { slot: 38, .. })), "{excluded}: {result:?}");
+    }
+}
