@@ -44,7 +44,7 @@ It costs one more generation, and no format changed.
 
 `moved_stores_are_rebuilt_if_their_host_restarts_between_a_failed_replay_and_the_restart` was expected to fail, and passes with its assertion unchanged. Three new scenarios guard the failure's
 survival, the bound and the old copy. The simulation's checker takes an admission as the reason for the restart, and requires a failed replay before it and no real replay after it.
-`move_reversal::moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference` runs real hosts.
+`move_reversal::moved_stores_are_rebuilt_although_their_host_restarts_after_the_difference` runs real hosts. It timed out with the program from before the fix, and passed 20 of 20 times with it under load.
 
 **What remains.** A store whose rebuild cannot be finished counts as lost, as [the limits](../../../docs/internals/supervisor.md#limits) say. So does one whose node a failover moves to its previous host.
 So does one on a restarted host while another store is lost, because an admission would make that loss final before the restart has been allowed.

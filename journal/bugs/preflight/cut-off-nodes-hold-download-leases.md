@@ -11,4 +11,5 @@ again within the same timeout. The time grows to 1 and 2 s, so that slow validat
 
 **Cost.** A preempted retrieval fetches its shards again. Without a waiter nothing changes.
 
-**Test.** `retrieval_without_progress_releases_the_lease_for_a_waiting_node_and_continues_later`.
+**Test.** `retrieval_without_progress_releases_the_lease_for_a_waiting_node_and_continues_later` failed with the preemption disabled.
+In the finder's run the majority now served 904 of 904 downloads within 0.13 s, and those of the minority failed after 10 s.

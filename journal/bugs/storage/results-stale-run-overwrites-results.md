@@ -38,6 +38,7 @@ One of its 20 repetitions then showed that the coordinator restored its `inputs.
 **Fourth fix.** The coordinator's checkpoints, its log and `audited-slot.json` relied on the other checks to end the run first. Each now verifies the directory before it writes, and so does the
 removal of the checkpoints. These writes sync and wait for a full disk, which is when a user deletes a run, so they also go through a descriptor of the directory (`PinnedDirectory`).
 The tests are `checkpoints_and_audited_slot_stay_out_of_the_next_run_at_the_same_path` and `compaction_writes_no_file_to_a_directory_that_has_replaced_the_pinned_one`.
+They failed with the checkpoints and the log written by path.
 
 **Limits.** The coordinator's check and its write are two system calls, and a descriptor does not tell an emptied directory from its earlier self. A backup that is copied over the files of a running run keeps both inodes, and counts as an edit of
 those files. So does one that is copied into the emptied directory of one of several hosts, while that host is suspended.

@@ -26,4 +26,4 @@ A builder now commits at most 10,000 divided by the number of builders after eac
 together add at most 10,000 more. With 40 builders that costs each one barrier for 250 transfers.
 
 The preflight counts 56,000 transfers for each builder: the total limit, the reserves of 1,000 senders and that excess. Its 320 bytes a transfer are computed from the types, and were not measured.
-`builder_commits_only_its_share_of_the_unseen_transfers_after_each_barrier` is the test. In the test of the first fix, the outage now begins after the first barrier.
+`builder_commits_only_its_share_of_the_unseen_transfers_after_each_barrier` failed when a batch did not count against the share. In the test of the first fix, the outage now begins after the first barrier.
