@@ -367,13 +367,18 @@ impl Plan {
         self.membership.list_occupied_ports(host_index, |it| self.list_api_addresses_of(it, genesis), is_occupied)
     }
 
-    /// Returns the nodes that a host had when it left the run.
-    pub fn list_last_nodes(&self, host_index: usize) -> Vec<NodeId> {
+    /// Returns the nodes that a host had when it left the run, except those whose stores and events from `time` on a replay has
+    /// restored on other hosts.
+    pub fn list_last_nodes(&self, host_index: usize, time: ProtocolTime) -> Vec<NodeId> {
         let mut generations = self.log.iter().flat_map(|log| &log.lineage.generations);
         let start = generations.find(|(generation, _)| generation.excluded_hosts.contains(&host_index));
         let is_logged = !self.get_origin().membership.lost_hosts.contains_key(&host_index);
-        let moves = start.filter(|_| is_logged).map_or(&self.membership.moves, |(_, start)| &start.moves);
-        moves.iter().filter(|it| it.from_host == host_index).map(|it| it.node).collect()
+        let start = start.filter(|_| is_logged).map(|(_, start)| start);
+        let is_replayed = start.and_then(|start| start.get_replay()).is_some_and(|it| it.checkpoint.id.time <= time);
+        let restarts = generations.map(|(_, start)| start).filter(|start| start.get_replay().is_none());
+        let is_lost = |node: &NodeId| !is_replayed || restarts.clone().any(|start| start.losses.contains_key(node));
+        let moves = start.map_or(&self.membership.moves, |start| &start.moves);
+        moves.iter().filter(|it| it.from_host == host_index).map(|it| it.node).filter(is_lost).collect()
     }
 
     pub fn list_initial_hosts(&self, config: &Config) -> Vec<usize> {
@@ -451,7 +456,7 @@ impl Plan {
 
 #[cfg(test)]
 mod tests {
-    use slotsim_supervisor::{Generation, NodeMove, Start};
+    use slotsim_supervisor::{Generation, LossCause, NodeMove, Start, StartMode};
 
     use super::*;
 
@@ -473,6 +478,26 @@ mod tests {
             create_generation(2, ProtocolTime::from_nanos(50), &[node_move]),
         ];
         Arc::new(AppliedLog { lineage: Lineage { generations, node_hosts: vec![0, 0] }, fault_commands: Vec::new() })
+    }
+
+    #[test]
+    fn node_of_a_departed_host_is_lost_only_if_no_replay_has_restored_its_store() {
+        for (checkpoint_time, is_lost_at_restart, expected_count) in
+            [(Some(40), false, 0), (Some(40), true, 1), (Some(41), false, 1), (None, false, 1)]
+        {
+            let mut lineage = create_log().lineage.clone();
+            if let Some(time) = checkpoint_time {
+                let mut replay = Replay::default();
+                replay.checkpoint.id.time = ProtocolTime::from_nanos(time);
+                Arc::make_mut(&mut lineage.generations[1].1).mode = StartMode::Replay(replay);
+            }
+            let losses = is_lost_at_restart.then_some((NodeId(1), LossCause::Absent)).into_iter().collect();
+            lineage.generations.push((lineage.generations[1].0.clone(), Start { losses, ..Start::default() }.into()));
+            let mut plan = Plan::default();
+            plan.apply_log(Arc::new(AppliedLog { lineage, fault_commands: Vec::new() }));
+            let nodes = plan.list_last_nodes(1, ProtocolTime::from_nanos(40));
+            assert_eq!(nodes.len(), expected_count, "{checkpoint_time:?}, {is_lost_at_restart}");
+        }
     }
 
     #[test]

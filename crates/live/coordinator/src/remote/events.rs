@@ -204,7 +204,11 @@ fn create_buffers(plan: &Plan, layout: &Layout, config: &Config, watermark: Prot
         let is_loss_unchecked =
             plan.membership.lost_hosts.get(&host_index).is_some_and(|time| time.is_none_or(|time| time >= watermark))
                 && plan.get_replay_start().is_none_or(|time| time > watermark.max(ProtocolTime::ZERO));
-        let last_nodes = if is_loss_unchecked { plan.list_last_nodes(host_index) } else { Vec::new() };
+        let last_nodes = if is_loss_unchecked {
+            plan.list_last_nodes(host_index, watermark.max(ProtocolTime::ZERO))
+        } else {
+            Vec::new()
+        };
         let nodes = [plan.list_host_nodes(config, host_index), last_nodes].concat();
         HostBuffer::new(nodes, stored_gaps.get(host_index).cloned().unwrap_or_default(), reader_id, watermark)
     };
