@@ -362,6 +362,19 @@ fn lagging_node_violates_recovery_only_five_saved_slots_after_its_outage() {
 }
 
 #[test]
+fn timeout_is_no_outage_of_a_lagging_node_that_answers_meanwhile() {
+    for (has_answer, expected_count) in [(false, 0), (true, 1)] {
+        let mut entries = create_history_without_status(2);
+        entries.extend(has_answer.then(|| create_operation(13, 2, Request::Latest, create_records([LAST_SLOT]))));
+        let (start_us, end_us, request, response) = (12 * SLOT_US, 14 * SLOT_US, Request::Status, Response::TimedOut);
+        entries.push(Entry::Operation(Operation { client: 1, node: 2, start_us, end_us, request, response }));
+        entries.push(create_operation(15, 2, Request::Status, LAGGING_STATUS));
+        let report = check_default(&entries);
+        assert_eq!(report.verdicts[&Recovery].violation_count, expected_count, "{report}");
+    }
+}
+
+#[test]
 fn lagging_node_violates_recovery_only_in_the_session_of_the_audit() {
     for (is_in_audit_session, expected_status) in [(true, 1), (false, 3)] {
         let (mut entries, status) = (create_history_without_status(2), LAGGING_STATUS);

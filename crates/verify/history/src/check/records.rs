@@ -141,12 +141,20 @@ pub fn check_recovery(history: &History, verdict: &mut Verdict) {
     }
     // A node that is merely behind is a violation only once it has had this many saved slots since its latest outage.
     const CATCH_UP_SLOTS: u64 = 5;
-    // For each node, the slot that any node had reported when that one last failed to answer a status request.
+    // For each node, the slot that any node had reported when that one was last found down.
     let (mut reported_slots, mut outage_slots) = (RunningMaximum::default(), HashMap::<u32, RunningMaximum>::new());
+    let mut answer_times_us = HashMap::<u32, u64>::new();
     for operation in iter_operations(history.entries) {
-        if let (Request::Status, Response::Disconnected | Response::TimedOut) =
-            (&operation.request, &operation.response)
-        {
+        let is_down = match operation.response {
+            Response::Disconnected => true,
+            // A node that has answered another request meanwhile is only slow.
+            Response::TimedOut => answer_times_us.get(&operation.node).is_none_or(|&time| time <= operation.start_us),
+            _ => {
+                answer_times_us.insert(operation.node, operation.end_us);
+                false
+            }
+        };
+        if is_down && operation.request == Request::Status {
             let slot = reported_slots.get_before_request(operation);
             outage_slots.entry(operation.node).or_default().add_response(operation, slot);
         }
