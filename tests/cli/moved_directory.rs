@@ -25,6 +25,24 @@ fn live_run_stops_when_its_directory_is_renamed() {
 }
 
 #[test]
+fn live_run_continues_when_its_empty_directories_are_deleted() {
+    let workspace = Workspace::new(10, "");
+    let run = workspace.spawn("run small.toml --clock fast --output out");
+    run.hold_clock_at(3);
+    workspace.wait_for_saved_slot(0, 1);
+    let mut command = std::process::Command::new("find");
+    assert!(
+        command
+            .arg(workspace.get_path("out/working-directory"))
+            .args(["-empty", "-delete"])
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_output(&run.wait_for_output(), 0, "all five promises hold");
+}
+
+#[test]
 #[ignore = "needs many processes"]
 fn suspended_host_changes_no_file_of_the_directory_that_takes_its_path() {
     let (workspace, (options, _ports)) = (Workspace::new(14, ""), create_host_options());
