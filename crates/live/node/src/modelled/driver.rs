@@ -2,6 +2,7 @@
 
 use super::connection::{SwitchConnection, SwitchMessage, decode_message};
 use super::engine::{EngineState, LiveEngine};
+use super::replay::gate_replay_end;
 use crate::process::{MAX_BATCH_DURATION, Process};
 use crate::{Command, NodeError};
 use anyhow::{Result, ensure};
@@ -202,6 +203,7 @@ impl<'a> ModelDriver<'a> {
             process.api.set_paused(self.state.machine.is_paused());
             self.has_unpublished_state = false;
         }
+        let next_time = gate_replay_end(process, store, self.state.horizon, next_time)?;
         let report = NodeReport { next_time, last_time: self.state.now, ..NodeReport::default() };
         release_messages(process, connection, outbox, report)
     }

@@ -122,6 +122,25 @@ impl<'a> ModelDriver<'a> {
     }
 }
 
+/// Returns the time to report instead of `next_time`. It stays before the end of a replay until this node has verified the whole
+/// replay, so that the watermark reaches that end on no host, and no node writes its store, if the replay differs anywhere.
+pub fn gate_replay_end(
+    process: &Process,
+    store: &mut Store,
+    horizon: ProtocolTime,
+    next_time: ProtocolTime,
+) -> Result<ProtocolTime, NodeError> {
+    let end_time = process.replay_end_time;
+    let Some(log) = process.replayed_log.as_ref().filter(|_| next_time >= end_time) else { return Ok(next_time) };
+    // A message can still arrive after `horizon`.
+    if horizon < end_time - 1 {
+        return Ok(end_time - 1);
+    }
+    log.check_completeness()?;
+    store.ensure_verified()?;
+    Ok(next_time)
+}
+
 fn load_state(
     process: &mut Process,
     saved: &SavedState,

@@ -1,10 +1,12 @@
 //! A node's syncs and reports on the protocol clock.
 
 use super::connection::SwitchConnection;
+use super::driver::ModelDriver;
 use super::engine::{EngineState, LiveEngine};
 use crate::clock::Clock;
 use crate::recovery::requests::{Replay, Request, encode_values};
 use crate::test_support::{create_arguments, create_process, create_view_event, inject_sync_failure};
+use crate::{EventLogWriter, LogEntry, LogItem, NodeError};
 use slotsim_clock::ClockTable;
 use slotsim_machine::Storage;
 use slotsim_switch::{FrameReader, FrameWriter, FromNode, Packet, ToNode};
@@ -62,4 +64,43 @@ fn grant_that_a_replay_cancels_gets_a_report() {
     drop(connection);
     let frame = FrameReader::<FromNode>::default().read_frame(&switch_socket);
     assert!(matches!(&frame, Ok((FromNode::Report(_), packets)) if packets.is_empty()), "{frame:?}");
+}
+
+/// The hosts let their nodes write once the watermark has reached the end, which needs a report of that time from every node.
+#[test]
+fn node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event() {
+    let directory = tempfile::tempdir().unwrap();
+    let (arguments, end_time) = (create_arguments(directory.path(), 1), ProtocolTime::from_nanos(10));
+    let (mut process, store) = create_process(&arguments, &Clock::Protocol(Arc::new(ClockTable::create().unwrap())));
+    let (node_socket, _switch_socket) = UnixStream::pair().unwrap();
+    let mut connection = SwitchConnection::new(node_socket.into(), &process.config);
+    let create_replay = || Replay {
+        start_time: ProtocolTime::ZERO,
+        end_time,
+        part: None,
+        is_store_lost: false,
+        is_unverified: false,
+        generation: (1, 1),
+    };
+    let run_grant = |driver: &mut ModelDriver, horizon| {
+        loop {
+            driver.run_until(horizon, &[])?;
+            let next_time = driver.send_report()?.next_time;
+            if next_time > horizon {
+                break Ok::<_, NodeError>(next_time);
+            }
+        }
+    };
+
+    let mut driver = ModelDriver::start_replay(&mut process, &mut connection, Some(store), create_replay()).unwrap();
+    assert!(run_grant(&mut driver, end_time - 1).unwrap() >= end_time);
+    driver.finish_replay().unwrap().unwrap();
+    let store = driver.engine.store;
+    let mut log = EventLogWriter::open(&arguments.event_log).unwrap();
+    log.append_entry(&LogEntry { time: end_time - 1, item: LogItem::Event(create_view_event(Slot(3))) });
+    log.write_frames().unwrap();
+
+    let mut driver = ModelDriver::start_replay(&mut process, &mut connection, Some(store), create_replay()).unwrap();
+    assert_eq!(run_grant(&mut driver, end_time - 2).unwrap(), end_time - 1);
+    assert!(matches!(run_grant(&mut driver, end_time - 1), Err(NodeError::ReplayMismatch(_))));
 }

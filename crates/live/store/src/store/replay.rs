@@ -216,7 +216,8 @@ impl Store {
         if is_reached && !replay.may_reset_count { self.ensure_verified() } else { Ok(()) }
     }
 
-    fn ensure_verified(&mut self) -> Result<()> {
+    /// Fails unless the replay in progress has made the writes that the durable store has.
+    pub fn ensure_verified(&mut self) -> Result<()> {
         let Replay { durable_history: Some(durable), is_verified: false, .. } = *self.get_replay() else {
             return Ok(());
         };
