@@ -148,6 +148,11 @@ impl Layout {
         self.get_host_directory(host_index).join("state.json")
     }
 
+    /// The file names the last replay that the host's nodes have written to their stores.
+    pub fn get_replay_commit_path(&self, host_index: usize) -> PathBuf {
+        self.get_host_directory(host_index).join("replay.json")
+    }
+
     /// The file has the chain id of a run whose complete results the host has seen written.
     fn get_completion_path(&self, host_index: usize) -> PathBuf {
         self.get_host_directory(host_index).join("complete.json")

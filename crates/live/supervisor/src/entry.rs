@@ -172,6 +172,8 @@ pub enum LossCause {
     /// The host has handed the node over.
     #[error("left on the previous host")]
     Moved,
+    #[error("without the end of a replay that other stores have")]
+    UnfinishedReplay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ mod output;
 mod placement;
 mod publication;
 mod quorum;
+mod replay_commit;
 mod replica;
 mod round_trip;
 mod settings;
@@ -58,6 +59,7 @@ use crate::message::Counter;
 pub use crate::message::{HostLoad, Message, SnapshotMessage};
 pub use crate::output::{Output, ShardQuery};
 use crate::publication::Publication;
+pub use crate::replay_commit::ReplayCommit;
 use crate::replica::Replica;
 pub use crate::settings::{
     CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, JoinedHost, ProcessId,

@@ -1,8 +1,8 @@
 //! Returns the nodes of a planned move to their previous stores if the replay of that move differs.
 //!
-//! A store changes only when its host finishes a replay, and no host leaves the replay of a move before its own log has
-//! [`Entry::FinalizeMoves`]. Without that entry the previous store of a moved node therefore holds what it would without the
-//! move, on a host that has not finished. With it, the new store has all that the node has written since the checkpoint.
+//! No node writes a replay to its store before every node has verified it, and no host leaves the replay of a move before its own
+//! log has [`Entry::FinalizeMoves`]. Without that entry the previous store of a moved node is therefore current, unless a store has
+//! [such a replay](crate::replay_commit). With it, the new store has all that the node has written since the checkpoint.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use slotsim_types::NodeId;
 
 use crate::entry::{Entry, LossCause, NodeMove};
 use crate::message::{HostStatus, SealedHost};
+use crate::replay_commit::lacks_replay_commit;
 use crate::replica::Replica;
 use crate::settings::HostIndex;
 use crate::state::LogState;
@@ -46,6 +47,9 @@ pub(crate) fn reverse_planned_moves(
 ) -> (Vec<NodeMove>, LogState) {
     let (mut moves, mut reversed_state) = (Vec::new(), state.clone());
     for (&node, &PreviousStore { host, version }) in previous_stores {
+        if lacks_replay_commit(state, hosts, (node, host)) {
+            continue;
+        }
         let generations = state.lineage.generations.iter().rev();
         let mut losses = generations.filter_map(|(generation, start)| Some((generation.id, start.losses.get(&node)?)));
         let Some((moved_in, _)) = losses.find(|(_, cause)| **cause == LossCause::Moved) else { continue };

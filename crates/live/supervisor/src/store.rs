@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::generation::GenerationId;
+use crate::replay_commit::ReplayCommit;
 use crate::settings::HostIndex;
 
 /// Increases with every flush of a store, along one lineage. The agent writes `generation` and `incarnation` into the
@@ -62,4 +63,5 @@ pub struct Inventory {
     pub final_generation: Option<GenerationId>,
     /// The ports that nodes which move here would get, and on which other programs listen.
     pub occupied_ports: BTreeSet<u16>,
+    pub replay_commit: ReplayCommit,
 }

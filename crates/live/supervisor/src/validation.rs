@@ -13,6 +13,7 @@ use crate::generation::list_remaining_hosts;
 use crate::message::SealedHost;
 use crate::move_reversal::{list_previous_stores, reverse_planned_moves};
 use crate::placement::Placement;
+use crate::replay_commit::lacks_replay_commit;
 use crate::replica::Replica;
 use crate::settings::{CoordinatorSettings, HostIndex, ReplaySettings, Settings};
 use crate::state::LogState;
@@ -65,6 +66,8 @@ pub(crate) struct Assessment {
     /// The nodes that may still lack what they had flushed before an earlier replay.
     incomplete_nodes: BTreeSet<NodeId>,
     rebuilding_nodes: BTreeSet<NodeId>,
+    /// The nodes whose stores may lack the end of a replay that another store has.
+    uncommitted_nodes: BTreeSet<NodeId>,
     /// By host, the nodes whose stores are current, and lack only archives that their running host can rebuild.
     pub finishable_rebuilds: BTreeMap<HostIndex, BTreeSet<NodeId>>,
     /// Whether such a rebuild involves a process that no generation has admitted. That neither writes nor serves shards.
@@ -163,6 +166,9 @@ impl Assessment {
                         assessment.finishable_rebuilds.entry(host_index).or_default().insert(node);
                     }
                 }
+                assessment
+                    .uncommitted_nodes
+                    .extend(lacks_replay_commit(state, hosts, (node, host_index)).then_some(node));
                 valid_stores.push((node, store));
                 let versions = all_records.iter().filter_map(|versions| versions.get(&node).copied());
                 let version = versions.filter(|it| state.is_in_lineage(it.generation)).fold(store.version, Ord::max);
@@ -371,6 +377,7 @@ impl Assessment {
 
     pub fn plan_restart(&mut self, cause: RestartCause) {
         self.incomplete_nodes.clone().into_iter().for_each(|node| self.add_loss(node, LossCause::Incomplete));
+        self.uncommitted_nodes.clone().into_iter().for_each(|node| self.add_loss(node, LossCause::UnfinishedReplay));
         self.mode = StartMode::Restart(cause);
     }
 

@@ -117,6 +117,8 @@ pub struct JobContext {
     pub parts: Arc<PartStore>,
     /// It has the verified hashes of the catalog's file up to the latest checkpoint.
     pub part_encoder: parking_lot::Mutex<Option<PartEncoder>>,
+    /// Held while the nodes write a replay, so that a cancelled job cannot overwrite the record of a later one.
+    pub replay_commit_lock: parking_lot::Mutex<()>,
     /// Keeps other host processes out of the directory, from the admission on.
     pub lock: OnceLock<fs::File>,
     /// Set from the admission on, on the protocol clock.

@@ -212,6 +212,7 @@ impl HostProcess {
             lock: Default::default(),
             rebuilder: Default::default(),
             part_encoder: Default::default(),
+            replay_commit_lock: Default::default(),
             parts,
             input_log,
             read_barrier,

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use slotsim_supervisor::{Checkpoint, CheckpointId, Failure, GenerationId, Input, Party, Replay, ShardQuery};
+use slotsim_supervisor::{
+    Checkpoint, CheckpointId, Failure, GenerationId, Input, Party, Replay, ReplayCommit, ShardQuery,
+};
 use slotsim_types::NodeId;
 
 use crate::machine::{Machine, Part};
@@ -88,13 +90,24 @@ fn load_checkpoint(world: &mut World, index: usize, Replay { checkpoint, sources
     world.get_process(index).state = Some(state);
 }
 
-/// Writes what the stores lack, unless the replay differs.
+/// Writes what the stores lack, once every host with nodes has verified the replay.
 fn finish_replay(world: &mut World, index: usize) {
     if world.defect == Some(Defect::ReplayDiffers(index)) {
         world.get_process(index).has_replay_failed = true;
         return world.get_process(index).report_failure(Failure::ReplayDiffers(String::new()));
     }
     let is_coordinator = index >= world.host_count;
+    let generation = world.get_process(index).generation.as_ref().unwrap().id;
+    let (verified_replays, node_hosts) =
+        (&mut world.checker.recoveries.verified_replays, &world.checker.lineage.node_hosts);
+    verified_replays.insert((generation, index));
+    if !is_coordinator && !node_hosts.iter().all(|&host| verified_replays.contains(&(generation, host))) {
+        return;
+    }
+    let nodes = world.get_process(index).running_nodes.clone();
+    if !nodes.is_empty() {
+        world.machines[index].disk.replay_commit = ReplayCommit { generation, nodes };
+    }
     let process = world.get_process(index);
     process.replay.take_if(|_| is_coordinator);
     process.is_replay_finished = true;
@@ -104,7 +117,7 @@ fn finish_replay(world: &mut World, index: usize) {
         let model = model_stores.get(&node).unwrap_or(store);
         (store.height, store.report.is_unrepaired, store.is_incomplete) =
             (model.height, model.report.is_unrepaired, false);
-        store.report.is_damaged = false;
+        (store.report.is_damaged, store.finished_replay) = (false, generation);
         store.report.version.position.1 += 1;
     });
 }

@@ -280,6 +280,7 @@ fn answer_fence(world: &mut World, index: usize, generation: GenerationId) {
         build: Some(process.build.to_string()),
         final_generation: snapshot.disk.final_generation,
         occupied_ports: [index as u16].into(),
+        replay_commit: snapshot.disk.replay_commit.clone(),
     };
     world.checker.attempts.entry(generation).or_default().hosts.insert(index, snapshot);
     world.schedule_input(index, Some(id), Input::Fenced { generation, inventory });

@@ -374,6 +374,15 @@ fn moved_node_that_has_run_does_not_return_if_every_host_restarts() {
 }
 
 #[test]
+fn moved_node_does_not_return_if_another_store_has_the_replay_of_its_move() {
+    let mut world = start_elastic_run(3, 1);
+    request_join(&mut world, 0);
+    interrupt_replay_commit(&mut world, 2, 3);
+    let start = assert_running(&mut world);
+    assert_eq!((start.losses.len(), start.moves.len()), (6, 0));
+}
+
+#[test]
 fn no_node_passes_the_replay_of_a_move_before_the_log_has_finalized_it() {
     let mut world = start_run_with_unrebuilt_move(None);
     world.lost_message_patterns = &["FinalizeMoves"];

@@ -114,12 +114,13 @@ pub fn inject_failure(world: &mut World, failure: Failure, backups: &[Vec<Disk>]
             }
             Failure::RestoreDisk => world.restore_disk(index, &backup[index]),
             Failure::RestoreLog => {
-                let Disk { stores, parts, recording_time, saved_slot, .. } =
+                let Disk { stores, replay_commit, parts, recording_time, saved_slot, .. } =
                     std::mem::take(&mut world.machines[index].disk);
                 world.restore_disk(index, &backup[index]);
                 let disk = &mut world.machines[index].disk;
                 (disk.stores, disk.parts, disk.recording_time, disk.saved_slot) =
                     (stores, parts, recording_time, saved_slot);
+                disk.replay_commit = replay_commit;
             }
             Failure::RestoreStore => {
                 let Some((&node, &(mut store))) = world.rng.choice(&world.machines[index].disk.stores) else {

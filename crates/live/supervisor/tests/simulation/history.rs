@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
-use slotsim_supervisor::{Cause, Input, WITNESS_TIMEOUT};
+use slotsim_supervisor::{Cause, Input, LossCause, WITNESS_TIMEOUT};
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::checker::{Checker, Excess};
@@ -158,6 +158,7 @@ fn run_first_timeline(seed: u64, traffic: Traffic, is_elastic: bool) -> (Outcome
         let has_moved_node = world.checker.lineage.generations.iter().any(|(_, start)| !start.moves.is_empty());
         may_lack_data |=
             mode == Mode::Replay && !must_replay && (has_moved_node || is_refusal_caused_by_failover(&world));
+        may_lack_data |= !must_replay && is_refusal_caused_by_unwritten_replay(&world);
         let is_explained = may_lack_data && !matches!(world.cause, Some(Cause::SilentHosts(_) | Cause::Replaced));
         assert!(is_explained, "resume has failed without a reason: {:?}", world.cause);
     }
@@ -200,6 +201,17 @@ fn is_refusal_caused_by_failover(world: &World) -> bool {
     let read_lineage = |machine: &Machine| machine.disk.read_state().log.read_contents(&world.settings).0;
     let mut starts = world.machines.iter().flat_map(|machine| read_lineage(machine).generations);
     starts.any(|(_, start)| losses.values().flatten().all(|(node, _)| start.moves.iter().any(|it| it.node == *node)))
+}
+
+/// Returns whether the run has stopped for stores that all really lack a replay which another store has.
+fn is_refusal_caused_by_unwritten_replay(world: &World) -> bool {
+    let Some(Cause::TooManyLosses { losses, .. }) = &world.cause else { return false };
+    let stores = world.machines.iter().flat_map(|machine| machine.disk.stores.values());
+    let latest_replay = stores.map(|store| store.finished_replay).max();
+    let lacks_replay = |host: usize, node| Some(world.machines[host].disk.stores[node].finished_replay) < latest_replay;
+    losses.iter().all(|(&host, nodes)| {
+        nodes.iter().all(|(node, &cause)| cause == LossCause::UnfinishedReplay && lacks_replay(host, node))
+    })
 }
 
 /// Makes one host of three or two of five fail for good, if the run must survive that. The coordinator's disk may be on

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use slotsim_supervisor::{
     Address, Checkpoint, CheckpointId, CheckpointPlan, Failure, Generation, GenerationId, Input, InputEntry,
-    JoinedHost, Log, LogWrite, Output, PartDigest, Party, Replay, StoreReport, StoreVersions, StoredState, Supervisor,
+    JoinedHost, Log, LogWrite, Output, PartDigest, Party, Replay, ReplayCommit, StoreReport, StoreVersions,
+    StoredState, Supervisor,
 };
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
@@ -19,6 +20,8 @@ pub struct Store {
     pub is_foreign: bool,
     /// It is known to lack data until its replay ends.
     pub is_incomplete: bool,
+    /// The generation of the last replay that it has.
+    pub finished_replay: GenerationId,
     pub oldest_checkpoint: CheckpointId,
     pub newest_checkpoint: CheckpointId,
 }
@@ -80,6 +83,7 @@ pub struct Disk {
     pub synced: (usize, StoreVersions),
     pub stores: BTreeMap<NodeId, Store>,
     pub parts: BTreeMap<(CheckpointId, Party), Part>,
+    pub replay_commit: ReplayCommit,
     pub joined_hosts: Vec<JoinedHost>,
     pub final_generation: Option<GenerationId>,
     pub recording_time: Option<ProtocolTime>,

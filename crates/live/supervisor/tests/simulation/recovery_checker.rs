@@ -61,6 +61,8 @@ pub struct RecoveryChecker {
     pub last_restart: Option<CheckpointId>,
     /// The stores that planned moves have left since the last slot that was no replay, with the generation of each move.
     pub left_stores: BTreeMap<NodeId, (GenerationId, PreviousStore)>,
+    /// Each host that has reached the end of the replay of a generation without a difference.
+    pub verified_replays: BTreeSet<(GenerationId, usize)>,
     /// The builds of the last generation.
     builds: BTreeSet<u64>,
     /// The generation and the time of the last replay that each node began with lost data.
@@ -167,6 +169,12 @@ impl RecoveryChecker {
     }
 
     fn check_stores(&self, settings: &Settings, lineage: &Lineage, attempt: &AttemptRecord, start: &Start) {
+        // In a replay the nodes sign messages that no store has before its end.
+        let replays = lineage.generations.iter().rev();
+        let replays = replays.take_while(|(_, it)| it.get_replay().is_some() && it.time > ProtocolTime::ZERO);
+        let replays = BTreeSet::from_iter(replays.map(|(generation, _)| generation.id));
+        let disks = attempt.hosts.values().map(|it| &it.disk);
+        let written_replay = disks.map(|it| it.replay_commit.generation).filter(|it| replays.contains(it)).max();
         for (node, host) in (0..).map(NodeId).zip(&lineage.node_hosts) {
             let (Some(snapshot), loss) = (attempt.hosts.get(host), start.losses.get(&node)) else {
                 let loss = start.losses.get(&node);
@@ -179,8 +187,9 @@ impl RecoveryChecker {
                 continue;
             } else if loss.is_some() {
                 // Only a checkpoint proves that a replay has ended.
-                let may_be_incomplete =
-                    store.report.is_rebuilding || self.replayed_losses.get(&node) > Some(&self.get_checkpoint());
+                let may_be_incomplete = store.report.is_rebuilding
+                    || Some(store.finished_replay) < written_replay
+                    || self.replayed_losses.get(&node) > Some(&self.get_checkpoint());
                 let is_intact = snapshot.current_nodes.contains(&node) && !(replay.is_none() && may_be_incomplete);
                 assert!(!is_intact, "intact data of node {node} is discarded");
                 continue;
@@ -198,6 +207,11 @@ impl RecoveryChecker {
             );
             let is_damaged = store.report.is_damaged && !is_completed;
             assert!(!store.is_foreign && !is_damaged, "node {node} starts from an invalid store");
+            let is_original = snapshot.current_nodes.contains(&node) || start.is_returning(node);
+            assert!(
+                replay.is_some() || !is_original || Some(store.finished_replay) >= written_replay,
+                "node {node} restarts without the replay that another store has"
+            );
             match replay {
                 Some(replay) => assert!(store.can_rewind(replay.checkpoint.id), "node {node} lacks the checkpoint"),
                 None => assert!(!store.is_incomplete && !store.report.is_rebuilding, "node {node} is not rebuilt"),

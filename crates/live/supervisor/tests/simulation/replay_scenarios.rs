@@ -92,6 +92,15 @@ fn damaged_logs_of_stores_that_contain_the_checkpoint_cost_no_store_unless_the_r
     }
 }
 
+/// Host 3 has verified the first replay, and ends before it has written it.
+#[test]
+fn stores_without_the_replay_that_others_have_count_as_lost_in_a_restart() {
+    let mut world = start_run_with_checkpoint(4);
+    world.start_process(1);
+    interrupt_replay_commit(&mut world, 2, 3);
+    assert_eq!(assert_running(&mut world).losses, list_losses(&[3, 7, 11], LossCause::UnfinishedReplay));
+}
+
 #[test]
 fn too_few_shards_stop_the_run_and_change_no_file() {
     let mut world = start_run_with_checkpoint(4);

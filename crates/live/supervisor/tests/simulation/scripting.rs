@@ -9,7 +9,7 @@ use slotsim_types::NodeId;
 use crate::driver::{run_step, run_ticks};
 use crate::history::{Outcome, wait_for_outcome};
 use crate::machine::{Disk, Machine};
-use crate::world::{Mode, World};
+use crate::world::{Defect, Mode, World};
 
 /// Each of the four hosts has three of the twelve validators, and W is 4.
 pub const COORDINATOR: usize = 4;
@@ -78,6 +78,25 @@ pub fn assert_refused(world: &mut World) -> Cause {
 
 pub fn restart_machines(world: &mut World, indices: impl IntoIterator<Item = usize>) {
     indices.into_iter().for_each(|index| world.start_process(index));
+}
+
+/// Restarts `host` once the others have written the replay of the lineage's last of `generation_count` generations, and it has not. Every later
+/// replay differs.
+pub fn interrupt_replay_commit(world: &mut World, generation_count: usize, host: usize) {
+    run_until(world, |world| world.checker.lineage.generations.len() == generation_count);
+    let generation = world.checker.lineage.generations.last().unwrap().0.id;
+    run_until(world, |world| {
+        let process = world.machines[host].process.as_ref().unwrap();
+        process.generation.as_ref().is_some_and(|it| it.id == generation) && process.state.is_some()
+    });
+    world.checker.recoveries.verified_replays.insert((generation, host));
+    world.get_process(host).is_replay_finished = true;
+    run_until(world, |world| {
+        let mut other_hosts = world.checker.lineage.node_hosts.iter().filter(|&&it| it != host);
+        other_hosts.all(|&it| world.machines[it].disk.replay_commit.generation == generation)
+    });
+    world.defect = Some(Defect::ReplayDiffers(0));
+    world.start_process(host);
 }
 
 pub fn restart_from_copies(world: &mut World, indices: impl IntoIterator<Item = usize>, disks: &[Disk]) {

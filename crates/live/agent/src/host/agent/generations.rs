@@ -135,6 +135,7 @@ impl Agent {
             build,
             final_generation: final_generation.transpose()?.flatten(),
             occupied_ports: self.plan.list_occupied_ports(&self.context.genesis, self.context.host_index, is_occupied),
+            replay_commit: self.context.read_replay_commit()?,
         };
         self.context.supervisor.send_input(Input::Fenced { generation, inventory });
         Ok(())

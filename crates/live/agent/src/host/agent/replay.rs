@@ -94,7 +94,7 @@ impl Agent {
                 restarts.retain(|restart| restart.time >= start_time);
                 *phase = ReplayPhase::Finishing;
                 thread::spawn(move || {
-                    let result = context.finish_replay(&switch, &nodes, &restarts);
+                    let result = context.finish_replay(&switch, generation, &nodes, &restarts);
                     _ = events.send(AgentEvent::ReplayFinished(generation, result));
                     // Each replay's threads get other arenas, so the next one would not reuse what this one has freed.
                     slotsim_node::release_freed_memory();
