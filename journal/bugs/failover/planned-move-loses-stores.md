@@ -12,7 +12,8 @@ at a seal. The supervisor validates that store like any other, against the recor
 
 **Why it is safe.** A store changes only when its host finishes a replay, and the clock passes the end of a replay only once every host has. A host
 that reports a difference has not. The old store therefore holds what the node's store would hold without the move, on a host that has not finished. A restart has to
-accept such stores anyway, and counts them if they lag behind a saved slot.
+accept such stores anyway, and counts them if they lag behind a saved slot. That argument
+[overlooked the votes of the replay itself](tmoves-reversed-move-loses-shards.md).
 
 **Not chosen.** The first plan was to reverse the move if the log's bound had not risen since. By the code, a replay needs a higher bound to reach its end, which is
 where missing events are found, so that rule would miss them.

@@ -1,0 +1,34 @@
+# Nodes that returned from a planned move lacked the shards and votes of its replay
+
+**Found by.** An independent test of moves, by a model.
+
+**Symptom.** One of two hosts left, and the replay of that move differed on one node. The moved nodes returned to their previous stores, and no loss was
+counted. The run then violated availability: 4 validators held a shard of a saved slot, and 7 were required.
+
+**Cause.** A replay ends after the bound, up to 1.5 slots later than the nodes had stopped, and they sign and store new things in that interval. Each node
+made its last comparison and wrote its store in one step. If one node found a missing event there, all others had written. The restart then combined
+their certificates with stores from the time of the seal. [The argument for the reversal](planned-move-loses-stores.md) had assumed that a restart
+notices such stores, but it compares only committed blocks. An interruption of that step had the same effect without a move, if no later replay ended.
+
+**Fix.** It has two parts.
+
+- A node reports a next input at 1 ns before the end of a replay until it has had a grant up to that time. It then compares its whole event log and store,
+  and only afterwards reports a later time. The watermark thus reaches the end on no host if the replay differs anywhere, and no store changes.
+- A host syncs `replay.json` before its nodes write, and again with those that have confirmed. If any host has such a record from after the last checkpoint
+  and the last restart, a restart counts every store that is not confirmed in it as lost. No moved node returns to such a store.
+
+**Not chosen.** A log entry between the comparison and the write would cost a poll and a commit in each replay, and the watermark already is such a barrier.
+Counting alone would have stopped the run of the find, because half of its validators had moved.
+
+**What remains.** An interrupted write that another build or a failed replay follows loses stores, because only a replay can compute what they lack. That can stop
+the run. The count is an upper bound if a host ended between its two records. A host of 0.6.0 has left no record.
+
+**Tests.** `node_reports_the_end_of_a_replay_only_after_it_has_repeated_every_event` was seen to fail without the first part.
+`stores_without_the_replay_that_others_have_count_as_lost_in_a_restart`, `moved_node_does_not_return_if_another_store_has_the_replay_of_its_move` and both
+sets of random histories were seen to fail without the second.
+
+In the simulation, a host now writes a replay only after every host with nodes has verified it. Each store knows its last replay, and no node may restart from one
+that lacks a replay which another host has written. The loss of such a store is accepted, and so is a refusal that names only such stores. Seed 1087 of the elastic
+histories and seed 13648 of the others end with that refusal. Seeds 0 to 59,999 of both pass.
+
+**Cost.** Each replay takes one further grant for each node, and two synced files on each host. That was not measured. The log's format 2 has a further cause of a loss.
