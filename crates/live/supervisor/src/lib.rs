@@ -59,13 +59,12 @@ use crate::message::Counter;
 pub use crate::message::{HostLoad, Message, SnapshotMessage};
 pub use crate::output::{Output, ShardQuery};
 use crate::publication::Publication;
-pub use crate::replay_commit::ReplayCommit;
 use crate::replica::Replica;
 pub use crate::settings::{
     CheckpointSpacing, CoordinatorSettings, DEFAULT_CHECKPOINT_INTERVAL, HostIndex, JoinedHost, ProcessId,
     ReplaySettings, Settings, TICK_INTERVAL, WITNESS_TIMEOUT,
 };
-pub use crate::store::{Inventory, PreviousStore, StoreReport, StoreVersion, StoreVersions};
+pub use crate::store::{Inventory, PreviousStore, ReplayCommit, StoreReport, StoreVersion, StoreVersions};
 
 pub struct Supervisor {
     replica: Replica,

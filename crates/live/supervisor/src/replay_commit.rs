@@ -3,24 +3,14 @@
 //! A replay runs past the time at which the nodes had stopped, and they sign further messages in that interval. Once one node has
 //! written its replay, a store without it may lack a vote that a certificate elsewhere contains. Only another replay repairs that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use slotsim_types::{NodeId, ProtocolTime};
 
-use crate::generation::GenerationId;
 use crate::message::SealedHost;
 use crate::settings::HostIndex;
 use crate::state::LogState;
-
-/// The last replay that a host has let its nodes write to their stores. The host syncs it before the first of them does.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ReplayCommit {
-    pub generation: GenerationId,
-    /// The nodes that have confirmed the write.
-    pub nodes: BTreeSet<NodeId>,
-}
 
 /// Returns whether the store of `node` on `host` may lack a replay that some store on `hosts` has.
 pub(crate) fn lacks_replay_commit(

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use slotsim_types::{NodeId, ProtocolTime, Slot};
 
 use crate::generation::GenerationId;
-use crate::replay_commit::ReplayCommit;
 use crate::settings::HostIndex;
 
 /// Increases with every flush of a store, along one lineage. The agent writes `generation` and `incarnation` into the
@@ -46,6 +45,14 @@ pub struct PreviousStore {
     pub host: HostIndex,
     /// The latest that was known at the move. The records of the new store replace it in every process.
     pub version: StoreVersion,
+}
+
+/// The last replay that a host has let its nodes write to their stores. The host syncs it before the first of them does.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplayCommit {
+    pub generation: GenerationId,
+    /// The nodes that have confirmed the write.
+    pub nodes: BTreeSet<NodeId>,
 }
 
 /// A host's answer to [`Output::Fence`](crate::Output::Fence).
